@@ -31,6 +31,8 @@ type Job struct {
 	ListenerEvent string
 	// TaskChange is nil unless the job is a task listener's.
 	TaskChange *TaskChange
+	// Tags are those of the job's instance.
+	Tags []string
 }
 
 // ActivateJobsRequest asks for leases on jobs of one type.
@@ -69,7 +71,7 @@ func jobOf(j *api.Job) Job {
 		Definition: definitionOf(j.Definition), ElementID: j.ElementId, ElementInstanceKey: int64(j.ElementInstanceKey),
 		CustomHeaders: object(j.CustomHeaders), Worker: j.Worker, Retries: j.Retries,
 		Deadline: timeOf(j.Deadline), Variables: object(j.Variables),
-		Kind: j.Kind.String(), ListenerEvent: j.ListenerEvent.Name(), TaskChange: taskChangeOf(j.TaskChange),
+		Kind: j.Kind.String(), ListenerEvent: j.ListenerEvent.Name(), TaskChange: taskChangeOf(j.TaskChange), Tags: j.Tags,
 	}
 }
 

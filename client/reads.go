@@ -31,6 +31,7 @@ type View struct {
 	HasIncident bool
 	// These name the instance and the call activity that started this one, if one did.
 	ParentInstanceKey, ParentElementInstanceKey int64
+	Tags                                        []string
 }
 
 // View reads an instance from the view, which may lag its journal. If minVersion
@@ -48,7 +49,7 @@ func viewOf(v *api.View) View {
 	return View{
 		InstanceKey: int64(v.InstanceKey), JournalVersion: int64(v.JournalVersion), State: State(v.State.String()),
 		Definition: definitionOf(v.Definition), BusinessID: v.BusinessId,
-		StartedAt: timeOf(v.StartedAt), EndedAt: timeOf(v.EndedAt), HasIncident: v.HasIncident,
+		StartedAt: timeOf(v.StartedAt), EndedAt: timeOf(v.EndedAt), HasIncident: v.HasIncident, Tags: v.Tags,
 		ParentInstanceKey: int64(v.ParentInstanceKey), ParentElementInstanceKey: int64(v.ParentElementInstanceKey),
 	}
 }
@@ -62,7 +63,7 @@ type Instance struct {
 
 // A Wait is something that must happen before an instance can move on.
 type Wait struct {
-	// Kind is JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT or INCIDENT.
+	// Kind is JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT, DECISION, CONDITION or INCIDENT.
 	Kind               string
 	ElementID          string
 	ElementInstanceKey int64

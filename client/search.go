@@ -22,7 +22,9 @@ type InstanceFilter struct {
 	// ParentInstanceKey is the instance whose call activity started this one.
 	ParentInstanceKey int64
 	// Variables must all have these values.
-	Variables   map[string]any
+	Variables map[string]any
+	// Tags must all be among the instance's.
+	Tags        []string
 	NewestFirst bool
 }
 
@@ -38,6 +40,9 @@ func (c *Client) Instances(ctx context.Context, f InstanceFilter) iter.Seq2[View
 	q.text(api.FieldState, string(f.State))
 	q.text(api.FieldElementID, f.ElementID)
 	q.number(api.FieldParentKey, f.ParentInstanceKey)
+	for _, tag := range f.Tags {
+		q.text(api.FieldTags, tag)
+	}
 	if f.HasIncident {
 		q.number(api.FieldHasIncident, 1)
 	}
@@ -105,7 +110,11 @@ type query struct{ *api.Search }
 
 func openItems(kind api.Search_Kind, processID string, instanceKey int64, elementID string) query {
 	q := query{Search: &api.Search{Kind: kind}}
-	q.text(api.FieldState, api.OnlyState[kind])
+	isOpen := &api.Condition{Field: api.FieldState}
+	for _, state := range api.States[kind].Current {
+		isOpen.Operands = append(isOpen.Operands, &api.Operand{Text: state})
+	}
+	q.Conditions = append(q.Conditions, isOpen)
 	q.text(api.FieldProcessID, processID)
 	q.number(api.FieldInstanceKey, instanceKey)
 	q.text(api.FieldElementID, elementID)

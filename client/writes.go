@@ -79,7 +79,11 @@ type StartRequest struct {
 	Variables  any
 	// StartBefore has the ids of the elements to begin at, in place of the start event.
 	StartBefore []string
-	RequestID   string
+	// TerminateAfter has the ids of elements. The instance is terminated as soon as one of them has ended.
+	TerminateAfter []string
+	// Tags are up to 10 labels, which searches can filter by.
+	Tags      []string
+	RequestID string
 }
 
 // Started is the result of Start.
@@ -90,7 +94,10 @@ type Started struct {
 
 // Start starts an instance.
 func (c *Client) Start(ctx context.Context, r StartRequest) (Started, error) {
-	op := &api.Start{ProcessId: r.ProcessID, Version: r.Version, DefinitionKey: uint64(r.DefinitionKey), BusinessId: r.BusinessID, StartBefore: r.StartBefore}
+	op := &api.Start{
+		ProcessId: r.ProcessID, Version: r.Version, DefinitionKey: uint64(r.DefinitionKey), BusinessId: r.BusinessID,
+		StartBefore: r.StartBefore, TerminateAfter: r.TerminateAfter, Tags: r.Tags,
+	}
 	resp, err := c.writeWith(ctx, r.RequestID, &api.Request{Op: &api.Request_Start{Start: op}}, &op.Variables, r.Variables)
 	return Started{InstanceKey: int64(resp.GetKey()), Definition: definitionOf(resp.GetDefinition())}, err
 }

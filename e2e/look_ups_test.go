@@ -90,13 +90,14 @@ func lookUpWaits(d endpoint, key rest.Key) {
 	failed := jobs[0]
 	require.Len(t, search[rest.JobPage](d, "jobs", object{"jobKey": failed.JobKey}).Items, 1)
 	d.must(post(object{"retries": 0, "errorMessage": "no funds"}, "/v2/jobs/%d/failure", failed.JobKey))
-	require.Equal(t, 400, d.send(post(object{"filter": object{"jobKey": failed.JobKey}}, "/v2/jobs/search")).status, "an empty page would deny the job")
+	failed = search[rest.JobPage](d, "jobs", object{"jobKey": failed.JobKey}).Items[0]
+	require.Equal(t, []string{"FAILED", "no funds"}, []string{failed.State, string(failed.ErrorMessage)})
 
 	element := read[rest.ElementInstance](d, "/v2/element-instances/%d", failed.ElementInstanceKey)
 	require.Equal(t, "no funds", read[rest.Incident](d, "/v2/incidents/%d", element.IncidentKey).ErrorMessage)
 	require.Equal(t, 404, d.send(get("/v2/incidents/%d", failed.JobKey)).status)
 	d.must(completion(jobs[1].JobKey))
-	require.Equal(t, 404, d.send(get("/v2/element-instances/%d", jobs[1].ElementInstanceKey)).status)
+	require.Equal(t, "COMPLETED", read[rest.ElementInstance](d, "/v2/element-instances/%d", jobs[1].ElementInstanceKey).State)
 }
 
 func lookUpDecisions(d endpoint) {

@@ -67,6 +67,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	useFormRoutes(d)
 	useLookUpRoutes(d)
 	useAdHocRoutes(d)
+	useHistoryRoutes(d)
 	backup := answer[rest.Backup](d, post(nil, "/api/v1/backups")).ID
 	await(t, "the backup is complete", func() bool { return read[rest.Backup](d, "/api/v1/backups/%d", backup).State == "COMPLETE" })
 }

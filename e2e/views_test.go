@@ -34,8 +34,7 @@ func useViewRoutes(d endpoint, definition rest.Key) {
 	require.Regexp(t, `^catalog:[1-9]\d*$`, position)
 	d.must(post(object{"minPosition": position}, "/v2/process-definitions/search"))
 	require.Equal(t, 400, d.send(post(object{"minPosition": position + "000"}, "/v2/process-definitions/search")).status)
-	require.Equal(t, 400, d.send(post(object{"filter": object{"type": "START_EVENT"}}, "/v2/element-instances/search")).status)
-	require.Equal(t, "ACTIVE", search[rest.ElementPage](d, "element-instances", nil).OnlyState)
+	require.Equal(t, "COMPLETED", search[rest.ElementPage](d, "element-instances", object{"type": "START_EVENT"}).Items[0].State)
 
 	instance := search[rest.InstancePage](d, "process-instances", object{"state": "ACTIVE"}).Items[0]
 	require.Equal(t, d.instance(instance.ProcessInstanceKey).View, instance)

@@ -124,7 +124,7 @@ func mergeParts(parts []*api.Batch, coverage *api.Coverage) *api.Batch {
 func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, done func(*api.Response)) {
 	plan := cmd.Request.GetCreateBatch()
 	if search.AsksWhereEndedInstancesWere(&api.Search{Conditions: plan.Selection()}) {
-		done(refuseEnded(api.Search_INSTANCES))
+		done(refuseWhereEndedInstancesWere())
 		return
 	}
 	key := idHash(cmd.Request.RequestId)

@@ -82,6 +82,8 @@ func ofListing(d *api.Definition, latest bool) search.Facts {
 			return c.Number(int64(d.Version))
 		case api.FieldResourceName:
 			return c.Texts(d.ResourceName)
+		case api.FieldHasStartForm:
+			return c.Truth(d.StartForm != nil)
 		}
 		return c.Truth(latest)
 	}

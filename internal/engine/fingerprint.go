@@ -18,6 +18,9 @@ func fingerprint(req *api.Request) uint64 {
 	case *api.Request_Start:
 		f = f.number(1).number(uint64(op.Start.Version)).number(op.Start.DefinitionKey).variables(op.Start.Variables)
 		f = f.texts(op.Start.StartBefore)
+		if len(op.Start.Tags)+len(op.Start.TerminateAfter) > 0 {
+			f = f.encoding(&api.Start{Tags: op.Start.Tags, TerminateAfter: op.Start.TerminateAfter})
+		}
 	case *api.Request_Publish:
 		f = f.number(2).number(uint64(op.Publish.TimeToLive)).variables(op.Publish.Variables)
 	case *api.Request_Broadcast:

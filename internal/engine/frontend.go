@@ -53,6 +53,8 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, done func(*api.
 		f.loop.Post(func() { f.dispatcher.Activate(ctx, op.ActivateJobs, done) })
 	case *api.Request_EvaluateDecision:
 		f.evaluateDecision(op.EvaluateDecision, done)
+	case *api.Request_EvaluateExpression:
+		f.evaluateExpression(op.EvaluateExpression, done)
 	case *api.Request_GetResource:
 		f.getResource(op.GetResource, done)
 	case *api.Request_GetBackup:

@@ -15,7 +15,7 @@ func (f *frontend) search(op *api.Search, done func(*api.Response)) {
 		return
 	}
 	if search.AsksWhereEndedInstancesWere(op) {
-		done(refuseEnded(op.Kind))
+		done(refuseWhereEndedInstancesWere())
 		return
 	}
 	slots := slotsOf(search.NewFilter(op.Conditions), m.Salt)
@@ -24,10 +24,12 @@ func (f *frontend) search(op *api.Search, done func(*api.Response)) {
 		// Instances are spread evenly, so a shard seldom has more of a page than this.
 		share = min(share, 2*op.Limit/uint32(len(m.Shards))+8)
 	}
-	if op.From == nil && search.IncludesEnded(op) {
-		done = f.refuseIfOnlyEndedMatch(op, slots, done)
-	}
 	f.searchShards(op, slots, share, done)
+}
+
+func refuseWhereEndedInstancesWere() *api.Response {
+	return api.Failure(api.Code_INVALID_ARGUMENT,
+		"this filter knows the elements and incidents of active instances only: filter by the state ACTIVE, or search element instances or incidents")
 }
 
 // searchShards asks each shard for its share of the page. If that was too little to fill the page, it asks
@@ -57,6 +59,12 @@ func (f *frontend) searchShards(op *api.Search, slots keys.Range, share uint32, 
 			whole := len(all.Coverage.MissingShards) == 0
 			if whole && shortOfShare && len(all.Items) < int(op.Limit) {
 				f.searchShards(op, slots, op.Limit, done)
+				return
+			}
+			if op.From == nil && len(all.Items) == 0 && all.Next == nil && len(all.PartialInstances) > 0 {
+				// Stock clients ignore the list of partial instances, and would believe an empty answer.
+				done(api.Failure(api.Code_TOO_LARGE, "the journal of instance %d is too long to search for what has ended: "+
+					"filter by a current state, or read /api/v1/instances/{key}/journal", all.PartialInstances[0]))
 				return
 			}
 			all.Exact = all.Exact && whole

@@ -5,6 +5,9 @@ package gateway
 
 import (
 	"context"
+	"regexp"
+	"slices"
+	"unicode/utf8"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -155,6 +158,11 @@ func (c *check) op() {
 		c.key("resource key", op.DeleteResource.ResourceKey)
 	case *api.Request_EvaluateDecision:
 		c.evaluate(op.EvaluateDecision)
+	case *api.Request_EvaluateExpression:
+		if text := op.EvaluateExpression.Expression; text == "" || !utf8.ValidString(text) {
+			c.invalid(`the expression is missing or not UTF-8: write it in FEEL, starting with "="`)
+		}
+		c.variables(&op.EvaluateExpression.Variables)
 	case *api.Request_Deploy:
 		c.deploy(op.Deploy)
 	case *api.Request_GetView:
@@ -215,6 +223,28 @@ func (c *check) start(s *api.Start) {
 	c.variables(&s.Variables)
 	c.names("element id of a start instruction", s.StartBefore)
 	c.await(s.Await)
+	c.startOptions(s)
+}
+
+// The bounds of a start's options. That of tags is Camunda's, as is their form.
+const maxTags, maxTerminateAfter = 10, 25
+
+var tagForm = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_\-:.]{0,99}$`)
+
+// startOptions puts the tags, which are a set, in order.
+func (c *check) startOptions(s *api.Start) {
+	c.names("element id of a runtime instruction", s.TerminateAfter)
+	if len(s.Tags) > maxTags || len(s.TerminateAfter) > maxTerminateAfter {
+		c.invalid("the start has %d tags and %d runtime instructions: give at most %d and %d", len(s.Tags), len(s.TerminateAfter), maxTags, maxTerminateAfter)
+		return
+	}
+	for _, tag := range s.Tags {
+		if !tagForm.MatchString(tag) {
+			c.invalid("the tag %.40q is not allowed: begin with a letter, and go on with up to 99 letters, digits or any of _-:.", tag)
+		}
+	}
+	slices.Sort(s.Tags)
+	s.Tags = slices.Compact(s.Tags)
 }
 
 func (c *check) await(a *api.Await) {

@@ -3,22 +3,24 @@ package gateway
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
+// The usual and the greatest size of a search's page.
+const DefaultItems, MaxItems = 100, 1000
+
 const (
-	defaultItems, maxItems = 100, 1000
-	defaultFeedPage        = 1000
-	maxTimerHours          = 366 * 24
+	defaultFeedPage = 1000
+	maxTimerHours   = 366 * 24
 	// Each condition is tried on every instance that a search passes.
 	maxConditions, maxOperands = 32, 1000
 )
 
 func (c *check) search(s *api.Search) {
-	s.Limit = min(cmp.Or(s.Limit, defaultItems), maxItems)
-	s.Ended = false
+	s.Limit = min(cmp.Or(s.Limit, DefaultItems), MaxItems)
 	c.minPosition(s.MinPosition)
 	if api.Fields[s.Kind] == nil {
 		c.invalid("there is no search of kind %d", s.Kind)
@@ -49,7 +51,7 @@ func (c *check) condition(kind api.Search_Kind, condition *api.Condition) {
 	if datatype == 0 {
 		c.invalid("this search cannot filter by %.40q: leave it out", condition.Field)
 	}
-	if condition.Field == api.FieldVariables {
+	if api.FiltersVariables(condition.Field) {
 		c.required("name of a variable to filter by", condition.Variable)
 	}
 	switch condition.Operator {
@@ -68,17 +70,14 @@ func (c *check) condition(kind api.Search_Kind, condition *api.Condition) {
 	}
 }
 
-// states refuses a state that a search can never find, because an empty answer would mislead the
-// client.
+// states refuses a state that does not exist, because an empty answer would mislead the client.
 func (c *check) states(kind api.Search_Kind, condition *api.Condition) {
-	only, knowsNoPast := api.OnlyState[kind]
+	states := api.States[kind]
+	used := slices.Concat(states.Current, states.Past)
 	for _, operand := range condition.Operands {
-		_, known := api.State_value[operand.Text]
-		switch {
-		case knowsNoPast && (operand.Text != only || condition.Operator != api.Condition_IN):
-			c.invalid("this search finds only what is %s: filter by no other state, and read the instance's journal for its past", only)
-		case !knowsNoPast && !known && condition.Operator != api.Condition_LIKE:
-			c.invalid("the state is %.40q: give ACTIVE, COMPLETED or TERMINATED", operand.Text)
+		known := slices.Contains(used, operand.Text) || slices.Contains(states.Unused, operand.Text)
+		if !known && condition.Operator != api.Condition_LIKE {
+			c.invalid("the state is %.40q: give one of %s", operand.Text, strings.Join(used, ", "))
 		}
 	}
 }

@@ -26,6 +26,9 @@ func (inst *Instance) ActiveElements() iter.Seq[ActiveElement] {
 	}
 }
 
+// Root returns the process itself, as the outermost scope.
+func (inst *Instance) Root() ActiveElement { return ActiveElement{&inst.root} }
+
 // Scopes yields the process itself, and then the active elements.
 func (inst *Instance) Scopes() iter.Seq[ActiveElement] {
 	return func(yield func(ActiveElement) bool) {
@@ -37,12 +40,6 @@ func (inst *Instance) Scopes() iter.Seq[ActiveElement] {
 
 // Holder returns the element that owns the wait. The wait closes when that element ends.
 func (w *Wait) Holder() ActiveElement { return ActiveElement{w.token} }
-
-// Element returns the element that waits. It differs from the holder's for a boundary event, for example.
-func (w *Wait) Element() *bpmn.Element { return w.element }
-
-// Retries returns how many attempts the element's job has left.
-func (a ActiveElement) Retries() int32 { return a.token.job.retries }
 
 // Job returns the element's job, which must exist, without its instance and its variables.
 func (a ActiveElement) Job() *api.Job { return a.token.describeJob() }
@@ -83,11 +80,23 @@ func (a ActiveElement) Variables() iter.Seq2[[]byte, []byte] { return a.token.va
 // Variable returns the value of one of its own variables, or nil.
 func (a ActiveElement) Variable(name string) []byte { return a.token.variables.get(name) }
 
+// scopeKey returns the key of the innermost scope around t. A compensation handler's parent is no scope.
+func (t *token) scopeKey() uint64 {
+	scope := t.parent
+	for !scope.element.IsScope() {
+		scope = scope.parent
+	}
+	return scope.key
+}
+
+// HasUserTask reports whether the element has an open user task.
+func (a ActiveElement) HasUserTask() bool { return a.token.waitFor(UserTaskWait) != nil }
+
 // Describe returns the element as the API shows it. The start time is missing, because only the
 // journal has it.
 func (a ActiveElement) Describe() *api.ElementInstance {
 	t := a.token
-	shown := &api.ElementInstance{Key: t.key, ElementId: t.element.ID, Name: t.element.Name, Type: t.element.Type}
+	shown := &api.ElementInstance{Key: t.key, ElementId: t.element.ID, Name: t.element.Name, Type: t.element.Type, ScopeKey: t.scopeKey()}
 	if i := t.incident; i != nil {
 		shown.Incident = &api.Incident{Key: i.key, Type: i.kind, Message: i.message, RaisedAt: i.raisedAt, JobKey: t.job.key}
 	}

@@ -28,6 +28,8 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		} else {
 			inst.applyResult(inst.addToken(inst.Version, e.element, &inst.root), e.destination, e.variables)
 		}
+	case startOptionsSet:
+		return inst.Version == originEvents && inst.applyStartOptions(e.variables)
 	case instanceModified:
 	case instanceMigrated:
 		return inst.applyMigration(e)

@@ -25,17 +25,17 @@ func (r *Runner) enterDecision(t *token) *failure {
 func (w *Wait) Binding() bpmn.Binding { return w.element.Decision.Binding }
 
 // Decide ends a DecisionWait, which must exist, with the result of the decision that
-// has this key. A nil decision says that there is no such version.
-func (r *Runner) Decide(inst *Instance, c Cause, waitID, key uint64, decision *dmn.Decision) []byte {
+// has this key, in the DMN file that has fileKey. A nil decision says that there is no such version.
+func (r *Runner) Decide(inst *Instance, c Cause, waitID, key, fileKey uint64, decision *dmn.Decision) []byte {
 	w := inst.mustWait(waitID)
 	t := w.token
 	id := w.Name
 	r.begin(inst, &c)
 	if result, f := r.decide(t, id, decision); f != nil {
-		r.emitAbout(t, &event{kind: decisionFailed, key: key, name: id})
+		r.emitAbout(t, &event{kind: decisionFailed, key: key, number: fileKey, name: id})
 		r.raise(t, f)
 	} else {
-		r.deliver(t, &event{kind: decisionEvaluated, key: key, name: id, variables: result})
+		r.deliver(t, &event{kind: decisionEvaluated, key: key, number: fileKey, name: id, variables: result})
 	}
 	return r.finish()
 }

@@ -17,6 +17,7 @@ func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
 	described := t.describeJob()
 	described.InstanceKey = inst.Key
 	described.BusinessId = inst.BusinessID
+	described.Tags = inst.Tags()
 	if t.held != nil {
 		// A listener also sees the result that is not written yet.
 		t = &token{parent: t}
@@ -89,6 +90,7 @@ type Summary struct {
 	StartedAt, EndedAt     int64
 	// These are the keys of the instance and of the call activity that started it, if one did.
 	Parent, ParentElement uint64
+	options               *startOptions
 }
 
 // Summary returns the instance in brief.
@@ -96,7 +98,7 @@ func (inst *Instance) Summary() Summary {
 	return Summary{
 		Version: inst.Version, DefinitionKey: inst.DefinitionKey, State: inst.State, BusinessID: inst.BusinessID,
 		StartedAt: inst.StartedAt, EndedAt: inst.EndedAt,
-		HasIncident: inst.incidents > 0, Parent: inst.Caller.Instance, ParentElement: inst.Caller.Element,
+		HasIncident: inst.incidents > 0, Parent: inst.Caller.Instance, ParentElement: inst.Caller.Element, options: inst.options,
 	}
 }
 
@@ -106,7 +108,7 @@ func (s Summary) View(key uint64) *api.View {
 	return &api.View{
 		InstanceKey: key, JournalVersion: s.Version, State: s.State, BusinessId: s.BusinessID,
 		StartedAt: s.StartedAt, EndedAt: s.EndedAt, HasIncident: s.HasIncident,
-		ParentInstanceKey: s.Parent, ParentElementInstanceKey: s.ParentElement,
+		ParentInstanceKey: s.Parent, ParentElementInstanceKey: s.ParentElement, Tags: s.options.tags(),
 	}
 }
 

@@ -92,6 +92,7 @@ const (
 	conditionFailed
 	conditionDeferred
 	conditionResumed
+	startOptionsSet
 )
 
 var eventKinds = [...]struct {
@@ -184,6 +185,7 @@ var eventKinds = [...]struct {
 	conditionFailed:     {name: "CONDITION_FAILED"},
 	conditionDeferred:   {name: "CONDITION_CHECK_DEFERRED"},
 	conditionResumed:    {name: "CONDITION_CHECK_RESUMED"},
+	startOptionsSet:     {name: "START_OPTIONS_SET"},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be
@@ -202,7 +204,7 @@ type event struct {
 	tokenKey uint64
 	// number depends on the kind. It is a start's definition key, the 1-based position of the flow
 	// that an exclusive gateway took, 1 for an incident raised while leaving an element, a caller's
-	// wait ID, a listener's stage, withoutPath or unrequested.
+	// wait ID, a listener's stage, the key of a decision's DMN file, withoutPath or unrequested.
 	number               uint64
 	dueAt                int64
 	retries              int32

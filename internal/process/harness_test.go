@@ -88,11 +88,12 @@ type harness struct {
 	t     testing.TB
 	model *bpmn.Process
 	// targets are the models to migrate to, with the definition keys from 1.
-	targets    []*bpmn.Process
-	businessID string
-	runner     *Runner
-	now        int64
-	steps      int
+	targets              []*bpmn.Process
+	businessID           string
+	tags, terminateAfter []string
+	runner               *Runner
+	now                  int64
+	steps                int
 
 	live, replayed *Instance
 	journal        []byte
@@ -145,7 +146,7 @@ func (h *harness) WaitClosed(_ *Instance, w *Wait) {
 func (h *harness) start(doc []byte, before ...string) ([]*api.Event, *Refusal) {
 	return h.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
 		inst := h.blank()
-		step, refusal := r.Start(inst, testDefinition, c, &api.Start{BusinessId: h.businessID, Variables: doc, StartBefore: before})
+		step, refusal := r.Start(inst, testDefinition, c, &api.Start{BusinessId: h.businessID, Variables: doc, StartBefore: before, Tags: h.tags, TerminateAfter: h.terminateAfter})
 		return inst, step, refusal
 	})
 }

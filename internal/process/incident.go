@@ -59,6 +59,7 @@ func (r *Runner) raised(f *failure, leaving bool) *event {
 }
 
 func (inst *Instance) applyIncident(t *token, e *event, now int64) {
+	inst.hadIncident = true
 	leaving := e.number != 0
 	if leaving {
 		inst.finish(t)

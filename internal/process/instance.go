@@ -51,7 +51,11 @@ type Instance struct {
 	Models func(definitionKey uint64) *bpmn.Process
 
 	migrations []migration
-	lastKey    uint64
+	// options is nil unless the start had any.
+	options *startOptions
+	// hadIncident stays set when the incident is over.
+	hadIncident bool
+	lastKey     uint64
 	// root is the outermost scope. Its variables outlast the execution.
 	root token
 	execution

@@ -6,6 +6,9 @@ import (
 
 // Start runs an instance without history from its none start event, or as the request instructs.
 func (r *Runner) Start(inst *Instance, definitionKey uint64, c Cause, req *api.Start) ([]byte, *Refusal) {
+	if refusal := checkStartOptions(inst.Model, req); refusal != nil {
+		return nil, refusal
+	}
 	if len(req.StartBefore) > 0 {
 		return r.startBefore(inst, definitionKey, c, req)
 	}
@@ -16,6 +19,7 @@ func (r *Runner) Start(inst *Instance, definitionKey uint64, c Cause, req *api.S
 	}
 	r.begin(inst, &c)
 	r.emit(&event{kind: instanceStarted, element: model.NoneStart, number: definitionKey, text: req.BusinessId, variables: req.Variables})
+	r.setStartOptions(req)
 	r.complete(inst.newestToken())
 	return r.finish(), nil
 }

@@ -35,6 +35,7 @@ func (r *Runner) startBefore(inst *Instance, definitionKey uint64, c Cause, req 
 	return r.withDryRun(inst, c, func(r *Runner) ([]uint64, *Refusal) {
 		root := &r.inst.root
 		r.emitAbout(root, &event{kind: instanceStarted, number: definitionKey, text: req.BusinessId, variables: req.Variables})
+		r.setStartOptions(req)
 		if refusal := r.subscribe(root, root.element.Catches); refusal != nil {
 			return nil, refusal
 		}

@@ -138,6 +138,10 @@ func wander(t testing.TB, seed uint64) *harness {
 	}
 	h := newHarness(t, version(0))
 	h.targets = []*bpmn.Process{version(0), version(1)}
+	if seed%10 == 0 {
+		h.tags = []string{"rush"}
+		h.terminateAfter = []string{"n2"}
+	}
 	if d.IntN(8) == 0 {
 		h.start(d.document(), d.elementID(h.model), d.elementID(h.model))
 	}
@@ -180,6 +184,7 @@ func FuzzRandomModels(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
 		h := wander(t, seed)
+		h.checkHistory()
 		whole := h.blank()
 		require.NoError(t, whole.Replay(h.journal))
 		require.Equal(t, h.live.Snapshot(), whole.Snapshot())

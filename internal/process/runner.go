@@ -100,6 +100,8 @@ type Runner struct {
 	brief          bool
 	// terminatedStopped is what TerminatedStopped reports.
 	terminatedStopped bool
+	// mustTerminate is set once an element has ended after which the start asked for a termination.
+	mustTerminate bool
 
 	scope  expressionScope
 	staged []event
@@ -126,6 +128,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.step = beginStep(r.step, inst.Key, c)
 	r.brief = c.Brief
 	r.terminatedStopped = false
+	r.mustTerminate = false
 	r.closings.before = inst.Version
 	inst.closings = &r.closings
 	r.conditions.begin(inst)
@@ -139,6 +142,9 @@ func (r *Runner) emit(e *event) {
 	r.step = e.append(r.step, position{inst.Key, inst.Version + 1, r.now})
 	r.work += eventWork + (len(r.step)-before)/bytesPerWork
 	r.tally[e.kind]++
+	if inst.options != nil && inst.options.terminatesAfter(e) {
+		r.mustTerminate = true
+	}
 	if !inst.apply(e, r.now) {
 		panic(fmt.Sprintf("instance %d: %s of %q does not fit version %d", inst.Key, eventKinds[e.kind].name, e.element.ID, inst.Version))
 	}
@@ -167,7 +173,7 @@ func (r *Runner) run() {
 	r.earlierWork = r.earlierWork + forgiven
 	r.work = r.work - forgiven
 	mustStop := r.host.MustStop(inst)
-	for len(inst.arrivals) > 0 || r.conditions.outstanding() || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() {
+	for !r.mustTerminate && (len(inst.arrivals) > 0 || r.conditions.outstanding() || r.inboxDue || r.inboxNeedsRoom && !inst.overfull()) {
 		switch {
 		case len(r.conditions.changes) > 0:
 			r.findAffectedConditions()
@@ -186,7 +192,10 @@ func (r *Runner) run() {
 			r.drainInbox()
 		}
 	}
-	if inst.root.children == 0 {
+	if r.mustTerminate {
+		r.empty(&inst.root, nil)
+		r.emitAbout(&inst.root, &event{kind: instanceEmptied})
+	} else if inst.root.children == 0 {
 		inst.checkDrained()
 		r.emitAbout(&inst.root, &event{kind: instanceCompleted})
 	}

@@ -30,7 +30,7 @@ func shipment(t testing.TB) *bpmn.Process {
 //
 //	model | shipment            a sketch of a model, or the example
 //	target [process=]           a sketch of the model to migrate to
-//	start [message=] [before=] [anonymous] [depth=]    with a depth, it is a child
+//	start [message=] [before=] [anonymous] [tags=] [until=] [depth=]    with a depth, it is a child
 //	assign task= [to=] [claim] | amend task= [groups=] [due=] [priority=] | task task=
 //	call at=                    what a call activity passes down
 //	rethrow at= error= [escalation]    a child's throw arrives
@@ -41,7 +41,7 @@ func shipment(t testing.TB) *bpmn.Process {
 //	judge job= [deny=] [to=] [groups=] [due=] [priority=]    completes a task listener
 //	steer job=|subprocess= [activate=] [done] [cancel]    the input is each activation's variables
 //	resolve incident= | set scope= [local] | send name= | cancel
-//	describe | job job= [fetch=]
+//	describe | flows | job job= [fetch=]
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
 		var s scenario
@@ -82,6 +82,14 @@ func (s *scenario) run(t *testing.T, d *datadriven.TestData) string {
 		u := s.live.UserTask(arg[uint64](s, "task"))
 		return showLine(u.State.String(), "assignee=", u.Assignee, "users=", strings.Join(u.CandidateUsers, "|"), "groups=", strings.Join(u.CandidateGroups, "|"),
 			"due=", u.DueDate, "followUp=", u.FollowUpDate, "priority=", u.Priority, "form=", u.FormId+u.ExternalFormReference, "headers=", string(u.CustomHeaders))
+	case "flows":
+		records, err := s.live.History(api.Search_SEQUENCE_FLOWS, [][]byte{s.journal})
+		require.NoError(t, err)
+		var ids []string
+		for _, record := range records {
+			ids = append(ids, record.Item.SequenceFlowId)
+		}
+		return strings.Join(ids, " ")
 	case "call":
 		return cmp.Or(s.passedDown[s.waitsAt()[0].ID], "nothing")
 	default:
@@ -106,6 +114,8 @@ func (s *scenario) step(doc []byte) ([]*api.Event, *Refusal) {
 	if s.d.HasArg("anonymous") {
 		s.businessID = ""
 	}
+	s.tags = arg[[]string](s, "tags")
+	s.terminateAfter = arg[[]string](s, "until")
 	if s.d.HasArg("depth") {
 		return s.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
 			inst := s.blank()

@@ -19,7 +19,8 @@ func (inst *Instance) Snapshot() []byte {
 // appendState appends the state with some of its tokens and waits. pages is nil for a snapshot.
 func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, pages *pageWriter) []byte {
 	b = appendNumbers(b, formatVersion, inst.DefinitionKey, inst.Version, uint64(inst.State),
-		uint64(inst.StartedAt), uint64(inst.EndedAt), inst.lastKey^inst.Key)
+		uint64(inst.StartedAt), uint64(inst.EndedAt), inst.lastKey^inst.Key, bit(inst.hadIncident))
+	b = appendBytes(b, inst.options.encode())
 	b = appendBytes(appendBytes(appendBytes(b, inst.BusinessID), inst.StartMessage), inst.StartCorrelationKey)
 	b = inst.root.appendScope(b, pages)
 
@@ -147,6 +148,10 @@ func (r *restorer) instance() {
 	inst.StartedAt = int64(r.uint())
 	inst.EndedAt = int64(r.uint())
 	inst.lastKey = r.uint() ^ inst.Key
+	inst.hadIncident = r.uint() != 0
+	if options := r.bytes(); options != nil && !inst.applyStartOptions(options) {
+		r.fail()
+	}
 	inst.BusinessID = r.string()
 	inst.StartMessage = r.string()
 	inst.StartCorrelationKey = r.string()

@@ -44,15 +44,16 @@ func (dt *decisionTasks) decide(m *record.Decide, files []uint64) (postponed boo
 	if i == nil || i.Wait(m.Wait) == nil {
 		return false
 	}
-	var key uint64
+	var key, fileKey uint64
 	var decision *dmn.Decision
 	if id := i.Wait(m.Wait).Name; len(files) > 0 {
 		f := dt.models.dmnFile(files[0])
-		key = f.keys[id]
+		fileKey = files[0]
+		key = f.deployed[id].GetKey()
 		decision = f.Decision(id)
 	}
 	since := dt.runner.Work()
-	dt.instances.record(i, dt.runner.Decide(i.Instance, process.Cause{Time: dt.meta.Now}, m.Wait, key, decision))
+	dt.instances.record(i, dt.runner.Decide(i.Instance, process.Cause{Time: dt.meta.Now}, m.Wait, key, fileKey, decision))
 	dt.work += dt.runner.Work() - since
 	return false
 }

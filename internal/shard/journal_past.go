@@ -12,6 +12,32 @@ import (
 // The shard's writes wait meanwhile.
 const maxPastBytes = 1 << 20
 
+// The longest journal that History replays. The shard's writes wait meanwhile, for up to about 10 ms.
+const maxHistoryEvents, maxHistoryBytes = 50_000, 4 << 20
+
+// History returns all the items of one kind that the instance has had, in the order of a search. ok is false
+// if its journal is too long for that.
+func (k Kept) History(kind api.Search_Kind) (_ []*process.Record, ok bool) {
+	if k.Version > maxHistoryEvents {
+		return nil, false
+	}
+	var chunks [][]byte
+	room := maxHistoryBytes - len(k.stored.tail())
+	if k.stored.head.chunked > 0 {
+		k.shard.instances.chunks(k.Key, 1, func(_ uint64, steps []byte) bool {
+			chunks = append(chunks, steps)
+			room -= len(steps)
+			return room >= 0
+		})
+	}
+	if room < 0 {
+		return nil, false
+	}
+	records, err := k.Instance.History(kind, append(chunks, bytes.Clone(k.stored.tail())))
+	rows.Check(err)
+	return records, true
+}
+
 // past replays an instance's journal up to a version, which may lie inside a step.
 func (it *instanceTable) past(i *instance, version uint64) (*process.Instance, *api.Response) {
 	if version > i.Version {

@@ -103,7 +103,8 @@ func (mt *modelTable) process(key uint64) *model {
 // A dmnFile is a DMN file that the shard has logged.
 type dmnFile struct {
 	*dmn.Graph
-	keys map[string]uint64
+	// deployed has the versions of its decisions by id.
+	deployed map[string]*api.Decision
 }
 
 // dmnFile returns nil if the key is not that of a logged DMN file.
@@ -117,9 +118,9 @@ func (mt *modelTable) dmnFile(key uint64) *dmnFile {
 	}
 	graph, err := dmn.Parse(row.Requirements.ResourceName, row.Xml)
 	rows.Check(err)
-	f := &dmnFile{graph, map[string]uint64{}}
+	f := &dmnFile{graph, map[string]*api.Decision{}}
 	for _, d := range row.Decisions {
-		f.keys[d.Id] = d.Key
+		f.deployed[d.Id] = d
 	}
 	mt.parsed.recent.Put(key, parsedModel{dmnFile: f}, parsedDMNFactor*len(row.Xml))
 	return f

@@ -21,6 +21,8 @@ const (
 	costOfFold = 15 * time.Microsecond
 	// costOfEvent is for decoding one.
 	costOfEvent = time.Microsecond
+	// costOfReplayedEvent is for folding one, and recording what it did.
+	costOfReplayedEvent = 300 * time.Nanosecond
 	// costOfLoadedByte is for bringing a byte into memory, and decoding it.
 	costOfLoadedByte = 2 * time.Nanosecond
 )

@@ -24,6 +24,8 @@ func ofOwner(inst *process.Instance) search.Facts {
 				return c.Texts()
 			}
 			return c.Texts(inst.BusinessID)
+		case api.FieldTags:
+			return c.Texts(inst.Tags()...)
 		}
 		return search.Unknown
 	}
@@ -56,6 +58,8 @@ func ofInstance(inst *process.Instance) search.Facts {
 			return c.Truth(inst.Summary().HasIncident)
 		case api.FieldParentKey:
 			return c.Optional(int64(inst.Caller.Instance))
+		case api.FieldParentElementKey:
+			return c.Optional(int64(inst.Caller.Element))
 		case api.FieldElementID:
 			return c.Texts(each(func(a process.ActiveElement) string { return a.Element().ID })...)
 		case api.FieldErrorMessage:
@@ -85,12 +89,45 @@ func ofElement(e *bpmn.Element) search.Facts {
 	}
 }
 
-// ofElementInstance leaves out the state, which the gateway has checked.
+func ofElementID(id string) search.Facts {
+	return func(c search.Condition) search.Verdict {
+		if c.Field == api.FieldElementID {
+			return c.Texts(id)
+		}
+		return search.Unknown
+	}
+}
+
+func ofState(item *api.Item) search.Facts {
+	return func(c search.Condition) search.Verdict {
+		switch c.Field {
+		case api.FieldState, api.FieldSubscriptionState:
+			return c.Texts(item.State)
+		case api.FieldEndDate, api.FieldEndTime, api.FieldCompletionDate, api.FieldEvaluationDate:
+			return c.Optional(item.EndedAt)
+		}
+		return search.Unknown
+	}
+}
+
+// ofElementInstance knows the start time only if that is set.
 func ofElementInstance(e *api.ElementInstance) search.Facts {
 	return func(c search.Condition) search.Verdict {
 		switch c.Field {
 		case api.FieldElementInstanceKey:
 			return c.Optional(int64(e.Key))
+		case api.FieldElementScopeKey:
+			return c.Number(int64(e.ScopeKey))
+		case api.FieldElementID:
+			return c.Texts(e.ElementId)
+		case api.FieldElementName:
+			return c.Texts(cmp.Or(e.Name, e.ElementId))
+		case api.FieldType:
+			return c.Texts(e.Type)
+		case api.FieldStartDate:
+			if e.StartedAt != 0 {
+				return c.Number(e.StartedAt)
+			}
 		case api.FieldHasIncident:
 			return c.Truth(e.Incident != nil)
 		case api.FieldIncidentKey:
@@ -122,12 +159,14 @@ func ofVariable(v *api.Variable) search.Facts {
 	}
 }
 
-// ofWait returns the facts of a job or of a message subscription.
+// ofWait returns the facts of a job, a message subscription or a correlation.
 func ofWait(w *api.Wait) search.Facts {
 	return func(c search.Condition) search.Verdict {
 		switch c.Field {
-		case api.FieldJobKey:
+		case api.FieldJobKey, api.FieldMessageKey:
 			return c.Number(int64(w.Key))
+		case api.FieldLastUpdateTime, api.FieldLastUpdatedDate, api.FieldCorrelationTime:
+			return c.Number(w.Since)
 		case api.FieldType, api.FieldMessageName:
 			return c.Texts(w.Name)
 		case api.FieldCorrelationKey:
@@ -138,6 +177,67 @@ func ofWait(w *api.Wait) search.Facts {
 			return c.Texts(w.ElementId)
 		case api.FieldElementInstanceKey:
 			return c.Optional(int64(w.ElementInstanceKey))
+		}
+		return search.Unknown
+	}
+}
+
+// ofJob takes a nil progress for a job whose journal is too long to read.
+func ofJob(job *api.Job, progress *api.JobProgress) search.Facts {
+	return func(c search.Condition) search.Verdict {
+		switch c.Field {
+		case api.FieldKind:
+			return c.Texts(job.Kind.String())
+		case api.FieldListenerEvent:
+			return c.Texts(job.ListenerEvent.String())
+		case api.FieldCreationTime:
+			return c.Optional(progress.GetCreatedAt())
+		case api.FieldErrorCode:
+			return c.Texts(progress.GetErrorCode())
+		case api.FieldErrorMessage:
+			return c.Texts(progress.GetErrorMessage())
+		case api.FieldHasFailed:
+			return c.Truth(progress.GetFailedWithRetriesLeft())
+		case api.FieldIsDenied:
+			return c.Truth(progress.GetDenied())
+		case api.FieldDeniedReason:
+			return c.Texts(progress.GetDeniedReason())
+		}
+		return search.Unknown
+	}
+}
+
+func ofDecisionInstance(item *api.Item) search.Facts {
+	d := item.Decision
+	return func(c search.Condition) search.Verdict {
+		switch c.Field {
+		case api.FieldDecisionID:
+			return c.Texts(d.Id)
+		case api.FieldDecisionKey, api.FieldRootDecisionKey:
+			return c.Number(int64(d.Key))
+		case api.FieldDecisionName:
+			return c.Texts(d.Name)
+		case api.FieldDecisionVersion:
+			return c.Number(int64(d.Version))
+		case api.FieldRequirementsKey:
+			return c.Number(int64(d.RequirementsKey))
+		case api.FieldDecisionType:
+			return c.Texts(item.DecisionInstance.Type)
+		case api.FieldEvaluationFailure:
+			return c.Texts(item.DecisionInstance.Failure)
+		}
+		return search.Unknown
+	}
+}
+
+// ofTaskVariables returns the variables of a task's instance as they are now, and those of the task's own scope.
+func ofTaskVariables(inst *process.Instance, task process.ActiveElement) search.Facts {
+	return func(c search.Condition) search.Verdict {
+		switch c.Field {
+		case api.FieldInstanceVariables:
+			return c.Texts(string(inst.Root().Variable(c.Variable)))
+		case api.FieldLocalVariables:
+			return c.Texts(string(task.Variable(c.Variable)))
 		}
 		return search.Unknown
 	}

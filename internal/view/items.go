@@ -34,11 +34,15 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 			item.Instance = summary
 			return yield(item)
 		}
-		if s.req.Ended {
-			if s.hasEndedMatch(kept) {
-				emit(new(api.Item), 0, "")
+		// Only the journal has a job's failures, so even a search for open jobs reads it.
+		if s.past || s.req.Kind == api.Search_JOBS {
+			if records, ok := s.history(kept); ok {
+				s.records(kept, records, emit)
+				return
 			}
-			return
+			if s.past {
+				s.notePartial(kept)
+			}
 		}
 		switch s.req.Kind {
 		case api.Search_INSTANCES:
@@ -46,7 +50,7 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 				emit(new(api.Item), 0, "")
 			}
 		case api.Search_VARIABLES:
-			s.variables(kept, kept.Scopes(), nil, emit)
+			s.variables(kept, s.scopes(kept), nil, emit)
 		case api.Search_TASK_VARIABLES, api.Search_EFFECTIVE_TASK_VARIABLES:
 			s.taskVariables(kept, emit)
 		case api.Search_JOBS:
@@ -55,7 +59,7 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 			s.waits(kept, process.MessageWait, emit)
 		case api.Search_USER_TASKS:
 			s.userTasks(kept, emit)
-		default:
+		case api.Search_ELEMENTS, api.Search_INCIDENTS:
 			s.elements(kept, emit)
 		}
 	}
@@ -72,6 +76,25 @@ func (s *Search) passed(kept shard.Kept, rank uint64) bool {
 	return s.req.From.GetKey() == kept.Key && rank < s.req.From.Rank
 }
 
+// admitsItem is admits for an item that is neither an instance nor a variable. holder is needed only for a user task.
+func (s *Search) admitsItem(kept shard.Kept, item *api.Item, holder process.ActiveElement) bool {
+	switch {
+	case item.DecisionInstance != nil:
+		return s.admits(ofState(item), ofDecisionInstance(item), ofElementInstance(item.Element))
+	case item.Element != nil:
+		return s.admits(ofState(item), ofElementInstance(item.Element))
+	case item.UserTask != nil:
+		item.UserTask.Definition = kept.Definition()
+		item.UserTask.Tags = kept.Tags()
+		return s.admits(ofState(item), ofUserTask(item.UserTask), ofTaskVariables(kept.Instance, holder))
+	case item.Job != nil:
+		return s.admits(ofState(item), ofWait(item.Wait), ofJob(item.Job, item.JobProgress))
+	case item.Wait != nil:
+		return s.admits(ofState(item), ofWait(item.Wait))
+	}
+	return true
+}
+
 func (s *Search) elements(kept shard.Kept, emit emitter) {
 	for active := range kept.ActiveElements() {
 		if s.passed(kept, active.Version()) || s.req.Kind == api.Search_INCIDENTS && !active.HasIncident() {
@@ -80,30 +103,32 @@ func (s *Search) elements(kept shard.Kept, emit emitter) {
 		if s.pauseBefore(kept, active.Version()) {
 			return
 		}
-		shown := active.Describe()
-		if !s.admits(ofElement(active.Element()), ofElementInstance(shown)) {
+		item := &api.Item{Element: active.Describe(), State: "ACTIVE"}
+		if !s.admitsItem(kept, item, active) {
 			continue
 		}
+		name := ""
 		if s.req.Kind == api.Search_ELEMENTS {
-			s.chargeReads(s.view.shard, func() { shown.StartedAt = kept.Events(active.Version(), 1)[0].Time })
+			s.chargeReads(s.view.shard, func() { item.Element.StartedAt = kept.Events(active.Version(), 1)[0].Time })
+		} else {
+			name = process.IncidentName(item.Element.Incident.Key)
 		}
-		if s.admits(ofTimes(shown.StartedAt, 0)) && !emit(&api.Item{Element: shown}, active.Version(), "") {
+		if s.admits(ofElementInstance(item.Element)) && !emit(item, active.Version(), name) {
 			return
 		}
 	}
 }
 
 func (s *Search) userTasks(kept shard.Kept, emit emitter) {
-	for w := range kept.Waits() {
-		if w.Kind != process.UserTaskWait || s.passed(kept, w.ID) {
+	for active := range kept.ActiveElements() {
+		if !active.HasUserTask() || s.passed(kept, active.Version()) {
 			continue
 		}
-		if s.pauseBefore(kept, w.ID) {
+		if s.pauseBefore(kept, active.Version()) {
 			return
 		}
-		task := kept.UserTask(w.Holder().Key())
-		task.Definition = kept.Definition()
-		if s.admits(ofUserTask(task)) && !emit(&api.Item{UserTask: task}, w.ID, "") {
+		item := process.ItemOfTask(kept.UserTask(active.Key()))
+		if s.admitsItem(kept, item, active) && !emit(item, active.Version(), "") {
 			return
 		}
 	}
@@ -118,17 +143,12 @@ func (s *Search) waits(kept shard.Kept, kind process.WaitKind, emit emitter) {
 		if s.pauseBefore(kept, w.ID) {
 			return
 		}
-		item := &api.Item{Wait: &api.Wait{
-			ElementId: w.Element().ID, ElementInstanceKey: w.Holder().Key(), Since: w.OpenedAt,
-			Key: w.JobKey, Name: w.Name, CorrelationKey: w.CorrelationKey, Retries: w.Holder().Retries(),
-		}}
-		if !s.admits(ofWait(item.Wait)) {
-			continue
-		}
+		item := process.ItemOfWait(w)
 		if kind == process.JobWait {
 			item.Job = w.Holder().Job()
+			s.Charge(costOfLoadedByte * time.Duration(len(item.Job.CustomHeaders)))
 		}
-		if !emit(item, w.ID, "") {
+		if s.admitsItem(kept, item, w.Holder()) && !emit(item, w.ID, "") {
 			return
 		}
 	}

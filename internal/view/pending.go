@@ -86,6 +86,9 @@ func (b *batch) appendEntry(inst *process.Instance) {
 	if inst.Summary().HasIncident {
 		add(index.HasIncident, 0)
 	}
+	if inst.IsIrregular() {
+		add(index.Irregular, 0)
+	}
 	inst.CountFacts(func(fact process.Fact, count int) {
 		term := termFor(fact, inst.DefinitionKey)
 		for range count {

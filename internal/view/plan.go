@@ -38,6 +38,8 @@ func (v *View) clauses(kind api.Search_Kind, f search.Filter) []clause {
 		// A job's type is not the type of its element, which is what the index knows.
 		withoutType := slices.DeleteFunc(slices.Clone(f), func(c search.Condition) bool { return c.Field == api.FieldType })
 		return v.clause(kind, index.Element, withoutType).narrowed(func(term index.Term) bool { return v.element(term).MayHaveJob() })
+	case api.Search_DECISION_INSTANCES: // The filter admits none of their states.
+		return []clause{{}}
 	case api.Search_MESSAGE_SUBSCRIPTIONS:
 		return v.clause(kind, index.State, f).narrowed(func(term index.Term) bool { return api.State(term.Value()) == api.State_ACTIVE })
 	}
@@ -78,6 +80,8 @@ func withoutIncident(c search.Condition) search.Verdict {
 		return c.Truth(false)
 	case api.FieldErrorMessage:
 		return c.Texts()
+	case api.FieldIncidentKey:
+		return c.Optional(0)
 	}
 	return search.Unknown
 }
@@ -85,7 +89,7 @@ func withoutIncident(c search.Condition) search.Verdict {
 // clause gathers the terms of a kind that do not rule a filter out.
 func (v *View) clause(kind api.Search_Kind, of index.Kind, f search.Filter) clause {
 	c := clause{decisive: true}
-	for _, count := range v.serving.Counts(index.NewTerm(of, 0, 0), index.NewTerm(of+1, 0, 0)) {
+	for _, count := range v.countsOf(of) {
 		verdict := f.Judge(search.OfDefinition(v.shard.Definition(count.Term.Definition())), v.ofTerm(kind, count.Term))
 		if verdict != search.Fails {
 			c.terms = append(c.terms, count.Term)
@@ -101,8 +105,10 @@ func (v *View) clause(kind api.Search_Kind, of index.Kind, f search.Filter) clau
 func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 	return func(c search.Condition) search.Verdict {
 		switch of := term.Kind(); {
+		case c.Field == api.FieldState && of == index.Task && v.element(term).Listeners != nil:
+			return search.Unknown // The task may be waiting for its listeners.
 		case c.Field == api.FieldState && kind != api.Search_INSTANCES:
-			return c.Texts(api.OnlyState[kind])
+			return c.Texts(api.States[kind].Current[0])
 		case c.Field == api.FieldState && of == index.State:
 			return c.Texts(api.State(term.Value()).String())
 		case c.Field == api.FieldState:

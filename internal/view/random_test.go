@@ -101,6 +101,14 @@ func timesAt(i *api.Instance, elements ...string) (times int) {
 	return times
 }
 
+func (w *walk) countEvents(i *api.Instance, eventType string, elements ...string) (n int) {
+	read := &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: i.Summary.InstanceKey}}
+	for _, e := range w.shard.Read(&api.Request{Op: read}, w.now).GetJournal().Events {
+		n += once(e.Type == eventType && slices.Contains(elements, e.ElementId))
+	}
+	return n
+}
+
 func once(truth bool) int { return map[bool]int{true: 1}[truth] }
 
 // A question is a search, and how many items it should find in an instance.
@@ -115,6 +123,7 @@ func (w *walk) questions(moment int64) []question {
 	filter := func(conditions ...*api.Condition) []*api.Condition { return conditions }
 	size := is(api.FieldVariables, "7")
 	size.Variable = "size"
+	active := is(api.FieldState, "ACTIVE")
 	return []question{
 		{instances, nil, func(*api.Instance) int { return 1 }},
 		{instances, filter(is(api.FieldProcessID, "order"), is(api.FieldState, "ACTIVE")), func(i *api.Instance) int {
@@ -139,8 +148,14 @@ func (w *walk) questions(moment int64) []question {
 			return once(strings.HasSuffix(id[:len(id)-1], "7"))
 		}},
 		{instances, filter(size), func(i *api.Instance) int { return once(string(i.Variables) == `{"size":7}`) }},
-		{api.Search_INCIDENTS, nil, func(i *api.Instance) int { return len(waitsOf(i, "INCIDENT")) }},
-		{api.Search_ELEMENTS, filter(is(api.FieldType, "SEND_TASK")), func(i *api.Instance) int { return timesAt(i, "label") }},
+		{api.Search_INCIDENTS, filter(active), func(i *api.Instance) int { return len(waitsOf(i, "INCIDENT")) }},
+		{api.Search_INCIDENTS, nil, func(i *api.Instance) int { return w.countEvents(i, "INCIDENT_RAISED", "pack", "label") }},
+		{api.Search_ELEMENTS, filter(is(api.FieldType, "SEND_TASK"), is(api.FieldState, "COMPLETED")), func(i *api.Instance) int {
+			return w.countEvents(i, "ELEMENT_COMPLETED", "label")
+		}},
+		{api.Search_JOBS, filter(is(api.FieldType, "pack")), func(i *api.Instance) int { return w.countEvents(i, "JOB_CREATED", "pack") }},
+		{api.Search_JOBS, filter(is(api.FieldState, "CREATED")), func(i *api.Instance) int { return len(waitsOf(i, "JOB")) }},
+		{api.Search_ELEMENTS, filter(is(api.FieldType, "SEND_TASK"), active), func(i *api.Instance) int { return timesAt(i, "label") }},
 		{api.Search_ELEMENTS, filter(is(api.FieldHasIncident, true)), func(i *api.Instance) int { return len(waitsOf(i, "INCIDENT")) }},
 		{api.Search_VARIABLES, filter(is(api.FieldValue, "7")), func(i *api.Instance) int { return once(string(i.Variables) == `{"size":7}`) }},
 	}

@@ -28,6 +28,8 @@ type Search struct {
 	req       *api.Search
 	firstPage bool
 	filter    search.Filter
+	// past says that the filter admits items that have ended.
+	past bool
 
 	// A look-up names its instances by key or business id. unresolved has the keys that have yet to be
 	// traced to their instances.
@@ -43,16 +45,16 @@ type Search struct {
 	loadedAt time.Duration
 	paused   bool
 
-	found     *api.Found
-	counted   bool
-	bytes     int
-	totalCost time.Duration
+	found   *api.Found
+	counted bool
+	bytes   int
 }
 
 // Search prepares a search.
 func (v *View) Search(req *api.Search) *Search {
 	s := &Search{view: v, req: proto.CloneOf(req), firstPage: req.From == nil}
 	s.filter = search.NewMeteredFilter(s.req.Conditions, &s.Meter)
+	s.past = wantsPast(req.Kind, search.NewFilter(req.Conditions))
 	s.lookUp = s.findNamed()
 	s.sortInstances()
 	return s
@@ -106,8 +108,7 @@ func (s *Search) Step() (done bool) {
 	} else {
 		s.stepThroughIndex()
 	}
-	s.totalCost += s.Spent
-	return s.TooCostly() || s.Begun() && (s.over() || s.req.Ended && s.totalCost >= maxEndedCost)
+	return s.TooCostly() || s.Begun() && s.over()
 }
 
 // TooCostly reports whether the last step gave up trying the filter. The search then has no page.
@@ -161,8 +162,8 @@ func (s *Search) stepThroughIndex() {
 }
 
 func (s *Search) clauses() []clause {
-	if s.req.Ended {
-		return []clause{s.view.endedClause(s.req.Kind, s.filter)}
+	if s.past {
+		return []clause{s.view.pastClause(s.req.Kind, s.filter)}
 	}
 	return s.view.clauses(s.req.Kind, s.filter)
 }

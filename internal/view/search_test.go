@@ -65,6 +65,19 @@ func TestARareInstanceIsFoundInOneStep(t *testing.T) {
 	require.Equal(t, []uint64{stuck}, instancesOf(s.Found().Items))
 }
 
+func TestARareIncidentThatIsOverIsFoundInOneStep(t *testing.T) {
+	f := newFixture(t)
+	stuck := f.startOrders(5000)[3000]
+	f.fail(f.jobs(stuck)[0], "")
+	f.cancel(stuck)
+	f.Follow()
+	s := f.Search(&api.Search{Kind: api.Search_INCIDENTS, Limit: 10})
+	require.True(t, s.Step())
+	require.Less(t, s.Cost(), 5*costOfFold)
+	require.Equal(t, []uint64{stuck}, instancesOf(s.Found().Items))
+	require.Equal(t, "RESOLVED", s.Found().Items[0].State)
+}
+
 func TestTheItemsOfAMultiInstanceAreCountedAndPaged(t *testing.T) {
 	f := newFixture(t)
 	const review, items = 3, 3 * maxEagerBreadth
@@ -81,7 +94,7 @@ func TestTheItemsOfAMultiInstanceAreCountedAndPaged(t *testing.T) {
 	require.Empty(t, f.find(api.Search_USER_TASKS, where(api.FieldDueDate, api.Condition_PRESENT)))
 
 	var assignees []string
-	for req := (&api.Search{Kind: api.Search_USER_TASKS, Limit: 7}); len(assignees) < items; {
+	for req := (&api.Search{Kind: api.Search_USER_TASKS, Conditions: []*api.Condition{is(api.FieldState, "CREATED")}, Limit: 7}); len(assignees) < items; {
 		found := f.page(req)
 		require.Equal(t, []any{uint64(items), true}, []any{found.Total, found.Exact})
 		for _, item := range found.Items {

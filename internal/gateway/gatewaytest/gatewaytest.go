@@ -86,7 +86,7 @@ func Sample(req *api.Request) *api.Response {
 		}}}}
 	case *api.Request_GetView:
 		resp.Result = &api.Response_View{View: view}
-	case *api.Request_Search, *api.Request_Count, *api.Request_GetDefinition, *api.Request_ReadFeed:
+	case *api.Request_Search, *api.Request_Count, *api.Request_GetDefinition, *api.Request_ReadFeed, *api.Request_EvaluateExpression:
 		return sampleOfViews(req, view)
 	case *api.Request_GetInstance:
 		waits := []*api.Wait{{Kind: "TIMER", ElementId: "hold", ElementInstanceKey: 6, Since: Time, DueAt: Time + 1000}}

@@ -1,6 +1,15 @@
 package gatewaytest
 
-import "github.com/millrace-io/millrace/internal/schema/api"
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+func stateOf(kind api.Search_Kind) string {
+	states := api.States[kind]
+	return slices.Concat(states.Current, states.Past, []string{""})[0]
+}
 
 // sampleOfViews answers as if one of two shards were missing.
 func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
@@ -15,6 +24,8 @@ func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
 			}},
 			Hours: []*api.HourCount{{Hour: Time - 50, Timers: 7}}, Coverage: coverage,
 		}}}
+	case req.GetEvaluateExpression() != nil:
+		return &api.Response{Result: &api.Response_ExpressionResult{ExpressionResult: &api.ExpressionResult{Value: []byte("null"), MissingVariables: []string{"fee"}}}}
 	case req.GetReadFeed() != nil:
 		return &api.Response{Result: &api.Response_Feed{Feed: &api.Feed{
 			Steps: []*api.FeedStep{{InstanceKey: Key, Definition: instance.Definition, Events: journalPage(2, nil).Events}},
@@ -23,7 +34,9 @@ func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
 	}
 	place := &api.Place{StartedAt: Time, Key: Key}
 	found := &api.Found{Total: 1, Exact: true, Coverage: coverage, Items: []*api.Item{{
-		Place: place, Instance: instance, Xml: []byte("<definitions/>\n"),
+		State: stateOf(req.GetSearch().GetKind()), SequenceFlowId: "to-book",
+		DecisionInstance: &api.DecisionInstance{Version: 4, Type: "DECISION_TABLE", Result: []byte(`"green"`)},
+		Place:            place, Instance: instance, Xml: []byte("<definitions/>\n"),
 		Element: &api.ElementInstance{
 			Key: 6, ElementId: "book", Name: "Book", Type: "SERVICE_TASK", StartedAt: Time,
 			Incident: &api.Incident{Key: 5, Type: "JOB_NO_RETRIES", Message: "no ship", RaisedAt: Time, JobKey: 7},
@@ -36,6 +49,9 @@ func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
 	if req.GetSearch().GetLimit() == 1 && req.GetSearch().From == nil {
 		found.Next = place
 		found.Exact = false
+	}
+	if req.GetSearch().GetKind() == api.Search_SEQUENCE_FLOWS { // That asks one shard only.
+		coverage.MissingShards = nil
 	}
 	response := &api.Response{Result: &api.Response_Found{Found: found}}
 	if req.GetSearch().GetKind().InCatalog() {

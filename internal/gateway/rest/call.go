@@ -28,6 +28,8 @@ type call struct {
 	r       *http.Request
 	backend api.Backend
 	problem *Problem
+	// arrangement is nil unless the call is a search that this gateway has to sort or to skip in.
+	arrangement *arrangement
 }
 
 func (c *call) fail(code api.Code, format string, args ...any) {

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"fmt"
 	"net/http"
 	"reflect"
 	"slices"
@@ -39,7 +40,7 @@ func (c *call) ask(req *api.Request) *api.Response {
 	if c.problem != nil {
 		return nil
 	}
-	resp := c.submit(req)
+	resp := c.answer(req)
 	if resp.Code != api.Code_OK {
 		c.problem = problemOf(resp)
 		return nil
@@ -66,9 +67,6 @@ func (c *call) keyIs(field string) *api.Condition {
 // findOne searches for the item whose key is in the path. what names it for a refusal.
 func findOne[Reply any](c *call, kind api.Search_Kind, keyField, what string, convert func(*api.Item) Reply) *Reply {
 	op := &api.Search{Kind: kind, Conditions: []*api.Condition{c.keyIs(keyField)}}
-	if state, ok := api.OnlyState[kind]; ok {
-		op.Conditions = append(op.Conditions, &api.Condition{Field: api.FieldState, Operands: []*api.Operand{{Text: state}}})
-	}
 	found := c.ask(&api.Request{Op: &api.Request_Search{Search: op}}).GetFound()
 	switch {
 	case len(found.GetItems()) > 0:
@@ -78,17 +76,17 @@ func findOne[Reply any](c *call, kind api.Search_Kind, keyField, what string, co
 	case kind.InCatalog():
 		c.fail(api.Code_NOT_FOUND, "there is no %s with this key: a search lists them", what)
 	default:
-		c.fail(api.Code_NOT_FOUND, "there is no %s with this key: one that has ended is only in its instance's journal", what)
+		c.fail(api.Code_NOT_FOUND, "there is no %s with this key: it never existed, or its instance is no longer kept", what)
 	}
 	return nil
 }
 
 func readIncident(c *call, _ *noBody) *Incident {
-	return findOne(c, api.Search_INCIDENTS, api.FieldIncidentKey, "open incident", incidentOf)
+	return findOne(c, api.Search_INCIDENTS, api.FieldIncidentKey, "incident", incidentOf)
 }
 
 func readElement(c *call, _ *noBody) *ElementInstance {
-	return findOne(c, api.Search_ELEMENTS, api.FieldElementInstanceKey, "active element", elementOf)
+	return findOne(c, api.Search_ELEMENTS, api.FieldElementInstanceKey, "element instance", elementOf)
 }
 
 func readDecision(c *call, _ *noBody) *DecisionDefinition {
@@ -124,6 +122,33 @@ func searchTaskVariables(kind api.Search_Kind) func(*call, *taskVariableSearch) 
 		}
 		return new(variablePageOf(resp))
 	}
+}
+
+// A SequenceFlow is a flow that an instance has taken at least once.
+type SequenceFlow struct {
+	SequenceFlowID string `json:"sequenceFlowId" doc:"The instance's key and the flow's id."`
+	ElementID      string `json:"elementId"`
+	Owner
+}
+
+// SequenceFlows are all those of one instance, in the order in which they were first taken.
+type SequenceFlows struct {
+	Items []SequenceFlow `json:"items"`
+}
+
+func readSequenceFlows(c *call, _ *noBody) *SequenceFlows {
+	if c.ask(getView(c)) == nil {
+		return nil
+	}
+	resp := c.gather(&api.Search{Kind: api.Search_SEQUENCE_FLOWS, Conditions: []*api.Condition{c.keyIs(api.FieldInstanceKey)}}, maxGatheredItems+1)
+	if resp.Code != api.Code_OK {
+		c.problem = problemOf(resp)
+	} else if len(resp.GetFound().Coverage.GetMissingShards()) > 0 {
+		c.fail(api.Code_UNAVAILABLE, "the shard of this key did not answer in time: try again")
+	}
+	return &SequenceFlows{list(resp.GetFound().GetItems(), func(item *api.Item) SequenceFlow {
+		return SequenceFlow{fmt.Sprintf("%d_%s", item.Instance.InstanceKey, item.SequenceFlowId), item.SequenceFlowId, ownerOf(item.Instance)}
+	})}
 }
 
 // A Caller is one instance in a chain of call activities.

@@ -14,32 +14,36 @@ import (
 // A filter has the members that api.Fields lists for its kind of search. Each kind
 // has a type of its own, by which the OpenAPI document finds them.
 type (
-	filter             = map[string]json.RawMessage
-	instanceFilter     filter
-	definitionFilter   filter
-	incidentFilter     filter
-	elementFilter      filter
-	variableFilter     filter
-	userTaskFilter     filter
-	decisionFilter     filter
-	requirementsFilter filter
-	jobFilter          filter
-	subscriptionFilter filter
-	taskVariableFilter filter
+	filter                 = map[string]json.RawMessage
+	instanceFilter         filter
+	definitionFilter       filter
+	incidentFilter         filter
+	elementFilter          filter
+	variableFilter         filter
+	userTaskFilter         filter
+	decisionFilter         filter
+	requirementsFilter     filter
+	jobFilter              filter
+	subscriptionFilter     filter
+	taskVariableFilter     filter
+	correlationFilter      filter
+	decisionInstanceFilter filter
 )
 
 var filterKinds = map[reflect.Type]api.Search_Kind{
-	reflect.TypeFor[instanceFilter]():     api.Search_INSTANCES,
-	reflect.TypeFor[definitionFilter]():   api.Search_DEFINITIONS,
-	reflect.TypeFor[incidentFilter]():     api.Search_INCIDENTS,
-	reflect.TypeFor[elementFilter]():      api.Search_ELEMENTS,
-	reflect.TypeFor[variableFilter]():     api.Search_VARIABLES,
-	reflect.TypeFor[userTaskFilter]():     api.Search_USER_TASKS,
-	reflect.TypeFor[decisionFilter]():     api.Search_DECISIONS,
-	reflect.TypeFor[requirementsFilter](): api.Search_REQUIREMENTS,
-	reflect.TypeFor[jobFilter]():          api.Search_JOBS,
-	reflect.TypeFor[subscriptionFilter](): api.Search_MESSAGE_SUBSCRIPTIONS,
-	reflect.TypeFor[taskVariableFilter](): api.Search_TASK_VARIABLES,
+	reflect.TypeFor[instanceFilter]():         api.Search_INSTANCES,
+	reflect.TypeFor[definitionFilter]():       api.Search_DEFINITIONS,
+	reflect.TypeFor[incidentFilter]():         api.Search_INCIDENTS,
+	reflect.TypeFor[elementFilter]():          api.Search_ELEMENTS,
+	reflect.TypeFor[variableFilter]():         api.Search_VARIABLES,
+	reflect.TypeFor[userTaskFilter]():         api.Search_USER_TASKS,
+	reflect.TypeFor[decisionFilter]():         api.Search_DECISIONS,
+	reflect.TypeFor[requirementsFilter]():     api.Search_REQUIREMENTS,
+	reflect.TypeFor[jobFilter]():              api.Search_JOBS,
+	reflect.TypeFor[subscriptionFilter]():     api.Search_MESSAGE_SUBSCRIPTIONS,
+	reflect.TypeFor[taskVariableFilter]():     api.Search_TASK_VARIABLES,
+	reflect.TypeFor[correlationFilter]():      api.Search_CORRELATIONS,
+	reflect.TypeFor[decisionInstanceFilter](): api.Search_DECISION_INSTANCES,
 }
 
 var operators = map[string]api.Condition_Operator{
@@ -59,8 +63,10 @@ func (c *call) conditions(kind api.Search_Kind, f filter) (all []*api.Condition)
 		case unset(f[field]):
 		case datatype == 0:
 			c.invalid("this search cannot filter by %.40q: leave it out", field)
-		case field == api.FieldVariables:
-			all = append(all, c.variableConditions(f[field])...)
+		case api.FiltersVariables(field):
+			all = append(all, c.variableConditions(field, f[field])...)
+		case field == api.FieldTags:
+			all = append(all, c.tagConditions(f[field])...)
 		default:
 			all = append(all, c.comparisons(field, datatype, f[field])...)
 		}
@@ -68,19 +74,30 @@ func (c *call) conditions(kind api.Search_Kind, f filter) (all []*api.Condition)
 	return all
 }
 
-func (c *call) variableConditions(member json.RawMessage) (all []*api.Condition) {
+// tagConditions reads a list of tags, all of which an item must have.
+func (c *call) tagConditions(member json.RawMessage) []*api.Condition {
+	var tags []string
+	if json.Unmarshal(member, &tags) != nil {
+		c.invalid("filter.tags must be a list of strings")
+	}
+	return list(tags, func(tag string) *api.Condition {
+		return &api.Condition{Field: api.FieldTags, Operands: []*api.Operand{{Text: tag}}}
+	})
+}
+
+func (c *call) variableConditions(field string, member json.RawMessage) (all []*api.Condition) {
 	var variables []struct {
 		Name  string
 		Value json.RawMessage
 	}
 	if json.Unmarshal(member, &variables) != nil {
-		c.invalid("filter.variables must be a list of objects with a name and a value")
+		c.invalid("filter.%s must be a list of objects with a name and a value", field)
 	}
 	for _, v := range variables {
 		if unset(v.Value) {
-			c.invalid("filter.variables names %.40q without a value: give its JSON as a string", v.Name)
+			c.invalid("filter.%s names %.40q without a value: give its JSON as a string", field, v.Name)
 		}
-		for _, condition := range c.comparisons(api.FieldVariables, api.Text, v.Value) {
+		for _, condition := range c.comparisons(field, api.Text, v.Value) {
 			condition.Variable = v.Name
 			all = append(all, condition)
 		}
@@ -156,12 +173,16 @@ func (c *call) operand(field string, datatype api.Datatype, value json.RawMessag
 func filterSchema(kind api.Search_Kind) dict {
 	properties := dict{}
 	for field, datatype := range api.Fields[kind] {
-		properties[field] = comparisonSchema(datatype)
-	}
-	if value, ok := properties[api.FieldVariables]; ok {
-		properties[api.FieldVariables] = dict{"type": "array", "items": dict{
-			"type": "object", "required": []string{"name", "value"}, "properties": dict{"name": dict{"type": "string"}, "value": value},
-		}}
+		switch value := comparisonSchema(datatype); {
+		case api.FiltersVariables(field):
+			properties[field] = dict{"type": "array", "items": dict{
+				"type": "object", "required": []string{"name", "value"}, "properties": dict{"name": dict{"type": "string"}, "value": value},
+			}}
+		case field == api.FieldTags:
+			properties[field] = dict{"type": "array", "items": dict{"type": "string"}}
+		default:
+			properties[field] = value
+		}
 	}
 	return dict{"type": "object", "properties": properties, "additionalProperties": false}
 }

@@ -17,12 +17,16 @@ type (
 )
 
 func instancePageOf(resp *api.Response) InstancePage {
-	return InstancePage(pageOf(api.Search_INSTANCES, resp, func(item *api.Item) View { return viewOf(item.Instance) }))
+	return InstancePage(pageOf(api.Search_INSTANCES, resp, foundInstanceOf))
 }
 
+func foundInstanceOf(item *api.Item) View { return viewOf(item.Instance) }
+
 func userTaskPageOf(resp *api.Response) UserTaskPage {
-	return UserTaskPage(pageOf(api.Search_USER_TASKS, resp, func(item *api.Item) UserTask { return userTaskOf(item.UserTask) }))
+	return UserTaskPage(pageOf(api.Search_USER_TASKS, resp, foundTaskOf))
 }
+
+func foundTaskOf(item *api.Item) UserTask { return userTaskOf(item.UserTask) }
 
 // A ProcessDefinition is one version of a process.
 type ProcessDefinition struct {
@@ -74,10 +78,10 @@ func ownerOf(v *api.View) Owner {
 	return Owner{Key(v.InstanceKey), v.JournalVersion, NullableText(v.BusinessId), definitionOf(v.Definition), Null{}}
 }
 
-// An Incident is an open incident.
+// An Incident is a failure that holds an element up, or once did.
 type Incident struct {
 	IncidentKey        Key         `json:"incidentKey"`
-	State              string      `json:"state" doc:"Always ACTIVE."`
+	State              string      `json:"state" doc:"ACTIVE, or RESOLVED once it is resolved or its element has ended."`
 	ErrorType          string      `json:"errorType"`
 	ErrorMessage       string      `json:"errorMessage"`
 	CreationTime       Time        `json:"creationTime"`
@@ -91,7 +95,7 @@ func incidentOf(item *api.Item) Incident {
 	e := item.Element
 	i := item.Element.Incident
 	return Incident{
-		Key(i.Key), api.OnlyState[api.Search_INCIDENTS], i.Type, i.Message, timeOf(i.RaisedAt),
+		Key(i.Key), item.State, i.Type, i.Message, timeOf(i.RaisedAt),
 		e.ElementId, Key(e.Key), NullableKey(i.JobKey), ownerOf(item.Instance),
 	}
 }
@@ -100,24 +104,24 @@ func incidentPageOf(resp *api.Response) IncidentPage {
 	return IncidentPage(pageOf(api.Search_INCIDENTS, resp, incidentOf))
 }
 
-// An ElementInstance is an active element.
+// An ElementInstance is one run of an element.
 type ElementInstance struct {
-	ElementInstanceKey Key         `json:"elementInstanceKey" doc:"0 if it has none."`
-	State              string      `json:"state" doc:"Always ACTIVE."`
-	ElementID          string      `json:"elementId"`
-	ElementName        string      `json:"elementName" doc:"Its id, if it has no name."`
-	Type               string      `json:"type"`
-	StartDate          Time        `json:"startDate"`
-	EndDate            Null        `json:"endDate"`
-	HasIncident        bool        `json:"hasIncident"`
-	IncidentKey        NullableKey `json:"incidentKey"`
+	ElementInstanceKey Key          `json:"elementInstanceKey" doc:"0 if it has none."`
+	State              string       `json:"state" doc:"ACTIVE, COMPLETED or TERMINATED."`
+	ElementID          string       `json:"elementId"`
+	ElementName        string       `json:"elementName" doc:"Its id, if it has no name."`
+	Type               string       `json:"type"`
+	StartDate          Time         `json:"startDate"`
+	EndDate            NullableTime `json:"endDate"`
+	HasIncident        bool         `json:"hasIncident"`
+	IncidentKey        NullableKey  `json:"incidentKey"`
 	Owner
 }
 
 func elementOf(item *api.Item) ElementInstance {
 	e := item.Element
 	return ElementInstance{
-		Key(e.Key), api.OnlyState[api.Search_ELEMENTS], e.ElementId, cmp.Or(e.Name, e.ElementId), e.Type, timeOf(e.StartedAt), Null{},
+		Key(e.Key), item.State, e.ElementId, cmp.Or(e.Name, e.ElementId), e.Type, timeOf(e.StartedAt), nullableTime(item.EndedAt),
 		e.Incident != nil, NullableKey(e.Incident.GetKey()), ownerOf(item.Instance),
 	}
 }
@@ -126,7 +130,7 @@ func elementPageOf(resp *api.Response) ElementPage {
 	return ElementPage(pageOf(api.Search_ELEMENTS, resp, elementOf))
 }
 
-// A Variable is a variable of an instance or of one of its active elements.
+// A Variable is a variable of an instance or of one of its elements.
 type Variable struct {
 	Name        string `json:"name"`
 	Value       string `json:"value" doc:"Its JSON text."`
@@ -137,8 +141,10 @@ type Variable struct {
 }
 
 func variablePageOf(resp *api.Response) VariablePage {
-	return VariablePage(pageOf(api.Search_VARIABLES, resp, func(item *api.Item) Variable {
-		v := item.Variable
-		return Variable{v.Name, string(v.Value), v.Truncated, Key(v.ScopeKey), Key(v.ScopeKey), ownerOf(item.Instance)}
-	}))
+	return VariablePage(pageOf(api.Search_VARIABLES, resp, variableOf))
+}
+
+func variableOf(item *api.Item) Variable {
+	v := item.Variable
+	return Variable{v.Name, string(v.Value), v.Truncated, Key(v.ScopeKey), Key(v.ScopeKey), ownerOf(item.Instance)}
 }

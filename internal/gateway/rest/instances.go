@@ -20,29 +20,42 @@ func definitionOf(d *api.Definition) Definition {
 }
 
 type startRequest struct {
-	ProcessDefinitionID      string             `json:"processDefinitionId,omitempty" doc:"Give either this or processDefinitionKey."`
-	ProcessDefinitionVersion int32              `json:"processDefinitionVersion,omitempty" doc:"The default is the latest."`
-	ProcessDefinitionKey     Key                `json:"processDefinitionKey,omitempty"`
-	BusinessID               string             `json:"businessId,omitempty" doc:"Unique among the process's active instances."`
-	Variables                json.RawMessage    `json:"variables,omitempty"`
-	TenantID                 tenant             `json:"tenantId,omitempty"`
-	StartInstructions        []startInstruction `json:"startInstructions,omitempty" doc:"Where to begin, in place of the start event."`
-	AwaitCompletion          bool               `json:"awaitCompletion,omitempty" doc:"Answers once the instance has completed. If it has not in time, the status is 504."`
-	RequestTimeout           millis             `json:"requestTimeout,omitempty" doc:"Milliseconds to await the completion. Zero is 10 s."`
-	FetchVariables           []string           `json:"fetchVariables,omitempty" doc:"What to answer with after the completion. The default is all."`
-	RuntimeInstructions      unsupported        `json:"runtimeInstructions"`
-	Tags                     unsupported        `json:"tags"`
+	ProcessDefinitionID      string               `json:"processDefinitionId,omitempty" doc:"Give either this or processDefinitionKey."`
+	ProcessDefinitionVersion int32                `json:"processDefinitionVersion,omitempty" doc:"The default is the latest."`
+	ProcessDefinitionKey     Key                  `json:"processDefinitionKey,omitempty"`
+	BusinessID               string               `json:"businessId,omitempty" doc:"Unique among the process's active instances."`
+	Variables                json.RawMessage      `json:"variables,omitempty"`
+	TenantID                 tenant               `json:"tenantId,omitempty"`
+	StartInstructions        []startInstruction   `json:"startInstructions,omitempty" doc:"Where to begin, in place of the start event."`
+	AwaitCompletion          bool                 `json:"awaitCompletion,omitempty" doc:"Answers once the instance has completed. If it has not in time, the status is 504."`
+	RequestTimeout           millis               `json:"requestTimeout,omitempty" doc:"Milliseconds to await the completion. Zero is 10 s."`
+	FetchVariables           []string             `json:"fetchVariables,omitempty" doc:"What to answer with after the completion. The default is all."`
+	RuntimeInstructions      []runtimeInstruction `json:"runtimeInstructions,omitempty"`
+	Tags                     []string             `json:"tags,omitempty" doc:"Up to 10 labels, which searches can filter by and which jobs and user tasks show."`
 }
+
+type runtimeInstruction struct {
+	Type           string `json:"type,omitempty" doc:"Only TERMINATE_PROCESS_INSTANCE."`
+	AfterElementID string `json:"afterElementId" doc:"The instance is terminated as soon as this element has completed or was terminated."`
+}
+
+func tagsOf(tags []string) []string { return append([]string{}, tags...) }
 
 type startInstruction struct {
 	ElementID string `json:"elementId"`
 }
 
-func start(_ *call, b *startRequest) *api.Request {
+func start(c *call, b *startRequest) *api.Request {
 	op := &api.Start{
 		ProcessId: b.ProcessDefinitionID, Version: b.ProcessDefinitionVersion, DefinitionKey: uint64(b.ProcessDefinitionKey),
-		BusinessId: b.BusinessID, Variables: b.Variables,
+		BusinessId: b.BusinessID, Variables: b.Variables, Tags: b.Tags,
 		StartBefore: list(b.StartInstructions, func(i startInstruction) string { return i.ElementID }),
+	}
+	for _, instruction := range b.RuntimeInstructions {
+		if instruction.Type != "" && instruction.Type != "TERMINATE_PROCESS_INSTANCE" {
+			c.invalid("there is no runtime instruction of the type %.40q: give TERMINATE_PROCESS_INSTANCE", instruction.Type)
+		}
+		op.TerminateAfter = append(op.TerminateAfter, instruction.AfterElementID)
 	}
 	if b.AwaitCompletion {
 		op.Await = &api.Await{Timeout: int64(b.RequestTimeout), FetchVariables: b.FetchVariables}
@@ -55,16 +68,17 @@ type Started struct {
 	ProcessInstanceKey Key `json:"processInstanceKey"`
 	Definition
 	Variables  json.RawMessage `json:"variables" doc:"Empty unless the completion was awaited."`
-	Tags       []string        `json:"tags" doc:"Always empty."`
+	Tags       []string        `json:"tags"`
 	BusinessID NullableText    `json:"businessId"`
 }
 
 func startedOf(req *api.Request, resp *api.Response) Started {
 	businessID := NullableText(req.GetStart().GetBusinessId())
+	tags := tagsOf(req.GetStart().GetTags())
 	if ended := resp.GetInstance(); ended != nil {
-		return Started{Key(ended.Summary.GetInstanceKey()), definitionOf(ended.Summary.GetDefinition()), object(ended.Variables), []string{}, businessID}
+		return Started{Key(ended.Summary.GetInstanceKey()), definitionOf(ended.Summary.GetDefinition()), object(ended.Variables), tags, businessID}
 	}
-	return Started{Key(resp.Key), definitionOf(resp.GetDefinition()), object(nil), []string{}, businessID}
+	return Started{Key(resp.Key), definitionOf(resp.GetDefinition()), object(nil), tags, businessID}
 }
 
 type emptyRequest struct{}
@@ -108,7 +122,7 @@ type View struct {
 	HasIncident                 bool         `json:"hasIncident"`
 	ParentProcessInstanceKey    NullableKey  `json:"parentProcessInstanceKey" doc:"Of the instance that called this one."`
 	ParentElementInstanceKey    NullableKey  `json:"parentElementInstanceKey" doc:"Of its call activity."`
-	Tags                        []string     `json:"tags" doc:"Always empty."`
+	Tags                        []string     `json:"tags"`
 	RootProcessInstanceKey      Null         `json:"rootProcessInstanceKey"`
 	ProcessDefinitionVersionTag Null         `json:"processDefinitionVersionTag"`
 	SuspendedDate               Null         `json:"suspendedDate"`
@@ -121,7 +135,7 @@ func viewOf(v *api.View) View {
 		ProcessInstanceKey: Key(v.GetInstanceKey()), State: v.GetState().String(), JournalVersion: v.GetJournalVersion(),
 		Definition: definitionOf(v.GetDefinition()), ProcessDefinitionName: v.GetDefinition().GetProcessId(),
 		BusinessID: NullableText(v.GetBusinessId()), StartDate: timeOf(v.GetStartedAt()), EndDate: nullableTime(v.GetEndedAt()),
-		HasIncident: v.GetHasIncident(), Tags: []string{},
+		HasIncident: v.GetHasIncident(), Tags: tagsOf(v.GetTags()),
 		ParentProcessInstanceKey: NullableKey(v.GetParentInstanceKey()), ParentElementInstanceKey: NullableKey(v.GetParentElementInstanceKey()),
 	}
 }
@@ -140,7 +154,7 @@ type Instance struct {
 
 // A Wait is something that must happen before an instance can move on.
 type Wait struct {
-	Kind               string `json:"kind" doc:"JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT or INCIDENT."`
+	Kind               string `json:"kind" doc:"JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT, DECISION, CONDITION or INCIDENT."`
 	ElementID          string `json:"elementId"`
 	ElementInstanceKey Key    `json:"elementInstanceKey,omitzero"`
 	Since              Time   `json:"since,omitempty"`

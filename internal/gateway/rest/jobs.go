@@ -42,7 +42,7 @@ type job struct {
 	Variables              json.RawMessage `json:"variables"`
 	Kind                   string          `json:"kind" doc:"BPMN_ELEMENT, EXECUTION_LISTENER, TASK_LISTENER or AD_HOC_SUB_PROCESS."`
 	ListenerEventType      string          `json:"listenerEventType" doc:"START, END, CREATING, ASSIGNING, UPDATING or COMPLETING for a listener, and otherwise UNSPECIFIED."`
-	Tags                   []string        `json:"tags" doc:"Always empty."`
+	Tags                   []string        `json:"tags" doc:"Those of its instance."`
 	PhysicalTenantID       string          `json:"physicalTenantId" doc:"Always default."`
 	Priority               int32           `json:"priority" doc:"Always 0."`
 	RootProcessInstanceKey Null            `json:"rootProcessInstanceKey"`
@@ -56,7 +56,7 @@ func jobsOf(resp *api.Response) jobs {
 			JobKey: Key(j.Key), Type: j.Type, ProcessInstanceKey: Key(j.InstanceKey), BusinessID: NullableText(j.BusinessId),
 			Definition: definitionOf(j.Definition), ElementID: j.ElementId, ElementInstanceKey: Key(j.ElementInstanceKey),
 			CustomHeaders: object(j.CustomHeaders), Worker: j.Worker, Retries: j.Retries, Deadline: j.Deadline,
-			Variables: object(j.Variables), Kind: j.Kind.String(), ListenerEventType: j.ListenerEvent.String(), Tags: []string{},
+			Variables: object(j.Variables), Kind: j.Kind.String(), ListenerEventType: j.ListenerEvent.String(), Tags: tagsOf(j.Tags),
 			PhysicalTenantID: "default", UserTask: taskPropertiesOf(j.TaskChange),
 		}
 	})}

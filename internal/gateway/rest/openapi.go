@@ -177,6 +177,7 @@ var (
 		reflect.TypeFor[Time]():            {"type": "string", "format": "date-time"},
 		reflect.TypeFor[file]():            {"type": "string", "format": "binary"},
 		reflect.TypeFor[tenant]():          {"type": "string", "enum": []string{defaultTenant}},
+		reflect.TypeFor[anyValue]():        {"type": []string{"null", "boolean", "number", "string", "array", "object"}},
 		reflect.TypeFor[json.RawMessage](): {"type": "object", "additionalProperties": true},
 	}
 

@@ -51,7 +51,7 @@ func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Req
 	if req.RequestId == "" {
 		req.RequestId = r.Header.Get(RequestIDHeader)
 	}
-	resp := c.submit(req)
+	resp := c.answer(req)
 	switch {
 	case resp.Code != api.Code_OK:
 		refuse(w, r, problemOf(resp))

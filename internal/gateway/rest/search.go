@@ -1,29 +1,27 @@
 package rest
 
 import (
-	"cmp"
 	"encoding/base64"
-	"strings"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 type searchRequest[Filter ~filter] struct {
 	Filter      Filter      `json:"filter,omitempty"`
-	Sort        []sorting   `json:"sort,omitempty" doc:"At most one."`
+	Sort        []sorting   `json:"sort,omitempty"`
 	Page        pageRequest `json:"page,omitempty"`
 	MinPosition string      `json:"minPosition,omitempty" doc:"The position of an earlier answer, which this one must reach."`
 }
 
 type sorting struct {
-	Field string `json:"field" doc:"startDate for instances, their own key for what is deployed, and processInstanceStartDate for the rest."`
+	Field string `json:"field" doc:"A member of the items. Unless it is the search's own order, at most 5,000 items may match."`
 	Order string `json:"order,omitempty" doc:"ASC, which is the default, or DESC."`
 }
 
 type pageRequest struct {
 	Limit  int32       `json:"limit,omitempty" doc:"100 by default, and no more than 1,000."`
 	After  string      `json:"after,omitempty" doc:"The endCursor of the page before."`
-	From   int32       `json:"from,omitempty" doc:"Only 0: page with after."`
+	From   int32       `json:"from,omitempty" doc:"How many items to skip, within the first 5,000. Paging with after has no such bound."`
 	Before unsupported `json:"before"`
 }
 
@@ -69,31 +67,16 @@ func searchUserTasks(c *call, b *userTaskSearch) *api.Request {
 }
 
 func (b *searchRequest[Filter]) parse(c *call, kind api.Search_Kind) *api.Request {
-	if b.Page.From != 0 || b.Page.Limit < 0 {
-		c.invalid("page.from must be 0 and page.limit not negative: to turn a page, send its endCursor as page.after")
+	if b.Page.From < 0 || b.Page.Limit < 0 || b.Page.From > 0 && b.Page.After != "" {
+		c.invalid("page.from and page.limit must not be negative, and page.from cannot go with page.after")
 	}
-	return &api.Request{Op: &api.Request_Search{Search: &api.Search{
-		Kind: kind, Conditions: c.conditions(kind, b.Filter), NewestFirst: c.newestFirst(kind, b.Sort),
+	op := &api.Search{
+		Kind: kind, Conditions: c.conditions(kind, b.Filter),
 		Limit: uint32(b.Page.Limit), From: c.place(b.Page.After), MinPosition: c.position(b.MinPosition),
 		MinCatalogVersion: c.catalogVersion(b.MinPosition),
-	}}}
-}
-
-var sortFields = map[api.Search_Kind]string{
-	api.Search_INSTANCES: api.FieldStartDate, api.Search_DEFINITIONS: api.FieldDefinitionKey,
-	api.Search_DECISIONS: api.FieldDecisionKey, api.Search_REQUIREMENTS: api.FieldRequirementsKey,
-}
-
-func (c *call) newestFirst(kind api.Search_Kind, sort []sorting) bool {
-	if len(sort) == 0 {
-		return false
 	}
-	field := cmp.Or(sortFields[kind], "processInstanceStartDate")
-	order := strings.ToUpper(cmp.Or(sort[0].Order, "ASC"))
-	if len(sort) > 1 || sort[0].Field != field || order != "ASC" && order != "DESC" {
-		c.invalid("this search can be sorted only by %s, ASC or DESC: ask for that, or leave sort out", field)
-	}
-	return order == "DESC"
+	c.arrange(op, b.Sort, int(b.Page.From))
+	return &api.Request{Op: &api.Request_Search{Search: op}}
 }
 
 func (c *call) place(cursor string) *api.Place {
@@ -109,9 +92,9 @@ func (c *call) place(cursor string) *api.Place {
 
 // A Page is some of what a search has found.
 type Page[Item any] struct {
-	Items     []Item `json:"items"`
-	Page      Paging `json:"page"`
-	OnlyState string `json:"onlyState,omitempty" doc:"The items, and totalItems, cover only this state: those that have ended are left out."`
+	Items            []Item `json:"items"`
+	Page             Paging `json:"page"`
+	PartialInstances []Key  `json:"partialInstances,omitempty" doc:"Up to 10 instances whose journals are too long to search, so that their ended items are left out."`
 	Coverage
 }
 
@@ -131,13 +114,16 @@ func pageOf[Item any](kind api.Search_Kind, resp *api.Response, convert func(*ap
 	if items := found.GetItems(); end == nil && len(items) > 0 {
 		// Stock clients page on until they get an empty page.
 		last := items[len(items)-1].Place
-		end = &api.Place{StartedAt: last.StartedAt, Key: last.Key, Rank: last.Rank, Name: last.Name + "\x00"}
+		end = &api.Place{StartedAt: last.StartedAt, Key: last.Key, Rank: last.Rank, Name: last.Name + "\x00", SortValues: last.SortValues}
 	}
 	if end != nil {
 		encoded, _ := end.MarshalVT()
 		paging.EndCursor = NullableText(base64.StdEncoding.EncodeToString(encoded))
 	}
-	page := Page[Item]{Items: list(found.GetItems(), convert), Page: paging, OnlyState: api.OnlyState[kind], Coverage: coverageOf(found.GetCoverage())}
+	page := Page[Item]{Items: list(found.GetItems(), convert), Page: paging, Coverage: coverageOf(found.GetCoverage())}
+	for _, key := range found.GetPartialInstances() {
+		page.PartialInstances = append(page.PartialInstances, Key(key))
+	}
 	if kind.InCatalog() {
 		page.Position = catalogPosition(resp.CatalogVersion)
 	}

@@ -10,12 +10,14 @@ import (
 type (
 	jobSearch          searchRequest[jobFilter]
 	subscriptionSearch searchRequest[subscriptionFilter]
+	correlationSearch  searchRequest[correlationFilter]
 )
 
 // The pages of the searches for what instances wait for.
 type (
-	JobPage          Page[OpenJob]
+	JobPage          Page[FoundJob]
 	SubscriptionPage Page[Subscription]
+	CorrelationPage  Page[Correlation]
 )
 
 func searchJobs(c *call, b *jobSearch) *api.Request {
@@ -26,47 +28,56 @@ func searchSubscriptions(c *call, b *subscriptionSearch) *api.Request {
 	return (*searchRequest[subscriptionFilter])(b).parse(c, api.Search_MESSAGE_SUBSCRIPTIONS)
 }
 
-// An OpenJob is a job that a worker has or can take.
-type OpenJob struct {
+func searchCorrelations(c *call, b *correlationSearch) *api.Request {
+	return (*searchRequest[correlationFilter])(b).parse(c, api.Search_CORRELATIONS)
+}
+
+// A FoundJob is a job in any state, without its variables.
+type FoundJob struct {
 	JobKey             Key             `json:"jobKey"`
-	State              string          `json:"state" doc:"Always CREATED."`
+	State              string          `json:"state" doc:"CREATED while a worker has it or can take it, FAILED, ERROR_THROWN, COMPLETED or CANCELED."`
 	Type               string          `json:"type"`
 	Retries            int32           `json:"retries"`
 	CustomHeaders      json.RawMessage `json:"customHeaders"`
 	ElementID          string          `json:"elementId"`
 	ElementInstanceKey Key             `json:"elementInstanceKey"`
-	LastUpdateTime     Time            `json:"lastUpdateTime" doc:"When it last became available."`
 	Kind               string          `json:"kind"`
 	ListenerEventType  string          `json:"listenerEventType"`
+	CreationTime       NullableTime    `json:"creationTime"`
+	LastUpdateTime     Time            `json:"lastUpdateTime"`
+	EndTime            NullableTime    `json:"endTime"`
 	Owner
 
-	Worker                   string `json:"worker" doc:"Always empty: leases are not stored."`
-	HasFailedWithRetriesLeft bool   `json:"hasFailedWithRetriesLeft" doc:"Always false: the journal has a job's failures."`
-	Priority                 int32  `json:"priority" doc:"Always 0."`
-	CreationTime             Null   `json:"creationTime"`
-	Deadline                 Null   `json:"deadline"`
-	EndTime                  Null   `json:"endTime"`
-	ErrorCode                Null   `json:"errorCode"`
-	ErrorMessage             Null   `json:"errorMessage"`
-	IsDenied                 Null   `json:"isDenied"`
-	DeniedReason             Null   `json:"deniedReason"`
+	ErrorCode                NullableText `json:"errorCode"`
+	ErrorMessage             NullableText `json:"errorMessage"`
+	HasFailedWithRetriesLeft bool         `json:"hasFailedWithRetriesLeft"`
+	IsDenied                 bool         `json:"isDenied"`
+	DeniedReason             NullableText `json:"deniedReason"`
+
+	Worker   string `json:"worker" doc:"Always empty: leases are not stored."`
+	Deadline Null   `json:"deadline"`
+	Priority int32  `json:"priority" doc:"Always 0."`
 }
 
-func jobPageOf(resp *api.Response) JobPage {
-	return JobPage(pageOf(api.Search_JOBS, resp, func(item *api.Item) OpenJob {
-		w := item.Wait
-		return OpenJob{
-			JobKey: Key(w.Key), State: api.OnlyState[api.Search_JOBS], Type: w.Name, Retries: w.Retries,
-			CustomHeaders: object(item.Job.GetCustomHeaders()), ElementID: w.ElementId, ElementInstanceKey: Key(w.ElementInstanceKey),
-			LastUpdateTime: timeOf(w.Since), Kind: item.Job.GetKind().String(), ListenerEventType: item.Job.GetListenerEvent().String(), Owner: ownerOf(item.Instance),
-		}
-	}))
+func jobPageOf(resp *api.Response) JobPage { return JobPage(pageOf(api.Search_JOBS, resp, foundJobOf)) }
+
+func foundJobOf(item *api.Item) FoundJob {
+	w := item.Wait
+	progress := item.JobProgress
+	return FoundJob{
+		JobKey: Key(w.Key), State: item.State, Type: w.Name, Retries: w.Retries,
+		CustomHeaders: object(item.Job.GetCustomHeaders()), ElementID: w.ElementId, ElementInstanceKey: Key(w.ElementInstanceKey),
+		Kind: item.Job.GetKind().String(), ListenerEventType: item.Job.GetListenerEvent().String(), Owner: ownerOf(item.Instance),
+		CreationTime: nullableTime(progress.GetCreatedAt()), LastUpdateTime: timeOf(w.Since), EndTime: nullableTime(item.EndedAt),
+		ErrorCode: NullableText(progress.GetErrorCode()), ErrorMessage: NullableText(progress.GetErrorMessage()),
+		HasFailedWithRetriesLeft: progress.GetFailedWithRetriesLeft(), IsDenied: progress.GetDenied(), DeniedReason: NullableText(progress.GetDeniedReason()),
+	}
 }
 
-// A Subscription is an instance's open wait for a message.
+// A Subscription is an instance's wait for a message.
 type Subscription struct {
 	MessageSubscriptionKey   Key             `json:"messageSubscriptionKey" doc:"The key of its element, or else of its instance. It is not unique."`
-	MessageSubscriptionState string          `json:"messageSubscriptionState" doc:"Always CREATED."`
+	MessageSubscriptionState string          `json:"messageSubscriptionState" doc:"CREATED, CORRELATED or DELETED."`
 	MessageSubscriptionType  string          `json:"messageSubscriptionType" doc:"Always PROCESS_EVENT."`
 	MessageName              string          `json:"messageName"`
 	CorrelationKey           string          `json:"correlationKey"`
@@ -81,14 +92,45 @@ type Subscription struct {
 }
 
 func subscriptionPageOf(resp *api.Response) SubscriptionPage {
-	return SubscriptionPage(pageOf(api.Search_MESSAGE_SUBSCRIPTIONS, resp, func(item *api.Item) Subscription {
-		w := item.Wait
-		return Subscription{
-			MessageSubscriptionKey:   Key(cmp.Or(w.ElementInstanceKey, item.Instance.InstanceKey)),
-			MessageSubscriptionState: api.OnlyState[api.Search_MESSAGE_SUBSCRIPTIONS], MessageSubscriptionType: "PROCESS_EVENT",
-			MessageName: w.Name, CorrelationKey: w.CorrelationKey, ElementID: w.ElementId, ElementInstanceKey: NullableKey(w.ElementInstanceKey),
-			LastUpdatedDate: timeOf(w.Since), ProcessDefinitionName: item.Instance.Definition.GetProcessId(),
-			ToolProperties: object(nil), Owner: ownerOf(item.Instance),
-		}
-	}))
+	return SubscriptionPage(pageOf(api.Search_MESSAGE_SUBSCRIPTIONS, resp, subscriptionOf))
+}
+
+func subscriptionOf(item *api.Item) Subscription {
+	w := item.Wait
+	return Subscription{
+		MessageSubscriptionKey: subscriptionKeyOf(item), MessageSubscriptionState: item.State, MessageSubscriptionType: "PROCESS_EVENT",
+		MessageName: w.Name, CorrelationKey: w.CorrelationKey, ElementID: w.ElementId, ElementInstanceKey: NullableKey(w.ElementInstanceKey),
+		LastUpdatedDate: timeOf(w.Since), ProcessDefinitionName: item.Instance.Definition.GetProcessId(),
+		ToolProperties: object(nil), Owner: ownerOf(item.Instance),
+	}
+}
+
+func subscriptionKeyOf(item *api.Item) Key {
+	return Key(cmp.Or(item.Wait.ElementInstanceKey, item.Instance.InstanceKey))
+}
+
+// A Correlation is a published message that an instance has taken, or that has started it.
+type Correlation struct {
+	MessageKey         Key          `json:"messageKey"`
+	MessageName        string       `json:"messageName"`
+	CorrelationKey     NullableText `json:"correlationKey"`
+	CorrelationTime    Time         `json:"correlationTime"`
+	ElementID          string       `json:"elementId"`
+	ElementInstanceKey NullableKey  `json:"elementInstanceKey"`
+	SubscriptionKey    Key          `json:"subscriptionKey" doc:"As in a message subscription."`
+	PartitionID        int32        `json:"partitionId" doc:"Always 1: an instance's shard can change."`
+	Owner
+}
+
+func correlationPageOf(resp *api.Response) CorrelationPage {
+	return CorrelationPage(pageOf(api.Search_CORRELATIONS, resp, correlationOf))
+}
+
+func correlationOf(item *api.Item) Correlation {
+	w := item.Wait
+	return Correlation{
+		MessageKey: Key(w.Key), MessageName: w.Name, CorrelationKey: NullableText(w.CorrelationKey), CorrelationTime: timeOf(w.Since),
+		ElementID: w.ElementId, ElementInstanceKey: NullableKey(w.ElementInstanceKey), SubscriptionKey: subscriptionKeyOf(item),
+		PartitionID: 1, Owner: ownerOf(item.Instance),
+	}
 }

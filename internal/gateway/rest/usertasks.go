@@ -30,7 +30,7 @@ type UserTask struct {
 	CustomHeaders          json.RawMessage `json:"customHeaders"`
 	CreationDate           Time            `json:"creationDate"`
 	CompletionDate         NullableTime    `json:"completionDate"`
-	Tags                   []string        `json:"tags" doc:"Always empty."`
+	Tags                   []string        `json:"tags" doc:"Those of its instance."`
 	FormKey                Null            `json:"formKey" doc:"Always null. A task has a deployed form if it has a formId."`
 	RootProcessInstanceKey Null            `json:"rootProcessInstanceKey"`
 	ProcessName            Null            `json:"processName"`
@@ -46,7 +46,7 @@ func userTaskOf(u *api.UserTask) UserTask {
 		Assignee: NullableText(u.GetAssignee()), CandidateUsers: append([]string{}, u.GetCandidateUsers()...), CandidateGroups: append([]string{}, u.GetCandidateGroups()...),
 		DueDate: NullableText(u.GetDueDate()), FollowUpDate: NullableText(u.GetFollowUpDate()), Priority: u.GetPriority(),
 		FormID: u.GetFormId(), ExternalFormReference: NullableText(u.GetExternalFormReference()), CustomHeaders: object(u.GetCustomHeaders()),
-		CreationDate: timeOf(u.GetCreatedAt()), CompletionDate: nullableTime(u.GetEndedAt()), Tags: []string{},
+		CreationDate: timeOf(u.GetCreatedAt()), CompletionDate: nullableTime(u.GetEndedAt()), Tags: tagsOf(u.GetTags()),
 	}
 }
 

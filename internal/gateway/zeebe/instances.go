@@ -2,6 +2,7 @@ package zeebe
 
 import (
 	"context"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/gateway/camunda"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
@@ -9,18 +10,15 @@ import (
 )
 
 func (s *server) start(ctx context.Context, in *zeebepb.Start, await *api.Await) (*api.Response, error) {
-	switch err := checkTenants(in.GetTenant()); {
-	case err != nil:
+	if err := checkTenants(in.GetTenant()); err != nil {
 		return nil, err
-	case len(in.GetRuntimeInstructions()) > 0:
-		return nil, notImplemented("runtimeInstructions")
-	case len(in.GetTags()) > 0:
-		return nil, notImplemented("tags")
 	}
+	terminateAfter := camunda.List(in.GetRuntimeInstructions(), func(i *zeebepb.RuntimeInstruction) string { return i.GetTerminateAfter().GetId() })
 	return s.ask(ctx, &api.Request{Op: &api.Request_Start{Start: &api.Start{
 		ProcessId: in.GetProcessId(), Version: in.GetVersion(), DefinitionKey: keyOrNone(in.GetDefinitionKey()),
 		BusinessId: in.GetBusinessId(), Variables: in.GetVariables(),
 		StartBefore: camunda.List(in.GetStartBefore(), (*zeebepb.Element).GetId), Await: await,
+		Tags: slices.Clone(in.GetTags()), TerminateAfter: terminateAfter,
 	}}})
 }
 
@@ -32,7 +30,7 @@ func (s *server) CreateProcessInstance(ctx context.Context, in *zeebepb.Start) (
 	d := resp.GetDefinition()
 	return &zeebepb.Started{
 		DefinitionKey: d.GetKey(), ProcessId: d.GetProcessId(), Version: d.GetVersion(),
-		InstanceKey: resp.Key, BusinessId: in.BusinessId, Tenant: camunda.DefaultTenant,
+		InstanceKey: resp.Key, BusinessId: in.BusinessId, Tags: in.Tags, Tenant: camunda.DefaultTenant,
 	}, nil
 }
 
@@ -50,7 +48,7 @@ func (s *server) CreateProcessInstanceWithResult(ctx context.Context, in *zeebep
 	d := ended.GetSummary().GetDefinition()
 	return &zeebepb.Result{
 		DefinitionKey: d.GetKey(), ProcessId: d.GetProcessId(), Version: d.GetVersion(), InstanceKey: ended.GetSummary().GetInstanceKey(),
-		BusinessId: in.Start.GetBusinessId(), Variables: camunda.Object(ended.GetVariables()), Tenant: camunda.DefaultTenant,
+		BusinessId: in.Start.GetBusinessId(), Tags: in.Start.GetTags(), Variables: camunda.Object(ended.GetVariables()), Tenant: camunda.DefaultTenant,
 	}, nil
 }
 

@@ -58,7 +58,7 @@ func jobOf(j *api.Job) *zeebepb.Job {
 		ProcessId: j.Definition.GetProcessId(), Version: j.Definition.GetVersion(), DefinitionKey: j.Definition.GetKey(),
 		ElementId: j.ElementId, ElementInstanceKey: j.ElementInstanceKey, CustomHeaders: camunda.Object(j.CustomHeaders),
 		Worker: j.Worker, Retries: j.Retries, Deadline: j.Deadline, Variables: camunda.Object(j.Variables),
-		Tenant: camunda.DefaultTenant, Kind: jobKinds[j.Kind], ListenerEvent: listenerEvents[j.ListenerEvent], UserTask: taskPropertiesOf(j.TaskChange),
+		Tenant: camunda.DefaultTenant, Tags: j.Tags, Kind: jobKinds[j.Kind], ListenerEvent: listenerEvents[j.ListenerEvent], UserTask: taskPropertiesOf(j.TaskChange),
 	}
 }
 

@@ -179,7 +179,7 @@ func (x Job_ListenerEvent) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Job_ListenerEvent.Descriptor instead.
 func (Job_ListenerEvent) EnumDescriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{39, 0}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type Job_Kind int32
@@ -231,7 +231,7 @@ func (x Job_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Job_Kind.Descriptor instead.
 func (Job_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{39, 1}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{40, 1}
 }
 
 type Nothing struct {
@@ -1596,8 +1596,8 @@ type Start struct {
 	Variables           []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
 	StartBefore         []*Element             `protobuf:"bytes,5,rep,name=start_before,json=startBefore,proto3" json:"start_before,omitempty"`
 	Tenant              string                 `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	RuntimeInstructions [][]byte               `protobuf:"bytes,8,rep,name=runtime_instructions,json=runtimeInstructions,proto3" json:"runtime_instructions,omitempty"`
-	Tags                [][]byte               `protobuf:"bytes,9,rep,name=tags,proto3" json:"tags,omitempty"`
+	RuntimeInstructions []*RuntimeInstruction  `protobuf:"bytes,8,rep,name=runtime_instructions,json=runtimeInstructions,proto3" json:"runtime_instructions,omitempty"`
+	Tags                []string               `protobuf:"bytes,9,rep,name=tags,proto3" json:"tags,omitempty"`
 	BusinessId          string                 `protobuf:"bytes,10,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1675,14 +1675,14 @@ func (x *Start) GetTenant() string {
 	return ""
 }
 
-func (x *Start) GetRuntimeInstructions() [][]byte {
+func (x *Start) GetRuntimeInstructions() []*RuntimeInstruction {
 	if x != nil {
 		return x.RuntimeInstructions
 	}
 	return nil
 }
 
-func (x *Start) GetTags() [][]byte {
+func (x *Start) GetTags() []string {
 	if x != nil {
 		return x.Tags
 	}
@@ -1696,6 +1696,50 @@ func (x *Start) GetBusinessId() string {
 	return ""
 }
 
+type RuntimeInstruction struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	TerminateAfter *Element               `protobuf:"bytes,1,opt,name=terminate_after,json=terminateAfter,proto3" json:"terminate_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RuntimeInstruction) Reset() {
+	*x = RuntimeInstruction{}
+	mi := &file_zeebe_gateway_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RuntimeInstruction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RuntimeInstruction) ProtoMessage() {}
+
+func (x *RuntimeInstruction) ProtoReflect() protoreflect.Message {
+	mi := &file_zeebe_gateway_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RuntimeInstruction.ProtoReflect.Descriptor instead.
+func (*RuntimeInstruction) Descriptor() ([]byte, []int) {
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RuntimeInstruction) GetTerminateAfter() *Element {
+	if x != nil {
+		return x.TerminateAfter
+	}
+	return nil
+}
+
 type Element struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1705,7 +1749,7 @@ type Element struct {
 
 func (x *Element) Reset() {
 	*x = Element{}
-	mi := &file_zeebe_gateway_proto_msgTypes[21]
+	mi := &file_zeebe_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1761,7 @@ func (x *Element) String() string {
 func (*Element) ProtoMessage() {}
 
 func (x *Element) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[21]
+	mi := &file_zeebe_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1774,7 @@ func (x *Element) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Element.ProtoReflect.Descriptor instead.
 func (*Element) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{21}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Element) GetId() string {
@@ -1747,6 +1791,7 @@ type Started struct {
 	Version       int32                  `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	InstanceKey   uint64                 `protobuf:"varint,4,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
 	Tenant        string                 `protobuf:"bytes,5,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tags          []string               `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty"`
 	BusinessId    string                 `protobuf:"bytes,7,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1754,7 +1799,7 @@ type Started struct {
 
 func (x *Started) Reset() {
 	*x = Started{}
-	mi := &file_zeebe_gateway_proto_msgTypes[22]
+	mi := &file_zeebe_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1811,7 @@ func (x *Started) String() string {
 func (*Started) ProtoMessage() {}
 
 func (x *Started) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[22]
+	mi := &file_zeebe_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1824,7 @@ func (x *Started) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Started.ProtoReflect.Descriptor instead.
 func (*Started) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{22}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Started) GetDefinitionKey() uint64 {
@@ -1817,6 +1862,13 @@ func (x *Started) GetTenant() string {
 	return ""
 }
 
+func (x *Started) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 func (x *Started) GetBusinessId() string {
 	if x != nil {
 		return x.BusinessId
@@ -1835,7 +1887,7 @@ type AwaitedStart struct {
 
 func (x *AwaitedStart) Reset() {
 	*x = AwaitedStart{}
-	mi := &file_zeebe_gateway_proto_msgTypes[23]
+	mi := &file_zeebe_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1899,7 @@ func (x *AwaitedStart) String() string {
 func (*AwaitedStart) ProtoMessage() {}
 
 func (x *AwaitedStart) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[23]
+	mi := &file_zeebe_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1912,7 @@ func (x *AwaitedStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedStart.ProtoReflect.Descriptor instead.
 func (*AwaitedStart) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{23}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AwaitedStart) GetStart() *Start {
@@ -1892,6 +1944,7 @@ type Result struct {
 	InstanceKey   uint64                 `protobuf:"varint,4,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
 	Variables     []byte                 `protobuf:"bytes,5,opt,name=variables,proto3" json:"variables,omitempty"`
 	Tenant        string                 `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tags          []string               `protobuf:"bytes,7,rep,name=tags,proto3" json:"tags,omitempty"`
 	BusinessId    string                 `protobuf:"bytes,8,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1899,7 +1952,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_zeebe_gateway_proto_msgTypes[24]
+	mi := &file_zeebe_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1964,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[24]
+	mi := &file_zeebe_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +1977,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{24}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Result) GetDefinitionKey() uint64 {
@@ -1969,6 +2022,13 @@ func (x *Result) GetTenant() string {
 	return ""
 }
 
+func (x *Result) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 func (x *Result) GetBusinessId() string {
 	if x != nil {
 		return x.BusinessId
@@ -1988,7 +2048,7 @@ type Modification struct {
 
 func (x *Modification) Reset() {
 	*x = Modification{}
-	mi := &file_zeebe_gateway_proto_msgTypes[25]
+	mi := &file_zeebe_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2060,7 @@ func (x *Modification) String() string {
 func (*Modification) ProtoMessage() {}
 
 func (x *Modification) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[25]
+	mi := &file_zeebe_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2073,7 @@ func (x *Modification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Modification.ProtoReflect.Descriptor instead.
 func (*Modification) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{25}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Modification) GetInstanceKey() uint64 {
@@ -2055,7 +2115,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_zeebe_gateway_proto_msgTypes[26]
+	mi := &file_zeebe_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2127,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[26]
+	mi := &file_zeebe_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2140,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{26}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Activation) GetElementId() string {
@@ -2114,7 +2174,7 @@ type ScopedVariables struct {
 
 func (x *ScopedVariables) Reset() {
 	*x = ScopedVariables{}
-	mi := &file_zeebe_gateway_proto_msgTypes[27]
+	mi := &file_zeebe_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2186,7 @@ func (x *ScopedVariables) String() string {
 func (*ScopedVariables) ProtoMessage() {}
 
 func (x *ScopedVariables) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[27]
+	mi := &file_zeebe_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2199,7 @@ func (x *ScopedVariables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopedVariables.ProtoReflect.Descriptor instead.
 func (*ScopedVariables) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{27}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ScopedVariables) GetVariables() []byte {
@@ -2166,7 +2226,7 @@ type Termination struct {
 
 func (x *Termination) Reset() {
 	*x = Termination{}
-	mi := &file_zeebe_gateway_proto_msgTypes[28]
+	mi := &file_zeebe_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2238,7 @@ func (x *Termination) String() string {
 func (*Termination) ProtoMessage() {}
 
 func (x *Termination) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[28]
+	mi := &file_zeebe_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2251,7 @@ func (x *Termination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Termination.ProtoReflect.Descriptor instead.
 func (*Termination) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{28}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Termination) GetElementInstanceKey() uint64 {
@@ -2218,7 +2278,7 @@ type Migration struct {
 
 func (x *Migration) Reset() {
 	*x = Migration{}
-	mi := &file_zeebe_gateway_proto_msgTypes[29]
+	mi := &file_zeebe_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2290,7 @@ func (x *Migration) String() string {
 func (*Migration) ProtoMessage() {}
 
 func (x *Migration) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[29]
+	mi := &file_zeebe_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2303,7 @@ func (x *Migration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migration.ProtoReflect.Descriptor instead.
 func (*Migration) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{29}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Migration) GetInstanceKey() uint64 {
@@ -2270,7 +2330,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_zeebe_gateway_proto_msgTypes[30]
+	mi := &file_zeebe_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2342,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[30]
+	mi := &file_zeebe_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2355,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{30}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Plan) GetDefinitionKey() uint64 {
@@ -2322,7 +2382,7 @@ type Mapping struct {
 
 func (x *Mapping) Reset() {
 	*x = Mapping{}
-	mi := &file_zeebe_gateway_proto_msgTypes[31]
+	mi := &file_zeebe_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2394,7 @@ func (x *Mapping) String() string {
 func (*Mapping) ProtoMessage() {}
 
 func (x *Mapping) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[31]
+	mi := &file_zeebe_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2407,7 @@ func (x *Mapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
 func (*Mapping) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{31}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Mapping) GetSourceId() string {
@@ -2375,7 +2435,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_zeebe_gateway_proto_msgTypes[32]
+	mi := &file_zeebe_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2447,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[32]
+	mi := &file_zeebe_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2460,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{32}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Assignment) GetScopeKey() uint64 {
@@ -2438,7 +2498,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_zeebe_gateway_proto_msgTypes[33]
+	mi := &file_zeebe_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2510,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[33]
+	mi := &file_zeebe_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2523,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{33}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Message) GetName() string {
@@ -2519,7 +2579,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_zeebe_gateway_proto_msgTypes[34]
+	mi := &file_zeebe_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2591,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[34]
+	mi := &file_zeebe_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2604,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{34}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Signal) GetName() string {
@@ -2578,7 +2638,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_zeebe_gateway_proto_msgTypes[35]
+	mi := &file_zeebe_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2650,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[35]
+	mi := &file_zeebe_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2663,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{35}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Receipt) GetKey() uint64 {
@@ -2635,7 +2695,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_zeebe_gateway_proto_msgTypes[36]
+	mi := &file_zeebe_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2707,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[36]
+	mi := &file_zeebe_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2720,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{36}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Poll) GetType() string {
@@ -2725,7 +2785,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_zeebe_gateway_proto_msgTypes[37]
+	mi := &file_zeebe_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2797,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[37]
+	mi := &file_zeebe_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2810,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{37}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Subscription) GetType() string {
@@ -2797,7 +2857,7 @@ type Jobs struct {
 
 func (x *Jobs) Reset() {
 	*x = Jobs{}
-	mi := &file_zeebe_gateway_proto_msgTypes[38]
+	mi := &file_zeebe_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2869,7 @@ func (x *Jobs) String() string {
 func (*Jobs) ProtoMessage() {}
 
 func (x *Jobs) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[38]
+	mi := &file_zeebe_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2882,7 @@ func (x *Jobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jobs.ProtoReflect.Descriptor instead.
 func (*Jobs) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{38}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Jobs) GetJobs() []*Job {
@@ -2851,13 +2911,14 @@ type Job struct {
 	UserTask           *TaskProperties        `protobuf:"bytes,15,opt,name=user_task,json=userTask,proto3" json:"user_task,omitempty"`
 	Kind               Job_Kind               `protobuf:"varint,16,opt,name=kind,proto3,enum=gateway_protocol.Job_Kind" json:"kind,omitempty"`
 	ListenerEvent      Job_ListenerEvent      `protobuf:"varint,17,opt,name=listener_event,json=listenerEvent,proto3,enum=gateway_protocol.Job_ListenerEvent" json:"listener_event,omitempty"`
+	Tags               []string               `protobuf:"bytes,18,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_zeebe_gateway_proto_msgTypes[39]
+	mi := &file_zeebe_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2930,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[39]
+	mi := &file_zeebe_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2943,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{39}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Job) GetKey() uint64 {
@@ -3004,6 +3065,13 @@ func (x *Job) GetListenerEvent() Job_ListenerEvent {
 	return Job_ASSIGNING
 }
 
+func (x *Job) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 type TaskProperties struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Action            *string                `protobuf:"bytes,1,opt,name=action,proto3,oneof" json:"action,omitempty"`
@@ -3021,7 +3089,7 @@ type TaskProperties struct {
 
 func (x *TaskProperties) Reset() {
 	*x = TaskProperties{}
-	mi := &file_zeebe_gateway_proto_msgTypes[40]
+	mi := &file_zeebe_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3101,7 @@ func (x *TaskProperties) String() string {
 func (*TaskProperties) ProtoMessage() {}
 
 func (x *TaskProperties) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[40]
+	mi := &file_zeebe_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3114,7 @@ func (x *TaskProperties) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskProperties.ProtoReflect.Descriptor instead.
 func (*TaskProperties) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{40}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TaskProperties) GetAction() string {
@@ -3124,7 +3192,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_zeebe_gateway_proto_msgTypes[41]
+	mi := &file_zeebe_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3204,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[41]
+	mi := &file_zeebe_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3217,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{41}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Completion) GetJobKey() uint64 {
@@ -3187,7 +3255,7 @@ type JobResult struct {
 
 func (x *JobResult) Reset() {
 	*x = JobResult{}
-	mi := &file_zeebe_gateway_proto_msgTypes[42]
+	mi := &file_zeebe_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3267,7 @@ func (x *JobResult) String() string {
 func (*JobResult) ProtoMessage() {}
 
 func (x *JobResult) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[42]
+	mi := &file_zeebe_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3280,7 @@ func (x *JobResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
 func (*JobResult) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{42}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *JobResult) GetDenied() bool {
@@ -3271,7 +3339,7 @@ type Corrections struct {
 
 func (x *Corrections) Reset() {
 	*x = Corrections{}
-	mi := &file_zeebe_gateway_proto_msgTypes[43]
+	mi := &file_zeebe_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3351,7 @@ func (x *Corrections) String() string {
 func (*Corrections) ProtoMessage() {}
 
 func (x *Corrections) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[43]
+	mi := &file_zeebe_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3364,7 @@ func (x *Corrections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Corrections.ProtoReflect.Descriptor instead.
 func (*Corrections) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{43}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Corrections) GetAssignee() string {
@@ -3350,7 +3418,7 @@ type Strings struct {
 
 func (x *Strings) Reset() {
 	*x = Strings{}
-	mi := &file_zeebe_gateway_proto_msgTypes[44]
+	mi := &file_zeebe_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3430,7 @@ func (x *Strings) String() string {
 func (*Strings) ProtoMessage() {}
 
 func (x *Strings) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[44]
+	mi := &file_zeebe_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3443,7 @@ func (x *Strings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Strings.ProtoReflect.Descriptor instead.
 func (*Strings) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{44}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Strings) GetValues() []string {
@@ -3395,7 +3463,7 @@ type ElementToActivate struct {
 
 func (x *ElementToActivate) Reset() {
 	*x = ElementToActivate{}
-	mi := &file_zeebe_gateway_proto_msgTypes[45]
+	mi := &file_zeebe_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3407,7 +3475,7 @@ func (x *ElementToActivate) String() string {
 func (*ElementToActivate) ProtoMessage() {}
 
 func (x *ElementToActivate) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[45]
+	mi := &file_zeebe_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3420,7 +3488,7 @@ func (x *ElementToActivate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElementToActivate.ProtoReflect.Descriptor instead.
 func (*ElementToActivate) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{45}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ElementToActivate) GetElementId() string {
@@ -3450,7 +3518,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_zeebe_gateway_proto_msgTypes[46]
+	mi := &file_zeebe_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3530,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[46]
+	mi := &file_zeebe_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3543,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{46}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Failure) GetJobKey() uint64 {
@@ -3525,7 +3593,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_zeebe_gateway_proto_msgTypes[47]
+	mi := &file_zeebe_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3605,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[47]
+	mi := &file_zeebe_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3618,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{47}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Error) GetJobKey() uint64 {
@@ -3591,7 +3659,7 @@ type Retries struct {
 
 func (x *Retries) Reset() {
 	*x = Retries{}
-	mi := &file_zeebe_gateway_proto_msgTypes[48]
+	mi := &file_zeebe_gateway_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3671,7 @@ func (x *Retries) String() string {
 func (*Retries) ProtoMessage() {}
 
 func (x *Retries) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[48]
+	mi := &file_zeebe_gateway_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3684,7 @@ func (x *Retries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retries.ProtoReflect.Descriptor instead.
 func (*Retries) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{48}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Retries) GetJobKey() uint64 {
@@ -3643,7 +3711,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_zeebe_gateway_proto_msgTypes[49]
+	mi := &file_zeebe_gateway_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3723,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[49]
+	mi := &file_zeebe_gateway_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3736,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{49}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Lease) GetJobKey() uint64 {
@@ -3805,7 +3873,7 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\x0eEvaluatedValue\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"\xc3\x02\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"\xe9\x02\n" +
 	"\x05Start\x12%\n" +
 	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\x12\x1d\n" +
 	"\n" +
@@ -3813,27 +3881,30 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x05R\aversion\x12\x1c\n" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12<\n" +
 	"\fstart_before\x18\x05 \x03(\v2\x19.gateway_protocol.ElementR\vstartBefore\x12\x16\n" +
-	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x121\n" +
-	"\x14runtime_instructions\x18\b \x03(\fR\x13runtimeInstructions\x12\x12\n" +
-	"\x04tags\x18\t \x03(\fR\x04tags\x12\x1f\n" +
+	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12W\n" +
+	"\x14runtime_instructions\x18\b \x03(\v2$.gateway_protocol.RuntimeInstructionR\x13runtimeInstructions\x12\x12\n" +
+	"\x04tags\x18\t \x03(\tR\x04tags\x12\x1f\n" +
 	"\vbusiness_id\x18\n" +
 	" \x01(\tR\n" +
-	"businessId\"\x19\n" +
+	"businessId\"X\n" +
+	"\x12RuntimeInstruction\x12B\n" +
+	"\x0fterminate_after\x18\x01 \x01(\v2\x19.gateway_protocol.ElementR\x0eterminateAfter\"\x19\n" +
 	"\aElement\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xc5\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xd9\x01\n" +
 	"\aStarted\x12%\n" +
 	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x02 \x01(\tR\tprocessId\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x05R\aversion\x12!\n" +
 	"\finstance_key\x18\x04 \x01(\x04R\vinstanceKey\x12\x16\n" +
-	"\x06tenant\x18\x05 \x01(\tR\x06tenant\x12\x1f\n" +
+	"\x06tenant\x18\x05 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04tags\x18\x06 \x03(\tR\x04tags\x12\x1f\n" +
 	"\vbusiness_id\x18\a \x01(\tR\n" +
 	"businessId\"\x80\x01\n" +
 	"\fAwaitedStart\x12-\n" +
 	"\x05start\x18\x01 \x01(\v2\x17.gateway_protocol.StartR\x05start\x12\x18\n" +
 	"\atimeout\x18\x02 \x01(\x03R\atimeout\x12'\n" +
-	"\x0ffetch_variables\x18\x03 \x03(\tR\x0efetchVariables\"\xe2\x01\n" +
+	"\x0ffetch_variables\x18\x03 \x03(\tR\x0efetchVariables\"\xf6\x01\n" +
 	"\x06Result\x12%\n" +
 	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\x12\x1d\n" +
 	"\n" +
@@ -3841,7 +3912,8 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x05R\aversion\x12!\n" +
 	"\finstance_key\x18\x04 \x01(\x04R\vinstanceKey\x12\x1c\n" +
 	"\tvariables\x18\x05 \x01(\fR\tvariables\x12\x16\n" +
-	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x1f\n" +
+	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04tags\x18\a \x03(\tR\x04tags\x12\x1f\n" +
 	"\vbusiness_id\x18\b \x01(\tR\n" +
 	"businessId\"\xbe\x01\n" +
 	"\fModification\x12!\n" +
@@ -3906,7 +3978,7 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\x0ffetch_variables\x18\x05 \x03(\tR\x0efetchVariables\x12\x18\n" +
 	"\atenants\x18\x06 \x03(\tR\atenants\"1\n" +
 	"\x04Jobs\x12)\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x15.gateway_protocol.JobR\x04jobs\"\xac\x06\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x15.gateway_protocol.JobR\x04jobs\"\xc0\x06\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12!\n" +
@@ -3927,7 +3999,8 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\x06tenant\x18\x0e \x01(\tR\x06tenant\x12=\n" +
 	"\tuser_task\x18\x0f \x01(\v2 .gateway_protocol.TaskPropertiesR\buserTask\x12.\n" +
 	"\x04kind\x18\x10 \x01(\x0e2\x1a.gateway_protocol.Job.KindR\x04kind\x12J\n" +
-	"\x0elistener_event\x18\x11 \x01(\x0e2#.gateway_protocol.Job.ListenerEventR\rlistenerEvent\"h\n" +
+	"\x0elistener_event\x18\x11 \x01(\x0e2#.gateway_protocol.Job.ListenerEventR\rlistenerEvent\x12\x12\n" +
+	"\x04tags\x18\x12 \x03(\tR\x04tags\"h\n" +
 	"\rListenerEvent\x12\r\n" +
 	"\tASSIGNING\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -4042,62 +4115,63 @@ func file_zeebe_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_zeebe_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_zeebe_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_zeebe_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_zeebe_gateway_proto_goTypes = []any{
-	(Partition_Role)(0),       // 0: gateway_protocol.Partition.Role
-	(Partition_Health)(0),     // 1: gateway_protocol.Partition.Health
-	(Job_ListenerEvent)(0),    // 2: gateway_protocol.Job.ListenerEvent
-	(Job_Kind)(0),             // 3: gateway_protocol.Job.Kind
-	(*Nothing)(nil),           // 4: gateway_protocol.Nothing
-	(*Key)(nil),               // 5: gateway_protocol.Key
-	(*Cluster)(nil),           // 6: gateway_protocol.Cluster
-	(*Broker)(nil),            // 7: gateway_protocol.Broker
-	(*Partition)(nil),         // 8: gateway_protocol.Partition
-	(*Resources)(nil),         // 9: gateway_protocol.Resources
-	(*Resource)(nil),          // 10: gateway_protocol.Resource
-	(*Deployment)(nil),        // 11: gateway_protocol.Deployment
-	(*ProcessDeployment)(nil), // 12: gateway_protocol.ProcessDeployment
-	(*Deployed)(nil),          // 13: gateway_protocol.Deployed
-	(*Definition)(nil),        // 14: gateway_protocol.Definition
-	(*Decision)(nil),          // 15: gateway_protocol.Decision
-	(*Requirements)(nil),      // 16: gateway_protocol.Requirements
-	(*Deletion)(nil),          // 17: gateway_protocol.Deletion
-	(*Deleted)(nil),           // 18: gateway_protocol.Deleted
-	(*Question)(nil),          // 19: gateway_protocol.Question
-	(*Evaluation)(nil),        // 20: gateway_protocol.Evaluation
-	(*EvaluatedDecision)(nil), // 21: gateway_protocol.EvaluatedDecision
-	(*MatchedRule)(nil),       // 22: gateway_protocol.MatchedRule
-	(*EvaluatedValue)(nil),    // 23: gateway_protocol.EvaluatedValue
-	(*Start)(nil),             // 24: gateway_protocol.Start
-	(*Element)(nil),           // 25: gateway_protocol.Element
-	(*Started)(nil),           // 26: gateway_protocol.Started
-	(*AwaitedStart)(nil),      // 27: gateway_protocol.AwaitedStart
-	(*Result)(nil),            // 28: gateway_protocol.Result
-	(*Modification)(nil),      // 29: gateway_protocol.Modification
-	(*Activation)(nil),        // 30: gateway_protocol.Activation
-	(*ScopedVariables)(nil),   // 31: gateway_protocol.ScopedVariables
-	(*Termination)(nil),       // 32: gateway_protocol.Termination
-	(*Migration)(nil),         // 33: gateway_protocol.Migration
-	(*Plan)(nil),              // 34: gateway_protocol.Plan
-	(*Mapping)(nil),           // 35: gateway_protocol.Mapping
-	(*Assignment)(nil),        // 36: gateway_protocol.Assignment
-	(*Message)(nil),           // 37: gateway_protocol.Message
-	(*Signal)(nil),            // 38: gateway_protocol.Signal
-	(*Receipt)(nil),           // 39: gateway_protocol.Receipt
-	(*Poll)(nil),              // 40: gateway_protocol.Poll
-	(*Subscription)(nil),      // 41: gateway_protocol.Subscription
-	(*Jobs)(nil),              // 42: gateway_protocol.Jobs
-	(*Job)(nil),               // 43: gateway_protocol.Job
-	(*TaskProperties)(nil),    // 44: gateway_protocol.TaskProperties
-	(*Completion)(nil),        // 45: gateway_protocol.Completion
-	(*JobResult)(nil),         // 46: gateway_protocol.JobResult
-	(*Corrections)(nil),       // 47: gateway_protocol.Corrections
-	(*Strings)(nil),           // 48: gateway_protocol.Strings
-	(*ElementToActivate)(nil), // 49: gateway_protocol.ElementToActivate
-	(*Failure)(nil),           // 50: gateway_protocol.Failure
-	(*Error)(nil),             // 51: gateway_protocol.Error
-	(*Retries)(nil),           // 52: gateway_protocol.Retries
-	(*Lease)(nil),             // 53: gateway_protocol.Lease
+	(Partition_Role)(0),        // 0: gateway_protocol.Partition.Role
+	(Partition_Health)(0),      // 1: gateway_protocol.Partition.Health
+	(Job_ListenerEvent)(0),     // 2: gateway_protocol.Job.ListenerEvent
+	(Job_Kind)(0),              // 3: gateway_protocol.Job.Kind
+	(*Nothing)(nil),            // 4: gateway_protocol.Nothing
+	(*Key)(nil),                // 5: gateway_protocol.Key
+	(*Cluster)(nil),            // 6: gateway_protocol.Cluster
+	(*Broker)(nil),             // 7: gateway_protocol.Broker
+	(*Partition)(nil),          // 8: gateway_protocol.Partition
+	(*Resources)(nil),          // 9: gateway_protocol.Resources
+	(*Resource)(nil),           // 10: gateway_protocol.Resource
+	(*Deployment)(nil),         // 11: gateway_protocol.Deployment
+	(*ProcessDeployment)(nil),  // 12: gateway_protocol.ProcessDeployment
+	(*Deployed)(nil),           // 13: gateway_protocol.Deployed
+	(*Definition)(nil),         // 14: gateway_protocol.Definition
+	(*Decision)(nil),           // 15: gateway_protocol.Decision
+	(*Requirements)(nil),       // 16: gateway_protocol.Requirements
+	(*Deletion)(nil),           // 17: gateway_protocol.Deletion
+	(*Deleted)(nil),            // 18: gateway_protocol.Deleted
+	(*Question)(nil),           // 19: gateway_protocol.Question
+	(*Evaluation)(nil),         // 20: gateway_protocol.Evaluation
+	(*EvaluatedDecision)(nil),  // 21: gateway_protocol.EvaluatedDecision
+	(*MatchedRule)(nil),        // 22: gateway_protocol.MatchedRule
+	(*EvaluatedValue)(nil),     // 23: gateway_protocol.EvaluatedValue
+	(*Start)(nil),              // 24: gateway_protocol.Start
+	(*RuntimeInstruction)(nil), // 25: gateway_protocol.RuntimeInstruction
+	(*Element)(nil),            // 26: gateway_protocol.Element
+	(*Started)(nil),            // 27: gateway_protocol.Started
+	(*AwaitedStart)(nil),       // 28: gateway_protocol.AwaitedStart
+	(*Result)(nil),             // 29: gateway_protocol.Result
+	(*Modification)(nil),       // 30: gateway_protocol.Modification
+	(*Activation)(nil),         // 31: gateway_protocol.Activation
+	(*ScopedVariables)(nil),    // 32: gateway_protocol.ScopedVariables
+	(*Termination)(nil),        // 33: gateway_protocol.Termination
+	(*Migration)(nil),          // 34: gateway_protocol.Migration
+	(*Plan)(nil),               // 35: gateway_protocol.Plan
+	(*Mapping)(nil),            // 36: gateway_protocol.Mapping
+	(*Assignment)(nil),         // 37: gateway_protocol.Assignment
+	(*Message)(nil),            // 38: gateway_protocol.Message
+	(*Signal)(nil),             // 39: gateway_protocol.Signal
+	(*Receipt)(nil),            // 40: gateway_protocol.Receipt
+	(*Poll)(nil),               // 41: gateway_protocol.Poll
+	(*Subscription)(nil),       // 42: gateway_protocol.Subscription
+	(*Jobs)(nil),               // 43: gateway_protocol.Jobs
+	(*Job)(nil),                // 44: gateway_protocol.Job
+	(*TaskProperties)(nil),     // 45: gateway_protocol.TaskProperties
+	(*Completion)(nil),         // 46: gateway_protocol.Completion
+	(*JobResult)(nil),          // 47: gateway_protocol.JobResult
+	(*Corrections)(nil),        // 48: gateway_protocol.Corrections
+	(*Strings)(nil),            // 49: gateway_protocol.Strings
+	(*ElementToActivate)(nil),  // 50: gateway_protocol.ElementToActivate
+	(*Failure)(nil),            // 51: gateway_protocol.Failure
+	(*Error)(nil),              // 52: gateway_protocol.Error
+	(*Retries)(nil),            // 53: gateway_protocol.Retries
+	(*Lease)(nil),              // 54: gateway_protocol.Lease
 }
 var file_zeebe_gateway_proto_depIdxs = []int32{
 	7,  // 0: gateway_protocol.Cluster.brokers:type_name -> gateway_protocol.Broker
@@ -4115,69 +4189,71 @@ var file_zeebe_gateway_proto_depIdxs = []int32{
 	22, // 12: gateway_protocol.EvaluatedDecision.rules:type_name -> gateway_protocol.MatchedRule
 	23, // 13: gateway_protocol.EvaluatedDecision.inputs:type_name -> gateway_protocol.EvaluatedValue
 	23, // 14: gateway_protocol.MatchedRule.outputs:type_name -> gateway_protocol.EvaluatedValue
-	25, // 15: gateway_protocol.Start.start_before:type_name -> gateway_protocol.Element
-	24, // 16: gateway_protocol.AwaitedStart.start:type_name -> gateway_protocol.Start
-	30, // 17: gateway_protocol.Modification.activate:type_name -> gateway_protocol.Activation
-	32, // 18: gateway_protocol.Modification.terminate:type_name -> gateway_protocol.Termination
-	31, // 19: gateway_protocol.Activation.variables:type_name -> gateway_protocol.ScopedVariables
-	34, // 20: gateway_protocol.Migration.plan:type_name -> gateway_protocol.Plan
-	35, // 21: gateway_protocol.Plan.mappings:type_name -> gateway_protocol.Mapping
-	43, // 22: gateway_protocol.Jobs.jobs:type_name -> gateway_protocol.Job
-	44, // 23: gateway_protocol.Job.user_task:type_name -> gateway_protocol.TaskProperties
-	3,  // 24: gateway_protocol.Job.kind:type_name -> gateway_protocol.Job.Kind
-	2,  // 25: gateway_protocol.Job.listener_event:type_name -> gateway_protocol.Job.ListenerEvent
-	46, // 26: gateway_protocol.Completion.result:type_name -> gateway_protocol.JobResult
-	47, // 27: gateway_protocol.JobResult.corrections:type_name -> gateway_protocol.Corrections
-	49, // 28: gateway_protocol.JobResult.activate:type_name -> gateway_protocol.ElementToActivate
-	48, // 29: gateway_protocol.Corrections.candidate_users:type_name -> gateway_protocol.Strings
-	48, // 30: gateway_protocol.Corrections.candidate_groups:type_name -> gateway_protocol.Strings
-	4,  // 31: gateway_protocol.Gateway.Topology:input_type -> gateway_protocol.Nothing
-	9,  // 32: gateway_protocol.Gateway.DeployResource:input_type -> gateway_protocol.Resources
-	9,  // 33: gateway_protocol.Gateway.DeployProcess:input_type -> gateway_protocol.Resources
-	17, // 34: gateway_protocol.Gateway.DeleteResource:input_type -> gateway_protocol.Deletion
-	19, // 35: gateway_protocol.Gateway.EvaluateDecision:input_type -> gateway_protocol.Question
-	24, // 36: gateway_protocol.Gateway.CreateProcessInstance:input_type -> gateway_protocol.Start
-	27, // 37: gateway_protocol.Gateway.CreateProcessInstanceWithResult:input_type -> gateway_protocol.AwaitedStart
-	5,  // 38: gateway_protocol.Gateway.CancelProcessInstance:input_type -> gateway_protocol.Key
-	29, // 39: gateway_protocol.Gateway.ModifyProcessInstance:input_type -> gateway_protocol.Modification
-	33, // 40: gateway_protocol.Gateway.MigrateProcessInstance:input_type -> gateway_protocol.Migration
-	36, // 41: gateway_protocol.Gateway.SetVariables:input_type -> gateway_protocol.Assignment
-	5,  // 42: gateway_protocol.Gateway.ResolveIncident:input_type -> gateway_protocol.Key
-	37, // 43: gateway_protocol.Gateway.PublishMessage:input_type -> gateway_protocol.Message
-	38, // 44: gateway_protocol.Gateway.BroadcastSignal:input_type -> gateway_protocol.Signal
-	40, // 45: gateway_protocol.Gateway.ActivateJobs:input_type -> gateway_protocol.Poll
-	41, // 46: gateway_protocol.Gateway.StreamActivatedJobs:input_type -> gateway_protocol.Subscription
-	45, // 47: gateway_protocol.Gateway.CompleteJob:input_type -> gateway_protocol.Completion
-	50, // 48: gateway_protocol.Gateway.FailJob:input_type -> gateway_protocol.Failure
-	51, // 49: gateway_protocol.Gateway.ThrowError:input_type -> gateway_protocol.Error
-	52, // 50: gateway_protocol.Gateway.UpdateJobRetries:input_type -> gateway_protocol.Retries
-	53, // 51: gateway_protocol.Gateway.UpdateJobTimeout:input_type -> gateway_protocol.Lease
-	6,  // 52: gateway_protocol.Gateway.Topology:output_type -> gateway_protocol.Cluster
-	11, // 53: gateway_protocol.Gateway.DeployResource:output_type -> gateway_protocol.Deployment
-	12, // 54: gateway_protocol.Gateway.DeployProcess:output_type -> gateway_protocol.ProcessDeployment
-	18, // 55: gateway_protocol.Gateway.DeleteResource:output_type -> gateway_protocol.Deleted
-	20, // 56: gateway_protocol.Gateway.EvaluateDecision:output_type -> gateway_protocol.Evaluation
-	26, // 57: gateway_protocol.Gateway.CreateProcessInstance:output_type -> gateway_protocol.Started
-	28, // 58: gateway_protocol.Gateway.CreateProcessInstanceWithResult:output_type -> gateway_protocol.Result
-	4,  // 59: gateway_protocol.Gateway.CancelProcessInstance:output_type -> gateway_protocol.Nothing
-	4,  // 60: gateway_protocol.Gateway.ModifyProcessInstance:output_type -> gateway_protocol.Nothing
-	4,  // 61: gateway_protocol.Gateway.MigrateProcessInstance:output_type -> gateway_protocol.Nothing
-	5,  // 62: gateway_protocol.Gateway.SetVariables:output_type -> gateway_protocol.Key
-	4,  // 63: gateway_protocol.Gateway.ResolveIncident:output_type -> gateway_protocol.Nothing
-	39, // 64: gateway_protocol.Gateway.PublishMessage:output_type -> gateway_protocol.Receipt
-	39, // 65: gateway_protocol.Gateway.BroadcastSignal:output_type -> gateway_protocol.Receipt
-	42, // 66: gateway_protocol.Gateway.ActivateJobs:output_type -> gateway_protocol.Jobs
-	43, // 67: gateway_protocol.Gateway.StreamActivatedJobs:output_type -> gateway_protocol.Job
-	4,  // 68: gateway_protocol.Gateway.CompleteJob:output_type -> gateway_protocol.Nothing
-	4,  // 69: gateway_protocol.Gateway.FailJob:output_type -> gateway_protocol.Nothing
-	4,  // 70: gateway_protocol.Gateway.ThrowError:output_type -> gateway_protocol.Nothing
-	4,  // 71: gateway_protocol.Gateway.UpdateJobRetries:output_type -> gateway_protocol.Nothing
-	4,  // 72: gateway_protocol.Gateway.UpdateJobTimeout:output_type -> gateway_protocol.Nothing
-	52, // [52:73] is the sub-list for method output_type
-	31, // [31:52] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	26, // 15: gateway_protocol.Start.start_before:type_name -> gateway_protocol.Element
+	25, // 16: gateway_protocol.Start.runtime_instructions:type_name -> gateway_protocol.RuntimeInstruction
+	26, // 17: gateway_protocol.RuntimeInstruction.terminate_after:type_name -> gateway_protocol.Element
+	24, // 18: gateway_protocol.AwaitedStart.start:type_name -> gateway_protocol.Start
+	31, // 19: gateway_protocol.Modification.activate:type_name -> gateway_protocol.Activation
+	33, // 20: gateway_protocol.Modification.terminate:type_name -> gateway_protocol.Termination
+	32, // 21: gateway_protocol.Activation.variables:type_name -> gateway_protocol.ScopedVariables
+	35, // 22: gateway_protocol.Migration.plan:type_name -> gateway_protocol.Plan
+	36, // 23: gateway_protocol.Plan.mappings:type_name -> gateway_protocol.Mapping
+	44, // 24: gateway_protocol.Jobs.jobs:type_name -> gateway_protocol.Job
+	45, // 25: gateway_protocol.Job.user_task:type_name -> gateway_protocol.TaskProperties
+	3,  // 26: gateway_protocol.Job.kind:type_name -> gateway_protocol.Job.Kind
+	2,  // 27: gateway_protocol.Job.listener_event:type_name -> gateway_protocol.Job.ListenerEvent
+	47, // 28: gateway_protocol.Completion.result:type_name -> gateway_protocol.JobResult
+	48, // 29: gateway_protocol.JobResult.corrections:type_name -> gateway_protocol.Corrections
+	50, // 30: gateway_protocol.JobResult.activate:type_name -> gateway_protocol.ElementToActivate
+	49, // 31: gateway_protocol.Corrections.candidate_users:type_name -> gateway_protocol.Strings
+	49, // 32: gateway_protocol.Corrections.candidate_groups:type_name -> gateway_protocol.Strings
+	4,  // 33: gateway_protocol.Gateway.Topology:input_type -> gateway_protocol.Nothing
+	9,  // 34: gateway_protocol.Gateway.DeployResource:input_type -> gateway_protocol.Resources
+	9,  // 35: gateway_protocol.Gateway.DeployProcess:input_type -> gateway_protocol.Resources
+	17, // 36: gateway_protocol.Gateway.DeleteResource:input_type -> gateway_protocol.Deletion
+	19, // 37: gateway_protocol.Gateway.EvaluateDecision:input_type -> gateway_protocol.Question
+	24, // 38: gateway_protocol.Gateway.CreateProcessInstance:input_type -> gateway_protocol.Start
+	28, // 39: gateway_protocol.Gateway.CreateProcessInstanceWithResult:input_type -> gateway_protocol.AwaitedStart
+	5,  // 40: gateway_protocol.Gateway.CancelProcessInstance:input_type -> gateway_protocol.Key
+	30, // 41: gateway_protocol.Gateway.ModifyProcessInstance:input_type -> gateway_protocol.Modification
+	34, // 42: gateway_protocol.Gateway.MigrateProcessInstance:input_type -> gateway_protocol.Migration
+	37, // 43: gateway_protocol.Gateway.SetVariables:input_type -> gateway_protocol.Assignment
+	5,  // 44: gateway_protocol.Gateway.ResolveIncident:input_type -> gateway_protocol.Key
+	38, // 45: gateway_protocol.Gateway.PublishMessage:input_type -> gateway_protocol.Message
+	39, // 46: gateway_protocol.Gateway.BroadcastSignal:input_type -> gateway_protocol.Signal
+	41, // 47: gateway_protocol.Gateway.ActivateJobs:input_type -> gateway_protocol.Poll
+	42, // 48: gateway_protocol.Gateway.StreamActivatedJobs:input_type -> gateway_protocol.Subscription
+	46, // 49: gateway_protocol.Gateway.CompleteJob:input_type -> gateway_protocol.Completion
+	51, // 50: gateway_protocol.Gateway.FailJob:input_type -> gateway_protocol.Failure
+	52, // 51: gateway_protocol.Gateway.ThrowError:input_type -> gateway_protocol.Error
+	53, // 52: gateway_protocol.Gateway.UpdateJobRetries:input_type -> gateway_protocol.Retries
+	54, // 53: gateway_protocol.Gateway.UpdateJobTimeout:input_type -> gateway_protocol.Lease
+	6,  // 54: gateway_protocol.Gateway.Topology:output_type -> gateway_protocol.Cluster
+	11, // 55: gateway_protocol.Gateway.DeployResource:output_type -> gateway_protocol.Deployment
+	12, // 56: gateway_protocol.Gateway.DeployProcess:output_type -> gateway_protocol.ProcessDeployment
+	18, // 57: gateway_protocol.Gateway.DeleteResource:output_type -> gateway_protocol.Deleted
+	20, // 58: gateway_protocol.Gateway.EvaluateDecision:output_type -> gateway_protocol.Evaluation
+	27, // 59: gateway_protocol.Gateway.CreateProcessInstance:output_type -> gateway_protocol.Started
+	29, // 60: gateway_protocol.Gateway.CreateProcessInstanceWithResult:output_type -> gateway_protocol.Result
+	4,  // 61: gateway_protocol.Gateway.CancelProcessInstance:output_type -> gateway_protocol.Nothing
+	4,  // 62: gateway_protocol.Gateway.ModifyProcessInstance:output_type -> gateway_protocol.Nothing
+	4,  // 63: gateway_protocol.Gateway.MigrateProcessInstance:output_type -> gateway_protocol.Nothing
+	5,  // 64: gateway_protocol.Gateway.SetVariables:output_type -> gateway_protocol.Key
+	4,  // 65: gateway_protocol.Gateway.ResolveIncident:output_type -> gateway_protocol.Nothing
+	40, // 66: gateway_protocol.Gateway.PublishMessage:output_type -> gateway_protocol.Receipt
+	40, // 67: gateway_protocol.Gateway.BroadcastSignal:output_type -> gateway_protocol.Receipt
+	43, // 68: gateway_protocol.Gateway.ActivateJobs:output_type -> gateway_protocol.Jobs
+	44, // 69: gateway_protocol.Gateway.StreamActivatedJobs:output_type -> gateway_protocol.Job
+	4,  // 70: gateway_protocol.Gateway.CompleteJob:output_type -> gateway_protocol.Nothing
+	4,  // 71: gateway_protocol.Gateway.FailJob:output_type -> gateway_protocol.Nothing
+	4,  // 72: gateway_protocol.Gateway.ThrowError:output_type -> gateway_protocol.Nothing
+	4,  // 73: gateway_protocol.Gateway.UpdateJobRetries:output_type -> gateway_protocol.Nothing
+	4,  // 74: gateway_protocol.Gateway.UpdateJobTimeout:output_type -> gateway_protocol.Nothing
+	54, // [54:75] is the sub-list for method output_type
+	33, // [33:54] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_zeebe_gateway_proto_init() }
@@ -4185,15 +4261,15 @@ func file_zeebe_gateway_proto_init() {
 	if File_zeebe_gateway_proto != nil {
 		return
 	}
-	file_zeebe_gateway_proto_msgTypes[40].OneofWrappers = []any{}
-	file_zeebe_gateway_proto_msgTypes[43].OneofWrappers = []any{}
+	file_zeebe_gateway_proto_msgTypes[41].OneofWrappers = []any{}
+	file_zeebe_gateway_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zeebe_gateway_proto_rawDesc), len(file_zeebe_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,14 @@ func (g *Graph) Decision(id string) *Decision {
 	return nil
 }
 
+// Type returns Camunda's word for the decision's logic.
+func (d *Decision) Type() string {
+	if d.table != nil {
+		return "DECISION_TABLE"
+	}
+	return "LITERAL_EXPRESSION"
+}
+
 // An Outcome is the end of an evaluation, good or bad.
 type Outcome struct {
 	// Output is JSON, or nil if there is a Failure.

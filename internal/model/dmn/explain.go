@@ -41,12 +41,11 @@ func (o Outcome) Explain(deployed func(id string) *api.Decision) *api.Evaluation
 type explainer struct{ room int }
 
 func (x *explainer) finding(f *finding, deployed *api.Decision) *api.EvaluatedDecision {
-	d := &api.EvaluatedDecision{Decision: deployed, Type: "LITERAL_EXPRESSION", Output: x.json(f.value)}
+	d := &api.EvaluatedDecision{Decision: deployed, Type: f.decision.Type(), Output: x.json(f.value)}
 	t := f.decision.table
 	if t == nil {
 		return d
 	}
-	d.Type = "DECISION_TABLE"
 	for i, value := range f.inputs {
 		d.Inputs = append(d.Inputs, x.column(t.inputs[i].id, t.inputs[i].label, value))
 	}

@@ -329,7 +329,7 @@ func (x Job_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Job_Kind.Descriptor instead.
 func (Job_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61, 0}
 }
 
 type UserTask_State int32
@@ -391,7 +391,7 @@ func (x UserTask_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UserTask_State.Descriptor instead.
 func (UserTask_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63, 0}
 }
 
 type MessageStatus_State int32
@@ -440,7 +440,7 @@ func (x MessageStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MessageStatus_State.Descriptor instead.
 func (MessageStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75, 0}
 }
 
 // These are Camunda's names.
@@ -499,7 +499,7 @@ func (x BatchPlan_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchPlan_Type.Descriptor instead.
 func (BatchPlan_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88, 0}
 }
 
 type Batch_State int32
@@ -559,7 +559,7 @@ func (x Batch_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Batch_State.Descriptor instead.
 func (Batch_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92, 0}
 }
 
 type RequestBatch struct {
@@ -707,6 +707,7 @@ type Request struct {
 	//	*Request_Drain
 	//	*Request_EvaluateDecision
 	//	*Request_GetResource
+	//	*Request_EvaluateExpression
 	//	*Request_CreateBatch
 	//	*Request_SteerBatch
 	//	*Request_GetBatches
@@ -1108,6 +1109,15 @@ func (x *Request) GetGetResource() *GetResource {
 	return nil
 }
 
+func (x *Request) GetEvaluateExpression() *EvaluateExpression {
+	if x != nil {
+		if x, ok := x.Op.(*Request_EvaluateExpression); ok {
+			return x.EvaluateExpression
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCreateBatch() *BatchPlan {
 	if x != nil {
 		if x, ok := x.Op.(*Request_CreateBatch); ok {
@@ -1305,6 +1315,10 @@ type Request_GetResource struct {
 	GetResource *GetResource `protobuf:"bytes,41,opt,name=get_resource,json=getResource,proto3,oneof"`
 }
 
+type Request_EvaluateExpression struct {
+	EvaluateExpression *EvaluateExpression `protobuf:"bytes,42,opt,name=evaluate_expression,json=evaluateExpression,proto3,oneof"`
+}
+
 type Request_CreateBatch struct {
 	CreateBatch *BatchPlan `protobuf:"bytes,170,opt,name=create_batch,json=createBatch,proto3,oneof"`
 }
@@ -1399,6 +1413,8 @@ func (*Request_EvaluateDecision) isRequest_Op() {}
 
 func (*Request_GetResource) isRequest_Op() {}
 
+func (*Request_EvaluateExpression) isRequest_Op() {}
+
 func (*Request_CreateBatch) isRequest_Op() {}
 
 func (*Request_SteerBatch) isRequest_Op() {}
@@ -1438,6 +1454,7 @@ type Response struct {
 	//	*Response_Backup
 	//	*Response_Evaluation
 	//	*Response_Resource
+	//	*Response_ExpressionResult
 	//	*Response_Batches
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
@@ -1669,6 +1686,15 @@ func (x *Response) GetResource() *StoredResource {
 	return nil
 }
 
+func (x *Response) GetExpressionResult() *ExpressionResult {
+	if x != nil {
+		if x, ok := x.Result.(*Response_ExpressionResult); ok {
+			return x.ExpressionResult
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetBatches() *Batches {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Batches); ok {
@@ -1751,6 +1777,10 @@ type Response_Resource struct {
 	Resource *StoredResource `protobuf:"bytes,41,opt,name=resource,proto3,oneof"`
 }
 
+type Response_ExpressionResult struct {
+	ExpressionResult *ExpressionResult `protobuf:"bytes,42,opt,name=expression_result,json=expressionResult,proto3,oneof"`
+}
+
 type Response_Batches struct {
 	Batches *Batches `protobuf:"bytes,170,opt,name=batches,proto3,oneof"`
 }
@@ -1789,6 +1819,8 @@ func (*Response_Evaluation) isResponse_Result() {}
 
 func (*Response_Resource) isResponse_Result() {}
 
+func (*Response_ExpressionResult) isResponse_Result() {}
+
 func (*Response_Batches) isResponse_Result() {}
 
 type Start struct {
@@ -1803,9 +1835,13 @@ type Start struct {
 	StartBefore []string `protobuf:"bytes,6,rep,name=start_before,json=startBefore,proto3" json:"start_before,omitempty"`
 	// Holds the answer until the instance has completed. If it has not in time, or
 	// was cancelled, the code is UNKNOWN and Response.key names the instance.
-	Await         *Await `protobuf:"bytes,7,opt,name=await,proto3" json:"await,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Await *Await `protobuf:"bytes,7,opt,name=await,proto3" json:"await,omitempty"`
+	// Labels for searches and workers.
+	Tags []string `protobuf:"bytes,8,rep,name=tags,proto3" json:"tags,omitempty"`
+	// The instance is terminated as soon as one of the elements with these ids has ended.
+	TerminateAfter []string `protobuf:"bytes,9,rep,name=terminate_after,json=terminateAfter,proto3" json:"terminate_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Start) Reset() {
@@ -1883,6 +1919,20 @@ func (x *Start) GetStartBefore() []string {
 func (x *Start) GetAwait() *Await {
 	if x != nil {
 		return x.Await
+	}
+	return nil
+}
+
+func (x *Start) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *Start) GetTerminateAfter() []string {
+	if x != nil {
+		return x.TerminateAfter
 	}
 	return nil
 }
@@ -4824,6 +4874,114 @@ func (x *EvaluateDecision) GetVariables() []byte {
 	return nil
 }
 
+// EvaluateExpression is answered by the node that gets it, and stores nothing.
+type EvaluateExpression struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// FEEL after a "=", or else a fixed text, as in a model.
+	Expression    string `protobuf:"bytes,1,opt,name=expression,proto3" json:"expression,omitempty"`
+	Variables     []byte `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvaluateExpression) Reset() {
+	*x = EvaluateExpression{}
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvaluateExpression) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvaluateExpression) ProtoMessage() {}
+
+func (x *EvaluateExpression) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvaluateExpression.ProtoReflect.Descriptor instead.
+func (*EvaluateExpression) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *EvaluateExpression) GetExpression() string {
+	if x != nil {
+		return x.Expression
+	}
+	return ""
+}
+
+func (x *EvaluateExpression) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+type ExpressionResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// JSON.
+	Value []byte `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// The names that the evaluation has read as null, because there is no such variable.
+	MissingVariables []string `protobuf:"bytes,2,rep,name=missing_variables,json=missingVariables,proto3" json:"missing_variables,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ExpressionResult) Reset() {
+	*x = ExpressionResult{}
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpressionResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpressionResult) ProtoMessage() {}
+
+func (x *ExpressionResult) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpressionResult.ProtoReflect.Descriptor instead.
+func (*ExpressionResult) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *ExpressionResult) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *ExpressionResult) GetMissingVariables() []string {
+	if x != nil {
+		return x.MissingVariables
+	}
+	return nil
+}
+
 // Evaluation has the code OK even if a decision failed, as in Camunda.
 type Evaluation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -4840,7 +4998,7 @@ type Evaluation struct {
 
 func (x *Evaluation) Reset() {
 	*x = Evaluation{}
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4852,7 +5010,7 @@ func (x *Evaluation) String() string {
 func (*Evaluation) ProtoMessage() {}
 
 func (x *Evaluation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4865,7 +5023,7 @@ func (x *Evaluation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evaluation.ProtoReflect.Descriptor instead.
 func (*Evaluation) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Evaluation) GetDecision() *Decision {
@@ -4917,7 +5075,7 @@ type EvaluatedDecision struct {
 
 func (x *EvaluatedDecision) Reset() {
 	*x = EvaluatedDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4929,7 +5087,7 @@ func (x *EvaluatedDecision) String() string {
 func (*EvaluatedDecision) ProtoMessage() {}
 
 func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4942,7 +5100,7 @@ func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedDecision.ProtoReflect.Descriptor instead.
 func (*EvaluatedDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *EvaluatedDecision) GetDecision() *Decision {
@@ -4992,7 +5150,7 @@ type EvaluatedValue struct {
 
 func (x *EvaluatedValue) Reset() {
 	*x = EvaluatedValue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5004,7 +5162,7 @@ func (x *EvaluatedValue) String() string {
 func (*EvaluatedValue) ProtoMessage() {}
 
 func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5017,7 +5175,7 @@ func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedValue.ProtoReflect.Descriptor instead.
 func (*EvaluatedValue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EvaluatedValue) GetId() string {
@@ -5053,7 +5211,7 @@ type MatchedRule struct {
 
 func (x *MatchedRule) Reset() {
 	*x = MatchedRule{}
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5065,7 +5223,7 @@ func (x *MatchedRule) String() string {
 func (*MatchedRule) ProtoMessage() {}
 
 func (x *MatchedRule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5078,7 +5236,7 @@ func (x *MatchedRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchedRule.ProtoReflect.Descriptor instead.
 func (*MatchedRule) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *MatchedRule) GetId() string {
@@ -5111,7 +5269,7 @@ type Jobs struct {
 
 func (x *Jobs) Reset() {
 	*x = Jobs{}
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5123,7 +5281,7 @@ func (x *Jobs) String() string {
 func (*Jobs) ProtoMessage() {}
 
 func (x *Jobs) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5136,7 +5294,7 @@ func (x *Jobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jobs.ProtoReflect.Descriptor instead.
 func (*Jobs) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Jobs) GetJobs() []*Job {
@@ -5164,14 +5322,16 @@ type Job struct {
 	Kind          Job_Kind      `protobuf:"varint,13,opt,name=kind,proto3,enum=millrace.v1.Job_Kind" json:"kind,omitempty"`
 	ListenerEvent ListenerEvent `protobuf:"varint,14,opt,name=listener_event,json=listenerEvent,proto3,enum=millrace.v1.ListenerEvent" json:"listener_event,omitempty"`
 	// Set for a task listener.
-	TaskChange    *TaskChange `protobuf:"bytes,15,opt,name=task_change,json=taskChange,proto3" json:"task_change,omitempty"`
+	TaskChange *TaskChange `protobuf:"bytes,15,opt,name=task_change,json=taskChange,proto3" json:"task_change,omitempty"`
+	// Those of its instance.
+	Tags          []string `protobuf:"bytes,16,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5183,7 +5343,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5196,7 +5356,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Job) GetKey() uint64 {
@@ -5304,6 +5464,13 @@ func (x *Job) GetTaskChange() *TaskChange {
 	return nil
 }
 
+func (x *Job) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 // TaskChange is a change of a user task that waits for the task's listeners.
 type TaskChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5318,7 +5485,7 @@ type TaskChange struct {
 
 func (x *TaskChange) Reset() {
 	*x = TaskChange{}
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5330,7 +5497,7 @@ func (x *TaskChange) String() string {
 func (*TaskChange) ProtoMessage() {}
 
 func (x *TaskChange) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5343,7 +5510,7 @@ func (x *TaskChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskChange.ProtoReflect.Descriptor instead.
 func (*TaskChange) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *TaskChange) GetTask() *UserTask {
@@ -5397,14 +5564,16 @@ type UserTask struct {
 	CreatedAt     int64  `protobuf:"varint,17,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	EndedAt       int64  `protobuf:"varint,18,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	// Set while the task waits for its listeners.
-	Change        *TaskChange `protobuf:"bytes,19,opt,name=change,proto3" json:"change,omitempty"`
+	Change *TaskChange `protobuf:"bytes,19,opt,name=change,proto3" json:"change,omitempty"`
+	// Those of its instance.
+	Tags          []string `protobuf:"bytes,20,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UserTask) Reset() {
 	*x = UserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5416,7 +5585,7 @@ func (x *UserTask) String() string {
 func (*UserTask) ProtoMessage() {}
 
 func (x *UserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5429,7 +5598,7 @@ func (x *UserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserTask.ProtoReflect.Descriptor instead.
 func (*UserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *UserTask) GetKey() uint64 {
@@ -5579,6 +5748,13 @@ func (x *UserTask) GetChange() *TaskChange {
 	return nil
 }
 
+func (x *UserTask) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 type View struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	InstanceKey    uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
@@ -5590,15 +5766,16 @@ type View struct {
 	EndedAt        int64                  `protobuf:"varint,7,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	HasIncident    bool                   `protobuf:"varint,8,opt,name=has_incident,json=hasIncident,proto3" json:"has_incident,omitempty"`
 	// The instance and the call activity that started this one, if one did.
-	ParentInstanceKey        uint64 `protobuf:"varint,30,opt,name=parent_instance_key,json=parentInstanceKey,proto3" json:"parent_instance_key,omitempty"`
-	ParentElementInstanceKey uint64 `protobuf:"varint,31,opt,name=parent_element_instance_key,json=parentElementInstanceKey,proto3" json:"parent_element_instance_key,omitempty"`
+	ParentInstanceKey        uint64   `protobuf:"varint,30,opt,name=parent_instance_key,json=parentInstanceKey,proto3" json:"parent_instance_key,omitempty"`
+	ParentElementInstanceKey uint64   `protobuf:"varint,31,opt,name=parent_element_instance_key,json=parentElementInstanceKey,proto3" json:"parent_element_instance_key,omitempty"`
+	Tags                     []string `protobuf:"bytes,32,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5610,7 +5787,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5623,7 +5800,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *View) GetInstanceKey() uint64 {
@@ -5696,22 +5873,31 @@ func (x *View) GetParentElementInstanceKey() uint64 {
 	return 0
 }
 
+func (x *View) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 type Found struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	// Where the next page begins. None means that this one is the last.
 	Next *Place `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// How many items meet the conditions; at least so many, unless it is exact.
-	Total         uint64    `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
-	Exact         bool      `protobuf:"varint,4,opt,name=exact,proto3" json:"exact,omitempty"`
-	Coverage      *Coverage `protobuf:"bytes,5,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Total    uint64    `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Exact    bool      `protobuf:"varint,4,opt,name=exact,proto3" json:"exact,omitempty"`
+	Coverage *Coverage `protobuf:"bytes,5,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// Some of the instances whose ended items are left out, because their journals are too long to search.
+	PartialInstances []uint64 `protobuf:"varint,6,rep,packed,name=partial_instances,json=partialInstances,proto3" json:"partial_instances,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5723,7 +5909,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5736,7 +5922,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Found) GetItems() []*Item {
@@ -5774,6 +5960,13 @@ func (x *Found) GetCoverage() *Coverage {
 	return nil
 }
 
+func (x *Found) GetPartialInstances() []uint64 {
+	if x != nil {
+		return x.PartialInstances
+	}
+	return nil
+}
+
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Place *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
@@ -5787,17 +5980,24 @@ type Item struct {
 	// For a DMN file, or for a decision and its file. These have no instance.
 	Requirements *Requirements `protobuf:"bytes,20,opt,name=requirements,proto3" json:"requirements,omitempty"`
 	Decision     *Decision     `protobuf:"bytes,21,opt,name=decision,proto3" json:"decision,omitempty"`
-	// For a job or a message subscription.
+	// For a job, a message subscription or a correlation.
 	Wait *Wait `protobuf:"bytes,22,opt,name=wait,proto3" json:"wait,omitempty"`
 	// For a job, without its variables.
-	Job           *Job `protobuf:"bytes,23,opt,name=job,proto3" json:"job,omitempty"`
+	Job         *Job         `protobuf:"bytes,23,opt,name=job,proto3" json:"job,omitempty"`
+	JobProgress *JobProgress `protobuf:"bytes,24,opt,name=job_progress,json=jobProgress,proto3" json:"job_progress,omitempty"`
+	// With decision and element.
+	DecisionInstance *DecisionInstance `protobuf:"bytes,25,opt,name=decision_instance,json=decisionInstance,proto3" json:"decision_instance,omitempty"`
+	SequenceFlowId   string            `protobuf:"bytes,26,opt,name=sequence_flow_id,json=sequenceFlowId,proto3" json:"sequence_flow_id,omitempty"`
+	// One of those in States for the kind of search, and when the item reached it if it is final.
+	State         string `protobuf:"bytes,27,opt,name=state,proto3" json:"state,omitempty"`
+	EndedAt       int64  `protobuf:"varint,28,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5809,7 +6009,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5822,7 +6022,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Item) GetPlace() *Place {
@@ -5895,6 +6095,41 @@ func (x *Item) GetJob() *Job {
 	return nil
 }
 
+func (x *Item) GetJobProgress() *JobProgress {
+	if x != nil {
+		return x.JobProgress
+	}
+	return nil
+}
+
+func (x *Item) GetDecisionInstance() *DecisionInstance {
+	if x != nil {
+		return x.DecisionInstance
+	}
+	return nil
+}
+
+func (x *Item) GetSequenceFlowId() string {
+	if x != nil {
+		return x.SequenceFlowId
+	}
+	return ""
+}
+
+func (x *Item) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Item) GetEndedAt() int64 {
+	if x != nil {
+		return x.EndedAt
+	}
+	return 0
+}
+
 type Counts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of keys.
@@ -5908,7 +6143,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5920,7 +6155,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5933,7 +6168,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Counts) GetDefinitions() []*DefinitionCount {
@@ -5972,7 +6207,7 @@ type DefinitionCount struct {
 
 func (x *DefinitionCount) Reset() {
 	*x = DefinitionCount{}
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5984,7 +6219,7 @@ func (x *DefinitionCount) String() string {
 func (*DefinitionCount) ProtoMessage() {}
 
 func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5997,7 +6232,7 @@ func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DefinitionCount.ProtoReflect.Descriptor instead.
 func (*DefinitionCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *DefinitionCount) GetDefinition() *Definition {
@@ -6057,7 +6292,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6069,7 +6304,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6082,7 +6317,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Feed) GetSteps() []*FeedStep {
@@ -6133,7 +6368,7 @@ type FeedStep struct {
 
 func (x *FeedStep) Reset() {
 	*x = FeedStep{}
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6145,7 +6380,7 @@ func (x *FeedStep) String() string {
 func (*FeedStep) ProtoMessage() {}
 
 func (x *FeedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6158,7 +6393,7 @@ func (x *FeedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStep.ProtoReflect.Descriptor instead.
 func (*FeedStep) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *FeedStep) GetInstanceKey() uint64 {
@@ -6202,7 +6437,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6214,7 +6449,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6227,7 +6462,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Instance) GetSummary() *View {
@@ -6280,7 +6515,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6292,7 +6527,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6305,7 +6540,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Wait) GetKind() string {
@@ -6389,7 +6624,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6401,7 +6636,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6414,7 +6649,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Journal) GetEvents() []*Event {
@@ -6459,7 +6694,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6471,7 +6706,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6484,7 +6719,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -6610,7 +6845,7 @@ type MessageStatus struct {
 
 func (x *MessageStatus) Reset() {
 	*x = MessageStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6622,7 +6857,7 @@ func (x *MessageStatus) String() string {
 func (*MessageStatus) ProtoMessage() {}
 
 func (x *MessageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6635,7 +6870,7 @@ func (x *MessageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageStatus.ProtoReflect.Descriptor instead.
 func (*MessageStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *MessageStatus) GetKey() uint64 {
@@ -6704,7 +6939,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6716,7 +6951,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6729,7 +6964,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Delivery) GetProcessId() string {
@@ -6762,7 +6997,7 @@ type SignalStatus struct {
 
 func (x *SignalStatus) Reset() {
 	*x = SignalStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6774,7 +7009,7 @@ func (x *SignalStatus) String() string {
 func (*SignalStatus) ProtoMessage() {}
 
 func (x *SignalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6787,7 +7022,7 @@ func (x *SignalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalStatus.ProtoReflect.Descriptor instead.
 func (*SignalStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *SignalStatus) GetKey() uint64 {
@@ -6848,7 +7083,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6860,7 +7095,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6873,7 +7108,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Keys) GetKeys() []uint64 {
@@ -6895,7 +7130,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6907,7 +7142,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6920,7 +7155,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Drain) GetNode() uint64 {
@@ -6961,7 +7196,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6973,7 +7208,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6986,7 +7221,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Cluster) GetId() string {
@@ -7078,7 +7313,7 @@ type JobQueue struct {
 
 func (x *JobQueue) Reset() {
 	*x = JobQueue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7090,7 +7325,7 @@ func (x *JobQueue) String() string {
 func (*JobQueue) ProtoMessage() {}
 
 func (x *JobQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7103,7 +7338,7 @@ func (x *JobQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobQueue.ProtoReflect.Descriptor instead.
 func (*JobQueue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *JobQueue) GetType() string {
@@ -7161,7 +7396,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7173,7 +7408,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7186,7 +7421,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Move) GetFrom() *Shard {
@@ -7238,7 +7473,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7250,7 +7485,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7263,7 +7498,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Node) GetId() uint64 {
@@ -7375,7 +7610,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7387,7 +7622,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7400,7 +7635,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Activity) GetUptime() int64 {
@@ -7468,7 +7703,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7480,7 +7715,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7493,7 +7728,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -7551,7 +7786,7 @@ type MoveTimer struct {
 
 func (x *MoveTimer) Reset() {
 	*x = MoveTimer{}
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7563,7 +7798,7 @@ func (x *MoveTimer) String() string {
 func (*MoveTimer) ProtoMessage() {}
 
 func (x *MoveTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7576,7 +7811,7 @@ func (x *MoveTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTimer.ProtoReflect.Descriptor instead.
 func (*MoveTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *MoveTimer) GetInstanceKey() uint64 {
@@ -7610,7 +7845,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7622,7 +7857,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7635,7 +7870,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Erase) GetInstanceKey() uint64 {
@@ -7662,7 +7897,7 @@ type BatchPlan struct {
 
 func (x *BatchPlan) Reset() {
 	*x = BatchPlan{}
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7674,7 +7909,7 @@ func (x *BatchPlan) String() string {
 func (*BatchPlan) ProtoMessage() {}
 
 func (x *BatchPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7687,7 +7922,7 @@ func (x *BatchPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPlan.ProtoReflect.Descriptor instead.
 func (*BatchPlan) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *BatchPlan) GetType() BatchPlan_Type {
@@ -7730,7 +7965,7 @@ type SteerBatch struct {
 
 func (x *SteerBatch) Reset() {
 	*x = SteerBatch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7742,7 +7977,7 @@ func (x *SteerBatch) String() string {
 func (*SteerBatch) ProtoMessage() {}
 
 func (x *SteerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7755,7 +7990,7 @@ func (x *SteerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerBatch.ProtoReflect.Descriptor instead.
 func (*SteerBatch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *SteerBatch) GetBatchKey() uint64 {
@@ -7783,7 +8018,7 @@ type GetBatches struct {
 
 func (x *GetBatches) Reset() {
 	*x = GetBatches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7795,7 +8030,7 @@ func (x *GetBatches) String() string {
 func (*GetBatches) ProtoMessage() {}
 
 func (x *GetBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7808,7 +8043,7 @@ func (x *GetBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatches.ProtoReflect.Descriptor instead.
 func (*GetBatches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GetBatches) GetBatchKey() uint64 {
@@ -7829,7 +8064,7 @@ type Batches struct {
 
 func (x *Batches) Reset() {
 	*x = Batches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7841,7 +8076,7 @@ func (x *Batches) String() string {
 func (*Batches) ProtoMessage() {}
 
 func (x *Batches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7854,7 +8089,7 @@ func (x *Batches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batches.ProtoReflect.Descriptor instead.
 func (*Batches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{89}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Batches) GetBatches() []*Batch {
@@ -7894,7 +8129,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7906,7 +8141,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7919,7 +8154,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Batch) GetKey() uint64 {
@@ -8013,7 +8248,7 @@ type BatchOrder struct {
 
 func (x *BatchOrder) Reset() {
 	*x = BatchOrder{}
-	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	mi := &file_millrace_v1_api_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8025,7 +8260,7 @@ func (x *BatchOrder) String() string {
 func (*BatchOrder) ProtoMessage() {}
 
 func (x *BatchOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	mi := &file_millrace_v1_api_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8038,7 +8273,7 @@ func (x *BatchOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchOrder.ProtoReflect.Descriptor instead.
 func (*BatchOrder) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{91}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *BatchOrder) GetId() uint64 {
@@ -8072,7 +8307,7 @@ type BatchFailure struct {
 
 func (x *BatchFailure) Reset() {
 	*x = BatchFailure{}
-	mi := &file_millrace_v1_api_proto_msgTypes[92]
+	mi := &file_millrace_v1_api_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8084,7 +8319,7 @@ func (x *BatchFailure) String() string {
 func (*BatchFailure) ProtoMessage() {}
 
 func (x *BatchFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[92]
+	mi := &file_millrace_v1_api_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8097,7 +8332,7 @@ func (x *BatchFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchFailure.ProtoReflect.Descriptor instead.
 func (*BatchFailure) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *BatchFailure) GetInstanceKey() uint64 {
@@ -8123,7 +8358,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"u\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\x12/\n" +
-	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xa6\x14\n" +
+	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xfa\x14\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -8173,7 +8408,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"get_backup\x18Q \x01(\v2\x16.millrace.v1.GetBackupH\x00R\tgetBackup\x12*\n" +
 	"\x05drain\x18F \x01(\v2\x12.millrace.v1.DrainH\x00R\x05drain\x12L\n" +
 	"\x11evaluate_decision\x18( \x01(\v2\x1d.millrace.v1.EvaluateDecisionH\x00R\x10evaluateDecision\x12=\n" +
-	"\fget_resource\x18) \x01(\v2\x18.millrace.v1.GetResourceH\x00R\vgetResource\x12<\n" +
+	"\fget_resource\x18) \x01(\v2\x18.millrace.v1.GetResourceH\x00R\vgetResource\x12R\n" +
+	"\x13evaluate_expression\x18* \x01(\v2\x1f.millrace.v1.EvaluateExpressionH\x00R\x12evaluateExpression\x12<\n" +
 	"\fcreate_batch\x18\xaa\x01 \x01(\v2\x16.millrace.v1.BatchPlanH\x00R\vcreateBatch\x12;\n" +
 	"\vsteer_batch\x18\xab\x01 \x01(\v2\x17.millrace.v1.SteerBatchH\x00R\n" +
 	"steerBatch\x12;\n" +
@@ -8182,7 +8418,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05erase\x18\xad\x01 \x01(\v2\x12.millrace.v1.EraseH\x00R\x05erase\x128\n" +
 	"\n" +
 	"move_timer\x18\xae\x01 \x01(\v2\x16.millrace.v1.MoveTimerH\x00R\tmoveTimerB\x04\n" +
-	"\x02op\"\xa9\b\n" +
+	"\x02op\"\xf7\b\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.millrace.v1.CodeR\x04code\x12\x16\n" +
@@ -8212,9 +8448,10 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"evaluation\x18( \x01(\v2\x17.millrace.v1.EvaluationH\x00R\n" +
 	"evaluation\x129\n" +
-	"\bresource\x18) \x01(\v2\x1b.millrace.v1.StoredResourceH\x00R\bresource\x121\n" +
+	"\bresource\x18) \x01(\v2\x1b.millrace.v1.StoredResourceH\x00R\bresource\x12L\n" +
+	"\x11expression_result\x18* \x01(\v2\x1d.millrace.v1.ExpressionResultH\x00R\x10expressionResult\x121\n" +
 	"\abatches\x18\xaa\x01 \x01(\v2\x14.millrace.v1.BatchesH\x00R\abatchesB\b\n" +
-	"\x06result\"\xf3\x01\n" +
+	"\x06result\"\xb0\x02\n" +
 	"\x05Start\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x18\n" +
@@ -8224,7 +8461,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"businessId\x12\x1c\n" +
 	"\tvariables\x18\x05 \x01(\fR\tvariables\x12!\n" +
 	"\fstart_before\x18\x06 \x03(\tR\vstartBefore\x12(\n" +
-	"\x05await\x18\a \x01(\v2\x12.millrace.v1.AwaitR\x05await\"J\n" +
+	"\x05await\x18\a \x01(\v2\x12.millrace.v1.AwaitR\x05await\x12\x12\n" +
+	"\x04tags\x18\b \x03(\tR\x04tags\x12'\n" +
+	"\x0fterminate_after\x18\t \x03(\tR\x0eterminateAfter\"J\n" +
 	"\x05Await\x12\x18\n" +
 	"\atimeout\x18\x01 \x01(\x03R\atimeout\x12'\n" +
 	"\x0ffetch_variables\x18\x02 \x03(\tR\x0efetchVariables\"\x86\x01\n" +
@@ -8449,7 +8688,15 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\vdecision_id\x18\x01 \x01(\tR\n" +
 	"decisionId\x12!\n" +
 	"\fdecision_key\x18\x02 \x01(\x04R\vdecisionKey\x12\x1c\n" +
-	"\tvariables\x18\x03 \x01(\fR\tvariables\"\xec\x01\n" +
+	"\tvariables\x18\x03 \x01(\fR\tvariables\"R\n" +
+	"\x12EvaluateExpression\x12\x1e\n" +
+	"\n" +
+	"expression\x18\x01 \x01(\tR\n" +
+	"expression\x12\x1c\n" +
+	"\tvariables\x18\x02 \x01(\fR\tvariables\"U\n" +
+	"\x10ExpressionResult\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\x12+\n" +
+	"\x11missing_variables\x18\x02 \x03(\tR\x10missingVariables\"\xec\x01\n" +
 	"\n" +
 	"Evaluation\x121\n" +
 	"\bdecision\x18\x01 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\x12\x16\n" +
@@ -8472,7 +8719,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x05R\x05index\x125\n" +
 	"\aoutputs\x18\x03 \x03(\v2\x1b.millrace.v1.EvaluatedValueR\aoutputs\",\n" +
 	"\x04Jobs\x12$\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x10.millrace.v1.JobR\x04jobs\"\x91\x05\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x10.millrace.v1.JobR\x04jobs\"\xa5\x05\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12!\n" +
@@ -8494,7 +8741,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x04kind\x18\r \x01(\x0e2\x15.millrace.v1.Job.KindR\x04kind\x12A\n" +
 	"\x0elistener_event\x18\x0e \x01(\x0e2\x1a.millrace.v1.ListenerEventR\rlistenerEvent\x128\n" +
 	"\vtask_change\x18\x0f \x01(\v2\x17.millrace.v1.TaskChangeR\n" +
-	"taskChange\"[\n" +
+	"taskChange\x12\x12\n" +
+	"\x04tags\x18\x10 \x03(\tR\x04tags\"[\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fBPMN_ELEMENT\x10\x00\x12\x16\n" +
 	"\x12EXECUTION_LISTENER\x10\x01\x12\x11\n" +
@@ -8504,7 +8752,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"TaskChange\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.millrace.v1.UserTaskR\x04task\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12-\n" +
-	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\xfb\x06\n" +
+	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\x8f\a\n" +
 	"\bUserTask\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.millrace.v1.UserTask.StateR\x05state\x12!\n" +
@@ -8531,7 +8779,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\x11 \x01(\x03R\tcreatedAt\x12\x19\n" +
 	"\bended_at\x18\x12 \x01(\x03R\aendedAt\x12/\n" +
-	"\x06change\x18\x13 \x01(\v2\x17.millrace.v1.TaskChangeR\x06change\"l\n" +
+	"\x06change\x18\x13 \x01(\v2\x17.millrace.v1.TaskChangeR\x06change\x12\x12\n" +
+	"\x04tags\x18\x14 \x03(\tR\x04tags\"l\n" +
 	"\x05State\x12\v\n" +
 	"\aCREATED\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\f\n" +
@@ -8540,7 +8789,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tASSIGNING\x10\x04\x12\f\n" +
 	"\bUPDATING\x10\x05\x12\x0e\n" +
 	"\n" +
-	"COMPLETING\x10\x06\"\xa2\x03\n" +
+	"COMPLETING\x10\x06\"\xb6\x03\n" +
 	"\x04View\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12'\n" +
 	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\x12(\n" +
@@ -8555,13 +8804,15 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\bended_at\x18\a \x01(\x03R\aendedAt\x12!\n" +
 	"\fhas_incident\x18\b \x01(\bR\vhasIncident\x12.\n" +
 	"\x13parent_instance_key\x18\x1e \x01(\x04R\x11parentInstanceKey\x12=\n" +
-	"\x1bparent_element_instance_key\x18\x1f \x01(\x04R\x18parentElementInstanceKey\"\xb7\x01\n" +
+	"\x1bparent_element_instance_key\x18\x1f \x01(\x04R\x18parentElementInstanceKey\x12\x12\n" +
+	"\x04tags\x18  \x03(\tR\x04tags\"\xe4\x01\n" +
 	"\x05Found\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.millrace.v1.ItemR\x05items\x12&\n" +
 	"\x04next\x18\x02 \x01(\v2\x12.millrace.v1.PlaceR\x04next\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x14\n" +
 	"\x05exact\x18\x04 \x01(\bR\x05exact\x121\n" +
-	"\bcoverage\x18\x05 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xcd\x03\n" +
+	"\bcoverage\x18\x05 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\x12+\n" +
+	"\x11partial_instances\x18\x06 \x03(\x04R\x10partialInstances\"\xb1\x05\n" +
 	"\x04Item\x12(\n" +
 	"\x05place\x18\x01 \x01(\v2\x12.millrace.v1.PlaceR\x05place\x12-\n" +
 	"\binstance\x18\x02 \x01(\v2\x11.millrace.v1.ViewR\binstance\x126\n" +
@@ -8572,7 +8823,12 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\frequirements\x18\x14 \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x121\n" +
 	"\bdecision\x18\x15 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\x12%\n" +
 	"\x04wait\x18\x16 \x01(\v2\x11.millrace.v1.WaitR\x04wait\x12\"\n" +
-	"\x03job\x18\x17 \x01(\v2\x10.millrace.v1.JobR\x03job\"\xa9\x01\n" +
+	"\x03job\x18\x17 \x01(\v2\x10.millrace.v1.JobR\x03job\x12;\n" +
+	"\fjob_progress\x18\x18 \x01(\v2\x18.millrace.v1.JobProgressR\vjobProgress\x12J\n" +
+	"\x11decision_instance\x18\x19 \x01(\v2\x1d.millrace.v1.DecisionInstanceR\x10decisionInstance\x12(\n" +
+	"\x10sequence_flow_id\x18\x1a \x01(\tR\x0esequenceFlowId\x12\x14\n" +
+	"\x05state\x18\x1b \x01(\tR\x05state\x12\x19\n" +
+	"\bended_at\x18\x1c \x01(\x03R\aendedAt\"\xa9\x01\n" +
 	"\x06Counts\x12>\n" +
 	"\vdefinitions\x18\x01 \x03(\v2\x1c.millrace.v1.DefinitionCountR\vdefinitions\x12,\n" +
 	"\x05hours\x18\x02 \x03(\v2\x16.millrace.v1.HourCountR\x05hours\x121\n" +
@@ -8836,122 +9092,126 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
 var file_millrace_v1_api_proto_goTypes = []any{
-	(Code)(0),                 // 0: millrace.v1.Code
-	(ListenerEvent)(0),        // 1: millrace.v1.ListenerEvent
-	(State)(0),                // 2: millrace.v1.State
-	(GetResource_Kind)(0),     // 3: millrace.v1.GetResource.Kind
-	(Job_Kind)(0),             // 4: millrace.v1.Job.Kind
-	(UserTask_State)(0),       // 5: millrace.v1.UserTask.State
-	(MessageStatus_State)(0),  // 6: millrace.v1.MessageStatus.State
-	(BatchPlan_Type)(0),       // 7: millrace.v1.BatchPlan.Type
-	(Batch_State)(0),          // 8: millrace.v1.Batch.State
-	(*RequestBatch)(nil),      // 9: millrace.v1.RequestBatch
-	(*ResponseBatch)(nil),     // 10: millrace.v1.ResponseBatch
-	(*Request)(nil),           // 11: millrace.v1.Request
-	(*Response)(nil),          // 12: millrace.v1.Response
-	(*Start)(nil),             // 13: millrace.v1.Start
-	(*Await)(nil),             // 14: millrace.v1.Await
-	(*Publish)(nil),           // 15: millrace.v1.Publish
-	(*Broadcast)(nil),         // 16: millrace.v1.Broadcast
-	(*SendMessage)(nil),       // 17: millrace.v1.SendMessage
-	(*Cancel)(nil),            // 18: millrace.v1.Cancel
-	(*ActivateJobs)(nil),      // 19: millrace.v1.ActivateJobs
-	(*CompleteJob)(nil),       // 20: millrace.v1.CompleteJob
-	(*TaskVerdict)(nil),       // 21: millrace.v1.TaskVerdict
-	(*ActivateAdHoc)(nil),     // 22: millrace.v1.ActivateAdHoc
-	(*AdHocInstruction)(nil),  // 23: millrace.v1.AdHocInstruction
-	(*AdHocActivation)(nil),   // 24: millrace.v1.AdHocActivation
-	(*FailJob)(nil),           // 25: millrace.v1.FailJob
-	(*ThrowError)(nil),        // 26: millrace.v1.ThrowError
-	(*UpdateJob)(nil),         // 27: millrace.v1.UpdateJob
-	(*ResolveIncident)(nil),   // 28: millrace.v1.ResolveIncident
-	(*SetVariables)(nil),      // 29: millrace.v1.SetVariables
-	(*Modify)(nil),            // 30: millrace.v1.Modify
-	(*Activation)(nil),        // 31: millrace.v1.Activation
-	(*ScopedVariables)(nil),   // 32: millrace.v1.ScopedVariables
-	(*Termination)(nil),       // 33: millrace.v1.Termination
-	(*Migrate)(nil),           // 34: millrace.v1.Migrate
-	(*ElementMapping)(nil),    // 35: millrace.v1.ElementMapping
-	(*CompleteUserTask)(nil),  // 36: millrace.v1.CompleteUserTask
-	(*AssignUserTask)(nil),    // 37: millrace.v1.AssignUserTask
-	(*UpdateUserTask)(nil),    // 38: millrace.v1.UpdateUserTask
-	(*Names)(nil),             // 39: millrace.v1.Names
-	(*GetUserTask)(nil),       // 40: millrace.v1.GetUserTask
-	(*DeleteResource)(nil),    // 41: millrace.v1.DeleteResource
-	(*Deploy)(nil),            // 42: millrace.v1.Deploy
-	(*Resource)(nil),          // 43: millrace.v1.Resource
-	(*GetView)(nil),           // 44: millrace.v1.GetView
-	(*GetInstance)(nil),       // 45: millrace.v1.GetInstance
-	(*GetJournal)(nil),        // 46: millrace.v1.GetJournal
-	(*GetMessage)(nil),        // 47: millrace.v1.GetMessage
-	(*GetSignal)(nil),         // 48: millrace.v1.GetSignal
-	(*ListInstances)(nil),     // 49: millrace.v1.ListInstances
-	(*GetCluster)(nil),        // 50: millrace.v1.GetCluster
-	(*BeginBackup)(nil),       // 51: millrace.v1.BeginBackup
-	(*GetBackup)(nil),         // 52: millrace.v1.GetBackup
-	(*Backup)(nil),            // 53: millrace.v1.Backup
-	(*Definition)(nil),        // 54: millrace.v1.Definition
-	(*StartForm)(nil),         // 55: millrace.v1.StartForm
-	(*Deployment)(nil),        // 56: millrace.v1.Deployment
-	(*Requirements)(nil),      // 57: millrace.v1.Requirements
-	(*Decision)(nil),          // 58: millrace.v1.Decision
-	(*Form)(nil),              // 59: millrace.v1.Form
-	(*GetResource)(nil),       // 60: millrace.v1.GetResource
-	(*StoredResource)(nil),    // 61: millrace.v1.StoredResource
-	(*EvaluateDecision)(nil),  // 62: millrace.v1.EvaluateDecision
-	(*Evaluation)(nil),        // 63: millrace.v1.Evaluation
-	(*EvaluatedDecision)(nil), // 64: millrace.v1.EvaluatedDecision
-	(*EvaluatedValue)(nil),    // 65: millrace.v1.EvaluatedValue
-	(*MatchedRule)(nil),       // 66: millrace.v1.MatchedRule
-	(*Jobs)(nil),              // 67: millrace.v1.Jobs
-	(*Job)(nil),               // 68: millrace.v1.Job
-	(*TaskChange)(nil),        // 69: millrace.v1.TaskChange
-	(*UserTask)(nil),          // 70: millrace.v1.UserTask
-	(*View)(nil),              // 71: millrace.v1.View
-	(*Found)(nil),             // 72: millrace.v1.Found
-	(*Item)(nil),              // 73: millrace.v1.Item
-	(*Counts)(nil),            // 74: millrace.v1.Counts
-	(*DefinitionCount)(nil),   // 75: millrace.v1.DefinitionCount
-	(*Feed)(nil),              // 76: millrace.v1.Feed
-	(*FeedStep)(nil),          // 77: millrace.v1.FeedStep
-	(*Instance)(nil),          // 78: millrace.v1.Instance
-	(*Wait)(nil),              // 79: millrace.v1.Wait
-	(*Journal)(nil),           // 80: millrace.v1.Journal
-	(*Event)(nil),             // 81: millrace.v1.Event
-	(*MessageStatus)(nil),     // 82: millrace.v1.MessageStatus
-	(*Delivery)(nil),          // 83: millrace.v1.Delivery
-	(*SignalStatus)(nil),      // 84: millrace.v1.SignalStatus
-	(*Keys)(nil),              // 85: millrace.v1.Keys
-	(*Drain)(nil),             // 86: millrace.v1.Drain
-	(*Cluster)(nil),           // 87: millrace.v1.Cluster
-	(*JobQueue)(nil),          // 88: millrace.v1.JobQueue
-	(*Move)(nil),              // 89: millrace.v1.Move
-	(*Node)(nil),              // 90: millrace.v1.Node
-	(*Activity)(nil),          // 91: millrace.v1.Activity
-	(*Shard)(nil),             // 92: millrace.v1.Shard
-	(*MoveTimer)(nil),         // 93: millrace.v1.MoveTimer
-	(*Erase)(nil),             // 94: millrace.v1.Erase
-	(*BatchPlan)(nil),         // 95: millrace.v1.BatchPlan
-	(*SteerBatch)(nil),        // 96: millrace.v1.SteerBatch
-	(*GetBatches)(nil),        // 97: millrace.v1.GetBatches
-	(*Batches)(nil),           // 98: millrace.v1.Batches
-	(*Batch)(nil),             // 99: millrace.v1.Batch
-	(*BatchOrder)(nil),        // 100: millrace.v1.BatchOrder
-	(*BatchFailure)(nil),      // 101: millrace.v1.BatchFailure
-	(*Search)(nil),            // 102: millrace.v1.Search
-	(*Count)(nil),             // 103: millrace.v1.Count
-	(*GetDefinition)(nil),     // 104: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 105: millrace.v1.ReadFeed
-	(*Place)(nil),             // 106: millrace.v1.Place
-	(*Coverage)(nil),          // 107: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 108: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 109: millrace.v1.Variable
-	(*HourCount)(nil),         // 110: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 111: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 112: millrace.v1.FeedCursor
-	(*Condition)(nil),         // 113: millrace.v1.Condition
+	(Code)(0),                  // 0: millrace.v1.Code
+	(ListenerEvent)(0),         // 1: millrace.v1.ListenerEvent
+	(State)(0),                 // 2: millrace.v1.State
+	(GetResource_Kind)(0),      // 3: millrace.v1.GetResource.Kind
+	(Job_Kind)(0),              // 4: millrace.v1.Job.Kind
+	(UserTask_State)(0),        // 5: millrace.v1.UserTask.State
+	(MessageStatus_State)(0),   // 6: millrace.v1.MessageStatus.State
+	(BatchPlan_Type)(0),        // 7: millrace.v1.BatchPlan.Type
+	(Batch_State)(0),           // 8: millrace.v1.Batch.State
+	(*RequestBatch)(nil),       // 9: millrace.v1.RequestBatch
+	(*ResponseBatch)(nil),      // 10: millrace.v1.ResponseBatch
+	(*Request)(nil),            // 11: millrace.v1.Request
+	(*Response)(nil),           // 12: millrace.v1.Response
+	(*Start)(nil),              // 13: millrace.v1.Start
+	(*Await)(nil),              // 14: millrace.v1.Await
+	(*Publish)(nil),            // 15: millrace.v1.Publish
+	(*Broadcast)(nil),          // 16: millrace.v1.Broadcast
+	(*SendMessage)(nil),        // 17: millrace.v1.SendMessage
+	(*Cancel)(nil),             // 18: millrace.v1.Cancel
+	(*ActivateJobs)(nil),       // 19: millrace.v1.ActivateJobs
+	(*CompleteJob)(nil),        // 20: millrace.v1.CompleteJob
+	(*TaskVerdict)(nil),        // 21: millrace.v1.TaskVerdict
+	(*ActivateAdHoc)(nil),      // 22: millrace.v1.ActivateAdHoc
+	(*AdHocInstruction)(nil),   // 23: millrace.v1.AdHocInstruction
+	(*AdHocActivation)(nil),    // 24: millrace.v1.AdHocActivation
+	(*FailJob)(nil),            // 25: millrace.v1.FailJob
+	(*ThrowError)(nil),         // 26: millrace.v1.ThrowError
+	(*UpdateJob)(nil),          // 27: millrace.v1.UpdateJob
+	(*ResolveIncident)(nil),    // 28: millrace.v1.ResolveIncident
+	(*SetVariables)(nil),       // 29: millrace.v1.SetVariables
+	(*Modify)(nil),             // 30: millrace.v1.Modify
+	(*Activation)(nil),         // 31: millrace.v1.Activation
+	(*ScopedVariables)(nil),    // 32: millrace.v1.ScopedVariables
+	(*Termination)(nil),        // 33: millrace.v1.Termination
+	(*Migrate)(nil),            // 34: millrace.v1.Migrate
+	(*ElementMapping)(nil),     // 35: millrace.v1.ElementMapping
+	(*CompleteUserTask)(nil),   // 36: millrace.v1.CompleteUserTask
+	(*AssignUserTask)(nil),     // 37: millrace.v1.AssignUserTask
+	(*UpdateUserTask)(nil),     // 38: millrace.v1.UpdateUserTask
+	(*Names)(nil),              // 39: millrace.v1.Names
+	(*GetUserTask)(nil),        // 40: millrace.v1.GetUserTask
+	(*DeleteResource)(nil),     // 41: millrace.v1.DeleteResource
+	(*Deploy)(nil),             // 42: millrace.v1.Deploy
+	(*Resource)(nil),           // 43: millrace.v1.Resource
+	(*GetView)(nil),            // 44: millrace.v1.GetView
+	(*GetInstance)(nil),        // 45: millrace.v1.GetInstance
+	(*GetJournal)(nil),         // 46: millrace.v1.GetJournal
+	(*GetMessage)(nil),         // 47: millrace.v1.GetMessage
+	(*GetSignal)(nil),          // 48: millrace.v1.GetSignal
+	(*ListInstances)(nil),      // 49: millrace.v1.ListInstances
+	(*GetCluster)(nil),         // 50: millrace.v1.GetCluster
+	(*BeginBackup)(nil),        // 51: millrace.v1.BeginBackup
+	(*GetBackup)(nil),          // 52: millrace.v1.GetBackup
+	(*Backup)(nil),             // 53: millrace.v1.Backup
+	(*Definition)(nil),         // 54: millrace.v1.Definition
+	(*StartForm)(nil),          // 55: millrace.v1.StartForm
+	(*Deployment)(nil),         // 56: millrace.v1.Deployment
+	(*Requirements)(nil),       // 57: millrace.v1.Requirements
+	(*Decision)(nil),           // 58: millrace.v1.Decision
+	(*Form)(nil),               // 59: millrace.v1.Form
+	(*GetResource)(nil),        // 60: millrace.v1.GetResource
+	(*StoredResource)(nil),     // 61: millrace.v1.StoredResource
+	(*EvaluateDecision)(nil),   // 62: millrace.v1.EvaluateDecision
+	(*EvaluateExpression)(nil), // 63: millrace.v1.EvaluateExpression
+	(*ExpressionResult)(nil),   // 64: millrace.v1.ExpressionResult
+	(*Evaluation)(nil),         // 65: millrace.v1.Evaluation
+	(*EvaluatedDecision)(nil),  // 66: millrace.v1.EvaluatedDecision
+	(*EvaluatedValue)(nil),     // 67: millrace.v1.EvaluatedValue
+	(*MatchedRule)(nil),        // 68: millrace.v1.MatchedRule
+	(*Jobs)(nil),               // 69: millrace.v1.Jobs
+	(*Job)(nil),                // 70: millrace.v1.Job
+	(*TaskChange)(nil),         // 71: millrace.v1.TaskChange
+	(*UserTask)(nil),           // 72: millrace.v1.UserTask
+	(*View)(nil),               // 73: millrace.v1.View
+	(*Found)(nil),              // 74: millrace.v1.Found
+	(*Item)(nil),               // 75: millrace.v1.Item
+	(*Counts)(nil),             // 76: millrace.v1.Counts
+	(*DefinitionCount)(nil),    // 77: millrace.v1.DefinitionCount
+	(*Feed)(nil),               // 78: millrace.v1.Feed
+	(*FeedStep)(nil),           // 79: millrace.v1.FeedStep
+	(*Instance)(nil),           // 80: millrace.v1.Instance
+	(*Wait)(nil),               // 81: millrace.v1.Wait
+	(*Journal)(nil),            // 82: millrace.v1.Journal
+	(*Event)(nil),              // 83: millrace.v1.Event
+	(*MessageStatus)(nil),      // 84: millrace.v1.MessageStatus
+	(*Delivery)(nil),           // 85: millrace.v1.Delivery
+	(*SignalStatus)(nil),       // 86: millrace.v1.SignalStatus
+	(*Keys)(nil),               // 87: millrace.v1.Keys
+	(*Drain)(nil),              // 88: millrace.v1.Drain
+	(*Cluster)(nil),            // 89: millrace.v1.Cluster
+	(*JobQueue)(nil),           // 90: millrace.v1.JobQueue
+	(*Move)(nil),               // 91: millrace.v1.Move
+	(*Node)(nil),               // 92: millrace.v1.Node
+	(*Activity)(nil),           // 93: millrace.v1.Activity
+	(*Shard)(nil),              // 94: millrace.v1.Shard
+	(*MoveTimer)(nil),          // 95: millrace.v1.MoveTimer
+	(*Erase)(nil),              // 96: millrace.v1.Erase
+	(*BatchPlan)(nil),          // 97: millrace.v1.BatchPlan
+	(*SteerBatch)(nil),         // 98: millrace.v1.SteerBatch
+	(*GetBatches)(nil),         // 99: millrace.v1.GetBatches
+	(*Batches)(nil),            // 100: millrace.v1.Batches
+	(*Batch)(nil),              // 101: millrace.v1.Batch
+	(*BatchOrder)(nil),         // 102: millrace.v1.BatchOrder
+	(*BatchFailure)(nil),       // 103: millrace.v1.BatchFailure
+	(*Search)(nil),             // 104: millrace.v1.Search
+	(*Count)(nil),              // 105: millrace.v1.Count
+	(*GetDefinition)(nil),      // 106: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),           // 107: millrace.v1.ReadFeed
+	(*Place)(nil),              // 108: millrace.v1.Place
+	(*Coverage)(nil),           // 109: millrace.v1.Coverage
+	(*ElementInstance)(nil),    // 110: millrace.v1.ElementInstance
+	(*Variable)(nil),           // 111: millrace.v1.Variable
+	(*JobProgress)(nil),        // 112: millrace.v1.JobProgress
+	(*DecisionInstance)(nil),   // 113: millrace.v1.DecisionInstance
+	(*HourCount)(nil),          // 114: millrace.v1.HourCount
+	(*ElementCount)(nil),       // 115: millrace.v1.ElementCount
+	(*FeedCursor)(nil),         // 116: millrace.v1.FeedCursor
+	(*Condition)(nil),          // 117: millrace.v1.Condition
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
 	11,  // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
@@ -8961,10 +9221,10 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	20,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
 	19,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
 	44,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	102, // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	103, // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	104, // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	105, // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	104, // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	105, // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	106, // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	107, // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
 	16,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
 	17,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
 	18,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
@@ -8990,126 +9250,130 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	50,  // 33: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
 	51,  // 34: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
 	52,  // 35: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
-	86,  // 36: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
+	88,  // 36: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
 	62,  // 37: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
 	60,  // 38: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	95,  // 39: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
-	96,  // 40: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
-	97,  // 41: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
-	94,  // 42: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
-	93,  // 43: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
-	0,   // 44: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	54,  // 45: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	70,  // 46: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	67,  // 47: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	71,  // 48: millrace.v1.Response.view:type_name -> millrace.v1.View
-	72,  // 49: millrace.v1.Response.found:type_name -> millrace.v1.Found
-	74,  // 50: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
-	76,  // 51: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
-	56,  // 52: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	78,  // 53: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	80,  // 54: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	82,  // 55: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	84,  // 56: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	85,  // 57: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	87,  // 58: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	53,  // 59: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
-	63,  // 60: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	61,  // 61: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	98,  // 62: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
-	14,  // 63: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	21,  // 64: millrace.v1.CompleteJob.verdict:type_name -> millrace.v1.TaskVerdict
-	23,  // 65: millrace.v1.CompleteJob.ad_hoc:type_name -> millrace.v1.AdHocInstruction
-	38,  // 66: millrace.v1.TaskVerdict.corrections:type_name -> millrace.v1.UpdateUserTask
-	23,  // 67: millrace.v1.ActivateAdHoc.instruction:type_name -> millrace.v1.AdHocInstruction
-	24,  // 68: millrace.v1.AdHocInstruction.activate:type_name -> millrace.v1.AdHocActivation
-	31,  // 69: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	33,  // 70: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	32,  // 71: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	35,  // 72: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	39,  // 73: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	39,  // 74: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	43,  // 75: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	14,  // 76: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	55,  // 77: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
-	54,  // 78: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	57,  // 79: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	58,  // 80: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	59,  // 81: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	3,   // 82: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
-	59,  // 83: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	58,  // 84: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	64,  // 85: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	58,  // 86: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	65,  // 87: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	66,  // 88: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	65,  // 89: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	68,  // 90: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	54,  // 91: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	4,   // 92: millrace.v1.Job.kind:type_name -> millrace.v1.Job.Kind
-	1,   // 93: millrace.v1.Job.listener_event:type_name -> millrace.v1.ListenerEvent
-	69,  // 94: millrace.v1.Job.task_change:type_name -> millrace.v1.TaskChange
-	70,  // 95: millrace.v1.TaskChange.task:type_name -> millrace.v1.UserTask
-	5,   // 96: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	54,  // 97: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	69,  // 98: millrace.v1.UserTask.change:type_name -> millrace.v1.TaskChange
-	2,   // 99: millrace.v1.View.state:type_name -> millrace.v1.State
-	54,  // 100: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	73,  // 101: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	106, // 102: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	107, // 103: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	106, // 104: millrace.v1.Item.place:type_name -> millrace.v1.Place
-	71,  // 105: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	108, // 106: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	109, // 107: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
-	70,  // 108: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
-	57,  // 109: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
-	58,  // 110: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
-	79,  // 111: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
-	68,  // 112: millrace.v1.Item.job:type_name -> millrace.v1.Job
-	75,  // 113: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	110, // 114: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	107, // 115: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	54,  // 116: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	111, // 117: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	77,  // 118: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	112, // 119: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	112, // 120: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	54,  // 121: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	81,  // 122: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	71,  // 123: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	79,  // 124: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	111, // 125: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
-	81,  // 126: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	1,   // 127: millrace.v1.Event.listener_event:type_name -> millrace.v1.ListenerEvent
-	70,  // 128: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	6,   // 129: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	83,  // 130: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	90,  // 131: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	92,  // 132: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	89,  // 133: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	88,  // 134: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
-	92,  // 135: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	92,  // 136: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	91,  // 137: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
-	7,   // 138: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
-	113, // 139: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
-	35,  // 140: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
-	8,   // 141: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
-	99,  // 142: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
-	107, // 143: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
-	95,  // 144: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
-	100, // 145: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
-	8,   // 146: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
-	101, // 147: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
-	8,   // 148: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
-	9,   // 149: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	10,  // 150: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	150, // [150:151] is the sub-list for method output_type
-	149, // [149:150] is the sub-list for method input_type
-	149, // [149:149] is the sub-list for extension type_name
-	149, // [149:149] is the sub-list for extension extendee
-	0,   // [0:149] is the sub-list for field type_name
+	63,  // 39: millrace.v1.Request.evaluate_expression:type_name -> millrace.v1.EvaluateExpression
+	97,  // 40: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
+	98,  // 41: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
+	99,  // 42: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
+	96,  // 43: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
+	95,  // 44: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
+	0,   // 45: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	54,  // 46: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	72,  // 47: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	69,  // 48: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	73,  // 49: millrace.v1.Response.view:type_name -> millrace.v1.View
+	74,  // 50: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	76,  // 51: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	78,  // 52: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	56,  // 53: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	80,  // 54: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	82,  // 55: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	84,  // 56: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	86,  // 57: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	87,  // 58: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	89,  // 59: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	53,  // 60: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
+	65,  // 61: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	61,  // 62: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	64,  // 63: millrace.v1.Response.expression_result:type_name -> millrace.v1.ExpressionResult
+	100, // 64: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
+	14,  // 65: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	21,  // 66: millrace.v1.CompleteJob.verdict:type_name -> millrace.v1.TaskVerdict
+	23,  // 67: millrace.v1.CompleteJob.ad_hoc:type_name -> millrace.v1.AdHocInstruction
+	38,  // 68: millrace.v1.TaskVerdict.corrections:type_name -> millrace.v1.UpdateUserTask
+	23,  // 69: millrace.v1.ActivateAdHoc.instruction:type_name -> millrace.v1.AdHocInstruction
+	24,  // 70: millrace.v1.AdHocInstruction.activate:type_name -> millrace.v1.AdHocActivation
+	31,  // 71: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	33,  // 72: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	32,  // 73: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	35,  // 74: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	39,  // 75: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	39,  // 76: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	43,  // 77: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	14,  // 78: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	55,  // 79: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
+	54,  // 80: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	57,  // 81: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	58,  // 82: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	59,  // 83: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	3,   // 84: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
+	59,  // 85: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	58,  // 86: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	66,  // 87: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	58,  // 88: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	67,  // 89: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	68,  // 90: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	67,  // 91: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	70,  // 92: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	54,  // 93: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	4,   // 94: millrace.v1.Job.kind:type_name -> millrace.v1.Job.Kind
+	1,   // 95: millrace.v1.Job.listener_event:type_name -> millrace.v1.ListenerEvent
+	71,  // 96: millrace.v1.Job.task_change:type_name -> millrace.v1.TaskChange
+	72,  // 97: millrace.v1.TaskChange.task:type_name -> millrace.v1.UserTask
+	5,   // 98: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	54,  // 99: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	71,  // 100: millrace.v1.UserTask.change:type_name -> millrace.v1.TaskChange
+	2,   // 101: millrace.v1.View.state:type_name -> millrace.v1.State
+	54,  // 102: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	75,  // 103: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	108, // 104: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	109, // 105: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	108, // 106: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	73,  // 107: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	110, // 108: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	111, // 109: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	72,  // 110: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	57,  // 111: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
+	58,  // 112: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
+	81,  // 113: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
+	70,  // 114: millrace.v1.Item.job:type_name -> millrace.v1.Job
+	112, // 115: millrace.v1.Item.job_progress:type_name -> millrace.v1.JobProgress
+	113, // 116: millrace.v1.Item.decision_instance:type_name -> millrace.v1.DecisionInstance
+	77,  // 117: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	114, // 118: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	109, // 119: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	54,  // 120: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	115, // 121: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	79,  // 122: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	116, // 123: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	116, // 124: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	54,  // 125: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	83,  // 126: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	73,  // 127: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	81,  // 128: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	115, // 129: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
+	83,  // 130: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	1,   // 131: millrace.v1.Event.listener_event:type_name -> millrace.v1.ListenerEvent
+	72,  // 132: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	6,   // 133: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	85,  // 134: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	92,  // 135: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	94,  // 136: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	91,  // 137: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	90,  // 138: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
+	94,  // 139: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	94,  // 140: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	93,  // 141: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
+	7,   // 142: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
+	117, // 143: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
+	35,  // 144: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
+	8,   // 145: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
+	101, // 146: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
+	109, // 147: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
+	97,  // 148: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
+	102, // 149: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
+	8,   // 150: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
+	103, // 151: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
+	8,   // 152: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
+	9,   // 153: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	10,  // 154: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	154, // [154:155] is the sub-list for method output_type
+	153, // [153:154] is the sub-list for method input_type
+	153, // [153:153] is the sub-list for extension type_name
+	153, // [153:153] is the sub-list for extension extendee
+	0,   // [0:153] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -9156,6 +9420,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_Drain)(nil),
 		(*Request_EvaluateDecision)(nil),
 		(*Request_GetResource)(nil),
+		(*Request_EvaluateExpression)(nil),
 		(*Request_CreateBatch)(nil),
 		(*Request_SteerBatch)(nil),
 		(*Request_GetBatches)(nil),
@@ -9180,6 +9445,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Response_Backup)(nil),
 		(*Response_Evaluation)(nil),
 		(*Response_Resource)(nil),
+		(*Response_ExpressionResult)(nil),
 		(*Response_Batches)(nil),
 	}
 	file_millrace_v1_api_proto_msgTypes[12].OneofWrappers = []any{}
@@ -9191,7 +9457,7 @@ func file_millrace_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   93,
+			NumMessages:   95,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,28 +8,51 @@ const (
 	FieldBusinessID          = "businessId"
 	FieldCandidateGroup      = "candidateGroup"
 	FieldCandidateUser       = "candidateUser"
+	FieldCompletionDate      = "completionDate"
+	FieldCorrelationKey      = "correlationKey"
+	FieldCorrelationTime     = "correlationTime"
 	FieldCreationDate        = "creationDate"
 	FieldCreationTime        = "creationTime"
-	FieldCorrelationKey      = "correlationKey"
 	FieldDecisionID          = "decisionDefinitionId"
 	FieldDecisionKey         = "decisionDefinitionKey"
+	FieldDecisionName        = "decisionDefinitionName"
+	FieldDecisionType        = "decisionDefinitionType"
+	FieldDecisionVersion     = "decisionDefinitionVersion"
 	FieldDefinitionKey       = "processDefinitionKey"
+	FieldDefinitionName      = "processDefinitionName"
 	FieldDefinitionVersion   = "processDefinitionVersion"
+	FieldDeniedReason        = "deniedReason"
 	FieldDueDate             = "dueDate"
 	FieldElementID           = "elementId"
 	FieldElementInstanceKey  = "elementInstanceKey"
 	FieldElementName         = "elementName"
+	FieldElementScopeKey     = "elementInstanceScopeKey"
 	FieldEndDate             = "endDate"
+	FieldEndTime             = "endTime"
+	FieldErrorCode           = "errorCode"
 	FieldErrorMessage        = "errorMessage"
 	FieldErrorType           = "errorType"
+	FieldEvaluationDate      = "evaluationDate"
+	FieldEvaluationFailure   = "evaluationFailure"
 	FieldFollowUpDate        = "followUpDate"
+	FieldHasFailed           = "hasFailedWithRetriesLeft"
 	FieldHasIncident         = "hasIncident"
+	FieldHasStartForm        = "hasStartForm"
 	FieldIncidentKey         = "incidentKey"
 	FieldInstanceKey         = "processInstanceKey"
+	FieldInstanceVariables   = "processInstanceVariables"
+	FieldIsDenied            = "isDenied"
 	FieldIsLatest            = "isLatestVersion"
 	FieldJobKey              = "jobKey"
+	FieldKind                = "kind"
+	FieldLastUpdatedDate     = "lastUpdatedDate"
+	FieldLastUpdateTime      = "lastUpdateTime"
+	FieldListenerEvent       = "listenerEventType"
+	FieldLocalVariables      = "localVariables"
+	FieldMessageKey          = "messageKey"
 	FieldMessageName         = "messageName"
 	FieldName                = "name"
+	FieldParentElementKey    = "parentElementInstanceKey"
 	FieldParentKey           = "parentProcessInstanceKey"
 	FieldPriority            = "priority"
 	FieldProcessID           = "processDefinitionId"
@@ -39,10 +62,12 @@ const (
 	FieldRequirementsVersion = "decisionRequirementsVersion"
 	FieldResourceName        = "resourceName"
 	FieldRetries             = "retries"
+	FieldRootDecisionKey     = "rootDecisionDefinitionKey"
 	FieldScopeKey            = "scopeKey"
 	FieldStartDate           = "startDate"
 	FieldState               = "state"
 	FieldSubscriptionState   = "messageSubscriptionState"
+	FieldTags                = "tags"
 	FieldTenant              = "tenantId"
 	FieldType                = "type"
 	FieldUserTaskKey         = "userTaskKey"
@@ -68,10 +93,10 @@ const (
 
 // Fields has the fields of each kind of search.
 var Fields = map[Search_Kind]map[string]Datatype{
-	Search_DEFINITIONS: ofDefinition(map[string]Datatype{FieldName: Text, FieldVersion: Number, FieldResourceName: Text, FieldIsLatest: Truth}),
+	Search_DEFINITIONS: ofDefinition(map[string]Datatype{FieldName: Text, FieldVersion: Number, FieldResourceName: Text, FieldIsLatest: Truth, FieldHasStartForm: Truth}),
 	Search_INSTANCES: ofInstance(map[string]Datatype{
 		FieldState: Text, FieldHasIncident: Truth, FieldStartDate: Time, FieldEndDate: Time, FieldElementID: Text,
-		FieldErrorMessage: Text, FieldParentKey: Key, FieldVariables: Text,
+		FieldErrorMessage: Text, FieldParentKey: Key, FieldParentElementKey: Key, FieldVariables: Text, FieldTags: Text, FieldDefinitionName: Text,
 	}),
 	Search_INCIDENTS: ofInstance(map[string]Datatype{
 		FieldIncidentKey: Key, FieldErrorType: Text, FieldErrorMessage: Text, FieldElementID: Text,
@@ -79,13 +104,14 @@ var Fields = map[Search_Kind]map[string]Datatype{
 	}),
 	Search_ELEMENTS: ofInstance(map[string]Datatype{
 		FieldElementInstanceKey: Key, FieldElementID: Text, FieldElementName: Text, FieldType: Text,
-		FieldHasIncident: Truth, FieldStartDate: Time, FieldState: Text,
+		FieldHasIncident: Truth, FieldStartDate: Time, FieldState: Text, FieldEndDate: Time, FieldIncidentKey: Key, FieldElementScopeKey: Key,
 	}),
 	Search_VARIABLES: ofInstance(map[string]Datatype{FieldName: Text, FieldValue: Text, FieldScopeKey: Key}),
 	Search_USER_TASKS: ofInstance(map[string]Datatype{
 		FieldUserTaskKey: Key, FieldElementInstanceKey: Key, FieldElementID: Text, FieldName: Text, FieldAssignee: Text,
 		FieldCandidateUser: Text, FieldCandidateGroup: Text, FieldPriority: Number, FieldCreationDate: Time,
-		FieldDueDate: Time, FieldFollowUpDate: Time, FieldState: Text,
+		FieldDueDate: Time, FieldFollowUpDate: Time, FieldState: Text, FieldCompletionDate: Time, FieldTags: Text,
+		FieldInstanceVariables: Text, FieldLocalVariables: Text,
 	}),
 	Search_DECISIONS: {
 		FieldDecisionID: Text, FieldDecisionKey: Key, FieldName: Text, FieldVersion: Number, FieldIsLatest: Truth, FieldTenant: Text,
@@ -96,10 +122,21 @@ var Fields = map[Search_Kind]map[string]Datatype{
 	},
 	Search_JOBS: ofInstance(map[string]Datatype{
 		FieldJobKey: Key, FieldType: Text, FieldRetries: Number, FieldElementID: Text, FieldElementInstanceKey: Key, FieldState: Text,
+		FieldKind: Text, FieldListenerEvent: Text, FieldErrorCode: Text, FieldErrorMessage: Text, FieldHasFailed: Truth, FieldIsDenied: Truth,
+		FieldDeniedReason: Text, FieldCreationTime: Time, FieldLastUpdateTime: Time, FieldEndTime: Time,
 	}),
 	Search_MESSAGE_SUBSCRIPTIONS: ofInstance(map[string]Datatype{
 		FieldMessageName: Text, FieldCorrelationKey: Text, FieldElementID: Text, FieldSubscriptionState: Text,
+		FieldElementInstanceKey: Key, FieldLastUpdatedDate: Time,
 	}),
+	Search_CORRELATIONS: ofInstance(map[string]Datatype{
+		FieldMessageKey: Key, FieldMessageName: Text, FieldCorrelationKey: Text, FieldCorrelationTime: Time, FieldElementID: Text, FieldElementInstanceKey: Key,
+	}),
+	Search_DECISION_INSTANCES: ofInstance(map[string]Datatype{
+		FieldDecisionID: Text, FieldDecisionKey: Key, FieldRootDecisionKey: Key, FieldDecisionName: Text, FieldDecisionVersion: Number, FieldDecisionType: Text,
+		FieldRequirementsKey: Key, FieldState: Text, FieldEvaluationDate: Time, FieldEvaluationFailure: Text, FieldElementInstanceKey: Key,
+	}),
+	Search_SEQUENCE_FLOWS:           {FieldInstanceKey: Key},
 	Search_TASK_VARIABLES:           {FieldUserTaskKey: Key, FieldName: Text},
 	Search_EFFECTIVE_TASK_VARIABLES: {FieldUserTaskKey: Key, FieldName: Text},
 }
@@ -109,10 +146,33 @@ func (k Search_Kind) InCatalog() bool {
 	return k == Search_DEFINITIONS || k == Search_DECISIONS || k == Search_REQUIREMENTS
 }
 
-// OnlyState gives, for each kind of search that finds only current items, the one state that those
-// have.
-var OnlyState = map[Search_Kind]string{
-	Search_INCIDENTS: "ACTIVE", Search_ELEMENTS: "ACTIVE", Search_USER_TASKS: "CREATED", Search_JOBS: "CREATED", Search_MESSAGE_SUBSCRIPTIONS: "CREATED",
+// FiltersVariables reports whether a field stands for variables, of which a Condition names one.
+func FiltersVariables(field string) bool {
+	return field == FieldVariables || field == FieldInstanceVariables || field == FieldLocalVariables
+}
+
+// ItemStates has the states of one kind of item.
+type ItemStates struct {
+	// Current has the states that an instance's present state shows, with the usual one first. Past has those
+	// that only its journal shows. Unused has those of Camunda's that no item ever has here.
+	Current, Past, Unused []string
+}
+
+// States has the states of each kind of search that has any.
+var States = map[Search_Kind]ItemStates{
+	Search_INSTANCES: {Current: []string{"ACTIVE", "COMPLETED", "TERMINATED"}},
+	Search_ELEMENTS:  {Current: []string{"ACTIVE"}, Past: []string{"COMPLETED", "TERMINATED"}},
+	Search_INCIDENTS: {Current: []string{"ACTIVE"}, Past: []string{"RESOLVED"}, Unused: []string{"MIGRATED", "PENDING", "UNKNOWN"}},
+	Search_USER_TASKS: {
+		Current: []string{"CREATED", "CREATING", "ASSIGNING", "UPDATING", "COMPLETING"},
+		Past:    []string{"COMPLETED", "CANCELED"}, Unused: []string{"CANCELING", "FAILED"},
+	},
+	Search_JOBS: {
+		Current: []string{"CREATED"}, Past: []string{"COMPLETED", "FAILED", "ERROR_THROWN", "CANCELED"},
+		Unused: []string{"MIGRATED", "RETRIES_UPDATED", "TIMED_OUT"},
+	},
+	Search_MESSAGE_SUBSCRIPTIONS: {Current: []string{"CREATED"}, Past: []string{"CORRELATED", "DELETED"}, Unused: []string{"MIGRATED"}},
+	Search_DECISION_INSTANCES:    {Past: []string{"EVALUATED", "FAILED"}, Unused: []string{"UNSPECIFIED", "UNKNOWN"}},
 }
 
 func ofDefinition(fields map[string]Datatype) map[string]Datatype {

@@ -32,7 +32,7 @@ func (r *Request) Role() Role {
 		return RoleRead
 	case *Request_GetMessage, *Request_GetSignal, *Request_GetCluster, *Request_GetBackup, *Request_EvaluateDecision, *Request_GetResource, *Request_GetUserTask:
 		return RoleRead
-	case *Request_Search, *Request_Count, *Request_GetDefinition, *Request_ReadFeed:
+	case *Request_Search, *Request_Count, *Request_GetDefinition, *Request_ReadFeed, *Request_EvaluateExpression:
 		return RoleRead
 	case *Request_Start, *Request_Publish, *Request_Broadcast, *Request_SendMessage:
 		return RoleWrite

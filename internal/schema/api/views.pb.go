@@ -40,6 +40,12 @@ const (
 	Search_TASK_VARIABLES Search_Kind = 10
 	// The same, without those that an inner scope hides.
 	Search_EFFECTIVE_TASK_VARIABLES Search_Kind = 11
+	// The published messages that instances have taken.
+	Search_CORRELATIONS Search_Kind = 12
+	// The evaluations of business rule tasks.
+	Search_DECISION_INSTANCES Search_Kind = 13
+	// The flows that an instance has taken, each once.
+	Search_SEQUENCE_FLOWS Search_Kind = 14
 )
 
 // Enum value maps for Search_Kind.
@@ -57,6 +63,9 @@ var (
 		9:  "MESSAGE_SUBSCRIPTIONS",
 		10: "TASK_VARIABLES",
 		11: "EFFECTIVE_TASK_VARIABLES",
+		12: "CORRELATIONS",
+		13: "DECISION_INSTANCES",
+		14: "SEQUENCE_FLOWS",
 	}
 	Search_Kind_value = map[string]int32{
 		"INSTANCES":                0,
@@ -71,6 +80,9 @@ var (
 		"MESSAGE_SUBSCRIPTIONS":    9,
 		"TASK_VARIABLES":           10,
 		"EFFECTIVE_TASK_VARIABLES": 11,
+		"CORRELATIONS":             12,
+		"DECISION_INSTANCES":       13,
+		"SEQUENCE_FLOWS":           14,
 	}
 )
 
@@ -185,10 +197,8 @@ type Search struct {
 	Truncate bool `protobuf:"varint,7,opt,name=truncate,proto3" json:"truncate,omitempty"`
 	// For definitions: Response.catalog_version of an earlier answer, which this one must reach.
 	MinCatalogVersion uint64 `protobuf:"varint,8,opt,name=min_catalog_version,json=minCatalogVersion,proto3" json:"min_catalog_version,omitempty"`
-	// Only between nodes: finds the instances that may have had a matching item which has ended.
-	Ended         bool `protobuf:"varint,9,opt,name=ended,proto3" json:"ended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Search) Reset() {
@@ -277,18 +287,11 @@ func (x *Search) GetMinCatalogVersion() uint64 {
 	return 0
 }
 
-func (x *Search) GetEnded() bool {
-	if x != nil {
-		return x.Ended
-	}
-	return false
-}
-
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As named in the REST API.
 	Field string `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
-	// With the field "variables": the variable's name.
+	// With a field that stands for variables: the variable's name.
 	Variable      string             `protobuf:"bytes,2,opt,name=variable,proto3" json:"variable,omitempty"`
 	Operator      Condition_Operator `protobuf:"varint,3,opt,name=operator,proto3,enum=millrace.v1.Condition_Operator" json:"operator,omitempty"`
 	Operands      []*Operand         `protobuf:"bytes,4,rep,name=operands,proto3" json:"operands,omitempty"`
@@ -410,11 +413,13 @@ func (x *Operand) GetNumber() int64 {
 // Place is where an item comes in the order of a search: by its instance's start,
 // then by the age of that instance's key, then by its rank within the instance.
 type Place struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartedAt     int64                  `protobuf:"varint,1,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
-	Key           uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`
-	Rank          uint64                 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
-	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StartedAt int64                  `protobuf:"varint,1,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	Key       uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`
+	Rank      uint64                 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
+	Name      string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// Only in the cursor of a search that the REST gateway sorts. These come before the fields above.
+	SortValues    []*SortValue `protobuf:"bytes,5,rep,name=sort_values,json=sortValues,proto3" json:"sort_values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +482,74 @@ func (x *Place) GetName() string {
 	return ""
 }
 
+func (x *Place) GetSortValues() []*SortValue {
+	if x != nil {
+		return x.SortValues
+	}
+	return nil
+}
+
+// SortValue is what an item is sorted by in one field.
+type SortValue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Null          bool                   `protobuf:"varint,1,opt,name=null,proto3" json:"null,omitempty"`
+	Number        int64                  `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Text          []byte                 `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SortValue) Reset() {
+	*x = SortValue{}
+	mi := &file_millrace_v1_views_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SortValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SortValue) ProtoMessage() {}
+
+func (x *SortValue) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_views_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SortValue.ProtoReflect.Descriptor instead.
+func (*SortValue) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SortValue) GetNull() bool {
+	if x != nil {
+		return x.Null
+	}
+	return false
+}
+
+func (x *SortValue) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SortValue) GetText() []byte {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
 // Progress says how many of the commits that changed some slots' journals an answer reflects.
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -489,7 +562,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_millrace_v1_views_proto_msgTypes[4]
+	mi := &file_millrace_v1_views_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +574,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[4]
+	mi := &file_millrace_v1_views_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +587,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{4}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Progress) GetFirstSlot() uint32 {
@@ -550,7 +623,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_millrace_v1_views_proto_msgTypes[5]
+	mi := &file_millrace_v1_views_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +635,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[5]
+	mi := &file_millrace_v1_views_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +648,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{5}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Coverage) GetPosition() []*Progress {
@@ -592,7 +665,7 @@ func (x *Coverage) GetMissingShards() []uint64 {
 	return nil
 }
 
-// ElementInstance is an active element.
+// ElementInstance is one run of an element.
 type ElementInstance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero if it has none.
@@ -600,16 +673,18 @@ type ElementInstance struct {
 	ElementId string `protobuf:"bytes,2,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
 	Name      string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	// As in Camunda: SERVICE_TASK, SUB_PROCESS and so on.
-	Type          string    `protobuf:"bytes,4,opt,name=type,proto3" json:"type,omitempty"`
-	StartedAt     int64     `protobuf:"varint,5,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
-	Incident      *Incident `protobuf:"bytes,6,opt,name=incident,proto3" json:"incident,omitempty"`
+	Type      string    `protobuf:"bytes,4,opt,name=type,proto3" json:"type,omitempty"`
+	StartedAt int64     `protobuf:"varint,5,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	Incident  *Incident `protobuf:"bytes,6,opt,name=incident,proto3" json:"incident,omitempty"`
+	// The key of the instance or the element that it runs in.
+	ScopeKey      uint64 `protobuf:"varint,7,opt,name=scope_key,json=scopeKey,proto3" json:"scope_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ElementInstance) Reset() {
 	*x = ElementInstance{}
-	mi := &file_millrace_v1_views_proto_msgTypes[6]
+	mi := &file_millrace_v1_views_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +696,7 @@ func (x *ElementInstance) String() string {
 func (*ElementInstance) ProtoMessage() {}
 
 func (x *ElementInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[6]
+	mi := &file_millrace_v1_views_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +709,7 @@ func (x *ElementInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElementInstance.ProtoReflect.Descriptor instead.
 func (*ElementInstance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{6}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ElementInstance) GetKey() uint64 {
@@ -679,7 +754,13 @@ func (x *ElementInstance) GetIncident() *Incident {
 	return nil
 }
 
-// Incident is an open incident.
+func (x *ElementInstance) GetScopeKey() uint64 {
+	if x != nil {
+		return x.ScopeKey
+	}
+	return 0
+}
+
 type Incident struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -693,7 +774,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_millrace_v1_views_proto_msgTypes[7]
+	mi := &file_millrace_v1_views_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +786,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[7]
+	mi := &file_millrace_v1_views_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +799,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{7}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Incident) GetKey() uint64 {
@@ -756,6 +837,164 @@ func (x *Incident) GetJobKey() uint64 {
 	return 0
 }
 
+// JobProgress is what the journal says about a job's attempts.
+type JobProgress struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	CreatedAt             int64                  `protobuf:"varint,1,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	ErrorCode             string                 `protobuf:"bytes,2,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage          string                 `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	FailedWithRetriesLeft bool                   `protobuf:"varint,4,opt,name=failed_with_retries_left,json=failedWithRetriesLeft,proto3" json:"failed_with_retries_left,omitempty"`
+	// For a task listener.
+	Denied        bool   `protobuf:"varint,5,opt,name=denied,proto3" json:"denied,omitempty"`
+	DeniedReason  string `protobuf:"bytes,6,opt,name=denied_reason,json=deniedReason,proto3" json:"denied_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobProgress) Reset() {
+	*x = JobProgress{}
+	mi := &file_millrace_v1_views_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobProgress) ProtoMessage() {}
+
+func (x *JobProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_views_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobProgress.ProtoReflect.Descriptor instead.
+func (*JobProgress) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *JobProgress) GetCreatedAt() int64 {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return 0
+}
+
+func (x *JobProgress) GetErrorCode() string {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return ""
+}
+
+func (x *JobProgress) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
+}
+
+func (x *JobProgress) GetFailedWithRetriesLeft() bool {
+	if x != nil {
+		return x.FailedWithRetriesLeft
+	}
+	return false
+}
+
+func (x *JobProgress) GetDenied() bool {
+	if x != nil {
+		return x.Denied
+	}
+	return false
+}
+
+func (x *JobProgress) GetDeniedReason() string {
+	if x != nil {
+		return x.DeniedReason
+	}
+	return ""
+}
+
+// DecisionInstance is one evaluation by a business rule task.
+type DecisionInstance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of its event in the journal.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// As in EvaluatedDecision.
+	Type string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	// JSON.
+	Result        []byte `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecisionInstance) Reset() {
+	*x = DecisionInstance{}
+	mi := &file_millrace_v1_views_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecisionInstance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecisionInstance) ProtoMessage() {}
+
+func (x *DecisionInstance) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_views_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecisionInstance.ProtoReflect.Descriptor instead.
+func (*DecisionInstance) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DecisionInstance) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *DecisionInstance) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *DecisionInstance) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *DecisionInstance) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 type Variable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -769,7 +1008,7 @@ type Variable struct {
 
 func (x *Variable) Reset() {
 	*x = Variable{}
-	mi := &file_millrace_v1_views_proto_msgTypes[8]
+	mi := &file_millrace_v1_views_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +1020,7 @@ func (x *Variable) String() string {
 func (*Variable) ProtoMessage() {}
 
 func (x *Variable) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[8]
+	mi := &file_millrace_v1_views_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +1033,7 @@ func (x *Variable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variable.ProtoReflect.Descriptor instead.
 func (*Variable) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{8}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Variable) GetName() string {
@@ -839,7 +1078,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_millrace_v1_views_proto_msgTypes[9]
+	mi := &file_millrace_v1_views_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1090,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[9]
+	mi := &file_millrace_v1_views_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1103,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{9}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Count) GetDefinitionKey() uint64 {
@@ -899,7 +1138,7 @@ type ElementCount struct {
 
 func (x *ElementCount) Reset() {
 	*x = ElementCount{}
-	mi := &file_millrace_v1_views_proto_msgTypes[10]
+	mi := &file_millrace_v1_views_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1150,7 @@ func (x *ElementCount) String() string {
 func (*ElementCount) ProtoMessage() {}
 
 func (x *ElementCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[10]
+	mi := &file_millrace_v1_views_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1163,7 @@ func (x *ElementCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElementCount.ProtoReflect.Descriptor instead.
 func (*ElementCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{10}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ElementCount) GetElementId() string {
@@ -959,7 +1198,7 @@ type HourCount struct {
 
 func (x *HourCount) Reset() {
 	*x = HourCount{}
-	mi := &file_millrace_v1_views_proto_msgTypes[11]
+	mi := &file_millrace_v1_views_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1210,7 @@ func (x *HourCount) String() string {
 func (*HourCount) ProtoMessage() {}
 
 func (x *HourCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[11]
+	mi := &file_millrace_v1_views_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1223,7 @@ func (x *HourCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HourCount.ProtoReflect.Descriptor instead.
 func (*HourCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{11}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HourCount) GetHour() int64 {
@@ -1011,7 +1250,7 @@ type GetDefinition struct {
 
 func (x *GetDefinition) Reset() {
 	*x = GetDefinition{}
-	mi := &file_millrace_v1_views_proto_msgTypes[12]
+	mi := &file_millrace_v1_views_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1262,7 @@ func (x *GetDefinition) String() string {
 func (*GetDefinition) ProtoMessage() {}
 
 func (x *GetDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[12]
+	mi := &file_millrace_v1_views_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1275,7 @@ func (x *GetDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDefinition.ProtoReflect.Descriptor instead.
 func (*GetDefinition) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{12}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetDefinition) GetDefinitionKey() uint64 {
@@ -1061,7 +1300,7 @@ type ReadFeed struct {
 
 func (x *ReadFeed) Reset() {
 	*x = ReadFeed{}
-	mi := &file_millrace_v1_views_proto_msgTypes[13]
+	mi := &file_millrace_v1_views_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1312,7 @@ func (x *ReadFeed) String() string {
 func (*ReadFeed) ProtoMessage() {}
 
 func (x *ReadFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[13]
+	mi := &file_millrace_v1_views_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1325,7 @@ func (x *ReadFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeed.ProtoReflect.Descriptor instead.
 func (*ReadFeed) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{13}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadFeed) GetCursor() *FeedCursor {
@@ -1122,7 +1361,7 @@ type FeedCursor struct {
 
 func (x *FeedCursor) Reset() {
 	*x = FeedCursor{}
-	mi := &file_millrace_v1_views_proto_msgTypes[14]
+	mi := &file_millrace_v1_views_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1373,7 @@ func (x *FeedCursor) String() string {
 func (*FeedCursor) ProtoMessage() {}
 
 func (x *FeedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[14]
+	mi := &file_millrace_v1_views_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1386,7 @@ func (x *FeedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCursor.ProtoReflect.Descriptor instead.
 func (*FeedCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{14}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FeedCursor) GetProgress() *Progress {
@@ -1168,7 +1407,7 @@ var File_millrace_v1_views_proto protoreflect.FileDescriptor
 
 const file_millrace_v1_views_proto_rawDesc = "" +
 	"\n" +
-	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\xc8\x04\n" +
+	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\xf0\x04\n" +
 	"\x06Search\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.millrace.v1.Search.KindR\x04kind\x126\n" +
 	"\n" +
@@ -1179,8 +1418,7 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x04from\x18\x05 \x01(\v2\x12.millrace.v1.PlaceR\x04from\x128\n" +
 	"\fmin_position\x18\x06 \x03(\v2\x15.millrace.v1.ProgressR\vminPosition\x12\x1a\n" +
 	"\btruncate\x18\a \x01(\bR\btruncate\x12.\n" +
-	"\x13min_catalog_version\x18\b \x01(\x04R\x11minCatalogVersion\x12\x14\n" +
-	"\x05ended\x18\t \x01(\bR\x05ended\"\xda\x01\n" +
+	"\x13min_catalog_version\x18\b \x01(\x04R\x11minCatalogVersion\"\x98\x02\n" +
 	"\x04Kind\x12\r\n" +
 	"\tINSTANCES\x10\x00\x12\r\n" +
 	"\tINCIDENTS\x10\x01\x12\f\n" +
@@ -1195,7 +1433,10 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x15MESSAGE_SUBSCRIPTIONS\x10\t\x12\x12\n" +
 	"\x0eTASK_VARIABLES\x10\n" +
 	"\x12\x1c\n" +
-	"\x18EFFECTIVE_TASK_VARIABLES\x10\v\"\xa0\x02\n" +
+	"\x18EFFECTIVE_TASK_VARIABLES\x10\v\x12\x10\n" +
+	"\fCORRELATIONS\x10\f\x12\x16\n" +
+	"\x12DECISION_INSTANCES\x10\r\x12\x12\n" +
+	"\x0eSEQUENCE_FLOWS\x10\x0e\"\xa0\x02\n" +
 	"\tCondition\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x1a\n" +
 	"\bvariable\x18\x02 \x01(\tR\bvariable\x12;\n" +
@@ -1215,13 +1456,19 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x06ABSENT\x10\b\"5\n" +
 	"\aOperand\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x03R\x06number\"`\n" +
+	"\x06number\x18\x02 \x01(\x03R\x06number\"\x99\x01\n" +
 	"\x05Place\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x01 \x01(\x03R\tstartedAt\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04rank\x18\x03 \x01(\x04R\x04rank\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"^\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x127\n" +
+	"\vsort_values\x18\x05 \x03(\v2\x16.millrace.v1.SortValueR\n" +
+	"sortValues\"K\n" +
+	"\tSortValue\x12\x12\n" +
+	"\x04null\x18\x01 \x01(\bR\x04null\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x12\n" +
+	"\x04text\x18\x03 \x01(\fR\x04text\"^\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x01 \x01(\rR\tfirstSlot\x12\x1b\n" +
@@ -1229,7 +1476,7 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x06change\x18\x03 \x01(\x04R\x06change\"d\n" +
 	"\bCoverage\x121\n" +
 	"\bposition\x18\x01 \x03(\v2\x15.millrace.v1.ProgressR\bposition\x12%\n" +
-	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\"\xbc\x01\n" +
+	"\x0emissing_shards\x18\x02 \x03(\x04R\rmissingShards\"\xd9\x01\n" +
 	"\x0fElementInstance\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x1d\n" +
 	"\n" +
@@ -1238,13 +1485,28 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x04type\x18\x04 \x01(\tR\x04type\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x05 \x01(\x03R\tstartedAt\x121\n" +
-	"\bincident\x18\x06 \x01(\v2\x15.millrace.v1.IncidentR\bincident\"\x80\x01\n" +
+	"\bincident\x18\x06 \x01(\v2\x15.millrace.v1.IncidentR\bincident\x12\x1b\n" +
+	"\tscope_key\x18\a \x01(\x04R\bscopeKey\"\x80\x01\n" +
 	"\bIncident\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1b\n" +
 	"\traised_at\x18\x04 \x01(\x03R\braisedAt\x12\x17\n" +
-	"\ajob_key\x18\x05 \x01(\x04R\x06jobKey\"o\n" +
+	"\ajob_key\x18\x05 \x01(\x04R\x06jobKey\"\xe6\x01\n" +
+	"\vJobProgress\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\x01 \x01(\x03R\tcreatedAt\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x02 \x01(\tR\terrorCode\x12#\n" +
+	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x127\n" +
+	"\x18failed_with_retries_left\x18\x04 \x01(\bR\x15failedWithRetriesLeft\x12\x16\n" +
+	"\x06denied\x18\x05 \x01(\bR\x06denied\x12#\n" +
+	"\rdenied_reason\x18\x06 \x01(\tR\fdeniedReason\"r\n" +
+	"\x10DecisionInstance\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\x12\x16\n" +
+	"\x06result\x18\x03 \x01(\fR\x06result\x12\x18\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"o\n" +
 	"\bVariable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
@@ -1288,43 +1550,47 @@ func file_millrace_v1_views_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_views_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_v1_views_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_millrace_v1_views_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_millrace_v1_views_proto_goTypes = []any{
-	(Search_Kind)(0),        // 0: millrace.v1.Search.Kind
-	(Condition_Operator)(0), // 1: millrace.v1.Condition.Operator
-	(*Search)(nil),          // 2: millrace.v1.Search
-	(*Condition)(nil),       // 3: millrace.v1.Condition
-	(*Operand)(nil),         // 4: millrace.v1.Operand
-	(*Place)(nil),           // 5: millrace.v1.Place
-	(*Progress)(nil),        // 6: millrace.v1.Progress
-	(*Coverage)(nil),        // 7: millrace.v1.Coverage
-	(*ElementInstance)(nil), // 8: millrace.v1.ElementInstance
-	(*Incident)(nil),        // 9: millrace.v1.Incident
-	(*Variable)(nil),        // 10: millrace.v1.Variable
-	(*Count)(nil),           // 11: millrace.v1.Count
-	(*ElementCount)(nil),    // 12: millrace.v1.ElementCount
-	(*HourCount)(nil),       // 13: millrace.v1.HourCount
-	(*GetDefinition)(nil),   // 14: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),        // 15: millrace.v1.ReadFeed
-	(*FeedCursor)(nil),      // 16: millrace.v1.FeedCursor
+	(Search_Kind)(0),         // 0: millrace.v1.Search.Kind
+	(Condition_Operator)(0),  // 1: millrace.v1.Condition.Operator
+	(*Search)(nil),           // 2: millrace.v1.Search
+	(*Condition)(nil),        // 3: millrace.v1.Condition
+	(*Operand)(nil),          // 4: millrace.v1.Operand
+	(*Place)(nil),            // 5: millrace.v1.Place
+	(*SortValue)(nil),        // 6: millrace.v1.SortValue
+	(*Progress)(nil),         // 7: millrace.v1.Progress
+	(*Coverage)(nil),         // 8: millrace.v1.Coverage
+	(*ElementInstance)(nil),  // 9: millrace.v1.ElementInstance
+	(*Incident)(nil),         // 10: millrace.v1.Incident
+	(*JobProgress)(nil),      // 11: millrace.v1.JobProgress
+	(*DecisionInstance)(nil), // 12: millrace.v1.DecisionInstance
+	(*Variable)(nil),         // 13: millrace.v1.Variable
+	(*Count)(nil),            // 14: millrace.v1.Count
+	(*ElementCount)(nil),     // 15: millrace.v1.ElementCount
+	(*HourCount)(nil),        // 16: millrace.v1.HourCount
+	(*GetDefinition)(nil),    // 17: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),         // 18: millrace.v1.ReadFeed
+	(*FeedCursor)(nil),       // 19: millrace.v1.FeedCursor
 }
 var file_millrace_v1_views_proto_depIdxs = []int32{
 	0,  // 0: millrace.v1.Search.kind:type_name -> millrace.v1.Search.Kind
 	3,  // 1: millrace.v1.Search.conditions:type_name -> millrace.v1.Condition
 	5,  // 2: millrace.v1.Search.from:type_name -> millrace.v1.Place
-	6,  // 3: millrace.v1.Search.min_position:type_name -> millrace.v1.Progress
+	7,  // 3: millrace.v1.Search.min_position:type_name -> millrace.v1.Progress
 	1,  // 4: millrace.v1.Condition.operator:type_name -> millrace.v1.Condition.Operator
 	4,  // 5: millrace.v1.Condition.operands:type_name -> millrace.v1.Operand
-	6,  // 6: millrace.v1.Coverage.position:type_name -> millrace.v1.Progress
-	9,  // 7: millrace.v1.ElementInstance.incident:type_name -> millrace.v1.Incident
-	6,  // 8: millrace.v1.Count.min_position:type_name -> millrace.v1.Progress
-	16, // 9: millrace.v1.ReadFeed.cursor:type_name -> millrace.v1.FeedCursor
-	6,  // 10: millrace.v1.FeedCursor.progress:type_name -> millrace.v1.Progress
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 6: millrace.v1.Place.sort_values:type_name -> millrace.v1.SortValue
+	7,  // 7: millrace.v1.Coverage.position:type_name -> millrace.v1.Progress
+	10, // 8: millrace.v1.ElementInstance.incident:type_name -> millrace.v1.Incident
+	7,  // 9: millrace.v1.Count.min_position:type_name -> millrace.v1.Progress
+	19, // 10: millrace.v1.ReadFeed.cursor:type_name -> millrace.v1.FeedCursor
+	7,  // 11: millrace.v1.FeedCursor.progress:type_name -> millrace.v1.Progress
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_views_proto_init() }
@@ -1338,7 +1604,7 @@ func file_millrace_v1_views_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_views_proto_rawDesc), len(file_millrace_v1_views_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -60,12 +60,12 @@ func TestReadsOfWhatIsDeployedNeverGoBackwards(t *testing.T) {
 	})
 }
 
-func TestASearchThatCouldOnlyFindThePastIsRefused(t *testing.T) {
+func TestSearchesFindWhatHasEnded(t *testing.T) {
 	t.Parallel()
 	w := simulate(t, reliablePlan(1, 3), logs(), func(w *world) {
 		w.open()
 		w.awaitReady()
-		w.deploy(sketched("claim", "review: userTask; with userTask\ncheck: scriptTask; script ok =assert(amount, amount != null)\nstart -> review -> check -> end"))
+		w.deploy(sketched("claim", "review: userTask; with userTask; input note =1\ncheck: scriptTask; script ok =assert(amount, amount != null)\nstart -> review -> check -> end"))
 		const refused = -1
 		expect := func(items int, kind api.Search_Kind, conditions ...*api.Condition) *api.Found {
 			_, response := w.ask(searchFor(kind, conditions...))
@@ -88,14 +88,14 @@ func TestASearchThatCouldOnlyFindThePastIsRefused(t *testing.T) {
 		expect(0, api.Search_USER_TASKS, textIs(api.FieldAssignee, "nobody"))
 		expect(0, api.Search_INCIDENTS)
 		expect(0, api.Search_ELEMENTS, instance, textIs(api.FieldElementID, "check"))
-		expect(refused, api.Search_ELEMENTS, instance, textIs(api.FieldElementID, "start"))
+		expect(1, api.Search_ELEMENTS, instance, textIs(api.FieldElementID, "start"))
 
 		do(&api.Request{Op: &api.Request_CompleteUserTask{CompleteUserTask: &api.CompleteUserTask{UserTaskKey: task}}})
-		expect(refused, api.Search_USER_TASKS, instance)
-		expect(refused, api.Search_USER_TASKS)
+		expect(1, api.Search_USER_TASKS, instance)
+		expect(1, api.Search_USER_TASKS)
 		expect(0, api.Search_USER_TASKS, textIs(api.FieldState, "CREATED"))
 		expect(0, api.Search_USER_TASKS, textIs(api.FieldAssignee, "nobody"))
-		expect(refused, api.Search_VARIABLES, keyIs(api.FieldScopeKey, task))
+		expect(1, api.Search_VARIABLES, keyIs(api.FieldScopeKey, task))
 		incident := expect(1, api.Search_INCIDENTS, instance).Items[0].Element.Incident.Key
 		expect(0, api.Search_INCIDENTS, textIs(api.FieldErrorType, "JOB_NO_RETRIES"))
 
@@ -104,15 +104,39 @@ func TestASearchThatCouldOnlyFindThePastIsRefused(t *testing.T) {
 		w.sleep(time.Second)
 		expect(1, api.Search_INSTANCES, instance, textIs(api.FieldState, "COMPLETED"))
 		expect(refused, api.Search_INSTANCES, textIs(api.FieldElementID, "review"), textIs(api.FieldState, "COMPLETED"))
-		expect(refused, api.Search_ELEMENTS, instance)
-		expect(refused, api.Search_ELEMENTS, textIs(api.FieldProcessID, "claim"))
-		expect(refused, api.Search_INCIDENTS, instance)
-		expect(refused, api.Search_INCIDENTS, keyIs(api.FieldIncidentKey, incident))
+		expect(4, api.Search_ELEMENTS, instance)
+		expect(4, api.Search_ELEMENTS, textIs(api.FieldProcessID, "claim"))
+		expect(1, api.Search_INCIDENTS, instance)
+		expect(1, api.Search_INCIDENTS, keyIs(api.FieldIncidentKey, incident))
+		expect(1, api.Search_INCIDENTS, textIs(api.FieldState, "RESOLVED"))
 		expect(0, api.Search_INCIDENTS, textIs(api.FieldElementID, "review"))
 		expect(0, api.Search_INCIDENTS, active)
 		expect(0, api.Search_ELEMENTS, instance, active)
 		expect(0, api.Search_ELEMENTS, textIs(api.FieldProcessID, "unknown"))
 		expect(0, api.Search_VARIABLES, keyIs(api.FieldScopeKey, key), textIs(api.FieldName, "unset"))
+	})
+	require.Empty(t, w.failures)
+}
+
+func TestAJournalThatIsTooLongToSearchIsNamed(t *testing.T) {
+	t.Parallel()
+	w := simulate(t, reliablePlan(1, 3), logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		w.deploy(sketched("notes", "start -> read\nread: userTask; with userTask"))
+		key := w.sendUntilAnswered(&api.Request{RequestId: "notes", Op: &api.Request_Start{Start: &api.Start{ProcessId: "notes"}}}, w.nodes...).Key
+		for n := range 5 {
+			set := &api.SetVariables{ScopeKey: key, Variables: fmt.Appendf(nil, `{"note":"%s"}`, strings.Repeat(fmt.Sprint(n), 900_000))}
+			w.sendUntilAnswered(&api.Request{RequestId: w.fresh("id"), Op: &api.Request_SetVariables{SetVariables: set}}, w.nodes...)
+		}
+
+		_, response := w.ask(searchFor(api.Search_ELEMENTS))
+		found := response.GetFound()
+		w.must(len(found.GetItems()) == 1 && slices.Equal(found.PartialInstances, []uint64{key}) && !found.Exact, "a search for all states got %v", response)
+		_, response = w.ask(searchFor(api.Search_ELEMENTS, textIs(api.FieldState, "COMPLETED")))
+		w.must(response.Code == api.Code_TOO_LARGE, "a search that could find only the past got %v", response)
+		_, response = w.ask(searchFor(api.Search_ELEMENTS, textIs(api.FieldState, "ACTIVE")))
+		w.must(len(response.GetFound().GetItems()) == 1 && response.GetFound().Exact, "a search for the present got %v", response)
 	})
 	require.Empty(t, w.failures)
 }

@@ -17,6 +17,7 @@ const (
 	Incident                // the index of an element with an incident
 	Task                    // the index of an element with an open user task
 	Timer                   // the hour in which a timer is due
+	Irregular               // none: the instance has had an incident or a migration
 )
 
 // A Term is something that is true of an instance, perhaps several times. It has a

@@ -17,7 +17,7 @@ import (
 )
 
 // Format is the version of the rows.
-const Format = 1
+const Format = 2
 
 const table = store.Local | store.Ordered | 1
 

@@ -199,13 +199,14 @@ func (f Filter) Listed(fields ...string) (c Condition, ok bool) {
 // KeyFields hold keys that lead to an instance, and so to a slot.
 var KeyFields = []string{
 	api.FieldInstanceKey, api.FieldIncidentKey, api.FieldElementInstanceKey, api.FieldJobKey, api.FieldScopeKey, api.FieldUserTaskKey,
+	api.FieldElementScopeKey,
 }
 
 // OfDefinition returns the facts of a definition, which all that belongs to it shares.
 func OfDefinition(d *api.Definition) Facts {
 	return func(c Condition) Verdict {
 		switch c.Field {
-		case api.FieldProcessID:
+		case api.FieldProcessID, api.FieldDefinitionName:
 			return c.Texts(d.ProcessId)
 		case api.FieldDefinitionKey:
 			return c.Number(int64(d.Key))

@@ -6,22 +6,28 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// Searches find only what is current: active elements and their variables, open incidents and open
-// user tasks. In Camunda's API the same requests also find what has ended, so an empty page could
-// tell a client that something never happened. A node therefore does not pass on an empty answer
-// to a search that is not confined to the present. It first asks the shards whether anything that
-// has ended would match (Search.ended, view/ended.go), and refuses the search if so.
-
-// IncludesEnded reports whether a search also asks for items that have ended.
-func IncludesEnded(s *api.Search) bool {
-	filter := NewFilter(s.Conditions)
-	if s.Kind == api.Search_VARIABLES {
-		_, namesScope := filter.Listed(api.FieldScopeKey)
-		return namesScope
+// AdmitsPast reports whether a filter lets through a state that only journals show. That is so for any filter
+// if the kind of item has no states, and is in no instance's present state.
+func AdmitsPast(kind api.Search_Kind, f Filter) bool {
+	if kind == api.Search_CORRELATIONS || kind == api.Search_SEQUENCE_FLOWS {
+		return true
 	}
-	_, onlyCurrent := api.OnlyState[s.Kind]
-	_, namesState := filter.Listed(api.FieldState, api.FieldSubscriptionState)
-	return onlyCurrent && !namesState
+	return slices.ContainsFunc(api.States[kind].Past, func(state string) bool {
+		return !slices.ContainsFunc(f, func(c Condition) bool {
+			return (c.Field == api.FieldState || c.Field == api.FieldSubscriptionState) && c.Texts(state) == Fails
+		})
+	})
+}
+
+// maxPartial bounds the instances that an answer names as partial.
+const maxPartial = 10
+
+// AddPartial adds instances to Found.PartialInstances, which stays sorted.
+func AddPartial(partial []uint64, instances ...uint64) []uint64 {
+	partial = append(partial, instances...)
+	slices.Sort(partial)
+	partial = slices.Compact(partial)
+	return partial[:min(len(partial), maxPartial)]
 }
 
 // AsksWhereEndedInstancesWere reports whether a search is for ended instances only, and yet filters

@@ -30,7 +30,8 @@ func Skips(s *api.Search, place *api.Place) bool {
 // part says nothing about what lies beyond its Next, so the page ends there at the latest.
 func MergeFound(s *api.Search, all, part *api.Found) {
 	all.Total = all.Total + part.Total
-	all.Exact = all.Exact && part.Exact
+	all.Exact = all.Exact && part.Exact && len(part.PartialInstances) == 0
+	all.PartialInstances = AddPartial(all.PartialInstances, part.PartialInstances...)
 	if all.Next == nil || part.Next != nil && Compare(s, part.Next, all.Next) < 0 {
 		all.Next = part.Next
 	}

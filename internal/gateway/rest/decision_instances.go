@@ -1,0 +1,51 @@
+package rest
+
+import (
+	"fmt"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+type decisionInstanceSearch searchRequest[decisionInstanceFilter]
+
+func searchDecisionInstances(c *call, b *decisionInstanceSearch) *api.Request {
+	return (*searchRequest[decisionInstanceFilter])(b).parse(c, api.Search_DECISION_INSTANCES)
+}
+
+// A DecisionInstance is one evaluation by a business rule task. The decisions that it required have none.
+type DecisionInstance struct {
+	DecisionEvaluationInstanceKey string       `json:"decisionEvaluationInstanceKey" doc:"The instance's key, and the version of the event in its journal."`
+	DecisionEvaluationKey         Key          `json:"decisionEvaluationKey" doc:"The same as processInstanceKey."`
+	State                         string       `json:"state" doc:"EVALUATED or FAILED."`
+	EvaluationDate                Time         `json:"evaluationDate"`
+	EvaluationFailure             NullableText `json:"evaluationFailure"`
+	Result                        string       `json:"result" doc:"JSON in a string."`
+	DecisionDefinitionID          string       `json:"decisionDefinitionId"`
+	DecisionDefinitionKey         Key          `json:"decisionDefinitionKey"`
+	DecisionDefinitionName        string       `json:"decisionDefinitionName"`
+	DecisionDefinitionVersion     int32        `json:"decisionDefinitionVersion"`
+	DecisionDefinitionType        string       `json:"decisionDefinitionType"`
+	RootDecisionDefinitionKey     Key          `json:"rootDecisionDefinitionKey" doc:"The same as decisionDefinitionKey."`
+	ElementInstanceKey            NullableKey  `json:"elementInstanceKey"`
+	Owner
+}
+
+// A DecisionInstancePage is some of the evaluations that a search has found.
+type DecisionInstancePage Page[DecisionInstance]
+
+func decisionInstancePageOf(resp *api.Response) DecisionInstancePage {
+	return DecisionInstancePage(pageOf(api.Search_DECISION_INSTANCES, resp, decisionInstanceOf))
+}
+
+func decisionInstanceOf(item *api.Item) DecisionInstance {
+	d := item.Decision
+	evaluated := item.DecisionInstance
+	return DecisionInstance{
+		DecisionEvaluationInstanceKey: fmt.Sprintf("%d-%d", item.Instance.InstanceKey, evaluated.Version),
+		DecisionEvaluationKey:         Key(item.Instance.InstanceKey), State: item.State, EvaluationDate: timeOf(item.EndedAt),
+		EvaluationFailure: NullableText(evaluated.Failure), Result: string(evaluated.Result),
+		DecisionDefinitionID: d.Id, DecisionDefinitionKey: Key(d.Key), DecisionDefinitionName: d.Name, DecisionDefinitionVersion: d.Version,
+		DecisionDefinitionType: evaluated.Type, RootDecisionDefinitionKey: Key(d.Key),
+		ElementInstanceKey: NullableKey(item.Element.Key), Owner: ownerOf(item.Instance),
+	}
+}

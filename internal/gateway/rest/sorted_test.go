@@ -1,0 +1,100 @@
+package rest
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/view/search"
+)
+
+// A taskList answers searches as the shards would, and never knows the total.
+type taskList []*api.UserTask
+
+func (l *taskList) Submit(_ context.Context, req *api.Request, done func(*api.Response)) {
+	op := req.GetSearch()
+	matches := new(api.Found)
+	for _, task := range *l {
+		if place := (&api.Place{StartedAt: int64(task.Key)}); !search.Skips(op, place) {
+			matches.Items = append(matches.Items, &api.Item{Place: place, UserTask: task})
+		}
+	}
+	page := &api.Found{Coverage: new(api.Coverage)}
+	search.MergeFound(op, page, matches)
+	done(&api.Response{Result: &api.Response_Found{Found: page}})
+}
+
+func (l *taskList) search(t *testing.T, body string) (status int, keys []Key, paging Paging) {
+	recorder := httptest.NewRecorder()
+	New(l).ServeHTTP(recorder, httptest.NewRequest("POST", "/v2/user-tasks/search", strings.NewReader(body)))
+	var page UserTaskPage
+	require.NoError(t, json.Unmarshal(recorder.Body.Bytes(), &page))
+	for _, task := range page.Items {
+		keys = append(keys, task.UserTaskKey)
+	}
+	return recorder.Code, keys, page.Page
+}
+
+func tasksOf(count int) (l taskList) {
+	for key := range uint64(count) {
+		l = append(l, &api.UserTask{Key: key + 1, Priority: int32(key % 100)})
+	}
+	return l
+}
+
+func TestNullSortsLastInEitherDirection(t *testing.T) {
+	l := tasksOf(4)
+	l[1].Assignee = "bob"
+	l[3].Assignee = "ada"
+	_, keys, _ := l.search(t, `{"sort": [{"field": "assignee"}, {"field": "priority", "order": "DESC"}]}`)
+	require.Equal(t, []Key{4, 2, 3, 1}, keys)
+	_, keys, _ = l.search(t, `{"sort": [{"field": "assignee", "order": "DESC"}]}`)
+	require.Equal(t, []Key{2, 4, 1, 3}, keys)
+}
+
+func TestASortedSearchRepeatsAndSkipsNothingWhileItemsLeave(t *testing.T) {
+	l := tasksOf(2500)
+	const query = `{"sort": [{"field": "priority", "order": "DESC"}], "page": {"limit": 333, "after": %q}}`
+	seen := map[Key]bool{}
+	lastPriority := Key(100)
+	for paging := (Paging{HasMore: true}); paging.HasMore; {
+		var keys []Key
+		_, keys, paging = l.search(t, fmt.Sprintf(query, paging.EndCursor))
+		require.EqualValues(t, len(l), paging.TotalItems)
+		for _, key := range keys {
+			require.False(t, seen[key])
+			require.LessOrEqual(t, (key-1)%100, lastPriority)
+			seen[key] = true
+			lastPriority = (key - 1) % 100
+		}
+		l = slices.DeleteFunc(l, func(task *api.UserTask) bool { return seen[Key(task.Key)] && task.Key%2 == 0 })
+	}
+	require.Len(t, seen, 2500)
+}
+
+func TestOnlyTheSearchsOwnOrderServesAnyNumberOfMatches(t *testing.T) {
+	l := tasksOf(maxGatheredItems + 1)
+	for body, want := range map[string]int{
+		`{"sort": [{"field": "priority"}]}`:                 413,
+		`{"page": {"from": 5000}}`:                          413,
+		`{"sort": [{"field": "processInstanceStartDate"}]}`: 200,
+		`{"sort": [{"field": "candidateUsers"}]}`:           400,
+	} {
+		status, _, _ := l.search(t, body)
+		require.Equal(t, want, status, body)
+	}
+
+	_, keys, paging := l.search(t, `{"page": {"from": 1500, "limit": 2}}`)
+	require.Equal(t, []Key{1501, 1502}, keys)
+	_, keys, _ = l.search(t, fmt.Sprintf(`{"page": {"after": %q, "limit": 1}}`, paging.EndCursor))
+	require.Equal(t, []Key{1503}, keys)
+	status, _, _ := l.search(t, fmt.Sprintf(`{"sort": [{"field": "priority"}], "page": {"after": %q}}`, paging.EndCursor))
+	require.Equal(t, 400, status, "that cursor belongs to another order")
+}

@@ -1,0 +1,63 @@
+package process
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// startOptions is what a start can ask for beside its variables. Few do, so they have an event of their own.
+// It is always the second, which a load reads even if it has a bookmark.
+type startOptions struct {
+	Tags           []string `json:"tags,omitempty"`
+	TerminateAfter []string `json:"terminateAfter,omitempty"`
+}
+
+func (o *startOptions) encode() []byte {
+	if o == nil {
+		return nil
+	}
+	doc, _ := json.Marshal(o) // It has only strings.
+	return doc
+}
+
+func checkStartOptions(model *bpmn.Process, req *api.Start) *Refusal {
+	for _, id := range req.TerminateAfter {
+		if model.Element(id) == nil {
+			return refuse(api.Code_INVALID_ARGUMENT, "the instance cannot be terminated after %q: process %q has no activity, event or gateway with that id", id, model.ID)
+		}
+	}
+	return nil
+}
+
+// setStartOptions must follow the event that starts the instance.
+func (r *Runner) setStartOptions(req *api.Start) {
+	if len(req.Tags)+len(req.TerminateAfter) > 0 {
+		options := startOptions{req.Tags, req.TerminateAfter}
+		r.emitAbout(&r.inst.root, &event{kind: startOptionsSet, variables: options.encode(), destination: nowhere})
+	}
+}
+
+func (inst *Instance) applyStartOptions(doc []byte) bool {
+	inst.options = new(startOptions)
+	return json.Unmarshal(doc, inst.options) == nil
+}
+
+// Tags returns the tags of the instance's start. The caller must not change them.
+func (inst *Instance) Tags() []string { return inst.options.tags() }
+
+func (o *startOptions) tags() []string {
+	if o == nil {
+		return nil
+	}
+	return o.Tags
+}
+
+// terminatesAfter reports whether e ends an element after which the instance is to be terminated. Of a
+// multi-instance activity, only the body counts.
+func (o *startOptions) terminatesAfter(e *event) bool {
+	ends := e.kind == elementCompleted || e.kind == elementTerminated
+	return ends && e.element.Scope.Kind != bpmn.MultiInstance && slices.Contains(o.TerminateAfter, e.element.ID)
+}

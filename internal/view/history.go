@@ -1,0 +1,150 @@
+package view
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/view/index"
+	"github.com/millrace-io/millrace/internal/view/search"
+)
+
+// What has ended is not indexed, because that would make every write dearer. A search for it takes its
+// candidates from what their models can have done, and replays the journal of each.
+
+// wantsPast reports whether a filter admits items that have ended.
+func wantsPast(kind api.Search_Kind, f search.Filter) bool {
+	if kind == api.Search_ELEMENTS && f.Judge(withoutIncident) == search.Fails {
+		return false // Only an active element has an incident.
+	}
+	return search.AdmitsPast(kind, f)
+}
+
+// pastClause points to the instances, in any state, that can have had a match.
+func (v *View) pastClause(kind api.Search_Kind, f search.Filter) clause {
+	var c clause
+	for _, count := range v.countsOf(index.State) {
+		if v.canHaveHad(count.Term.Definition(), kind, f) {
+			c.terms = append(c.terms, count.Term)
+		}
+	}
+	for _, count := range v.countsOf(index.Irregular) {
+		if f.Judge(search.OfDefinition(v.shard.Definition(count.Term.Definition()))) != search.Fails {
+			c.terms = append(c.terms, count.Term)
+		}
+	}
+	return c
+}
+
+func (v *View) countsOf(kind index.Kind) []index.Count {
+	return v.serving.Counts(index.NewTerm(kind, 0, 0), index.NewTerm(kind+1, 0, 0))
+}
+
+// canHaveHad reports whether an instance of a definition can have had a match, if it has had neither an
+// incident nor a migration.
+func (v *View) canHaveHad(definition uint64, kind api.Search_Kind, f search.Filter) bool {
+	if kind == api.Search_INCIDENTS || f.Judge(search.OfDefinition(v.shard.Definition(definition))) == search.Fails {
+		return false
+	}
+	return slices.ContainsFunc(v.shard.Model(definition).Elements[1:], func(e *bpmn.Element) bool {
+		if kind == api.Search_ELEMENTS {
+			return f.Judge(ofElement(e)) != search.Fails
+		}
+		return canHold(e, kind) && f.Judge(ofElementID(e.ID)) != search.Fails
+	})
+}
+
+// canHold reports whether an item of some kind can belong to an element.
+func canHold(e *bpmn.Element, kind api.Search_Kind) bool {
+	switch kind {
+	case api.Search_USER_TASKS:
+		return e.Kind == bpmn.HumanTask
+	case api.Search_JOBS:
+		return e.MayHaveJob()
+	case api.Search_MESSAGE_SUBSCRIPTIONS, api.Search_CORRELATIONS:
+		return e.Trigger != nil && e.Trigger.Kind == bpmn.Message
+	case api.Search_DECISION_INSTANCES:
+		return e.Decision != nil
+	}
+	return true
+}
+
+// history returns an instance's records. ok is false if its journal is too long.
+func (s *Search) history(kept shard.Kept) (records []*process.Record, ok bool) {
+	s.chargeReads(s.view.shard, func() { records, ok = kept.History(s.req.Kind) })
+	if ok {
+		// Like a load, the replay cannot be divided, and is no part of matching.
+		cost := costOfReplayedEvent * time.Duration(kept.Version)
+		s.Charge(cost)
+		s.Limit += cost
+		s.loadedAt = s.Spent
+	}
+	return records, ok
+}
+
+// notePartial says in the answer that an instance's ended items are left out.
+func (s *Search) notePartial(kept shard.Kept) {
+	s.found.PartialInstances = search.AddPartial(s.found.PartialInstances, kept.Key)
+}
+
+// records emits the matching items of an instance's history.
+func (s *Search) records(kept shard.Kept, records []*process.Record, emit emitter) {
+	for _, record := range records {
+		if s.passed(kept, record.Rank) {
+			continue
+		}
+		if s.pauseBefore(kept, record.Rank) {
+			return
+		}
+		item := record.Item
+		if item.Decision != nil {
+			item.Decision, item.DecisionInstance.Type = s.view.shard.Decision(item.Decision.RequirementsKey, item.Decision.Id)
+		}
+		if !s.admitsItem(kept, item, record.Holder) {
+			continue
+		}
+		if item.Job != nil && record.HasHolder() {
+			item.Job = record.Holder.Job()
+		}
+		if !emit(item, record.Rank, record.Name) {
+			return
+		}
+	}
+}
+
+// scopes yields the scopes whose variables a search looks at. Those that have ended are among them only if the
+// filter names one.
+func (s *Search) scopes(kept shard.Kept) iter.Seq[process.ActiveElement] {
+	if !s.namesEndedScope(kept) {
+		return kept.Scopes()
+	}
+	records, ok := s.history(kept)
+	if !ok {
+		s.notePartial(kept)
+		return kept.Scopes()
+	}
+	return func(yield func(process.ActiveElement) bool) {
+		for _, record := range records {
+			if !yield(record.Holder) {
+				return
+			}
+		}
+	}
+}
+
+// namesEndedScope reports whether the filter names a scope that is not among the instance's active ones.
+func (s *Search) namesEndedScope(kept shard.Kept) bool {
+	scopes, namesScope := s.filter.Listed(api.FieldScopeKey)
+	if !namesScope {
+		return false
+	}
+	current := map[uint64]bool{}
+	for scope := range kept.Scopes() {
+		current[scope.Key()] = true
+	}
+	return slices.ContainsFunc(scopes.Operands, func(o *api.Operand) bool { return !current[uint64(o.Number)] })
+}
