@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/millrace-io/millrace/internal/testing/bench"
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
@@ -26,7 +27,7 @@ func init() {
 	for _, s := range bench.Scenarios {
 		cmd.AddCommand(scenarioCommand(s))
 	}
-	cmd.AddCommand(residentsCommand())
+	cmd.AddCommand(residentsCommand(), nightCommand())
 	cmd.AddCommand(&cobra.Command{
 		Use:   "merge REPORT.json...",
 		Short: "Make one report of those of several generators",
@@ -90,17 +91,7 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 	})
 
 	f := cmd.Flags()
-	f.DurationVar(&cfg.ClockSkew, "clock-skew", 0, "how far the clocks of the nodes at --address may be ahead of this machine's, beyond 50ms")
-	f.IntVar(&cfg.ServerCores, "server-cores", 0, "how many cores run that cluster's nodes, for the score")
-	f.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to start, without --address")
-	f.StringVar(&cfg.Dir, "data", "", "an empty folder in which to keep the nodes' data and logs (default: a temporary one)")
-	f.StringVar(&cfg.Binary, "binary", "", "the `file` of another build for the nodes to run, to compare it")
-	f.BoolVar(&cfg.Secure, "secure", false, "give the nodes TLS, mutual TLS and tokens")
-	f.BoolVar(&cfg.Unpinned, "unpinned", false, "let the nodes share the cores, instead of giving each its own")
-	f.Func("cpus", "a `list` of the cores that they and the generator may use, such as 0-7,12 (default: all)", func(list string) (err error) {
-		cfg.CPUs, err = localcluster.ParseCPUs(list)
-		return err
-	})
+	addServerFlags(f, &cfg)
 	f.StringVar(&cfg.Protocol, "protocol", bench.Stream, "stream (gRPC, with the Go client) or rest")
 	f.Float64Var(&cfg.Rate, "rate", 0, "arrivals a second, from all generators together (default: search for the score)")
 	f.Float64Var(&cfg.Guess, "guess", 0, "a rate near the score's, which shortens the search")
@@ -114,6 +105,21 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 		f.IntVar(&cfg.Subscribers, "subscribers", s.Subscribers, "how many shipments wait for a signal")
 	}
 	return cmd
+}
+
+// addServerFlags adds those that describe a running cluster, or say which one to start.
+func addServerFlags(f *pflag.FlagSet, cfg *bench.Config) {
+	f.DurationVar(&cfg.ClockSkew, "clock-skew", 0, "how far the clocks of the nodes at --address may be ahead of this machine's, beyond 50ms")
+	f.IntVar(&cfg.ServerCores, "server-cores", 0, "how many cores run that cluster's nodes, for the score")
+	f.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to start, without --address")
+	f.StringVar(&cfg.Dir, "data", "", "an empty folder in which to keep the nodes' data and logs (default: a temporary one)")
+	f.StringVar(&cfg.Binary, "binary", "", "the `file` of another build for the nodes to run, to compare it")
+	f.BoolVar(&cfg.Secure, "secure", false, "give the nodes TLS, mutual TLS and tokens")
+	f.BoolVar(&cfg.Unpinned, "unpinned", false, "let the nodes share the cores, instead of giving each its own")
+	f.Func("cpus", "a `list` of the cores that they and the generator may use, such as 0-7,12 (default: all)", func(list string) (err error) {
+		cfg.CPUs, err = localcluster.ParseCPUs(list)
+		return err
+	})
 }
 
 func mergeReports(cmd *cobra.Command, files []string) error {

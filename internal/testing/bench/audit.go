@@ -38,10 +38,10 @@ func (v *stallWatch) goesOn() bool {
 }
 
 // readJournal appends to events whatever the journal holds after them.
-func (r *run) readJournal(key int64, events []client.Event) ([]client.Event, error) {
+func (r *run) readJournal(via *client.Client, key int64, events []client.Event) ([]client.Event, error) {
 	for {
 		page, err := ask(r, func(ctx context.Context) (client.Journal, error) {
-			return r.reader.Journal(ctx, key, int64(len(events)+1), 0)
+			return via.Journal(ctx, key, int64(len(events)+1), 0)
 		})
 		events = append(events, page.Events...)
 		if err != nil || len(page.Events) == 0 || int64(len(events)) >= page.JournalVersion {
@@ -54,7 +54,7 @@ func (r *run) readJournal(key int64, events []client.Event) ([]client.Event, err
 func (r *run) follow(it item, key int64, s stage, v *stallWatch) (events []client.Event, got reading, err error) {
 	told := r.story(it, s)
 	for pause := 4 * firstPause; ; {
-		events, err = r.readJournal(key, nil)
+		events, err = r.readJournal(r.reader, key, nil)
 		if err != nil {
 			return events, got, err
 		}
@@ -149,7 +149,7 @@ func (a *auditor) byJournal(i int) {
 func (a *auditor) byView(i int) {
 	it := a.c.item(i)
 	key := a.c.keys[i]
-	view, err := a.readView(key, 0)
+	view, err := a.readView(a.reader, key)
 	if _, known := a.shapes.Load(shape{view.State, view.JournalVersion}); err != nil || !known {
 		a.byJournal(i)
 	} else if a.checkView(it, key, view) {
@@ -184,8 +184,8 @@ func (r *run) timerFired(m *meter, it item, late time.Duration) {
 	}
 }
 
-func (r *run) readView(key, minVersion int64) (client.View, error) {
-	return ask(r, func(ctx context.Context) (client.View, error) { return r.reader.View(ctx, key, minVersion) })
+func (r *run) readView(via *client.Client, key int64) (client.View, error) {
+	return ask(r, func(ctx context.Context) (client.View, error) { return via.View(ctx, key, 0) })
 }
 
 func (r *run) checkView(it item, key int64, view client.View) bool {

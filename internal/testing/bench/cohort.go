@@ -27,15 +27,23 @@ const (
 type cohort struct {
 	role        role
 	first, step int
+	// modulus, unless it is zero, makes the numbers wrap around.
+	modulus int
 	// keys has the key that each item was acknowledged with, or notSent or refused.
 	keys []int64
 }
 
-func (c *cohort) item(i int) item { return item{c.role, c.first + i*c.step} }
+func (c *cohort) item(i int) item {
+	number := c.first + i*c.step
+	if c.modulus > 0 {
+		number %= c.modulus
+	}
+	return item{c.role, number}
+}
 
 // part takes every nth item, from the one at index from.
 func (c *cohort) part(from, nth int) *cohort {
-	p := &cohort{role: c.role, first: c.item(from).number, step: c.step * nth}
+	p := &cohort{role: c.role, first: c.item(from).number, step: c.step * nth, modulus: c.modulus}
 	for i := from; i < len(c.keys); i += nth {
 		p.keys = append(p.keys, c.keys[i])
 	}
@@ -137,13 +145,14 @@ func (r *run) finishResidents(m *meter, forCustoms, onTimers *cohort) {
 	for _, c := range []*cohort{forCustoms, onTimers} {
 		r.audit(m, c, loaded, func(int, reading) { m.add(countResidents, 1) })
 	}
-	r.clearResidents(m, forCustoms.part(0, sampleEvery), func(reading) { m.add(countResidentsEnded, 1) })
+	cleared := forCustoms.part(0, sampleEvery)
+	r.clearResidents(cleared)
+	r.audit(m, cleared, finished, func(int, reading) { m.add(countResidentsEnded, 1) })
 }
 
-// clearResidents sends residents their message, after which they must finish.
-func (r *run) clearResidents(m *meter, cleared *cohort, passed func(reading)) {
+// clearResidents sends residents their message.
+func (r *run) clearResidents(cleared *cohort) {
 	offClock := unmeasured()
 	r.each("clearing residents", len(cleared.keys), func(i int) { r.clearCustoms(offClock, cleared.item(i), time.Now()) })
 	r.pending.Wait()
-	r.audit(m, cleared, finished, func(_ int, got reading) { passed(got) })
 }

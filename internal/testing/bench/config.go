@@ -49,6 +49,8 @@ type Config struct {
 	Seed       uint64
 	// Timers is the size of a storm, and Subscribers that of a signal.
 	Timers, Subscribers int
+	// Night is nil unless a night is loaded or run.
+	Night *NightConfig
 
 	// This is generator number Generator, from zero, of Generators.
 	Generator, Generators int
@@ -71,8 +73,14 @@ func (c Config) validate() error {
 		return errors.New("--generator is i/n with i from 1 to n, such as 2/4")
 	case several && (len(c.Addresses) == 0 || c.Meet == "" && c.StartAt.IsZero()):
 		return errors.New("several generators need --address, and the same --meet or --start-at")
-	case several && c.Population != "" && c.Meet == "":
-		return errors.New("several generators with a --population need the same --meet")
+	case several && (c.Population != "" || c.Night != nil) && c.Meet == "":
+		return errors.New("several generators of a night, or with a --population, need the same --meet")
+	case c.Night != nil && (c.Night.At.Nanosecond() != 0 || c.Night.Every%time.Second != 0):
+		return errors.New("--at and --every must be whole seconds")
+	case c.Night != nil && (c.Duration <= 0 || c.Night.CustomsRate < 0 || max(c.Timers, c.Subscribers) > nightNumbers):
+		return fmt.Errorf("--duration and --customs-rate must be positive, and --timers and --subscribers at most %d", nightNumbers)
+	case c.Night != nil && c.Night.Nights > 1 && c.Night.Every < c.Duration:
+		return errors.New("the nights would overlap: raise --every")
 	case c.Rate == 0 && !c.StartAt.IsZero():
 		return errors.New("a search cannot begin at a set time: give --rate, or leave --start-at out")
 	}

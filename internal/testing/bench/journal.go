@@ -64,7 +64,7 @@ func (w *workload) story(it item, s stage) story {
 	start := w.start(it)
 	told := story{{event: instanceStarted, requestID: start.RequestID, variables: start.Variables}}
 	if it.role == stored {
-		told = append(told, milestone{event: timerScheduled, element: "midnight", at: w.midnight})
+		told = append(told, milestone{event: timerScheduled, element: "midnight", at: w.dueAt(it)})
 		if s == loaded {
 			return told
 		}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +20,9 @@ const (
 	// callers would gather at the slowest shard, and their repeats would slow it further.
 	putOffAtLeast, putOffPerEndpoint = 256, 8
 	loadingPause                     = 5 * time.Millisecond
+	// One part in timedPart of the residents is timed, and the rest is allowed loadingSlack times as long
+	// for each, since loading slows as the stores grow.
+	timedPart, loadingSlack = 5, 1.4
 )
 
 // A LoadReport says what [Load] left in the cluster.
@@ -26,6 +31,8 @@ type LoadReport struct {
 	Nodes      int    `json:"nodes"`
 	Generators int    `json:"generators"`
 	Residents  int    `json:"residents"`
+	// Nights are the times at which storms are due.
+	Nights []time.Time `json:"nights,omitempty"`
 	// Instances includes the storms and subscribers of any nights.
 	Instances     int      `json:"instances"`
 	Seconds       float64  `json:"seconds"`
@@ -36,14 +43,20 @@ type LoadReport struct {
 	GeneratorMicroseconds float64 `json:"generatorMicroseconds"`
 }
 
-// Load starts the residents of a population, and returns once all are in their places.
+// Load starts the residents of a population, with the timers and subscribers of any nights among them.
+// It returns once all are in their places.
 // It is safe to run again after an interruption.
 func Load(ctx context.Context, cfg Config) (report *LoadReport, err error) {
 	if cfg.Population == "" || len(cfg.Addresses) == 0 {
 		return nil, errors.New("give the --address of a running cluster, and a --population to name what is loaded")
 	}
 	cfg.Protocol = Stream
-	err = connected(ctx, cfg, func(r *run) { report = r.loadPopulation() })
+	err = connected(ctx, cfg, func(r *run) {
+		if cfg.Night != nil {
+			r.takeNightShares()
+		}
+		report = r.loadPopulation()
+	})
 	return report, err
 }
 
@@ -51,6 +64,9 @@ func Load(ctx context.Context, cfg Config) (report *LoadReport, err error) {
 func (l *LoadReport) Print(out io.Writer) error {
 	_, err := fmt.Fprintf(out, "population %s: %d residents on %d nodes\nloaded %d instances in %.1f s, %.0f a second, for %.0f µs of the generators' CPU each\nwrong: %d %v\n",
 		l.Population, l.Residents, l.Nodes, l.Instances, l.Seconds, l.PerSecond, l.GeneratorMicroseconds, l.Wrong, l.WrongExamples)
+	if err == nil && len(l.Nights) > 0 {
+		_, err = fmt.Fprintf(out, "the timers are due at %s\n", formatTimes(l.Nights))
+	}
 	return err
 }
 
@@ -60,20 +76,72 @@ func (r *run) loadPopulation() *LoadReport {
 	cpuBefore := generatorCPU()
 	forCustoms, onTimers := r.residentSpans()
 	spans := []span{forCustoms, onTimers}
+	var nights []time.Time
 	offClock := unmeasured()
 	r.withWorkers(offClock, []string{bookCarrier}, nil, func() {
-		r.startAll(offClock, spans)
+		left := spans
+		if r.cfg.Night != nil {
+			if r.cfg.Night.At.IsZero() {
+				left = r.chooseNight(offClock, spans)
+			}
+			nights = r.nights()
+			r.say("the timers are due at %s", formatTimes(nights))
+		}
+		for _, at := range nights {
+			storm, subscribers := r.nightSpans(at)
+			left = slices.Concat(left, []span{storm, subscribers})
+			spans = slices.Concat(spans, []span{storm, subscribers})
+		}
+		r.startAll(offClock, left)
 		decided(r, func() totals { return r.awaitLoaded(before, spans) })
 	})
 
 	report := &LoadReport{Population: r.cfg.Population, Nodes: len(r.servers.all), Generators: r.cfg.Generators, Seconds: round(time.Since(began).Seconds())}
 	report.Residents, _ = r.residents()
+	report.Nights = nights
 	report.Instances = countOf(spans)
 	report.PerSecond = round(float64(report.Instances) / report.Seconds)
 	report.GeneratorMicroseconds = round(ratio(float64(r.sum(int((generatorCPU() - cpuBefore).Microseconds()))), float64(report.Instances)))
 	report.Wrong = r.sum(r.wrongCount)
 	report.WrongExamples = r.examples
 	return report
+}
+
+func (r *run) nights() (all []time.Time) {
+	for i := range max(1, r.cfg.Night.Nights) {
+		all = append(all, r.cfg.Night.At.Add(time.Duration(i)*r.cfg.Night.Every).UTC())
+	}
+	return all
+}
+
+func formatTimes(times []time.Time) string {
+	var texts []string
+	for _, t := range times {
+		texts = append(texts, t.Format(time.RFC3339))
+	}
+	return strings.Join(texts, ", ")
+}
+
+// chooseNight sets the due time of the first night, which is part of each timer's start. It times the
+// loading of the first residents to tell when the rest will be done, and returns that rest.
+func (r *run) chooseNight(m *meter, residents []span) (rest []span) {
+	rate := float64(assumedStartsPerNode * len(r.servers.all))
+	rest = residents
+	if countOf(residents)/timedPart >= enoughToTime {
+		var first []span
+		rest = nil
+		for _, s := range residents {
+			first = append(first, span{s.role, s.first, s.count / timedPart})
+			rest = append(rest, s.last(s.count-s.count/timedPart))
+		}
+		began := time.Now()
+		r.startAll(m, first)
+		rate = float64(countOf(first)) / r.together(0).Sub(began).Seconds()
+	}
+	instances := countOf(rest) + max(1, r.cfg.Night.Nights)*(r.cfg.Timers+r.cfg.Subscribers)
+	loading := time.Duration(loadingSlack * float64(instances) / rate * float64(time.Second))
+	r.cfg.Night.At = r.together(loading + r.cfg.Night.RestartTime + r.eventOffset() + time.Second).Truncate(time.Second)
+	return rest
 }
 
 func countOf(spans []span) (count int) {

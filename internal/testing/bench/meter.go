@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"encoding/json"
 	"sync"
 	"time"
@@ -29,6 +30,10 @@ const (
 	// These two ask every shard, and have a limit of their own.
 	kindPage   kind = "firstPage"
 	kindCounts kind = "counts"
+	// A night also has messages to residents, the console's reads of the cluster and searches by business id.
+	kindCustoms kind = "residentMessage"
+	kindCluster kind = "cluster"
+	kindLookUp  kind = "lookUp"
 )
 
 func (k kind) judged() bool { return k != kindBurst && k != kindFlood }
@@ -36,6 +41,8 @@ func (k kind) judged() bool { return k != kindBurst && k != kindFlood }
 func (k kind) ofBystander() bool { return k == kindBystanderStart || k == kindBystanderPublish }
 
 func (k kind) asksEveryShard() bool { return k == kindPage || k == kindCounts }
+
+func (k kind) ofOnlooker() bool { return k.asksEveryShard() || k == kindCluster || k == kindLookUp }
 
 // A counter names something that is counted.
 type counter string
@@ -56,6 +63,7 @@ const (
 	countStormTimers    counter = "stormTimers"
 	countSubscribers    counter = "subscribers"
 	countCensuses       counter = "censuses"
+	countRepliesLost    counter = "repliesLost"
 	countTotals         counter = "totals"
 	countUnrecovered    counter = "unrecovered"
 	countWrong          counter = "wrong"
@@ -103,10 +111,14 @@ type meter struct {
 	// last shipment has ended, while Nodes covers the time of offering.
 	Nodes     []NodeLoad    `json:"nodes,omitempty"`
 	ServerCPU time.Duration `json:"serverCpu"`
+	// Only a night has these. Timeline is by the second from its due time.
+	Night    *nightPlan        `json:"night,omitempty"`
+	Timeline map[int64]*moment `json:"timeline,omitempty"`
+	Outages  []Outage          `json:"outages,omitempty"`
 }
 
 func newMeter() *meter {
-	return &meter{Requests: map[kind]*tally{}, Counts: map[counter]int64{}, Samples: map[series]summary{}}
+	return &meter{Requests: map[kind]*tally{}, Counts: map[counter]int64{}, Samples: map[series]summary{}, Timeline: map[int64]*moment{}}
 }
 
 // unmeasured returns a meter for requests that are off the clock.
@@ -136,6 +148,22 @@ func (m *meter) tally(k kind, update func(*tally)) {
 		m.Requests[k] = &tally{Latency: newHistogram(), RefusalLatency: newHistogram()}
 	}
 	update(m.Requests[k])
+}
+
+// tallyPlanned also counts a request in a night's timeline, unless it is a poll or a burst's result.
+func (m *meter) tallyPlanned(k kind, planned time.Time, update func(*tally)) {
+	m.tally(k, update)
+	if k != kindActivate && k != kindBurst {
+		m.during(planned, func(s *moment) { update(s.tally(k)) })
+	}
+}
+
+func (t *tally) absorb(other *tally) {
+	t.Sent += other.Sent
+	t.Refused += other.Refused
+	t.TimedOut += other.TimedOut
+	t.Latency.Merge(other.Latency.Histogram)
+	t.RefusalLatency.Merge(other.RefusalLatency.Histogram)
 }
 
 func (m *meter) add(c counter, n int) {
@@ -175,14 +203,13 @@ func (m *meter) growth(s series) float64 {
 // absorb adds the measurements of another generator, which has finished.
 func (m *meter) absorb(other *meter) {
 	for k, theirs := range other.Requests {
-		m.tally(k, func(t *tally) {
-			t.Sent += theirs.Sent
-			t.Refused += theirs.Refused
-			t.TimedOut += theirs.TimedOut
-			t.Latency.Merge(theirs.Latency.Histogram)
-			t.RefusalLatency.Merge(theirs.RefusalLatency.Histogram)
-		})
+		m.tally(k, func(t *tally) { t.absorb(theirs) })
 	}
+	m.Night = cmp.Or(m.Night, other.Night)
+	for second, theirs := range other.Timeline {
+		m.during(m.Night.At.Add(time.Duration(second)*time.Second), func(s *moment) { s.absorb(theirs) })
+	}
+	m.Outages = append(m.Outages, other.Outages...)
 	for c, n := range other.Counts {
 		m.Counts[c] += n
 	}

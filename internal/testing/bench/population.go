@@ -15,6 +15,11 @@ type span struct {
 	first, count int
 }
 
+func (s span) last(count int) span {
+	count = min(count, s.count)
+	return span{s.role, s.first + s.count - count, count}
+}
+
 // shareOf returns this generator's part of every nth item of a span, without their keys.
 func (r *run) shareOf(s span, nth int) *cohort {
 	// Each run takes another sample.
@@ -66,11 +71,11 @@ func (r *run) auditLocated(m *meter, c *cohort, s stage, passed func(got reading
 
 // requireLoaded ends the run unless the last item of a span is there, since the flags are then not those of the load.
 func (r *run) requireLoaded(s span, at stage) {
-	if s.count == 0 {
+	if s.count == 0 || r.ctx.Err() != nil {
 		return
 	}
 	last := r.locate(&cohort{role: s.role, first: s.first + s.count - 1, keys: make([]int64, 1)})
-	events, err := r.readJournal(last.keys[0], nil)
+	events, err := r.readJournal(r.reader, last.keys[0], nil)
 	// If the repeat has only now started it, no worker has booked it.
 	got, mismatch := r.story(last.item(0), at).read(events)
 	if err == nil && mismatch == nil && got.reached(at) {
@@ -106,9 +111,23 @@ func (r *run) checkPopulation(m *meter, before totals) {
 	// The timers in these journals fired during earlier runs.
 	earlier := newMeter()
 	r.auditLocated(earlier, sample, resting, counted)
+	m.add(countJournals, int(earlier.Counts[countJournals]))
 	cleared := sample.part(int(r.idSalt%uint64(sampleEvery/step)), sampleEvery/step)
-	r.clearResidents(earlier, cleared, func(got reading) {
-		m.add(countResidentsEnded, 1)
+	r.clearResidents(cleared)
+	r.auditCleared(m, cleared, func() { m.add(countResidentsEnded, 1) })
+
+	acknowledged := r.sum(r.shipmentsAcknowledged())
+	if r.cfg.Generator == 0 {
+		r.compareTotals(before[shipmentProcess], r.readTotals()[shipmentProcess], acknowledged)
+		m.add(countTotals, 1)
+	}
+}
+
+// auditCleared checks that residents have finished. The lateness of those that an earlier run finished is not this run's.
+func (r *run) auditCleared(m *meter, c *cohort, passed func()) {
+	all := newMeter()
+	r.auditLocated(all, c, finished, func(got reading) {
+		passed()
 		if r.startedEarlier(got.cleared) {
 			return
 		}
@@ -116,13 +135,8 @@ func (r *run) checkPopulation(m *meter, before totals) {
 			m.time(timerLate, late)
 		}
 	})
-	m.add(countJournals, int(earlier.Counts[countJournals]))
-
-	acknowledged := r.sum(r.shipmentsAcknowledged())
-	if r.cfg.Generator == 0 {
-		r.compareTotals(before[shipmentProcess], r.readTotals()[shipmentProcess], acknowledged)
-		m.add(countTotals, 1)
-	}
+	m.add(countJournals, int(all.Counts[countJournals]))
+	m.add(countEarlyTimers, int(all.Counts[countEarlyTimers]))
 }
 
 func (r *run) shipmentsAcknowledged() (count int) {

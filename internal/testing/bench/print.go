@@ -63,6 +63,14 @@ func (r *Report) printScenario(w io.Writer) {
 		fmt.Fprintf(w, "deliveries\tthe last after %.0f ms; %d missed, %d doubled\n", r.LastDeliveryMs, r.DeliveriesMissed, r.DeliveriesDoubled)
 		fmt.Fprintf(w, "shards touched\t%.2f on average, %.0f at most\n", r.ShardsTouchedMean, r.ShardsTouchedMax)
 	}
+	if r.NightFigures != nil {
+		for _, outage := range r.Outages {
+			fmt.Fprintf(w, "lost\t%s, which last answered %+.1f s from the due time\n", outage.Address, outage.From.Sub(r.At).Seconds())
+		}
+		fmt.Fprintf(w, "failover\tfrom second %d to %d; outside it the worst p99 is %.0f ms, and %d single seconds were over %s\n",
+			r.FailoverFromSecond, r.FailoverUntilSecond, r.P99OutsideFailoverMs, r.SecondsOverLimit, nightLimit)
+		fmt.Fprintf(w, "replies lost\t%d, on purpose\n", r.RepliesLost)
+	}
 	switch {
 	case r.OverloadFigures == nil:
 	case r.Recovered:

@@ -79,6 +79,7 @@ type Report struct {
 	*StormFigures
 	*SignalFigures
 	*OverloadFigures
+	*NightFigures
 
 	NodeLoads []NodeLoad `json:"nodeLoads,omitempty"`
 	Busiest   *NodeLoad  `json:"busiestNode,omitempty"`
@@ -182,7 +183,7 @@ func (t *tally) figures() RequestFigures {
 
 func (m *meter) worstP99() (worst float64) {
 	for k, t := range m.Requests {
-		if k.judged() && !k.asksEveryShard() {
+		if k.judged() && !k.ofOnlooker() {
 			worst = max(worst, t.Latency.percentile(99))
 		}
 	}
@@ -205,6 +206,9 @@ func (r *Report) addScenarioFigures(m *meter) {
 			DeliveriesMissed: counts[countMissed], DeliveriesDoubled: counts[countDoubled],
 			ShardsTouchedMean: round(samples[signalShards].mean()), ShardsTouchedMax: samples[signalShards].Max,
 		}
+	}
+	if m.Night != nil {
+		r.NightFigures = newNightFigures(m)
 	}
 	if samples[recoveryTime].Count > 0 {
 		r.OverloadFigures = &OverloadFigures{counts[countUnrecovered] == 0, samples[recoveryTime].Max}
@@ -230,13 +234,17 @@ func (r *Report) addNodes(nodes []NodeLoad) {
 		sum.RSSBeforeBytes / int64(count), sum.PeakRSSBytes / int64(count)}
 }
 
-func (f RequestFigures) missed(k kind) (missed []string) {
+func (f RequestFigures) missed(k kind) []string {
 	limit := latencyLimit
 	if k.asksEveryShard() {
 		limit = searchLimit
 	} else if k.ofBystander() {
 		limit = bystanderLimit
 	}
+	return f.missedOf(k, limit)
+}
+
+func (f RequestFigures) missedOf(k kind, limit time.Duration) (missed []string) {
 	if f.P99Ms > millis(limit) {
 		missed = append(missed, fmt.Sprintf("p99 of %s is %.0f ms", k, f.P99Ms))
 	}
@@ -248,9 +256,12 @@ func (f RequestFigures) missed(k kind) (missed []string) {
 
 func (r *Report) missedLimits() (missed []string) {
 	for _, k := range slices.Sorted(maps.Keys(r.Requests)) {
-		if k.judged() {
+		if k.judged() && r.NightFigures == nil {
 			missed = append(missed, r.Requests[k].missed(k)...)
 		}
+	}
+	if r.NightFigures != nil {
+		missed = r.NightFigures.missedLimits()
 	}
 	over := func(value float64, limit time.Duration, format string) {
 		if value > millis(limit) {

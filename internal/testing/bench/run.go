@@ -71,6 +71,10 @@ type run struct {
 	// endpoints carry the measured requests. reader does the bookkeeping, with retries.
 	endpoints []endpoint
 	reader    *client.Client
+	// watcher makes the looks from outside. Except in a night it is reader, balancer is nil and no reply is lost.
+	watcher      *client.Client
+	balancer     *balancer
+	losesReplies bool
 
 	// pending holds what workers and duplicates still have to do.
 	pending sync.WaitGroup
@@ -189,6 +193,7 @@ func (r *run) connect() (err error) {
 	if err != nil {
 		return err
 	}
+	r.watcher = r.reader
 	for i, address := range r.servers.grpc {
 		var d endpoint = newRESTEndpoint(r.servers.login, r.servers.http[i])
 		if r.cfg.Protocol == Stream {

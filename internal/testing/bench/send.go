@@ -16,9 +16,12 @@ const (
 	// awaited instance where it is, before the run gives up.
 	stallTimeout   = 2 * time.Minute
 	duplicateEvery = 100
+	lostReplyEvery = 100
 	firstPause     = 25 * time.Millisecond
 	longestPause   = time.Second
 )
+
+var errReplyLost = &client.Error{Code: client.CodeUnknown, Outcome: client.Unknown, Detail: "the reply was lost on purpose"}
 
 // An endpoint is one node, by one protocol. Each call is a single attempt, so that
 // no refusal is hidden from the meter.
@@ -36,6 +39,9 @@ type endpoint interface {
 type inDoubtEndpoint struct{ endpoint }
 
 func (d inDoubtEndpoint) Start(ctx context.Context, r client.StartRequest) (client.Started, error) {
+	if balanced, ok := d.endpoint.(*balancedEndpoint); ok {
+		return balanced.endpoint.Start(client.InDoubt(balanced.context()), r)
+	}
 	return d.endpoint.Start(client.InDoubt(ctx), r)
 }
 
@@ -59,16 +65,22 @@ func transient(err error) bool {
 // send takes a request to a random node, and on to the next ones as needed. It
 // returns the last attempt's answer, but no refusal once an attempt is in doubt.
 func (r *run) send(m *meter, req request) (int64, error) {
-	at := rand.N(len(r.endpoints))
+	at := r.anyNode()
 	key, err := req.attempt(r.endpoints[at])
 	m.firstAttempt(req.kind, req.planned, err)
+	firstKey := key
+	replyLost := r.losesReplies && err == nil && rand.N(lostReplyEvery) == 0
+	if replyLost {
+		m.add(countRepliesLost, 1)
+		err = errReplyLost
+	}
 	inDoubt := client.OutcomeOf(err) == client.Unknown
 	insist := req.insist || inDoubt
 	for pause := firstPause; insist && transient(err) && r.backOff(&pause); {
 		if time.Since(req.planned) > stallTimeout {
 			r.abort(fmt.Errorf("%s for %s was put off for %s: %w", req.kind, r.trackingNumber(req.about), stallTimeout, err))
 		}
-		at = (at + 1) % len(r.endpoints)
+		at = r.nodeAfter(at)
 		next := r.endpoints[at]
 		if inDoubt {
 			next = inDoubtEndpoint{next}
@@ -80,10 +92,12 @@ func (r *run) send(m *meter, req request) (int64, error) {
 		return 0, &client.Error{Code: client.CodeUnknown, Outcome: client.Unknown, Detail: "an earlier attempt is in doubt, and the last got " + err.Error()}
 	}
 	switch {
+	case err == nil && replyLost && key != firstKey:
+		r.wrong(req.about, "%s gave key %d in a reply that was lost, but its repeat gave %d", req.kind, firstKey, key)
 	case err == nil:
 		m.answered(req.kind, req.planned)
 		if rand.N(duplicateEvery) == 0 {
-			r.pending.Go(func() { r.duplicate(m, req, r.endpoints[(at+1)%len(r.endpoints)], key) })
+			r.pending.Go(func() { r.duplicate(m, req, r.endpoints[r.nodeAfter(at)], key) })
 		}
 	case !transient(err):
 		r.wrong(req.about, "%s failed: %v", req.kind, err)
@@ -113,7 +127,7 @@ func (r *run) duplicate(m *meter, req request, other endpoint, first int64) {
 func (m *meter) firstAttempt(k kind, planned time.Time, err error) {
 	outcome := client.OutcomeOf(err)
 	latency := time.Since(planned)
-	m.tally(k, func(t *tally) {
+	m.tallyPlanned(k, planned, func(t *tally) {
 		t.Sent++
 		switch outcome {
 		case client.Refused:
@@ -127,7 +141,7 @@ func (m *meter) firstAttempt(k kind, planned time.Time, err error) {
 
 func (m *meter) answered(k kind, planned time.Time) {
 	latency := time.Since(planned)
-	m.tally(k, func(t *tally) { t.Latency.record(latency) })
+	m.tallyPlanned(k, planned, func(t *tally) { t.Latency.record(latency) })
 }
 
 // backOff sleeps for about *pause and doubles it. It reports false once the run has ended.

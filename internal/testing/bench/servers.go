@@ -7,6 +7,8 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/security/login"
@@ -48,6 +50,11 @@ func (r *run) discover() (*servers, error) {
 		return nil, err
 	}
 	s := &servers{http: r.cfg.Addresses, login: in, cores: r.cfg.ServerCores}
+	if r.cfg.Night != nil {
+		if err := r.awaitReady(s); err != nil {
+			return nil, err
+		}
+	}
 	for _, address := range s.http {
 		var cluster client.Cluster
 		d := newRESTEndpoint(in, address)
@@ -130,25 +137,58 @@ func (r *run) guard(s *servers) error {
 // chill restarts the nodes, if they are the run's own, so that what was loaded
 // is no longer in their memory.
 func (r *run) chill() {
+	if r.servers.own != nil {
+		r.restartOwn(r.servers.own.Restart)
+	}
+}
+
+func (r *run) restartOwn(restart func() error) {
 	s := r.servers
-	if s.own == nil || r.ctx.Err() != nil {
+	if r.ctx.Err() != nil {
 		return
 	}
 	r.say("restarting the nodes")
 	s.stopGuard()
-	err := s.own.Restart()
+	err := restart()
 	if err == nil {
 		err = r.guard(s)
 	}
 	if err != nil {
 		r.abort(err)
 	}
-	// Any answer shows that an endpoint has connected again, before the clock starts.
+	r.reconnect()
+}
+
+// reconnect waits for any answer through each endpoint, which shows that it has connected again.
+func (r *run) reconnect() {
+	var all sync.WaitGroup
 	for _, d := range r.endpoints {
-		for pause := firstPause; r.backOff(&pause); {
-			if _, err := d.View(r.ctx, 1, 0); !transient(err) {
-				break
+		all.Go(func() {
+			for pause := firstPause; r.backOff(&pause); {
+				if _, err := d.View(r.ctx, 1, 0); !transient(err) {
+					break
+				}
 			}
+		})
+	}
+	all.Wait()
+}
+
+// awaitReady waits for the nodes that this generator talks to, which may just have been restarted.
+func (r *run) awaitReady(s *servers) error {
+	since := time.Now()
+	for _, address := range s.http {
+		d := newRESTEndpoint(s.login, address)
+		defer d.Close()
+		stop := every(progressInterval, func() { r.say("waiting for %s to be ready", address) })
+		ready := d.passes(r.ctx, "/readyz", attemptTimeout)
+		for !ready && time.Since(since) < stallTimeout && r.sleepUntil(time.Now().Add(healthInterval)) {
+			ready = d.passes(r.ctx, "/readyz", attemptTimeout)
+		}
+		stop()
+		if !ready {
+			return cmp.Or(context.Cause(r.ctx), fmt.Errorf("%s was not ready within %s: see its /readyz, or leave it out of --address", address, stallTimeout))
 		}
 	}
+	return nil
 }

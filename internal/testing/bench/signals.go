@@ -30,7 +30,7 @@ func (r *run) withClosure(t trial, c *cohort) trial {
 	t.burstTypes = append(t.burstTypes, reroute)
 	t.drive = append(t.drive, func(m *meter) {
 		sent = m.Start.Add(r.eventOffset())
-		r.closePort(m, sent)
+		r.closePort(m, item{closure, 0}, sent)
 		r.await(c.tail(), finished)
 	})
 	t.audits = append(t.audits, func(m *meter) {
@@ -41,9 +41,8 @@ func (r *run) withClosure(t trial, c *cohort) trial {
 }
 
 // closePort is called by every generator alike, and the request id makes it one signal.
-func (r *run) closePort(m *meter, planned time.Time) {
+func (r *run) closePort(m *meter, signal item, planned time.Time) {
 	r.sleepUntil(planned)
-	signal := item{closure, 0}
 	// One request has no p99, so it is kept apart from those of the shipments.
 	key, err := r.sendSignal(newMeter(), signal, planned)
 	if err != nil {
@@ -64,7 +63,7 @@ func (m *meter) delivered(sent time.Time, got reading) {
 // awaitSignal returns a signal's status once it is complete, or stallTimeout has passed.
 func (r *run) awaitSignal(key int64) (client.SignalStatus, error) {
 	for since := time.Now(); ; {
-		status, err := ask(r, func(ctx context.Context) (client.SignalStatus, error) { return r.reader.SignalStatus(ctx, key) })
+		status, err := ask(r, func(ctx context.Context) (client.SignalStatus, error) { return r.watcher.SignalStatus(ctx, key) })
 		if err != nil || status.Complete || time.Since(since) > stallTimeout || !r.sleepUntil(nextLook(since)) {
 			return status, err
 		}

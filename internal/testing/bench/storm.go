@@ -44,7 +44,11 @@ func (r *run) stormTrial() trial {
 	t := r.shipmentTrial(r.rate, r.cfg.Duration)
 	t.start = start
 	t.burstTypes = []string{release}
-	t.drive = append(t.drive, func(m *meter) { r.watchStorm(m, c) })
+	t.drive = append(t.drive, func(m *meter) {
+		sample := c.part(0, max(1, len(c.keys)/stormWatchers))
+		r.watchStorm(m, sample)
+		r.await(sample, finished)
+	})
 	t.audits = append(t.audits, func(m *meter) {
 		m.add(countStormTimers, len(c.keys))
 		r.audit(m, c, finished, func(int, reading) {})
@@ -62,13 +66,13 @@ func (r *run) timeToLoad(instances int) time.Duration {
 	return allowed
 }
 
-func (r *run) watchStorm(m *meter, c *cohort) {
-	r.sleepUntil(r.midnight.Add(-time.Second)) // Reading the sample warms it, so do that late.
-	sample := c.part(0, max(1, len(c.keys)/stormWatchers))
+func (r *run) watchStorm(m *meter, samples ...*cohort) {
+	r.sleepUntil(r.midnight.Add(-time.Second - r.cfg.ClockSkew)) // Reading a sample warms it, so do that late.
 	var watchers sync.WaitGroup
-	for i, key := range sample.keys {
-		watchers.Go(func() { r.watch(m, sample.item(i), key) })
+	for _, sample := range samples {
+		for i, key := range sample.keys {
+			watchers.Go(func() { r.watch(m, sample.item(i), key) })
+		}
 	}
 	watchers.Wait()
-	r.await(sample, finished)
 }

@@ -55,8 +55,8 @@ func (d *restEndpoint) totals(ctx context.Context) (totals, error) {
 // readTotals asks one node after another until every shard has answered one of them.
 func (r *run) readTotals() totals {
 	since := time.Now()
-	for attempt, pause := 0, firstPause; ; attempt++ {
-		d := newRESTEndpoint(r.servers.login, r.servers.http[attempt%len(r.servers.http)])
+	for pause := firstPause; ; {
+		d := newRESTEndpoint(r.servers.login, r.servers.http[r.anyNode()])
 		counted, err := d.totals(r.ctx)
 		d.Close()
 		if err == nil {

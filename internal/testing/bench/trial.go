@@ -99,6 +99,8 @@ type trial struct {
 	jobTypes []string
 	// burstTypes are those of the jobs which a storm or a closure creates.
 	burstTypes []string
+	// night is nil unless the trial is one.
+	night *nightPlan
 	// drive runs side by side from the start. All that it sets off must be over when it returns.
 	drive []func(*meter)
 	// audits run afterwards, when the servers' CPU time no longer counts.
@@ -107,6 +109,7 @@ type trial struct {
 
 func (r *run) conduct(t trial) *meter {
 	m := newMeter()
+	m.Night = t.night
 	r.withWorkers(m, t.jobTypes, t.burstTypes, func() {
 		m.Duration = t.duration
 		before := r.startClock(m, t.start)
@@ -183,6 +186,7 @@ func (r *run) shipmentTrial(rate float64, duration time.Duration) trial {
 
 func (m *meter) completed(at time.Time) {
 	m.add(countCompleted, 1)
+	m.during(at, func(s *moment) { s.Completed++ })
 	m.time(endTime, at.Sub(m.Start))
 }
 

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"runtime"
 	"strconv"
 	"strings"
@@ -8,6 +9,9 @@ import (
 	"syscall"
 	"time"
 )
+
+// gaugeTimeout is how long a node that has lost power can hold up a look at the others.
+const gaugeTimeout = 4 * time.Second
 
 // scrapeInterval is how often memory is looked at where no kernel keeps the peak for us.
 // The look costs the first generator more, the more nodes there are.
@@ -40,7 +44,7 @@ type gauge struct {
 }
 
 // gauges looks at every node at once. It is empty for all generators but the
-// first, and if a node's CPU time cannot be read, since a part would mislead.
+// first. The gauge of a node that does not answer is zero.
 func (r *run) gauges() []gauge {
 	if r.cfg.Generator > 0 {
 		return nil
@@ -51,18 +55,18 @@ func (r *run) gauges() []gauge {
 		looks.Go(func() { all[i] = r.gauge(i) })
 	}
 	looks.Wait()
-	for _, g := range all {
-		if g.cpu == 0 {
-			return nil
-		}
-	}
 	return all
 }
 
 func (r *run) gauge(node int) gauge {
 	d := newRESTEndpoint(r.servers.login, r.servers.all[node])
 	defer d.Close()
-	_, page, _ := d.exchange(r.ctx, "/metrics", "", nil) // A failure leaves every figure zero.
+	ctx, cancel := context.WithTimeout(r.ctx, gaugeTimeout)
+	defer cancel()
+	_, page, err := d.exchange(ctx, "/metrics", "", nil)
+	if err != nil {
+		return gauge{}
+	}
 	metrics := sumMetrics(string(page))
 	g := gauge{packets: metrics["millrace_frames_sent_total"], peers: metrics["millrace_peers"]}
 	if own := r.servers.own; own != nil {
@@ -114,6 +118,9 @@ func (r *run) measureLoad(m *meter, before []gauge) {
 	m.sample(generatorLoad, (generatorCPU()-generatorBefore).Seconds()/seconds/float64(runtime.GOMAXPROCS(0)))
 	after := look()
 	for i := range min(len(before), len(after)) {
+		if !ranThroughout(before[i], after[i]) {
+			continue
+		}
 		m.Nodes = append(m.Nodes, NodeLoad{
 			Address: r.servers.all[i], CPU: round((after[i].cpu - before[i].cpu).Seconds() / seconds),
 			PacketsPerSecond: round((after[i].packets - before[i].packets) / seconds), Peers: after[i].peers,
@@ -122,11 +129,15 @@ func (r *run) measureLoad(m *meter, before []gauge) {
 	}
 }
 
+func ranThroughout(before, after gauge) bool {
+	return before.cpu > 0 && after.cpu >= before.cpu && after.packets >= before.packets
+}
+
 // cpuSince is zero if it cannot be told, as when a node was restarted by someone else.
 func (r *run) cpuSince(before []gauge) (total time.Duration) {
 	after := r.gauges()
 	for i := range min(len(before), len(after)) {
-		if after[i].cpu < before[i].cpu {
+		if !ranThroughout(before[i], after[i]) {
 			return 0
 		}
 		total += after[i].cpu - before[i].cpu

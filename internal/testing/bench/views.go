@@ -29,18 +29,18 @@ func (r *run) views() *meter {
 	}
 	t := r.shipmentTrial(r.rate, r.cfg.Duration)
 	t.drive = append(t.drive,
-		func(m *meter) { r.keepAsking(m, kindPage, endpoints, r.firstPage) },
-		func(m *meter) { r.keepAsking(m, kindCounts, endpoints, r.counts) })
+		func(m *meter) { r.keepAsking(m, kindPage, questionGap, endpoints, r.firstPage) },
+		func(m *meter) { r.keepAsking(m, kindCounts, questionGap, endpoints, r.counts) })
 	return r.conduct(t)
 }
 
 // keepAsking puts a question to random nodes at its planned times, whatever became of the earlier ones.
-func (r *run) keepAsking(m *meter, k kind, endpoints []*restEndpoint, question func(*restEndpoint) error) {
+func (r *run) keepAsking(m *meter, k kind, gap time.Duration, endpoints []*restEndpoint, question func(*restEndpoint) error) {
 	var unanswered sync.WaitGroup
 	defer unanswered.Wait()
-	for planned := m.Start; planned.Sub(m.Start) < m.Duration && r.sleepUntil(planned); planned = planned.Add(questionGap) {
+	for planned := m.Start; planned.Sub(m.Start) < m.Duration && r.sleepUntil(planned); planned = planned.Add(gap) {
 		unanswered.Go(func() {
-			err := question(endpoints[rand.N(len(endpoints))])
+			err := question(endpoints[r.anyNode()])
 			m.firstAttempt(k, planned, err)
 			if err == nil {
 				m.answered(k, planned)

@@ -42,7 +42,7 @@ func (r *run) watchTimers(m *meter, it item, key int64) (events []client.Event, 
 	for expected := time.Now(); time.Since(expected) < stallTimeout; {
 		seen := len(events)
 		var err error
-		events, err = r.readJournal(key, events)
+		events, err = r.readJournal(r.watcher, key, events)
 		if err != nil {
 			return nil, false
 		}
@@ -78,6 +78,9 @@ func (r *run) timerSeen(m *meter, it item, late time.Duration) {
 	m.time(timerSeen, late)
 	if it.role == stored {
 		m.time(stormSeen, late)
+		m.during(time.Now(), func(s *moment) { s.StormSeen = max(s.StormSeen, millis(late)) })
+	} else {
+		m.during(time.Now(), func(s *moment) { s.TimerSeen = max(s.TimerSeen, millis(late)) })
 	}
 	if late < -earlyLook/2-r.cfg.ClockSkew {
 		m.add(countEarlyTimers, 1)
@@ -91,7 +94,7 @@ func (r *run) watchView(m *meter, it item, key int64, events []client.Event) {
 	first := events[0]
 	last := events[len(events)-1]
 	for {
-		view, err := r.readView(key, 0)
+		view, err := r.readView(r.watcher, key)
 		lag := time.Since(last.Time)
 		if err == nil && view.JournalVersion >= last.Version {
 			if r.checkView(it, key, view) && (view.State != client.Completed || view.JournalVersion > last.Version) {

@@ -42,8 +42,10 @@ func (r *run) withWorkers(m *meter, jobTypes, burstTypes []string, during func()
 			r.employ(polling, &worker{meter: m, endpoint: d, jobType: jobType})
 		}
 		for _, burstType := range burstTypes {
-			apart = append(apart, newMeter())
-			r.employ(polling, &worker{meter: apart[len(apart)-1], endpoint: d, jobType: burstType, yields: true})
+			own := newMeter()
+			own.Night = m.Night
+			apart = append(apart, own)
+			r.employ(polling, &worker{meter: own, endpoint: d, jobType: burstType, yields: true})
 		}
 	}
 	during()
@@ -141,6 +143,7 @@ func (r *run) work(m *meter, job client.Job, received time.Time) {
 	case err != nil:
 	case k == kindBurst:
 		m.sample(burstDone, float64(time.Now().UnixMilli()))
+		m.during(time.Now(), func(s *moment) { s.BurstJobs++ })
 	case job.Type != bookCarrier:
 	case it.role == parked:
 		r.clearCustoms(m, it, time.Now())

@@ -27,8 +27,8 @@ const (
 
 // The two models' process ids, and the elements at which their instances wait.
 const (
-	shipmentProcess, stormProcess = "shipment", "midnight-release"
-	awaitCustoms, onHold          = "await-customs", "hold"
+	shipmentProcess, stormProcess    = "shipment", "midnight-release"
+	awaitCustoms, onHold, atMidnight = "await-customs", "hold", "midnight"
 )
 
 // The job types of the two models, which are also their tasks' ids.
@@ -93,8 +93,13 @@ type origin struct {
 
 func prefixOf(name uint64) string { return fmt.Sprintf("%010X", name>>24) }
 
+func populationOrigin(name string) origin {
+	salt := xxhash.Sum64String(name)
+	return origin{prefixOf(salt), ^salt, salt}
+}
+
 func (w *workload) originOf(it item) origin {
-	if it.role == waiting || it.role == parked {
+	if it.role == waiting || it.role == parked || it.ofNight() {
 		return w.population
 	}
 	return origin{w.run, w.contentSalt, w.idSalt}
@@ -112,8 +117,7 @@ func newWorkload(cfg Config) workload {
 	}
 	w.population = origin{w.run, w.contentSalt, w.idSalt}
 	if cfg.Population != "" {
-		salt := xxhash.Sum64String(cfg.Population)
-		w.population = origin{prefixOf(salt), ^salt, salt}
+		w.population = populationOrigin(cfg.Population)
 	}
 	return w
 }
@@ -207,7 +211,7 @@ func (w *workload) port(it item) string {
 // its subscribers belong to one generator.
 func (w *workload) signalFor(subscriber item) item {
 	if subscriber.role == stranded {
-		return item{closure, 0}
+		return item{closure, subscriber.number - subscriber.number%nightNumbers}
 	}
 	position := subscriber.number / w.generators
 	generator := subscriber.number % w.generators
@@ -231,7 +235,7 @@ func holdOf(it item) (time.Duration, string) {
 
 func (w *workload) startVariables(it item) []byte {
 	if it.role == stored {
-		return w.fill(it, stepStart, `{"manifest":"#","releaseAt":"`+w.midnight.UTC().Format(time.RFC3339Nano)+`"}`, 350)
+		return w.fill(it, stepStart, `{"manifest":"#","releaseAt":"`+w.dueAt(it).UTC().Format(time.RFC3339Nano)+`"}`, 350)
 	}
 	_, hold := holdOf(it)
 	template := `{"consignee":"#","hold":"` + hold + `","manifest":"#","port":"` + w.port(it) + `","returnWindow":"PT2S","sender":"#"}`

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -220,8 +221,21 @@ func (c *Cluster) Stop() error {
 }
 
 // Restart stops all nodes and starts them again, with nothing in their memory.
-func (c *Cluster) Restart() error {
+func (c *Cluster) Restart() error { return errors.Join(c.Stop(), c.startAll()) }
+
+// RestartCold is Restart, and on Linux it also drops the nodes' files from the page cache.
+func (c *Cluster) RestartCold() error {
 	err := c.Stop()
+	walked := filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		return uncache(path)
+	})
+	return errors.Join(err, walked, c.startAll())
+}
+
+func (c *Cluster) startAll() (err error) {
 	for _, n := range c.Nodes {
 		err = errors.Join(err, n.Start())
 	}

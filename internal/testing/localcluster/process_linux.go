@@ -113,3 +113,16 @@ func processUsage(pid int) (usage Usage) {
 	}
 	return usage
 }
+
+// uncache drops a file from the page cache, which lets go only of what is on the disk.
+func uncache(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+}

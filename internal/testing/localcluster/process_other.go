@@ -64,3 +64,6 @@ func processUsage(pid int) Usage {
 	}
 	return Usage{CPU: time.Duration((minutes*60 + seconds) * float64(time.Second)), RSS: kib << 10, PeakRSS: kib << 10}
 }
+
+// uncache leaves the page cache as it is, since only Linux can drop one file from it.
+func uncache(string) error { return nil }

@@ -1,0 +1,60 @@
+package bench
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// lookInterval is how often the console reads what it shows, and the operator searches.
+const lookInterval = 2 * time.Second
+
+// lookOn plays one open console and one operator, from the first generator. The console shows its
+// page of the cluster. The operator lists the newest shipments at a wait, and looks a resident up.
+func (r *run) lookOn(m *meter) {
+	if r.cfg.Generator > 0 {
+		return
+	}
+	var endpoints []*restEndpoint
+	for _, address := range r.servers.http {
+		d := newRESTEndpoint(r.servers.login, address)
+		defer d.Close()
+		endpoints = append(endpoints, d)
+	}
+	var looks sync.WaitGroup
+	for k, question := range map[kind]func(*restEndpoint) error{
+		kindCluster: func(d *restEndpoint) error { return d.call(r.ctx, "/api/v1/cluster", "", nil, nil) },
+		kindCounts: func(d *restEndpoint) error {
+			_, err := d.totals(r.ctx)
+			return err
+		},
+		kindPage:   r.firstPage,
+		kindLookUp: r.lookUpResident,
+	} {
+		looks.Go(func() { r.keepAsking(m, k, lookInterval, endpoints, question) })
+	}
+	looks.Wait()
+}
+
+func (r *run) lookUpResident(d *restEndpoint) error {
+	forCustoms, _ := r.residentSpans()
+	if forCustoms.count == 0 {
+		return nil
+	}
+	it := item{waiting, rand.N(forCustoms.count)}
+	var reply struct {
+		Items         []struct{ BusinessID string }
+		MissingShards []int64
+	}
+	filter := object{"processDefinitionId": shipmentProcess, "businessId": r.trackingNumber(it)}
+	err := d.call(r.ctx, "/v2/process-instances/search", "", object{"filter": filter}, &reply)
+	switch {
+	case err != nil:
+		return err
+	case len(reply.MissingShards) > 0:
+		return errPartial
+	case len(reply.Items) != 1 || reply.Items[0].BusinessID != r.trackingNumber(it):
+		r.wrong(it, "a search for it found %v", reply.Items)
+	}
+	return nil
+}
