@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"net"
+	"os/exec"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/bench"
 )
 
 // inStep runs a benchmark as two generators that meet, and returns the first one's output.
@@ -34,4 +37,26 @@ func TestResidentsThatOneGeneratorLoadedServeTwoOthers(t *testing.T) {
 	require.Contains(t, c.endpoint(0).refuses("bench", "shipments", "--population", "q", "--residents", "100", "--rate", "20"), "load it first")
 	output := c.inStep("shipments", "--population", "p", "--residents", "100", "--rate", "20", "--duration", "1s", "--json")
 	require.Regexp(t, `(?s)"wrong": 0,.*"residentsChecked": 300,.*"totalsChecked": true`, output)
+}
+
+func TestATinyNightLosesANodeAndNothingElse(t *testing.T) {
+	t.Parallel()
+	night := exec.CommandContext(t.Context(), binary, "bench", "night", "--json", "--nodes", "3", "--unpinned", "--data", t.TempDir(),
+		"--residents", "100", "--timers", "300", "--subscribers", "200", "--rate", "20", "--duration", "3s", "--restart-time", "12s")
+	night.Stderr = t.Output()
+	output, err := night.Output()
+	require.NoError(t, err, "%s", output)
+	report := decode[bench.Report](t, string(output))
+	require.Len(t, report.Outages, 1)
+	require.EqualValues(t, 300, report.StormTimers)
+	require.EqualValues(t, 200, report.Subscribers)
+	require.Positive(t, report.LastDeliveryMs)
+	require.True(t, report.TotalsChecked)
+	var burstJobs, completed int64
+	for _, second := range report.Series {
+		burstJobs += second.BurstJobs
+		completed += second.Completed
+	}
+	require.GreaterOrEqual(t, burstJobs, int64(500))
+	require.Equal(t, report.Accepted, completed)
 }

@@ -58,6 +58,7 @@ docs/verify.md lists the checks.`,
 	flags.StringVar(&o.Binary, "node-binary", "", "the millrace `file` that the nodes run (default: this one)")
 	flags.StringVar(&o.Dir, "data", "", "a new folder for the record and the nodes' logs and data (default: a temporary one, kept only after a failure)")
 	flags.DurationVar(&o.Skew, "clock-skew", 0, "how far the clocks of the nodes at --address may be from this machine's")
+	flags.BoolVar(&o.OwnOnly, "own-only", false, "read only this run's instances and their events, and leave the views alone, for a cluster that holds very many others")
 	flags.BoolVar(&o.recordOnly, "record-only", false, "leave the record in --data, to be checked once the fault log is at hand")
 	flags.StringVar(&o.recheck, "check", "", "check this record instead of making one")
 	flags.StringVar(&o.faultLog, "fault-log", "", "JSON lines that describe the faults from outside; read after the run")

@@ -95,6 +95,7 @@ func (c *check) readFeed(r *api.ReadFeed) {
 		r.Cursor = &api.FeedCursor{Progress: &api.Progress{LastSlot: keys.Slots - 1}}
 	}
 	c.slots("cursor", r.Cursor.Progress)
+	c.optional("prefix of the process id", r.ProcessIdPrefix)
 }
 
 func (c *check) minPosition(position []*api.Progress) {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -54,7 +55,8 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 	case *api.Request_GetBatches:
 		res.Result = &api.Response_Batches{Batches: s.batches.read(op.GetBatches.BatchKey)}
 	case *api.Request_ListInstances:
-		res.Result = &api.Response_Keys{Keys: &api.Keys{Keys: s.starts.list(op.ListInstances.After)}}
+		limit := min(cmp.Or(int(op.ListInstances.Limit), keysPerPage), keysPerPage)
+		res.Result = &api.Response_Keys{Keys: &api.Keys{Keys: s.starts.list(op.ListInstances.After, limit)}}
 	}
 	if res.Result == nil {
 		key, noun := req.Target()

@@ -188,22 +188,31 @@ func (st *startTable) processesIn(slot uint32) (ids []string) {
 }
 
 // list returns a page of the keys above afterKey. The start table is ordered by
-// slot and not within one, so a page is made of whole slots.
-func (st *startTable) list(afterKey uint64) []uint64 {
-	var page []uint64
+// slot and not within one, so each slot is read whole.
+func (st *startTable) list(afterKey uint64, limit int) []uint64 {
+	var page, ofSlot []uint64
+	endSlot := func() {
+		slices.Sort(ofSlot)
+		for _, key := range ofSlot {
+			if len(page) < limit && st.instances.kept(key) {
+				page = append(page, key)
+			}
+		}
+		ofSlot = ofSlot[:0]
+	}
 	slot := max(keys.Slot(afterKey), st.Slots.First)
 	st.rows.Scan(rows.In(tableStart).Slot(slot), rows.In(tableStart).End(), func(_, value []byte) bool {
 		var answer record.Answer
 		rows.Decode(value, &answer)
-		if keys.Slot(answer.Key) != slot && len(page) >= keysPerPage {
-			return false
+		if keys.Slot(answer.Key) != slot {
+			endSlot()
+			slot = keys.Slot(answer.Key)
 		}
-		slot = keys.Slot(answer.Key)
-		if answer.Key > afterKey && st.instances.kept(answer.Key) {
-			page = append(page, answer.Key)
+		if answer.Key > afterKey {
+			ofSlot = append(ofSlot, answer.Key)
 		}
-		return true
+		return len(page) < limit
 	})
-	slices.Sort(page)
-	return page[:min(len(page), keysPerPage)]
+	endSlot()
+	return page
 }

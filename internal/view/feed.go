@@ -1,11 +1,13 @@
 package view
 
 import (
+	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/view/index"
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
@@ -13,8 +15,8 @@ import (
 // no rows of its own and does not track its readers, so a stalled reader costs nothing. Both halves
 // of a split keep the commit order, so an older cursor means the same in each.
 
-// A page ends after this many folds or rows.
-const foldsPerPage, changesPerPage = 400, 2000
+// A page ends after this many folds, rows, or steps that the index shows to be unwanted.
+const foldsPerPage, changesPerPage, skipsPerPage = 400, 2000, 10_000
 
 // A FeedRead gathers a page of the feed in steps, between which the shard may change.
 type FeedRead struct {
@@ -23,9 +25,9 @@ type FeedRead struct {
 	req   *api.ReadFeed
 	slots keys.Range
 	// page is nil until the first step, and end is the last change that it may reach.
-	page                 *api.Feed
-	end                  uint64
-	folds, events, bytes int
+	page                        *api.Feed
+	end                         uint64
+	folds, skips, events, bytes int
 }
 
 // ReadFeed prepares to read a page for the cursor's slots that this shard holds. It must hold the first of them.
@@ -86,7 +88,7 @@ func (r *FeedRead) fill() (complete bool) {
 		v.changes = v.shard.AppendChanges(v.changes[:0], at.Progress.Change+1)
 		r.Charge(costOfRow)
 		for int(at.Steps) < len(v.changes) {
-			if r.folds >= foldsPerPage || r.events >= int(r.req.Limit) || r.bytes >= search.PageBytes {
+			if r.folds >= foldsPerPage || r.skips >= skipsPerPage || r.events >= int(r.req.Limit) || r.bytes >= search.PageBytes {
 				return true
 			}
 			c := v.changes[at.Steps]
@@ -94,11 +96,7 @@ func (r *FeedRead) fill() (complete bool) {
 			if c.Events == 0 || !r.slots.Contains(keys.Slot(c.Instance)) {
 				continue
 			}
-			r.folds++
-			// The events of an erased instance are meant to be gone, and must not stop a reader.
-			if !v.shard.Visit(c.Instance, func(kept shard.Kept) { r.add(kept, c) }) && !v.shard.Erased(c.Instance) {
-				r.page.Lost = true
-			}
+			r.take(c, at.Progress.Change+1)
 			if int(at.Steps) < len(v.changes) && r.stepIsOver() {
 				return false
 			}
@@ -112,14 +110,40 @@ func (r *FeedRead) fill() (complete bool) {
 	return true
 }
 
+// take adds a step of a commit to the page, if it is wanted.
+func (r *FeedRead) take(c shard.Change, commit uint64) {
+	v := r.view
+	// The index tells an instance's process for far less than its journal does.
+	if r.req.ProcessIdPrefix != "" && v.Reflects(commit) {
+		r.Charge(costOfRow)
+		entry := v.serving.Page(index.PageOf(c.Instance)).Entry(c.Instance)
+		if entry != nil && !r.wants(v.shard.Definition(entry.Definition())) {
+			r.skips++
+			return
+		}
+	}
+	r.folds++
+	// The events of an erased instance are meant to be gone, and must not stop a reader.
+	if !v.shard.Visit(c.Instance, func(kept shard.Kept) { r.add(kept, c) }) && !v.shard.Erased(c.Instance) {
+		r.page.Lost = true
+	}
+}
+
+func (r *FeedRead) wants(d *api.Definition) bool {
+	return strings.HasPrefix(d.ProcessId, r.req.ProcessIdPrefix)
+}
+
 func (r *FeedRead) add(kept shard.Kept, c shard.Change) {
+	r.chargeLoad(kept.Size())
 	step := &api.FeedStep{InstanceKey: kept.Key, Definition: kept.Definition(), BusinessId: kept.BusinessID}
+	if !r.wants(step.Definition) {
+		return
+	}
 	for left := c.Events; left > 0; left = c.Events - uint64(len(step.Events)) {
 		step.Events = append(step.Events, kept.Events(c.Version-left+1, int(left))...)
 	}
 	r.page.Steps = append(r.page.Steps, step)
 	r.events += len(step.Events)
 	r.bytes += step.SizeVT()
-	r.chargeLoad(kept.Size())
 	r.Charge(costOfEvent * time.Duration(len(step.Events)))
 }

@@ -133,3 +133,33 @@ func TestACursorFromElsewhereIsRefused(t *testing.T) {
 	cursor.Progress.Change = 5
 	require.Equal(t, api.Code_INVALID_ARGUMENT, newFixture(t).feed(&api.ReadFeed{Cursor: cursor}).Code)
 }
+
+func TestAPrefixKeepsTheFeedToSomeProcessesWhetherOrNotTheIndexHasThem(t *testing.T) {
+	f := newFixture(t)
+	f.startOrders(2 * foldsPerPage)
+	parcels := []uint64{f.start(parcel, "indexed", "")}
+	f.settle()
+	f.startOrders(3)
+	parcels = append(parcels, f.start(parcel, "recent", ""))
+	want := consumer{}
+	f.journals(want, parcels)
+
+	read := func() (got consumer, pages int) {
+		got = consumer{}
+		for page := (&api.Feed{Next: beginning()}); !page.CaughtUp; pages++ {
+			page = f.feed(&api.ReadFeed{Cursor: page.Next, Limit: 1000, ProcessIdPrefix: "par"}).GetFeed()
+			for _, step := range page.Steps {
+				got[step.InstanceKey] = append(got[step.InstanceKey], step.Events...)
+			}
+		}
+		return got, pages
+	}
+	got, pages := read()
+	require.Equal(t, want, got)
+	require.Equal(t, 1, pages, "the journals of the other process were loaded")
+
+	f.startOver()
+	got, pages = read()
+	require.Equal(t, want, got)
+	require.Greater(t, pages, 1)
+}

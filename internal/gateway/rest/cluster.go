@@ -1,6 +1,10 @@
 package rest
 
-import "github.com/millrace-io/millrace/internal/schema/api"
+import (
+	"math"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
 
 func getCluster(*call) *api.Request {
 	return &api.Request{Op: &api.Request_GetCluster{GetCluster: &api.GetCluster{}}}
@@ -120,7 +124,8 @@ func shardOf(s *api.Shard) Shard {
 }
 
 func listInstances(c *call) *api.Request {
-	return &api.Request{Op: &api.Request_ListInstances{ListInstances: &api.ListInstances{Shard: c.path("id"), After: c.query("after")}}}
+	op := &api.ListInstances{Shard: c.path("id"), After: c.query("after"), Limit: uint32(min(c.query("limit"), math.MaxUint32))}
+	return &api.Request{Op: &api.Request_ListInstances{ListInstances: op}}
 }
 
 // Keys is a page of a shard's instances.

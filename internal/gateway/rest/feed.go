@@ -14,11 +14,19 @@ const feedPath = "/api/v1/feed"
 func readFeed(c *call) *api.Request {
 	return &api.Request{Op: &api.Request_ReadFeed{ReadFeed: &api.ReadFeed{
 		Cursor: c.feedCursor(), Limit: uint32(min(c.query("limit"), math.MaxUint32)), AcceptLoss: c.flag("acceptLoss", false),
+		ProcessIdPrefix: c.r.URL.Query().Get("processIdPrefix"),
 	}}}
 }
 
 func (c *call) feedCursor() *api.FeedCursor {
 	text := c.r.URL.Query().Get("cursor")
+	if position := c.r.URL.Query().Get("position"); position != "" {
+		progress, ok := parseProgress(position)
+		if !ok || text != "" {
+			c.invalid("position is %.40q: send one entry of the position of a search or count, and no cursor", position)
+		}
+		return &api.FeedCursor{Progress: progress}
+	}
 	if text == "" {
 		return nil
 	}

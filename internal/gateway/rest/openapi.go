@@ -118,7 +118,7 @@ func operationID(summary string) string {
 var queryDocs = map[string]string{
 	"minVersion": "Waits until the view reflects this journal version.",
 	"from":       "The first version wanted.",
-	"limit":      "The most events wanted: 1,000 by default, and no more than 10,000.",
+	"limit":      "The most events or keys wanted. For events it is 1,000 by default, and no more than 10,000.",
 	"after":      "The last key of the page before.",
 
 	"processDefinitionKey": "The default is all.",
@@ -126,12 +126,14 @@ var queryDocs = map[string]string{
 	"minPosition":          minPositionDoc,
 	"truncateValues":       "Cuts values to 8,191 bytes. The default is true.",
 	"cursor":               "A cursor that the feed gave. The default is the beginning, for all shards.",
+	"position":             "One shard's entry in the position of a search or count, after which to begin. It takes the place of a cursor.",
+	"processIdPrefix":      "Leaves out the events of processes whose id does not begin with this.",
 	"acceptLoss":           "Passes over events that are no longer kept.",
 }
 
 func querySchema(name string) dict {
 	switch name {
-	case "minPosition", "cursor":
+	case "minPosition", "cursor", "position", "processIdPrefix":
 		return dict{"type": "string"}
 	case "truncateValues", "acceptLoss":
 		return dict{"type": "boolean"}

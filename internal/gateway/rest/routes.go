@@ -44,7 +44,7 @@ var routes = []route{
 	{"POST", "/api/v1/instances/{key}/timers", api.RoleWrite, "Move a timer", withBody(moveTimer), noContent},
 	{"GET", "/api/v1/messages/{key}", api.RoleRead, "Read the status of a message", withQuery(getMessage), replyOf(messageStatusOf)},
 	{"GET", "/api/v1/signals/{key}", api.RoleRead, "Read the status of a signal", withQuery(getSignal), replyOf(signalStatusOf)},
-	{"GET", "/api/v1/shards/{id}/instances", api.RoleRead, "List the instances of a shard", withQuery(listInstances, "after"), replyOf(keysOf)},
+	{"GET", "/api/v1/shards/{id}/instances", api.RoleRead, "List the instances of a shard", withQuery(listInstances, "after", "limit"), replyOf(keysOf)},
 	{"POST", "/api/v1/backups", api.RoleAdmin, "Begin a backup", withBody(beginBackup), replyOf(backupOf)},
 	{"GET", backupPath, api.RoleRead, "Read the state of a backup", withQuery(getBackup), replyOf(backupOf)},
 	{"GET", "/api/v1/cluster", api.RoleRead, "Read the nodes and shards", withQuery(getCluster), replyOf(clusterOf)},
@@ -98,7 +98,7 @@ var routes = []route{
 	composed("POST", "/v2/process-definitions/statistics/process-instances-by-version", "Count instances by version", countByVersion),
 	{"GET", "/api/v1/counts", api.RoleRead, "Count instances", withQuery(countInstances, "processDefinitionKey", "minPosition"), replyOf(countsOf)},
 	{"GET", "/api/v1/timers", api.RoleRead, "Count timers by hour", withQuery(countTimers, "hours", "minPosition"), replyOf(timersOf)},
-	{"GET", feedPath, api.RoleRead, "Read the change feed", withQuery(readFeed, "cursor", "limit", "acceptLoss"), replyOf(feedOf)},
+	{"GET", feedPath, api.RoleRead, "Read the change feed", withQuery(readFeed, "cursor", "position", "limit", "acceptLoss", "processIdPrefix"), replyOf(feedOf)},
 }
 
 // activationPath is the one write that takes no request id.

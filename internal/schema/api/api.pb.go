@@ -3511,9 +3511,11 @@ func (x *GetSignal) GetSignalKey() uint64 {
 }
 
 type ListInstances struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint64                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	After uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Makes the page shorter than the shard would. Zero does not.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3558,6 +3560,13 @@ func (x *ListInstances) GetShard() uint64 {
 func (x *ListInstances) GetAfter() uint64 {
 	if x != nil {
 		return x.After
+	}
+	return 0
+}
+
+func (x *ListInstances) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
 	}
 	return 0
 }
@@ -7812,10 +7821,11 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"messageKey\"*\n" +
 	"\tGetSignal\x12\x1d\n" +
 	"\n" +
-	"signal_key\x18\x01 \x01(\x04R\tsignalKey\";\n" +
+	"signal_key\x18\x01 \x01(\x04R\tsignalKey\"Q\n" +
 	"\rListInstances\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\x04R\x05shard\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\f\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\f\n" +
 	"\n" +
 	"GetCluster\"\r\n" +
 	"\vBeginBackup\"\x1b\n" +

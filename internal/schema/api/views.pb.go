@@ -1054,9 +1054,11 @@ type ReadFeed struct {
 	// Zero means 1,000. A page ends with a whole step, so it may have more.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Passes over events that are no longer kept. Otherwise those are INVALID_STATE.
-	AcceptLoss    bool `protobuf:"varint,3,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AcceptLoss bool `protobuf:"varint,3,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	// Leaves out the instances of processes whose id does not begin with this.
+	ProcessIdPrefix string `protobuf:"bytes,4,opt,name=process_id_prefix,json=processIdPrefix,proto3" json:"process_id_prefix,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadFeed) Reset() {
@@ -1108,6 +1110,13 @@ func (x *ReadFeed) GetAcceptLoss() bool {
 		return x.AcceptLoss
 	}
 	return false
+}
+
+func (x *ReadFeed) GetProcessIdPrefix() string {
+	if x != nil {
+		return x.ProcessIdPrefix
+	}
+	return ""
 }
 
 // FeedCursor is a place in the history of some slots: after a commit, and after
@@ -1264,12 +1273,13 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x16\n" +
 	"\x06timers\x18\x02 \x01(\x04R\x06timers\"6\n" +
 	"\rGetDefinition\x12%\n" +
-	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\"r\n" +
+	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\"\x9e\x01\n" +
 	"\bReadFeed\x12/\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x17.millrace.v1.FeedCursorR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vaccept_loss\x18\x03 \x01(\bR\n" +
-	"acceptLoss\"U\n" +
+	"acceptLoss\x12*\n" +
+	"\x11process_id_prefix\x18\x04 \x01(\tR\x0fprocessIdPrefix\"U\n" +
 	"\n" +
 	"FeedCursor\x121\n" +
 	"\bprogress\x18\x01 \x01(\v2\x15.millrace.v1.ProgressR\bprogress\x12\x14\n" +

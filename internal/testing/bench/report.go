@@ -200,9 +200,14 @@ func (r *Report) addScenarioFigures(m *meter) {
 		r.StormFigures = &StormFigures{counts[countStormTimers], journals.Min, max(journals.Max, seen.Max), seen.Min, seen.Max}
 	}
 	if samples[signalSeen].Count > 0 {
+		// Every generator sends the one closure and waits for it, so the first to see it done says when it was.
+		delivered := samples[signalSeen].Max
+		if samples[signalAck].Count > 0 {
+			delivered = samples[signalSeen].Min
+		}
 		r.SignalFigures = &SignalFigures{
-			Subscribers: counts[countSubscribers], AcknowledgedMs: samples[signalAck].Max,
-			LastDeliveryMs: max(samples[signalDelivery].Max, samples[signalSeen].Max), LastDeliveryJournalMs: samples[signalDelivery].Max,
+			Subscribers: counts[countSubscribers], AcknowledgedMs: samples[signalAck].Min,
+			LastDeliveryMs: max(samples[signalDelivery].Max, delivered), LastDeliveryJournalMs: samples[signalDelivery].Max,
 			DeliveriesMissed: counts[countMissed], DeliveriesDoubled: counts[countDoubled],
 			ShardsTouchedMean: round(samples[signalShards].mean()), ShardsTouchedMax: samples[signalShards].Max,
 		}

@@ -39,6 +39,8 @@ type Config struct {
 	// Episodes names aimed episodes, which then take the place of the random Faults.
 	// Each is played at least once, even if that takes longer than Duration.
 	Episodes []string
+	// OwnOnly keeps the run from reading or disturbing other instances, of which there may be very many.
+	OwnOnly bool
 	// Skew is how far the nodes' right clocks may be from this machine's.
 	Skew time.Duration
 
@@ -89,7 +91,7 @@ func Record(ctx context.Context, cfg Config) (err error) {
 
 // drive runs the workload, and the injector if there is one.
 func drive(ctx context.Context, cfg Config, log *record.Writer, injector *faults.Injector) (err error) {
-	load := workload.New(ctx, cfg.Addresses, cfg.Seed, log)
+	load := workload.New(ctx, cfg.Addresses, cfg.Seed, cfg.OwnOnly, log)
 	defer load.Close()
 	if err := load.Prepare(); err != nil {
 		return err

@@ -43,3 +43,10 @@ func TestAnEngineThatForgetsRequestIDsIsCaught(t *testing.T) {
 	require.ErrorContains(t, report.Err(), "P1")
 	require.Contains(t, report.String(), "never-twice broken")
 }
+
+// The doubled instances are ones that no client was told of, so the audit has to find them by itself.
+func TestKeepingToItsOwnInstancesStillCatchesThatEngine(t *testing.T) {
+	report := run(t, "forgetful", Config{Nodes: 3, Duration: 3 * time.Second, OwnOnly: true})
+	require.Contains(t, report.String(), "never-twice broken")
+	require.NotContains(t, report.String(), "feed-complete broken")
+}

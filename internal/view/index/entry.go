@@ -89,6 +89,13 @@ func (e Entry) Times() (startedAt, endedAt int64) {
 	return startedAt, endedAt
 }
 
+// Definition returns the key of the definition that the instance runs.
+func (e Entry) Definition() uint64 {
+	e.take()
+	e.take()
+	return e.take()
+}
+
 // Terms yields each term once, with how often it is true. An empty entry has none.
 func (e Entry) Terms() iter.Seq2[Term, int64] {
 	return func(yield func(Term, int64) bool) {

@@ -42,6 +42,16 @@ func (p Page) Entries() iter.Seq2[uint64, Entry] {
 	}
 }
 
+// Entry returns that of an instance, or nil if the page lacks it.
+func (p Page) Entry(key uint64) Entry {
+	for other, entry := range p.Entries() {
+		if other == key {
+			return entry
+		}
+	}
+	return nil
+}
+
 func (p Page) has(term Term) bool {
 	for _, entry := range p.Entries() {
 		if entry.HasAny([]Term{term}) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -49,36 +50,58 @@ func (a *actor) persist(read func() record.Exchange) {
 func (a *actor) list() (map[record.Key][]int, error) {
 	listed := map[record.Key][]int{}
 	for _, shard := range a.Layout().Shards {
-		for after := record.Key(0); ; {
-			var page struct{ Keys []record.Key }
-			var last record.Exchange
-			a.persist(func() record.Exchange {
-				last = a.exchange(a.ctx, a.anyNode(), get("/api/v1/shards/%d/instances?after=%d", shard.ID, after), &page).Exchange
-				return last
-			})
-			if !last.OK() {
-				return listed, fmt.Errorf("shard %d does not list its instances: %s", shard.ID, last)
-			}
-			if len(page.Keys) == 0 {
-				break
-			}
-			for _, key := range page.Keys {
-				if key <= after {
-					return listed, fmt.Errorf("shard %d lists %d after %d, which is not ascending", shard.ID, key, after)
-				}
-				listed[key] = append(listed[key], shard.ID)
-				after = key
-			}
+		keys, err := a.listBetween(shard.ID, 0, math.MaxInt64, 0)
+		if err != nil {
+			return listed, err
+		}
+		for _, key := range keys {
+			listed[key] = append(listed[key], shard.ID)
 		}
 	}
 	return listed, nil
+}
+
+// listBetween returns the keys that a shard lists after one and up to another. A page size of zero is the shard's own.
+func (a *actor) listBetween(shard int, after, last record.Key, pageSize int) (keys []record.Key, err error) {
+	for after < last {
+		var page struct{ Keys []record.Key }
+		var answer record.Exchange
+		m := get("/api/v1/shards/%d/instances?after=%d", shard, after)
+		if pageSize > 0 {
+			m.path += fmt.Sprint("&limit=", pageSize)
+		}
+		a.persist(func() record.Exchange {
+			answer = a.exchange(a.ctx, a.anyNode(), m, &page).Exchange
+			return answer
+		})
+		if !answer.OK() {
+			return keys, fmt.Errorf("shard %d does not list its instances: %s", shard, answer)
+		}
+		if len(page.Keys) == 0 {
+			break
+		}
+		for _, key := range page.Keys {
+			if key <= after {
+				return keys, fmt.Errorf("shard %d lists %d after %d, which is not ascending", shard, key, after)
+			}
+			if key <= last {
+				keys = append(keys, key)
+			}
+			after = key
+		}
+	}
+	return keys, nil
 }
 
 // audit records all that the cluster holds from this run.
 func (a *actor) audit() error {
 	a.auditing.Store(true)
 	began := record.Now()
-	listed, err := a.list()
+	list := a.list
+	if a.ownOnly {
+		list = a.listOwn
+	}
+	listed, err := list()
 	if err != nil {
 		return a.abandonAudit(err)
 	}

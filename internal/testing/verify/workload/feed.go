@@ -13,18 +13,31 @@ import (
 
 const feedInterval = 250 * time.Millisecond
 
-// A consumer follows the change feed from its beginning, through any node.
+// A consumer follows the change feed through any node, from its beginning or from that of the run.
 type consumer struct {
 	mu sync.Mutex
 	// parked holds the cursors that nobody follows just now.
-	parked []string
+	parked []place
+	// seen has the instances of which the feed gave events.
+	seen map[record.Key]bool
+}
+
+// A place is a cursor, or else one shard's part of a position, or else the beginning of the feed.
+type place struct{ cursor, position string }
+
+func (c *consumer) note(events []record.FeedEvent) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, e := range events {
+		c.seen[e.Instance] = true
+	}
 }
 
 // consume follows every cursor until the actor's context ends or, in the audit, until each has caught up.
 func (a *actor) consume(c *consumer) {
 	var followers sync.WaitGroup
-	var follow func(a *actor, cursor string)
-	follow = func(a *actor, cursor string) {
+	var follow func(a *actor, cursor place)
+	follow = func(a *actor, cursor place) {
 		for {
 			var page feedReply
 			a.persist(func() record.Exchange {
@@ -38,13 +51,14 @@ func (a *actor) consume(c *consumer) {
 			if a.chance(a.lossRate()) {
 				continue
 			}
-			cursor = page.Cursor
+			cursor = place{cursor: page.Cursor}
 			if len(page.Events) > 0 {
 				a.log.Write(record.Entry{Feed: &page.FeedPage})
+				c.note(page.Events)
 			}
 			if page.Rest != "" {
 				other := a.fork()
-				followers.Go(func() { follow(other, page.Rest) })
+				followers.Go(func() { follow(other, place{cursor: page.Rest}) })
 			}
 			if page.CaughtUp && (a.auditing.Load() || !nap.For(a.ctx, feedInterval)) {
 				break
@@ -71,15 +85,21 @@ type feedReply struct {
 
 // readFeed keeps the events of this run. It accepts loss, since the cluster may be
 // older than its retention; a loss within the run shows all the same.
-func (a *actor) readFeed(cursor string) feedReply {
+func (a *actor) readFeed(from place) feedReply {
 	var answer struct {
 		Events       []feedEvent
 		Cursor, Rest string
 		CaughtUp     bool
 	}
 	query := url.Values{"acceptLoss": {"true"}, "limit": {oneOf(a, "7", "1000", "1000")}}
-	if cursor != "" {
-		query.Set("cursor", cursor)
+	if from.cursor != "" {
+		query.Set("cursor", from.cursor)
+	}
+	if from.position != "" {
+		query.Set("position", from.position)
+	}
+	if a.ownOnly {
+		query.Set("processIdPrefix", a.prefix)
 	}
 	reply := a.exchange(a.ctx, a.anyNode(), get("/api/v1/feed?%s", query.Encode()), &answer)
 	page := feedReply{record.FeedPage{Exchange: reply.Exchange}, answer.Cursor, answer.Rest, answer.CaughtUp}

@@ -52,7 +52,9 @@ type Workload struct {
 	layout   atomic.Pointer[record.Layout]
 	position atomic.Pointer[position]
 	feed     consumer
-	// foreign holds the instances that were there before the run.
+	// ownOnly keeps the run from reading or disturbing the cluster's other instances.
+	ownOnly bool
+	// foreign holds the instances that were there before the run, unless it is ownOnly.
 	foreign map[record.Key][]int
 
 	names, parcels, broadcasts      atomic.Int64
@@ -66,9 +68,9 @@ type Workload struct {
 }
 
 // New returns a workload for the nodes at addresses, which lives no longer than ctx.
-func New(ctx context.Context, addresses []string, seed uint64, log *record.Writer) *Workload {
+func New(ctx context.Context, addresses []string, seed uint64, ownOnly bool, log *record.Writer) *Workload {
 	w := &Workload{
-		seed: seed, feed: consumer{parked: []string{""}},
+		seed: seed, ownOnly: ownOnly, feed: consumer{parked: []place{{}}, seen: map[record.Key]bool{}},
 		log: log, http: newHTTPClient(), acknowledged: map[subject]struct{}{},
 		prefix: "v" + strconv.FormatInt(time.Now().UnixMilli(), 36) + "-",
 	}
@@ -106,7 +108,11 @@ func (w *Workload) Prepare() (err error) {
 	if err := w.meet(ctx); err != nil {
 		return err
 	}
-	w.foreign, err = a.list()
+	if w.ownOnly {
+		w.feed.parked, err = a.endOfFeed()
+	} else {
+		w.foreign, err = a.list()
+	}
 	if err != nil {
 		return err
 	}
@@ -149,7 +155,9 @@ func (w *Workload) Run(ctx context.Context, rate float64) {
 	w.running.Go(func() { w.numberedActor(3).tell(ctx, rate*callShare, callStories) })
 	w.running.Go(func() { w.numberedActor(4).tell(ctx, startRate, startStories) })
 	w.running.Go(func() { w.numberedActor(5).tell(ctx, surveyRate, surveys) })
-	w.running.Go(func() { w.numberedActor(6).meddleWithViews(ctx) })
+	if !w.ownOnly { // A view serves all the instances of its shard, and rebuilding it reads them all.
+		w.running.Go(func() { w.numberedActor(6).meddleWithViews(ctx) })
+	}
 	w.working.Go(func() { w.numberedActor(7).consume(&w.feed) })
 	w.director.tell(ctx, rate, stories)
 }
