@@ -15,6 +15,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/testing/bench"
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
+	"github.com/millrace-io/millrace/internal/testing/plot"
 )
 
 // These trade memory for fewer collections, which would show as latency. The ballast is never
@@ -33,6 +34,12 @@ func init() {
 		Short: "Make one report of those of several generators",
 		Args:  cobra.MinimumNArgs(1),
 		RunE:  mergeReports,
+	})
+	cmd.AddCommand(&cobra.Command{
+		Use:   "plot REPORT.json...",
+		Short: "Draw one night second by second, or runs of the main job against their nodes, as SVG",
+		Args:  cobra.MinimumNArgs(1),
+		RunE:  plotReports,
 	})
 	root.AddCommand(cmd)
 }
@@ -122,17 +129,36 @@ func addServerFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	})
 }
 
-func mergeReports(cmd *cobra.Command, files []string) error {
-	parts := make([]*bench.Report, len(files))
+func readReports(files []string) ([]*bench.Report, error) {
+	reports := make([]*bench.Report, len(files))
 	for i, file := range files {
 		content, err := os.ReadFile(file)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		parts[i] = &bench.Report{}
-		if err := json.Unmarshal(content, parts[i]); err != nil {
-			return fmt.Errorf("%s is not what bench --json writes: %w", file, err)
+		reports[i] = &bench.Report{}
+		if err := json.Unmarshal(content, reports[i]); err != nil {
+			return nil, fmt.Errorf("%s is not what bench --json writes: %w", file, err)
 		}
+	}
+	return reports, nil
+}
+
+func plotReports(cmd *cobra.Command, files []string) error {
+	reports, err := readReports(files)
+	if err != nil {
+		return err
+	}
+	if len(reports) == 1 && reports[0].NightFigures != nil {
+		return plot.Night(cmd.OutOrStdout(), reports[0])
+	}
+	return plot.Scaling(cmd.OutOrStdout(), reports)
+}
+
+func mergeReports(cmd *cobra.Command, files []string) error {
+	parts, err := readReports(files)
+	if err != nil {
+		return err
 	}
 	merged, err := bench.Merge(parts)
 	if err != nil {

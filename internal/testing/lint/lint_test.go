@@ -38,7 +38,7 @@ var layers = [][]string{
 	{"node", "millracetest"},
 	{"testing/localcluster", "testing/verify/record"},
 	{"testing/bench", "testing/demo", "testing/verify/check", "testing/verify/faults", "testing/verify/workload"},
-	{"testing/verify"},
+	{"testing/verify", "testing/plot"},
 	{"testing/sim"},
 	{"examples/workers/go", "cmd/millrace"},
 }
