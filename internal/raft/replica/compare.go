@@ -47,6 +47,8 @@ const (
 	// recheckEvery and recheckedBytesPerSecond space the comparisons of a span that is in dispute.
 	recheckEvery            = 2 * time.Second
 	recheckedBytesPerSecond = 4 << 20
+	// digestPause lies between two steps of hashing the rows that are in memory.
+	digestPause = 2 * time.Millisecond
 	// keptReports bounds the digests that wait for a replica which is behind the others.
 	keptReports = 32
 )
@@ -176,9 +178,17 @@ func (a *applier) applyComparison(e *raftpb.Entry) {
 		return
 	}
 	a.digesting = true
-	finish := a.store.DigestSpan(span, a.Yield)
+	a.digest(a.store.BeginDigest(span), span, e)
+}
+
+// digest takes the digester's steps in turns with the apply loop's other work, and then reports the result.
+func (a *applier) digest(digester *store.Digester, span store.Span, e *raftpb.Entry) {
+	if digester.Step() {
+		a.After(digestPause, func() { a.digest(digester, span, e) })
+		return
+	}
 	a.host.verifying.Post(func() {
-		digest, err := finish(a.host.beginPacedWork())
+		digest, err := digester.Finish(a.host.beginPacedWork())
 		a.Post(func() { a.digesting = false })
 		if err != nil {
 			return // The store has failed or is closed, and the replica is reopened.

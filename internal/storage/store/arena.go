@@ -42,6 +42,8 @@ const (
 	fresh = 1 << 1
 	// unlisted says that the row has yet to be inserted in its table's order.
 	unlisted = 1 << 2
+	// vacant says that the cell has been freed.
+	vacant = 1 << 3
 )
 
 // cellSize rounds up by at most an eighth.
@@ -140,7 +142,7 @@ func (a *arena) allocate(size int) rowID {
 
 func (a *arena) release(id rowID) {
 	c := a.cell(id)
-	c[flagsAt] = 0
+	c[flagsAt] = vacant
 	class := classOf(c.size())
 	for len(a.free) <= class {
 		a.free = append(a.free, nil)

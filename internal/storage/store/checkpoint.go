@@ -55,6 +55,7 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 	s.frozen = s.active
 	s.active = new(layer)
 	s.recent = new(layer)
+	s.digester = nil // Its layer no longer changes.
 	for number, t := range &s.frozen.tables {
 		s.lastRows[number] = 0
 		if t == nil {

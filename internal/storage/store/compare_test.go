@@ -10,7 +10,10 @@ import (
 )
 
 func digestNow(t *testing.T, s *Store, span Span) uint64 {
-	digest, err := s.DigestSpan(span, func() {})(func() {})
+	digester := s.BeginDigest(span)
+	for digester.Step() {
+	}
+	digest, err := digester.Finish(func() {})
 	require.NoError(t, err)
 	return digest.Sum
 }
@@ -35,11 +38,42 @@ func TestASpansDigestIsThatOfItsRowsAtTheTimeOfTheCall(t *testing.T) {
 				want[key] = value
 			}
 		}
-		finish := s.DigestSpan(span, func() {})
+		digester := s.BeginDigest(span)
+		write()
+		for digester.Step() {
+		}
 		write()
 		require.NoError(t, frozen.Write())
 		s.Finish(frozen)
-		got, err := finish(func() {})
+		got, err := digester.Finish(func() {})
+		require.NoError(t, err)
+		require.Equal(t, digestOf(t, want), got.Sum)
+	}
+}
+
+// Between the steps, rows are inserted, deleted and moved to larger cells, and a checkpoint begins.
+func TestALargeLayerIsDigestedInStepsWhileItChanges(t *testing.T) {
+	const keys = 8 * rowsPerStep
+	rng := rand.New(rand.NewPCG(3, 4))
+	s := open(t, vfs.NewMem())
+	write := func(rows int) {
+		for range rows {
+			writeAtRandom(s, rng, keys)
+		}
+	}
+	for round := range 4 {
+		write(2 * keys)
+		want := contents(s)
+		digester := s.BeginDigest(Replicated)
+		steps := 0
+		for ; digester.Step(); steps++ {
+			write(rowsPerStep)
+			if steps == 3*round+3 {
+				checkpoint(t, s)
+			}
+		}
+		require.Greater(t, steps, 4)
+		got, err := digester.Finish(func() {})
 		require.NoError(t, err)
 		require.Equal(t, digestOf(t, want), got.Sum)
 	}

@@ -80,7 +80,12 @@ func (filterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter { return ne
 
 type filterWriter struct{ prints []fingerprint }
 
-func (w *filterWriter) AddKey(key []byte) { w.prints = append(w.prints, fingerprintOf(key)) }
+func (w *filterWriter) AddKey(key []byte) {
+	if len(w.prints) == cap(w.prints) {
+		w.prints = slices.Grow(w.prints, len(w.prints)+1) // Doubling leaves less garbage than append's own growth.
+	}
+	w.prints = append(w.prints, fingerprintOf(key))
+}
 
 func (w *filterWriter) Finish(dst []byte) []byte {
 	at := len(dst)

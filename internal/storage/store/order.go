@@ -11,6 +11,10 @@ import (
 // pageRows is small enough that an insert moves at most a kilobyte and a half.
 const pageRows = 64
 
+// maxWaiting bounds the rows that wait to be inserted in an order. Freeze and Scan insert them all at
+// once, which takes a millisecond for this many.
+const maxWaiting = 4096
+
 // An order lists rows of a table by key. It is a B-tree of two levels, which
 // is enough for what fits between two checkpoints. Unlike the libraries' trees
 // it holds no pointer per row, and it has a cursor, which merging needs.
@@ -78,18 +82,23 @@ func pageOf(entries []entry) page { return page{entries[len(entries)-1], entries
 func (o *order) add(id rowID) {
 	o.table.cell(id)[flagsAt] |= unlisted
 	o.waiting = append(o.waiting, id)
+	if len(o.waiting) == maxWaiting {
+		o.insertOldest(maxWaiting / 8)
+	}
 }
 
 // insertWaiting inserts the waiting rows in their places.
-func (o *order) insertWaiting() {
-	for _, id := range o.waiting {
+func (o *order) insertWaiting() { o.insertOldest(len(o.waiting)) }
+
+func (o *order) insertOldest(rows int) {
+	for _, id := range o.waiting[:rows] {
 		// The cell may have been reused for a row of another table.
 		if c := o.table.cell(id); c[flagsAt]&unlisted != 0 && o.table.layer.tables[c.key()[0]] == o.table {
 			c[flagsAt] &^= unlisted
 			o.insert(id, c.key())
 		}
 	}
-	o.waiting = o.waiting[:0]
+	o.waiting = slices.Delete(o.waiting, 0, rows)
 }
 
 func (o *order) insert(id rowID, key []byte) {

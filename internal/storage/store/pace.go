@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bufio"
 	"errors"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -62,22 +64,32 @@ type pacedFile struct {
 	vfs.File
 	pace func()
 	// pending turns Pebble's writes of one block each into few system calls.
-	pending []byte
+	pending *bufio.Writer
 }
+
+var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBytes) }}
 
 func (f *pacedFile) Write(p []byte) (int, error) {
 	f.pace()
-	f.pending = append(f.pending, p...)
-	if len(f.pending) < writeBytes {
-		return len(p), nil
+	if f.pending == nil {
+		f.pending = writeBuffers.Get().(*bufio.Writer)
+		f.pending.Reset(f.File)
 	}
-	return len(p), f.flush()
+	return f.pending.Write(p)
 }
 
+// flush writes what is pending, and gives up the buffer.
 func (f *pacedFile) flush() error {
-	_, err := f.File.Write(f.pending)
-	f.pending = f.pending[:0]
-	return err
+	if f.pending == nil {
+		return nil
+	}
+	if err := f.pending.Flush(); err != nil {
+		return err
+	}
+	f.pending.Reset(nil)
+	writeBuffers.Put(f.pending)
+	f.pending = nil
+	return nil
 }
 
 func (f *pacedFile) Sync() error     { return f.flushAnd(f.File.Sync) }

@@ -100,6 +100,8 @@ type Store struct {
 
 	// recorder is nil unless writes are recorded for write sets.
 	recorder *recorder
+	// digester is nil unless one is still reading the active layer.
+	digester *Digester
 	// prefetched is never read; see layer.prefetch.
 	prefetched byte
 
@@ -242,6 +244,9 @@ func (s *Store) write(key, value []byte, flags byte) {
 }
 
 func (s *Store) set(key, value []byte, flags byte) {
+	if s.digester != nil {
+		s.digester.beforeWrite(key)
+	}
 	t := s.active.tables[key[0]]
 	if t == nil {
 		t = s.active.newTable(key[0], s.lastRows[key[0]])
