@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"runtime/debug"
-	gauges "runtime/metrics"
 	"time"
 	"unsafe"
 )
@@ -31,6 +30,7 @@ func newHeapWarmer(ctx context.Context, yield func()) *heapWarmer {
 	w := &heapWarmer{warnings: make(chan int, 64), yield: yield}
 	w.base = uintptr(unsafe.Pointer(w)) &^ (touchStep - 1)
 	go w.run(ctx)
+	go steerHeap(ctx, w.base)
 	return w
 }
 
@@ -59,10 +59,4 @@ func (w *heapWarmer) run(ctx context.Context) {
 			w.yield()
 		}
 	}
-}
-
-func heapGoal() int {
-	goal := []gauges.Sample{{Name: "/gc/heap/goal:bytes"}}
-	gauges.Read(goal)
-	return int(goal[0].Value.Uint64())
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"reflect"
 	"strconv"
+	"sync"
 
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/platform/memory"
@@ -27,9 +28,14 @@ const positionHeader = "Millrace-Position"
 func New(backend api.Backend) *Mux {
 	backend = gateway.Checked(backend)
 	mux := newMux()
-	document := openAPI()
+	// Only the encoded document is kept. Its 25,000 maps and values would be a third of all that the
+	// garbage collector has to mark.
+	document := sync.OnceValue(func() []byte {
+		encoded, _ := json.Marshal(openAPI()) // It has only maps, lists, strings and numbers.
+		return encoded
+	})
 	mux.Handle("GET", "/openapi.json", api.RoleRead, func(w http.ResponseWriter, _ *http.Request) {
-		send(w, http.StatusOK, jsonType, document)
+		write(w, http.StatusOK, jsonType, document())
 	})
 	for _, route := range routes {
 		mux.Handle(route.method, route.path, route.role, func(w http.ResponseWriter, r *http.Request) { route.serve(backend, w, r) })

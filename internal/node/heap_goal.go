@@ -1,0 +1,103 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	gauges "runtime/metrics"
+	"time"
+)
+
+const (
+	// headroomPerScannedByte keeps marking to about 1% of the work that fills the headroom.
+	headroomPerScannedByte = 32
+	// holdGoalFor is how long a goal outlasts the need for it. It covers several checkpoints.
+	holdGoalFor = time.Minute
+	// leastHeldGoal is the goal below which the collector's own rule is left alone.
+	leastHeldGoal = 32 << 20
+	// pausePerTouch is how many times as long as a touch took the next one waits.
+	pausePerTouch = 4
+)
+
+// A heapGoalPolicy decides how large the heap may grow before the next collection.
+//
+// Go's own rule is twice the live heap. That suits a node badly, because most of its heap is rows that
+// await a checkpoint. They have no pointers and cost nothing to mark, and their size halves and doubles
+// every few seconds. The goal would swing twice as far, and Go would give the difference back to the
+// kernel each time, only to fault it in again. Under a hypervisor that stalls a core for tens of milliseconds.
+//
+// So the headroom follows the part of the heap that has pointers, and a goal is kept while it is still
+// needed now and then.
+type heapGoalPolicy struct {
+	goal     int
+	neededAt time.Time
+}
+
+// next returns the goal after a collection that left live bytes, and scanned some of them.
+func (p *heapGoalPolicy) next(live, scanned int, now time.Time) int {
+	need := live + min(live, headroomPerScannedByte*scanned)
+	if need > p.goal || p.goal < leastHeldGoal || now.Sub(p.neededAt) > holdGoalFor {
+		p.goal = need
+	}
+	if need >= p.goal-p.goal/8 {
+		p.neededAt = now
+	}
+	return p.goal
+}
+
+// steerHeap applies a heapGoalPolicy after each collection until ctx ends, unless GOGC is set. When the
+// goal rises, it slowly touches the new memory before requests come to need it. The heap begins at base.
+func steerHeap(ctx context.Context, base uintptr) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	const goDefault = 100
+	defer debug.SetGCPercent(goDefault)
+	collections := watchCollections(ctx)
+	var policy heapGoalPolicy
+	var touched, goal int
+	for {
+		var pause <-chan time.Time
+		if began := time.Now(); touched < goal && touch(base+uintptr(touched), touchStep) {
+			touched += touchStep
+			pause = time.After(pausePerTouch * time.Since(began))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-pause:
+		case <-collections:
+			live := readGauge("/gc/heap/live:bytes")
+			wanted := policy.next(live, readGauge("/gc/scan/total:bytes"), time.Now())
+			debug.SetGCPercent(max(1, 100*(wanted-live)/max(1, live)))
+			goal = heapGoal() // This also heeds the memory limit.
+			touched = min(touched, goal&^(touchStep-1))
+		}
+	}
+}
+
+// watchCollections returns a channel that receives after each collection.
+func watchCollections(ctx context.Context) <-chan struct{} {
+	collections := make(chan struct{}, 1)
+	var await func(struct{})
+	await = func(struct{}) {
+		select {
+		case collections <- struct{}{}:
+		default:
+		}
+		if ctx.Err() == nil {
+			runtime.AddCleanup(new(*byte), await, struct{}{})
+		}
+	}
+	await(struct{}{})
+	return collections
+}
+
+func heapGoal() int { return readGauge("/gc/heap/goal:bytes") }
+
+func readGauge(name string) int {
+	sample := []gauges.Sample{{Name: name}}
+	gauges.Read(sample)
+	return int(sample[0].Value.Uint64())
+}
