@@ -91,10 +91,7 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 	var cfg bench.Config
 	cmd := benchCommand(s.Name, s.Summary, &cfg, func(cmd *cobra.Command) error {
 		report, err := bench.Run(cmd.Context(), s, cfg)
-		if err != nil {
-			return err
-		}
-		return writeBenchReport(cmd, report, report.Wrong)
+		return writeOutcome(cmd, report, err)
 	})
 
 	f := cmd.Flags()
@@ -165,6 +162,14 @@ func mergeReports(cmd *cobra.Command, files []string) error {
 		return err
 	}
 	return writeBenchReport(cmd, merged, merged.Wrong)
+}
+
+// writeOutcome writes the report even of a run that failed, since it may have been costly.
+func writeOutcome(cmd *cobra.Command, report *bench.Report, failure error) error {
+	if report == nil {
+		return failure
+	}
+	return errors.Join(failure, writeBenchReport(cmd, report, report.Wrong))
 }
 
 func writeBenchReport(cmd *cobra.Command, report interface{ Print(io.Writer) error }, wrong int64) (err error) {

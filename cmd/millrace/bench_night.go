@@ -13,10 +13,7 @@ func nightCommand() *cobra.Command {
 	reporting := func(measure func(context.Context, bench.Config) (*bench.Report, error)) func(*cobra.Command, bench.Config) error {
 		return func(cmd *cobra.Command, cfg bench.Config) error {
 			report, err := measure(cmd.Context(), cfg)
-			if err != nil {
-				return err
-			}
-			return writeBenchReport(cmd, report, report.Wrong)
+			return writeOutcome(cmd, report, err)
 		}
 	}
 	cmd := nightPhase("night", bench.NightScenario.Summary, reporting(bench.WholeNight))

@@ -211,7 +211,7 @@ func (r *run) startAll(m *meter, spans []span) {
 		reported = started
 	})()
 
-	queue := make(chan item)
+	queue := make(chan item, callsPerEndpoint)
 	var callers sync.WaitGroup
 	for range min(own+1, callsPerEndpoint*len(r.endpoints)) {
 		callers.Go(func() {

@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Merge makes one report of those of all the generators of a run.
@@ -37,5 +38,8 @@ func Merge(parts []*Report) (*Report, error) {
 	}
 	merged := newReport(setting, sum)
 	merged.WrongExamples = examples[:min(len(examples), examplesKept)]
+	if i := slices.IndexFunc(parts, func(part *Report) bool { return part.Unfinished != "" }); i >= 0 {
+		merged.cutShort(parts[i].Unfinished)
+	}
 	return merged, nil
 }

@@ -50,6 +50,8 @@ type Report struct {
 	Score                     float64 `json:"score,omitempty"`
 	CostMicroseconds          float64 `json:"costMicroseconds,omitempty"`
 
+	// Unfinished says why the run ended early, in which case its checks are incomplete.
+	Unfinished    string   `json:"unfinished,omitempty"`
 	WithinLimits  bool     `json:"withinLimits"`
 	Missed        []string `json:"missed,omitempty"`
 	Wrong         int64    `json:"wrong"`
@@ -172,6 +174,12 @@ func newReport(s Setting, m *meter) *Report {
 	r.Missed = r.missedLimits()
 	r.WithinLimits = len(r.Missed) == 0
 	return r
+}
+
+func (r *Report) cutShort(reason string) {
+	r.Unfinished = reason
+	r.Missed = append(r.Missed, "the run did not finish: "+reason)
+	r.WithinLimits = false
 }
 
 func (t *tally) figures() RequestFigures {

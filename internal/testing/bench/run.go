@@ -113,7 +113,8 @@ func newRun(ctx context.Context, w workload, cfg Config) *run {
 
 func (r *run) callContext() context.Context { return r.callContexts[rand.N(len(r.callContexts))] }
 
-// Run measures a scenario. Wrong answers are in the report, not in the error.
+// Run measures a scenario. Wrong answers are in the report, not in the error. A run that ends
+// early returns an error, and beside it a report of what this generator had measured, if anything.
 func Run(ctx context.Context, s Scenario, cfg Config) (report *Report, err error) {
 	if cfg.Duration <= 0 {
 		return nil, errors.New("--duration must be positive")
@@ -169,15 +170,21 @@ func (r *run) report(s Scenario, m *meter) *Report {
 		Generator: r.cfg.Generator + 1, Generators: r.cfg.Generators,
 	}, m)
 	report.WrongExamples = r.examples
-	if r.meeting != nil {
-		merged, err := Merge(compare(r, report))
-		if err != nil {
+	if parts := compare(r, report); len(parts) > 1 {
+		merged, err := Merge(parts)
+		if err == nil {
+			report = merged
+		} else {
 			r.abort(err)
-			return nil
 		}
-		report = merged
 	}
 	report.Search = r.attempts
+	if reason := context.Cause(r.ctx); reason != nil {
+		if report.Offered == 0 {
+			return nil
+		}
+		report.cutShort(reason.Error())
+	}
 	if r.scored && report.WithinLimits && m.Duration >= holdDuration {
 		report.Score = report.CompletedPerSecondPerCore
 	}

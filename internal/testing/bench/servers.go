@@ -43,7 +43,7 @@ func (r *run) openServers() (*servers, error) {
 	return r.startServers()
 }
 
-// discover asks each of the given nodes where it serves gRPC.
+// discover finds out where each of the given nodes serves gRPC.
 func (r *run) discover() (*servers, error) {
 	in, err := r.cfg.Login.Login()
 	if err != nil {
@@ -55,31 +55,45 @@ func (r *run) discover() (*servers, error) {
 			return nil, err
 		}
 	}
+	var nodes []client.Node
 	for _, address := range s.http {
-		var cluster client.Cluster
-		d := newRESTEndpoint(in, address)
-		err := d.call(r.ctx, "/api/v1/cluster", "", nil, &struct {
-			Self  *int64
-			Nodes *[]client.Node
-		}{&cluster.Self, &cluster.Nodes})
-		d.Close()
+		var self client.Node
+		self, nodes, err = r.identify(in, address, nodes)
 		if err != nil {
-			return nil, fmt.Errorf("--address %s must be where a running node serves HTTP: %w", address, err)
-		}
-		self := slices.IndexFunc(cluster.Nodes, func(n client.Node) bool { return n.ID == cluster.Self })
-		if self < 0 {
-			return nil, fmt.Errorf("%s has not joined a cluster yet: wait for its /readyz", address)
+			return nil, err
 		}
 		// The host that reached the node's HTTP is a better guess than the one it knows itself by.
 		host, _, _ := net.SplitHostPort(address)
-		_, port, _ := net.SplitHostPort(cluster.Nodes[self].GRPCAddress)
+		_, port, _ := net.SplitHostPort(self.GRPCAddress)
 		s.grpc = append(s.grpc, net.JoinHostPort(host, port))
-		s.all = s.all[:0]
-		for _, n := range cluster.Nodes {
-			s.all = append(s.all, n.Address)
-		}
+	}
+	for _, n := range nodes {
+		s.all = append(s.all, n.Address)
 	}
 	return s, nil
+}
+
+// identify returns the node at an address, and all nodes. It asks only if the address is not among
+// those known already, because a node that is asked surveys the whole cluster.
+func (r *run) identify(in login.Login, address string, known []client.Node) (self client.Node, all []client.Node, err error) {
+	d := newRESTEndpoint(in, address)
+	defer d.Close()
+	at := slices.IndexFunc(known, func(n client.Node) bool { return n.Address == address })
+	if at >= 0 && d.passes(r.ctx, "/healthz", attemptTimeout) {
+		return known[at], known, nil
+	}
+	var cluster struct {
+		Self  int64
+		Nodes []client.Node
+	}
+	if err := d.call(r.ctx, "/api/v1/cluster", "", nil, &cluster); err != nil {
+		return self, nil, fmt.Errorf("--address %s must be where a running node serves HTTP: %w", address, err)
+	}
+	at = slices.IndexFunc(cluster.Nodes, func(n client.Node) bool { return n.ID == cluster.Self })
+	if at < 0 {
+		return self, nil, fmt.Errorf("%s has not joined a cluster yet: wait for its /readyz", address)
+	}
+	return cluster.Nodes[at], cluster.Nodes, nil
 }
 
 func (r *run) startServers() (*servers, error) {

@@ -50,11 +50,15 @@ func Night(out io.Writer, report *bench.Report) error {
 	}
 	latency.y = decadeAxis(10, highest(latency.traces...))
 
+	storm := "the storm"
+	if report.StormFigures != nil {
+		storm += " of " + number(float64(report.StormTimers))
+	}
 	lateness := frame
 	lateness.title = "The latest timer that a client saw fired in each second, ms after its due time"
 	lateness.traces = []trace{
 		series("the shipments' timers", blue, solid, false, func(s bench.Second) float64 { return s.TimerLateSeenMs }),
-		series(fmt.Sprintf("the storm of %s", number(float64(report.StormTimers))), orange, dots, false, func(s bench.Second) float64 { return s.StormLateSeenMs }),
+		series(storm, orange, dots, false, func(s bench.Second) float64 { return s.StormLateSeenMs }),
 		frame.level("the promise", lateLimitMs),
 	}
 	lateness.y = linearAxis(0, 1.1*highest(lateness.traces...))
@@ -93,9 +97,11 @@ func Scaling(out io.Writer, reports []*bench.Report) error {
 		scored := trace{name: name, colour: colour, style: dots}
 		fixed := trace{colour: colour, style: rings}
 		for _, report := range reports {
-			if p := (point{float64(report.Nodes), value(report)}); report.Score > 0 {
+			switch p := (point{float64(report.Nodes), value(report)}); {
+			case p.y == 0: // It was not measured.
+			case report.Score > 0:
 				scored.points = append(scored.points, p)
-			} else {
+			default:
 				fixed.points = append(fixed.points, p)
 			}
 		}

@@ -20,7 +20,7 @@ const (
 
 // describe asks one node for the cluster's layout, and for its own id.
 func (w *Workload) describe(ctx context.Context, to node) (*record.Layout, int, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, w.describeTimeout())
 	defer cancel()
 	var answer struct {
 		record.Layout
@@ -30,6 +30,15 @@ func (w *Workload) describe(ctx context.Context, to node) (*record.Layout, int, 
 		return nil, 0, fmt.Errorf("%s does not describe its cluster: %s", to.dial, reply.Exchange)
 	}
 	return &answer.Layout, answer.Self, nil
+}
+
+// describeTimeout is a second, and longer for a cluster that may have over a hundred nodes to survey.
+func (w *Workload) describeTimeout() time.Duration {
+	const perNode, beforeKnown = 10 * time.Millisecond, 10 * time.Second
+	if layout := w.Layout(); layout != nil {
+		return max(time.Second, time.Duration(len(layout.Nodes))*perNode)
+	}
+	return beforeKnown
 }
 
 // meet learns under which address the cluster lists each node.
