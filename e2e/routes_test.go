@@ -63,6 +63,7 @@ func TestEveryRouteWorks(t *testing.T) {
 	useNodeRoutes(d)
 	useRepairRoutes(d)
 	useBatchRoutes(d)
+	useOperatorRoutes(d)
 	useDecisionRoutes(d)
 	useFormRoutes(d)
 	useLookUpRoutes(d)

@@ -37,6 +37,8 @@ var batchActions = map[string]batchAction{
 	"migrate": {"migration", "MIGRATE_PROCESS_INSTANCE"},
 	"modify":  {"modification", "MODIFY_PROCESS_INSTANCE"},
 	"erase":   {"deletion", "DELETE_PROCESS_INSTANCE"},
+	"suspend": {"suspension", "SUSPEND_PROCESS_INSTANCE"},
+	"resume":  {"resumption", "RESUME_PROCESS_INSTANCE"},
 }
 
 // batchFlags holds the flags of `millrace batch create`.
@@ -50,7 +52,7 @@ type batchFlags struct {
 func createBatchCommand() *cobra.Command {
 	var f batchFlags
 	cmd := remoteWriteCommand(&cobra.Command{
-		Use:   "create (cancel | resolve | migrate | modify | erase)",
+		Use:   "create (cancel | resolve | migrate | modify | suspend | resume | erase)",
 		Short: "Count the instances that a batch operation would change, or with --yes begin it",
 		Example: `  millrace batch create resolve --process shipment --error '*timeout*'
   millrace batch create migrate --process shipment --to 42 --map book=reserve --yes --wait
@@ -96,7 +98,7 @@ func (f *batchFlags) body(action string) (map[string]any, error) {
 func (f *batchFlags) create(ctx context.Context, r *remote, args []string) error {
 	action, known := batchActions[args[0]]
 	if !known {
-		return fmt.Errorf("there is no batch operation %q: give cancel, resolve, migrate, modify or erase", args[0])
+		return fmt.Errorf("there is no batch operation %q: give cancel, resolve, migrate, modify, suspend, resume or erase", args[0])
 	}
 	body, err := f.body(args[0])
 	if err != nil {
@@ -155,9 +157,9 @@ func (r *remote) awaitBatch(ctx context.Context, key rest.Key) error {
 }
 
 func describeBatches(w io.Writer, all ...rest.BatchOperation) {
-	tableRow(w, "KEY", "TYPE", "STATE", "STARTED", "CHANGED", "FAILED", "OF")
+	tableRow(w, "KEY", "TYPE", "STATE", "STARTED", "CHANGED", "FAILED", "OF", "BY")
 	for _, b := range all {
-		tableRow(w, b.BatchOperationKey, b.BatchOperationType, b.State, b.StartDate, b.OperationsCompletedCount, b.OperationsFailedCount, b.OperationsTotalCount)
+		tableRow(w, b.BatchOperationKey, b.BatchOperationType, b.State, b.StartDate, b.OperationsCompletedCount, b.OperationsFailedCount, b.OperationsTotalCount, b.ActorID)
 	}
 	if len(all) > 0 && len(all[0].MissingShards) > 0 {
 		fmt.Fprintf(w, "Shards %v did not answer, and are not counted\n", all[0].MissingShards)

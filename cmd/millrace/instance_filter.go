@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,15 +17,17 @@ type instanceFilter struct {
 	version                                           int
 	incident                                          bool
 	endedAgo                                          time.Duration
+	variables                                         []string
 }
 
 func (f *instanceFilter) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.process, "process", "", "only instances of this process")
 	flags.IntVar(&f.version, "process-version", 0, "only instances of this version of their process")
-	flags.StringVar(&f.state, "state", "", "only instances that are active, completed or terminated")
+	flags.StringVar(&f.state, "state", "", "only instances that are active, suspended, completed or terminated")
 	flags.StringVar(&f.businessID, "business-id", "", "only instances that were started with this business id")
 	flags.StringVar(&f.element, "element", "", "only instances in which this element is active")
+	flags.StringArrayVar(&f.variables, "variable", nil, "only instances with `NAME=VALUE`, where a value that is not JSON is a string")
 	flags.BoolVar(&f.incident, "incident", false, "only instances that have an incident")
 	flags.StringVar(&f.errorPattern, "error", "", "only instances that have an incident with this message, where * stands for any text")
 	flags.DurationVar(&f.endedAgo, "ended-ago", 0, "only instances that ended at least this long ago")
@@ -32,8 +35,8 @@ func (f *instanceFilter) addFlags(cmd *cobra.Command) {
 
 // members returns the filter as the REST API takes it.
 func (f *instanceFilter) members() (map[string]any, error) {
-	if !slices.Contains([]string{"", "active", "completed", "terminated"}, strings.ToLower(f.state)) {
-		return nil, fmt.Errorf("--state is %q: give active, completed or terminated", f.state)
+	if !slices.Contains([]string{"", "active", "suspended", "completed", "terminated"}, strings.ToLower(f.state)) {
+		return nil, fmt.Errorf("--state is %q: give active, suspended, completed or terminated", f.state)
 	}
 	filter := map[string]any{"processDefinitionId": f.process, "state": strings.ToUpper(f.state), "businessId": f.businessID, "elementId": f.element}
 	maps.DeleteFunc(filter, func(_ string, value any) bool { return value == "" })
@@ -49,5 +52,28 @@ func (f *instanceFilter) members() (map[string]any, error) {
 	if f.endedAgo != 0 {
 		filter["endDate"] = map[string]any{"$lte": time.Now().Add(-f.endedAgo)}
 	}
+	var variables []any
+	for _, pair := range f.variables {
+		name, value, ok := strings.Cut(pair, "=")
+		if !ok {
+			return nil, fmt.Errorf("--variable is %q: give NAME=VALUE", pair)
+		}
+		variables = append(variables, map[string]string{"name": name, "value": asJSON(value)})
+	}
+	if variables != nil {
+		filter["variables"] = variables
+	}
 	return filter, nil
+}
+
+// asJSON returns a text that is JSON already, and quotes any other.
+func asJSON(text string) string {
+	if json.Valid([]byte(text)) {
+		return text
+	}
+	var quoted strings.Builder
+	encoder := json.NewEncoder(&quoted)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(text) // Any string can be encoded.
+	return strings.TrimSpace(quoted.String())
 }

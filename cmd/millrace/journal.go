@@ -33,6 +33,9 @@ func journalCommand() *cobra.Command {
 			tableRow(w, "VERSION", "TIME", "EVENT", "ELEMENT", "DETAILS")
 			for _, e := range journal.Events {
 				details := fmt.Sprintf("%s %.120s", describeSubject(e.Subject), e.Variables)
+				if e.Actor != "" {
+					details = "by " + e.Actor + " " + strings.TrimSpace(details)
+				}
 				tableRow(w, e.Version, e.Time, e.Type, e.ElementID, strings.TrimSpace(details))
 			}
 		})

@@ -19,7 +19,7 @@ func (f *frontend) getInstance(ctx context.Context, op *api.GetInstance, done fu
 	var answered func(*api.Response)
 	answered = func(response *api.Response) {
 		left := (until - f.runtime.Now()).Milliseconds()
-		final := response.Code == api.Code_NOT_FOUND || response.GetInstance().GetSummary().GetState() != api.State_ACTIVE
+		final := response.Code == api.Code_NOT_FOUND || response.GetInstance().GetSummary().GetState().Ended()
 		op.Await.Timeout = left
 		switch {
 		case final || left <= 0 || ctx.Err() != nil:

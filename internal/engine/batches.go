@@ -85,7 +85,7 @@ func (c batchCoordinator) read(key uint64, done func(*api.Batches)) {
 // shard has answered, since one that is silent may still be at work.
 func mergeParts(parts []*api.Batch, coverage *api.Coverage) *api.Batch {
 	first := parts[0]
-	whole := &api.Batch{Key: first.Key, Plan: first.Plan, Fingerprint: first.Fingerprint, CreatedAt: first.CreatedAt}
+	whole := &api.Batch{Key: first.Key, Plan: first.Plan, Fingerprint: first.Fingerprint, Actor: first.Actor, CreatedAt: first.CreatedAt}
 	states := map[api.Batch_State]bool{}
 	endedAt := int64(0)
 	for _, part := range parts {
@@ -129,7 +129,7 @@ func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, do
 	}
 	key := idHash(cmd.Request.RequestId)
 	c.read(key, func(found *api.Batches) {
-		b := &api.Batch{Key: key, Plan: plan, Fingerprint: cmd.Fingerprint}
+		b := &api.Batch{Key: key, Plan: plan, Fingerprint: cmd.Fingerprint, Actor: cmd.Actor}
 		created := batchesResponse(&api.Batches{Batches: []*api.Batch{b}})
 		switch {
 		case len(found.Batches) > 0 && found.Batches[0].Fingerprint != cmd.Fingerprint:
@@ -181,7 +181,7 @@ func (c batchCoordinator) steer(requestID string, op *api.SteerBatch, deadline t
 // logged this request already, so that it can no longer be refused. It runs on the control loop.
 func (c batchCoordinator) spread(b *api.Batch, stored bool, deadline time.Duration, success *api.Response, done func(*api.Response)) {
 	cmd := &record.Command{
-		Batch:        &api.Batch{Key: b.Key, Plan: b.Plan, Fingerprint: b.Fingerprint, CreatedAt: b.CreatedAt, Orders: b.Orders},
+		Batch:        &api.Batch{Key: b.Key, Plan: b.Plan, Fingerprint: b.Fingerprint, Actor: b.Actor, CreatedAt: b.CreatedAt, Orders: b.Orders},
 		BarrierPaths: c.calls.catalog.Map().BarrierPaths(),
 	}
 	s := &batchSpread{calls: c.calls, deadline: deadline, stored: stored, success: success, done: done}

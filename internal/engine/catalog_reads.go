@@ -62,7 +62,7 @@ func matchingDefinitions(m *catalog.Map, op *api.Search) *api.Response {
 		matches.Total++
 		// A definition's key is a counter, so it sorts like a block of keys in slot zero.
 		if place := (&api.Place{Key: keys.New(0, key)}); !search.Skips(op, place) {
-			matches.Items = append(matches.Items, &api.Item{Place: place, Instance: &api.View{Definition: d}})
+			matches.Items = append(matches.Items, &api.Item{Place: place, Instance: &api.View{Definition: d}, Status: m.Status(key)})
 		}
 	}
 	if meter.Exceeded() {
@@ -87,9 +87,10 @@ func ofListing(d *api.Definition, latest bool) search.Facts {
 	}
 }
 
-// getDefinition returns a definition even if it is deleted, since instances may still run it. So the
-// answer never changes, and a node that has it need not ask the catalog.
-func (f *frontend) getDefinition(key uint64, done func(*api.Response)) {
+// getDefinition returns a definition even if it is deleted, since instances may still run it. Only
+// its status ever changes, so a node that has it need not ask the catalog for the rest.
+func (f *frontend) getDefinition(op *api.GetDefinition, done func(*api.Response)) {
+	key := op.DefinitionKey
 	answer := func(m *catalog.Map) *api.Response {
 		d := m.Definition(key)
 		if d == nil {
@@ -99,11 +100,21 @@ func (f *frontend) getDefinition(key uint64, done func(*api.Response)) {
 		if err != nil {
 			return unreadableFile(err)
 		}
-		return found(&api.Found{Items: []*api.Item{{Instance: &api.View{Definition: d.Definition}, Xml: content}}})
+		item := &api.Item{Instance: &api.View{Definition: d.Definition}, Xml: content}
+		if op.WithStatus {
+			item.Status = m.Status(key)
+		}
+		return found(&api.Found{Items: []*api.Item{item}})
 	}
-	if m := f.catalog.Map(); m.Definition(key) != nil {
+	if m := f.catalog.Map(); m.Definition(key) != nil && !op.WithStatus {
 		f.localReads.run(resourceFlow, 0, func() *api.Response { return answer(m) }, done)
 		return
 	}
 	f.readCatalog(resourceFlow, 0, answer, done)
+}
+
+func (f *frontend) getAuditLog(op *api.GetAuditLog, done func(*api.Response)) {
+	f.readCatalog(definitionSearchFlow, 0, func(m *catalog.Map) *api.Response {
+		return &api.Response{Result: &api.Response_AuditLog{AuditLog: m.AuditLog(op.BeforeVersion)}}
+	}, done)
 }

@@ -26,6 +26,7 @@ func (f *frontend) deploy(cmd *record.Command, op *api.Deploy, deadline time.Dur
 func (f *frontend) changeResources(cmd *record.Command, change *record.CatalogCommand, deadline time.Duration, done func(*api.Response)) {
 	change.RequestId = cmd.Request.RequestId
 	change.Fingerprint = cmd.Fingerprint
+	change.Actor = cmd.Actor
 	f.calls.sendForReceipt(router.Catalog, wire.Call_WRITE, marshal(change), deadline-catalog.AnnounceFor, func(response *api.Response, receipt *record.Receipt) {
 		deployed := response.GetDeployment()
 		if deployed == nil {
@@ -45,7 +46,7 @@ func (f *frontend) changeResources(cmd *record.Command, change *record.CatalogCo
 		})
 		f.awaitRollout(receipt.GetRollout(), deadline, func(behind []uint64) {
 			if len(behind) > 0 {
-				response = api.Failure(api.Code_UNKNOWN, "this change is stored, but the shards %v have not confirmed its message and signal start events, "+
+				response = api.Failure(api.Code_UNKNOWN, "this change is stored, but the shards %v have not confirmed it, "+
 					"and may still start what they did before: repeat it with the same request id", behind)
 			}
 			finishOne()

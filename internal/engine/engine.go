@@ -364,7 +364,8 @@ func (e *Engine) makeParts() {
 	backups := &backups{core: &e.core, fs: e.BackupFS, dir: e.BackupDir, archive: e.host.Archive}
 	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures, dispatcher: e.dispatcher, version: e.Version}
 	e.frontend = &frontend{
-		core: &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,
+		logger: e.Logger,
+		core:   &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,
 		localReads:  newLocalReads(e.runtime, e.background),
 		broadcaster: &broadcaster{core: &e.core, calls: calls, fallback: fallbackSender{core: &e.core, shards: map[uint64]*nameShard{}}},
 	}

@@ -61,6 +61,12 @@ func fingerprint(req *api.Request) uint64 {
 		f = f.number(170).encoding(op.CreateBatch)
 	case *api.Request_MoveTimer:
 		f = f.number(174).encoding(op.MoveTimer)
+	case *api.Request_Suspend:
+		f = f.number(176).encoding(op.Suspend)
+	case *api.Request_SuspendProcess:
+		f = f.number(177).encoding(op.SuspendProcess)
+	case *api.Request_IndexVariable:
+		f = f.number(178).encoding(op.IndexVariable)
 	case *api.Request_Erase:
 		f = f.number(173)
 	case *api.Request_BeginBackup:

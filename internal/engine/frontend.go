@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,7 @@ type frontend struct {
 	surveyor    *surveyor
 	backups     *backups
 	localReads  *localReads
+	logger      *slog.Logger
 
 	// A request without an id gets this prefix and the next number.
 	idPrefix string
@@ -48,6 +50,7 @@ type frontend struct {
 func (f *frontend) submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
 	m := f.catalog.Map()
 	deadline := f.runtime.Now() + router.Timeout
+	done = f.logIfUnrecorded(req, done)
 	switch op := req.Op.(type) {
 	case *api.Request_ActivateJobs:
 		f.loop.Post(func() { f.dispatcher.Activate(ctx, op.ActivateJobs, done) })
@@ -72,7 +75,9 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, done func(*api.
 	case *api.Request_GetBatches:
 		batchCoordinator{f.calls}.get(op.GetBatches.BatchKey, done)
 	case *api.Request_GetDefinition:
-		f.getDefinition(op.GetDefinition.DefinitionKey, done)
+		f.getDefinition(op.GetDefinition, done)
+	case *api.Request_GetAuditLog:
+		f.getAuditLog(op.GetAuditLog, done)
 	case *api.Request_ReadFeed:
 		f.calls.send(router.Slot(op.ReadFeed.Cursor.Progress.FirstSlot), wire.Call_READ, marshal(req), deadline, done)
 	case *api.Request_Drain:
@@ -103,7 +108,7 @@ func (f *frontend) read(req *api.Request, done func(*api.Response)) {
 func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, done func(*api.Response)) {
 	m := f.catalog.Map()
 	kind := wire.Call_WRITE
-	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), BarrierPaths: m.BarrierPaths()}
+	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), BarrierPaths: m.BarrierPaths(), Actor: req.Actor}
 	switch op := req.Op.(type) {
 	case *api.Request_Deploy:
 		f.deploy(cmd, op.Deploy, deadline, done)
@@ -116,6 +121,12 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 			response.Key = op.DeleteResource.ResourceKey
 			done(response)
 		})
+		return
+	case *api.Request_SuspendProcess:
+		f.suspendProcess(cmd, op.SuspendProcess, deadline, done)
+		return
+	case *api.Request_IndexVariable:
+		f.changeResources(cmd, &record.CatalogCommand{Index: op.IndexVariable}, deadline, done)
 		return
 	case *api.Request_Start:
 		if !bindDefinition(cmd, m, op.Start, fresh) || !f.settled.Load() {

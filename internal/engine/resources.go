@@ -142,7 +142,7 @@ func (f *frontend) getTaskForm(key uint64, done func(*api.Response)) {
 
 // getStartForm answers without a resource if the definition names no form.
 func (f *frontend) getStartForm(key uint64, done func(*api.Response)) {
-	f.getDefinition(key, func(response *api.Response) {
+	f.getDefinition(&api.GetDefinition{DefinitionKey: key}, func(response *api.Response) {
 		if response.Code != api.Code_OK {
 			done(response)
 			return

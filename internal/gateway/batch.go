@@ -44,3 +44,14 @@ func (c *check) steerBatch(s *api.SteerBatch) {
 		c.invalid("a batch operation can only be made ACTIVE, SUSPENDED or CANCELED")
 	}
 }
+
+func (c *check) suspendProcess(s *api.SuspendProcess) {
+	switch {
+	case (s.ProcessId == "") == (s.DefinitionKey == 0):
+		c.invalid("give either a process definition id or a process definition key")
+	case s.Version < 0 || s.Version != 0 && s.DefinitionKey != 0:
+		c.invalid("the version is %d: give a positive one together with an id, or none for all versions", s.Version)
+	}
+	c.optional("process definition id", s.ProcessId)
+	c.position("process definition key", s.DefinitionKey)
+}

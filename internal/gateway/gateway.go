@@ -15,6 +15,7 @@ import (
 //   - names and ids are valid UTF-8 of at most api.MaxName bytes;
 //   - keys are positive and fit 63 bits;
 //   - variables are normalized, within their limit, and free of RequestIDVariable;
+//   - the actor is the caller's name if the request is audited, and otherwise empty;
 //   - durations and counts are within the bounds below, so sums of them cannot overflow.
 //
 // A request without an id keeps none. Wrapping twice checks once.
@@ -71,6 +72,10 @@ func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 	if refusal := api.Forbids(ctx, req.Role()); refusal != nil {
 		done(refusal)
 		return
+	}
+	req.Actor = ""
+	if req.Audited() {
+		req.Actor = api.Actor(ctx)
 	}
 	c := check{req: req, payloadLimit: api.MaxRequestVariables}
 	c.op()
@@ -136,6 +141,15 @@ func (c *check) op() {
 	case *api.Request_MoveTimer:
 		c.key("instance key", op.MoveTimer.InstanceKey)
 		c.required("id of the timer event", op.MoveTimer.ElementId)
+	case *api.Request_Suspend:
+		c.key("instance key", op.Suspend.InstanceKey)
+	case *api.Request_SuspendProcess:
+		c.suspendProcess(op.SuspendProcess)
+	case *api.Request_IndexVariable:
+		c.required("process definition id", op.IndexVariable.ProcessId)
+		c.required("name of the variable", op.IndexVariable.Variable)
+	case *api.Request_GetAuditLog:
+		c.position("version to list before", op.GetAuditLog.BeforeVersion)
 	case *api.Request_Erase:
 		c.key("instance key", op.Erase.InstanceKey)
 	case *api.Request_CompleteUserTask:

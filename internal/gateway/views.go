@@ -78,7 +78,7 @@ func (c *check) states(kind api.Search_Kind, condition *api.Condition) {
 		case knowsNoPast && (operand.Text != only || condition.Operator != api.Condition_IN):
 			c.invalid("this search finds only what is %s: filter by no other state, and read the instance's journal for its past", only)
 		case !knowsNoPast && !known && condition.Operator != api.Condition_LIKE:
-			c.invalid("the state is %.40q: give ACTIVE, COMPLETED or TERMINATED", operand.Text)
+			c.invalid("the state is %.40q: give ACTIVE, SUSPENDED, COMPLETED or TERMINATED", operand.Text)
 		}
 	}
 }

@@ -29,6 +29,8 @@ func (inst *Instance) apply(e *event, now int64) bool {
 			inst.applyResult(inst.addToken(inst.Version, e.element, &inst.root), e.destination, e.variables)
 		}
 	case instanceModified:
+	case instanceSuspended, instanceResumed, instanceStartedSuspended:
+		return inst.applySuspension(e, now)
 	case instanceMigrated:
 		return inst.applyMigration(e)
 	case instanceCompleted:

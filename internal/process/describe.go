@@ -68,17 +68,22 @@ type Summary struct {
 	HasIncident            bool
 	BusinessID             string
 	StartedAt, EndedAt     int64
+	SuspendedAt            int64
 	// These are the keys of the instance and of the call activity that started it, if one did.
 	Parent, ParentElement uint64
 }
 
 // Summary returns the instance in brief.
 func (inst *Instance) Summary() Summary {
-	return Summary{
-		Version: inst.Version, DefinitionKey: inst.DefinitionKey, State: inst.State, BusinessID: inst.BusinessID,
+	summary := Summary{
+		Version: inst.Version, DefinitionKey: inst.DefinitionKey, State: inst.ShownState(), BusinessID: inst.BusinessID,
 		StartedAt: inst.StartedAt, EndedAt: inst.EndedAt,
 		HasIncident: inst.incidents > 0, Parent: inst.Caller.Instance, ParentElement: inst.Caller.Element,
 	}
+	if summary.State == api.State_SUSPENDED {
+		summary.SuspendedAt = inst.suspendedAt
+	}
+	return summary
 }
 
 // View returns the summary as the API shows it for the instance with this key, but without the
@@ -86,7 +91,7 @@ func (inst *Instance) Summary() Summary {
 func (s Summary) View(key uint64) *api.View {
 	return &api.View{
 		InstanceKey: key, JournalVersion: s.Version, State: s.State, BusinessId: s.BusinessID,
-		StartedAt: s.StartedAt, EndedAt: s.EndedAt, HasIncident: s.HasIncident,
+		StartedAt: s.StartedAt, EndedAt: s.EndedAt, SuspendedAt: s.SuspendedAt, HasIncident: s.HasIncident,
 		ParentInstanceKey: s.Parent, ParentElementInstanceKey: s.ParentElement,
 	}
 }

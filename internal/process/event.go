@@ -77,6 +77,9 @@ const (
 	decisionFailed
 	pathSkipped
 	messageMayHaveBeenMissed
+	instanceSuspended
+	instanceResumed
+	instanceStartedSuspended
 )
 
 var eventKinds = [...]struct {
@@ -153,6 +156,9 @@ var eventKinds = [...]struct {
 	pathSkipped:            {name: "PATH_SKIPPED"},
 
 	messageMayHaveBeenMissed: {name: "MESSAGE_MAY_HAVE_BEEN_MISSED", named: true},
+	instanceSuspended:        {name: "INSTANCE_SUSPENDED", request: true},
+	instanceResumed:          {name: "INSTANCE_RESUMED", request: true},
+	instanceStartedSuspended: {name: "INSTANCE_SUSPENDED"},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be

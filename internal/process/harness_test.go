@@ -37,6 +37,7 @@ func (quietHost) Throw(*Instance, uint64, Thrown)     {}
 func (quietHost) Broadcast(*Instance, string, []byte) {}
 func (quietHost) Answered(*Instance, *Wait) bool      { return true }
 func (quietHost) MustStop(*Instance) bool             { return false }
+func (quietHost) StartsSuspended(*Instance) bool      { return false }
 func (quietHost) TaskEnded(*api.UserTask)             {}
 
 // An input runs one step, on an instance or to make one.
@@ -151,7 +152,7 @@ func (h *harness) start(doc []byte, before ...string) ([]*api.Event, *Refusal) {
 func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 	h.t.Helper()
 	h.steps++
-	c := Cause{Time: h.now, RequestID: fmt.Sprint("r", h.steps), Receipt: Receipt{testKey + 1, uint64(h.steps)}}
+	c := Cause{Time: h.now, RequestID: fmt.Sprint("r", h.steps), Receipt: Receipt{testKey + 1, uint64(h.steps)}, Actor: []string{"", "ada"}[h.steps%2]}
 	var before []byte
 	var restored *Instance
 	wasPaused := h.live != nil && h.live.paused()
@@ -242,6 +243,12 @@ func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
 	unrequested := slices.Contains([]string{"TIMER_FIRED", "TIMER_SKIPPED", "JOB_RETRIED", "EXECUTION_RESUMED", "SIGNAL_WAIT_OPENED",
 		"CHILD_STARTED", "CHILD_COMPLETED", "THROW_RETURNED", "ERROR_CAUGHT", "ESCALATION_CAUGHT"}, cause.Type)
 	require.Equal(h.t, int(bit(!unrequested)), shown, "events that show the request id")
+	actors := ""
+	for _, e := range events {
+		actors += e.Actor
+		require.True(h.t, e.RequestId == "" || e.Actor == c.Actor, "the actor does not go with the request id")
+	}
+	require.Equal(h.t, c.Actor, actors)
 	last := events[len(events)-1]
 	require.Equal(h.t, h.live.Version, last.Version)
 	require.Equal(h.t, h.live.State != api.State_ACTIVE, last.Type == "INSTANCE_"+h.live.State.String())

@@ -51,7 +51,10 @@ type Instance struct {
 	Models func(definitionKey uint64) *bpmn.Process
 
 	migrations []migration
-	lastKey    uint64
+	// suspendedAt is zero unless the instance is suspended; see suspend.go.
+	suspendedAt, resumedAt int64
+
+	lastKey uint64
 	// root is the outermost scope. Its variables outlast the execution.
 	root token
 	execution

@@ -16,6 +16,8 @@ type Cause struct {
 	Time      int64
 	RequestID string
 	Receipt   Receipt
+	// Actor is who sent the request, or empty if that is not to be recorded.
+	Actor string
 	// Brief makes the step pause right after the element that the input addresses. A caller sets it
 	// when its batch has no work budget left, but the input cannot be postponed.
 	Brief bool
@@ -33,14 +35,18 @@ type Receipt struct {
 
 // A journal is its steps one after another, and a step is, in varints:
 //
-//	length of the rest | format version * 2 + has receipt | time | request id |
-//	[ target xor instance key | fingerprint: 8 bytes ] | event...
+//	length of the rest | has actor * 64 + format version * 2 + has receipt | time | request id |
+//	[ target xor instance key | fingerprint: 8 bytes ] | [ actor ] | event...
 type step struct {
 	time      int64
 	requestID []byte
+	actor     []byte
 	receipt   Receipt
 	events    reader
 }
+
+// hasActor is a bit of a step's format.
+const hasActor = 1 << 6
 
 // lengthRoom is the space reserved in front of a step for its length, which is known only at the
 // end.
@@ -49,11 +55,14 @@ const lengthRoom = binary.MaxVarintLen32
 func beginStep(b []byte, instanceKey uint64, c *Cause) []byte {
 	hasReceipt := c.Receipt.Fingerprint != 0
 	b = append(b[:0], make([]byte, lengthRoom)...)
-	b = appendNumbers(b, formatVersion<<1|bit(hasReceipt), uint64(c.Time))
+	b = appendNumbers(b, hasActor*bit(c.Actor != "")|formatVersion<<1|bit(hasReceipt), uint64(c.Time))
 	b = appendBytes(b, c.RequestID)
 	if hasReceipt {
 		b = binary.AppendUvarint(b, c.Receipt.Target^instanceKey)
 		b = binary.LittleEndian.AppendUint64(b, c.Receipt.Fingerprint)
+	}
+	if c.Actor != "" {
+		b = appendBytes(b, c.Actor)
 	}
 	return b
 }
@@ -78,8 +87,12 @@ func (s *step) read(journal *reader, instanceKey uint64) bool {
 			s.receipt.Fingerprint = binary.LittleEndian.Uint64(b)
 		}
 	}
+	s.actor = nil
+	if format&hasActor != 0 {
+		s.actor = r.bytes()
+	}
 	s.events = r
-	return format>>1 == formatVersion && r.more()
+	return format&^hasActor>>1 == formatVersion && r.more()
 }
 
 // A cursor walks the events of a run of steps.
@@ -150,12 +163,25 @@ func (inst *Instance) fold(c *cursor, version uint64) error {
 // their first event.
 func (inst *Instance) Events(steps []byte, firstVersion uint64) ([]*api.Event, error) {
 	var events []*api.Event
+	// first is the first event of the current step.
+	var first *api.Event
 	c := inst.cursor(steps, firstVersion)
 	for c.more() {
+		beginsStep := !c.step.events.more()
 		if err := c.advance(); err != nil {
 			return nil, err
 		}
-		events = append(events, c.event.shown(c.at, c.step.requestID))
+		shown := c.event.shown(c.at, c.step.requestID)
+		if beginsStep {
+			first = shown
+			shown.Actor = string(c.step.actor)
+		}
+		// The actor goes with the request id. In a step that shows none, it stays on the first event.
+		if shown.RequestId != "" {
+			first.Actor = ""
+			shown.Actor = string(c.step.actor)
+		}
+		events = append(events, shown)
 	}
 	return events, nil
 }

@@ -87,6 +87,8 @@ func (inst *Instance) planMigration(req *api.Migrate) (*migrationPlan, *Refusal)
 	switch {
 	case p.to == nil:
 		return nil, refuse(api.Code_NOT_FOUND, "there is no process definition with key %d", req.DefinitionKey)
+	case inst.paused() && inst.Suspended():
+		return nil, cannotMigrate("the instance is suspended between elements: resume it, and try again when it waits")
 	case inst.paused():
 		return nil, cannotMigrate("the instance is between elements: try again when it waits, or terminate its loop")
 	case len(inst.migrations) >= maxMigrations:

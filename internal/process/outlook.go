@@ -68,6 +68,9 @@ func (inst *Instance) HeadsFor(goals bpmn.Goals) bool {
 	if inst.HasPending() || inst.outlook.certain.goals()&goals != 0 {
 		return true
 	}
+	if inst.Suspended() {
+		return false // The request that resumes it waits for the rest.
+	}
 	for _, a := range inst.arrivals {
 		if a.flow.Target.EntryLeads&goals != 0 {
 			return true

@@ -72,6 +72,8 @@ func (d dice) input(h *harness) input {
 	doc := d.document()
 	job := d.key(inst, 1)
 	switch n := d.IntN(200); {
+	case n < 2 || n < 30 && inst.Suspended():
+		return request((*Runner).Suspend, &api.Suspend{Resume: n != 0})
 	case n < 90 && len(inst.waits) > 0:
 		return end(inst.waits[d.IntN(len(inst.waits))], doc)
 	case n < 115:

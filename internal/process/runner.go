@@ -65,6 +65,8 @@ type Host interface {
 	TaskEnded(task *api.UserTask)
 	// MustStop reports whether the instance is filling a nearly full disk; see stop.go.
 	MustStop(inst *Instance) bool
+	// StartsSuspended reports whether the definition of a new instance is suspended; see suspend.go.
+	StartsSuspended(inst *Instance) bool
 }
 
 // A Refusal says why a request was not run. The instance is unchanged.
@@ -154,6 +156,10 @@ func (r *Runner) finish() []byte {
 	if r.inst.State == api.State_ACTIVE {
 		r.run()
 	}
+	return r.finishWithoutRunning()
+}
+
+func (r *Runner) finishWithoutRunning() []byte {
 	r.checkStep()
 	r.reportWaits()
 	return endStep(r.step)
@@ -164,10 +170,11 @@ func (r *Runner) run() {
 	forgiven := min(r.work, requestWork)
 	r.earlierWork = r.earlierWork + forgiven
 	r.work = r.work - forgiven
+	r.suspendIfNew()
 	mustStop := r.host.MustStop(inst)
 	for len(inst.arrivals) > 0 || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() {
 		switch {
-		case r.work >= stepWork || r.brief:
+		case r.work >= stepWork || r.brief || inst.Suspended():
 			r.pause()
 			return
 		case len(inst.arrivals) > 0 && mustStop:

@@ -39,6 +39,9 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 	for _, t := range tokens {
 		b = t.appendRest(b, nil, pages)
 	}
+	if inst.suspendedAt != 0 || inst.resumedAt != 0 {
+		b = appendNumbers(b, suspensionMark, uint64(inst.suspendedAt), uint64(inst.resumedAt))
+	}
 	if c := inst.Caller; c.Instance != 0 {
 		b = appendNumbers(b, callerMark, c.Instance, c.Wait, c.Element, uint64(c.Depth), bit(c.HasDeadline), c.Top.Instance, c.Top.Wait)
 	}
@@ -61,8 +64,8 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 	return b
 }
 
-// callerMark takes the place of a token's ID before a child's caller.
-const callerMark = math.MaxUint64
+// These take the place of a token's ID before a child's caller, and before the times of a suspension.
+const callerMark, suspensionMark = math.MaxUint64, math.MaxUint64 - 1
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
@@ -142,7 +145,7 @@ func (r *restorer) instance() {
 	}
 	inst.DefinitionKey = r.uint()
 	inst.Version = r.uint()
-	inst.State = api.State(r.below(len(api.State_name)))
+	inst.State = api.State(r.below(int(api.State_TERMINATED) + 1))
 	inst.StartedAt = int64(r.uint())
 	inst.EndedAt = int64(r.uint())
 	inst.lastKey = r.uint() ^ inst.Key
@@ -159,9 +162,13 @@ func (r *restorer) instance() {
 
 func (r *restorer) rests() {
 	for r.more() {
-		if id := r.uint(); id == callerMark {
+		switch id := r.uint(); id {
+		case suspensionMark:
+			r.inst.suspendedAt = int64(r.uint())
+			r.inst.resumedAt = int64(r.uint())
+		case callerMark:
 			r.inst.Caller = Caller{r.uint(), r.uint(), r.uint(), uint32(r.uint()), r.uint() != 0, CallID{r.uint(), r.uint()}}
-		} else {
+		default:
 			r.rest(r.tokenWithID(id))
 		}
 	}

@@ -112,7 +112,7 @@ func (bo *batchOperations) update(sent *api.Batch) Result {
 		// The shard may have done its part and forgotten it, and must not do it again.
 		return refuse(api.Code_NOT_FOUND, "batch operation %d is no longer kept", sent.Key)
 	case part == nil:
-		b := &api.Batch{Key: sent.Key, Plan: sent.Plan, Fingerprint: sent.Fingerprint, CreatedAt: bo.meta.Now}
+		b := &api.Batch{Key: sent.Key, Plan: sent.Plan, Fingerprint: sent.Fingerprint, Actor: sent.Actor, CreatedAt: bo.meta.Now}
 		part = &record.BatchPart{Batch: b, LastBlock: bo.meta.Block, Slot: bo.Slots.First}
 		bo.rows.Put(batchAgeKey(b), rows.NumberValue(b.Key))
 		bo.sweeps.at(bo.meta.Now+bo.meta.Settings.DedupWindow+batchLife, sweepBatch, rows.NumberValue(b.Key))

@@ -106,6 +106,12 @@ func (r *sliceRun) takeTurn(target *record.BatchTarget) bool {
 		return r.change(i.Key, &api.Request{Op: &api.Request_Migrate{Migrate: migrate}})
 	case api.BatchPlan_MODIFY_PROCESS_INSTANCE:
 		return r.change(i.Key, &api.Request{Op: &api.Request_Modify{Modify: r.modification(i)}})
+	case api.BatchPlan_SUSPEND_PROCESS_INSTANCE, api.BatchPlan_RESUME_PROCESS_INSTANCE:
+		resume := r.plan.Type == api.BatchPlan_RESUME_PROCESS_INSTANCE
+		if r.plan.FollowsDefinition && r.definitionSuspended(i.DefinitionKey) == resume {
+			return true // A later request has changed the definition back.
+		}
+		return r.change(i.Key, &api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: i.Key, Resume: resume}}})
 	case api.BatchPlan_RESOLVE_INCIDENT:
 		r.part.Unfinished = &record.IncidentCursor{Instance: i.Key, Through: i.Version}
 		r.resolveIncidents()
@@ -134,7 +140,7 @@ func (r *sliceRun) stillMatches(i *instance) bool {
 
 func (r *sliceRun) send(req *api.Request) Result {
 	req.RequestId = r.requestID
-	return r.requests.apply(&record.Command{Request: req, Fingerprint: r.part.Batch.Fingerprint})
+	return r.requests.apply(&record.Command{Request: req, Fingerprint: r.part.Batch.Fingerprint, Actor: r.part.Batch.Actor})
 }
 
 // change sends an instance its one request and counts the outcome. It returns false if the request was put off.

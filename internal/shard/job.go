@@ -11,7 +11,7 @@ import (
 
 // jobQueues keeps one queue of open jobs for each job type, oldest first. It owns tableJob.
 //
-// A job has a row exactly while its wait is open. Which worker holds a job is not stored: leases live
+// A job has a row exactly while its wait is open and its instance is not suspended. Which worker holds a job is not stored: leases live
 // in the leader's memory, and the leader follows the queues through Effects.Jobs.
 type jobQueues struct {
 	*state
@@ -35,6 +35,8 @@ type JobChange struct {
 	Queued bool
 	// Unasked says that the shard's own work caused it, such as a timer or a signal's fan-out.
 	Unasked bool
+	// Withheld says that the job left its queue because its instance was suspended. Its lease goes on.
+	Withheld bool
 	// Lease, if set, says instead that the job's lease is to end in so many milliseconds.
 	Lease *int64
 }
@@ -44,15 +46,30 @@ func jobKey(jobType string, p JobPlace) rows.Key {
 }
 
 func (jq *jobQueues) enqueue(inst *process.Instance, w *process.Wait) {
+	if !inst.Suspended() {
+		jq.insert(inst, w)
+	}
+}
+
+func (jq *jobQueues) insert(inst *process.Instance, w *process.Wait) {
 	place := JobPlace{w.OpenedAt, w.JobKey}
 	jq.rows.Insert(jobKey(w.Name, place), rows.NumberValue(inst.Key))
 	jq.effects.Jobs = append(jq.effects.Jobs, JobChange{Type: w.Name, Place: place, Queued: true})
 }
 
-func (jq *jobQueues) dequeue(w *process.Wait) {
+func (jq *jobQueues) dequeue(inst *process.Instance, w *process.Wait) {
+	place := JobPlace{w.OpenedAt, w.JobKey}
+	if !inst.Suspended() {
+		jq.rows.Delete(jobKey(w.Name, place))
+	}
+	jq.effects.Jobs = append(jq.effects.Jobs, JobChange{Type: w.Name, Place: place})
+}
+
+// withhold takes the job of an instance that has been suspended out of its queue.
+func (jq *jobQueues) withhold(w *process.Wait) {
 	place := JobPlace{w.OpenedAt, w.JobKey}
 	jq.rows.Delete(jobKey(w.Name, place))
-	jq.effects.Jobs = append(jq.effects.Jobs, JobChange{Type: w.Name, Place: place})
+	jq.effects.Jobs = append(jq.effects.Jobs, JobChange{Type: w.Name, Place: place, Withheld: true})
 }
 
 // update applies an UpdateJob request. A new timeout concerns only the lease, so it is passed to the

@@ -30,6 +30,7 @@ type parts struct {
 	sweeper      sweeper
 	splitRepair  splitRepair
 	eraser       eraser
+	suspensions  suspensions
 	batches      batchOperations
 }
 
@@ -44,7 +45,7 @@ func (s *Shard) connectParts() {
 	s.changes = changeLog{state: &s.state, sweeps: &s.sweeps}
 	s.requests = instanceRequests{
 		state: &s.state, instances: &s.instances, jobs: &s.jobs, messageWaits: &s.messageWaits,
-		fanouts: &s.fanouts, barriers: &s.barriers,
+		fanouts: &s.fanouts, barriers: &s.barriers, suspensions: &s.suspensions,
 	}
 	s.host = processHost{
 		state: &s.state, instances: &s.instances, timers: &s.timers, jobs: &s.jobs,
@@ -102,6 +103,7 @@ func (s *Shard) connectParts() {
 		calls: &s.calls, mailboxes: &s.mailboxes, directory: &s.directory, signalWaits: &s.signalWaits,
 		fanouts: &s.fanouts, sweeps: &s.sweeps, splitRepair: &s.splitRepair, batches: &s.batches,
 	}
+	s.suspensions = suspensions{state: &s.state, jobs: &s.jobs, timers: &s.timers}
 	s.eraser = eraser{state: &s.state, instances: &s.instances, sweeper: &s.sweeper}
 	s.batches = batchOperations{
 		state: &s.state, shard: s, instances: &s.instances, requests: &s.requests, eraser: &s.eraser,

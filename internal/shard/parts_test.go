@@ -67,7 +67,7 @@ func TestAJobIsQueuedWhileItsWaitIsOpen(t *testing.T) {
 
 	jobs.enqueue(new(process.Instance), wait)
 	require.Equal(t, 1, countRows(s, tableJob))
-	jobs.dequeue(wait)
+	jobs.dequeue(new(process.Instance), wait)
 	require.Zero(t, countRows(s, tableJob))
 
 	place := JobPlace{Since: 5, Key: 9}

@@ -61,7 +61,7 @@ func (ph *processHost) WaitOpened(inst *process.Instance, w *process.Wait) {
 func (ph *processHost) WaitClosed(inst *process.Instance, w *process.Wait) {
 	switch w.Kind {
 	case process.JobWait:
-		ph.jobs.dequeue(w)
+		ph.jobs.dequeue(inst, w)
 	case process.TimerWait:
 		ph.timers.cancel(inst, w)
 	case process.MessageWait:

@@ -18,6 +18,7 @@ type instanceRequests struct {
 	messageWaits *messageWaits
 	fanouts      *signalFanouts
 	barriers     *ackBarriers
+	suspensions  *suspensions
 }
 
 // apply answers a repeat from its receipt. Otherwise it runs the request and records its step.
@@ -46,6 +47,7 @@ func (ir *instanceRequests) apply(cmd *record.Command) Result {
 	step, refusal := ir.run(i.Instance, req, process.Cause{
 		Time:      ir.meta.Now,
 		RequestID: req.RequestId,
+		Actor:     cmd.Actor,
 		Receipt:   process.Receipt{Target: target, Fingerprint: cmd.Fingerprint},
 	})
 	if refusal != nil {
@@ -76,6 +78,8 @@ func (ir *instanceRequests) run(inst *process.Instance, req *api.Request, cause 
 		return ir.runner.Modify(inst, cause, op.Modify)
 	case *api.Request_MoveTimer:
 		return ir.runner.MoveTimer(inst, cause, op.MoveTimer)
+	case *api.Request_Suspend:
+		return ir.suspensions.apply(inst, cause, op.Suspend)
 	case *api.Request_Migrate:
 		return ir.messageWaits.migrate(inst, cause, op.Migrate)
 	case *api.Request_CompleteUserTask:

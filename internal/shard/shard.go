@@ -120,6 +120,8 @@ type state struct {
 	meter  *rows.Meter
 	meta   *record.Meta
 	runner *process.Runner
+	// processSettings is read when it is first needed.
+	processSettings *record.ProcessSettings
 	// effects collects what the current commit asks of the leader.
 	effects Effects
 	// encoded is the buffer that encode reuses.

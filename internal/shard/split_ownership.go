@@ -54,8 +54,9 @@ var tableOwners = map[byte]owner{
 	tableMessageStart: copied,
 	tableSignalStart:  leadingName,
 
-	tableCancelledTree: copied,
-	tableBatch:         copied, // See BatchPart.slot.
+	tableCancelledTree:   copied,
+	tableProcessSettings: copied,
+	tableBatch:           copied, // See BatchPart.slot.
 
 	tableOutbox: sender,
 }

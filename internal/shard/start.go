@@ -59,6 +59,9 @@ func (st *startTable) start(cmd *record.Command, op *api.Start) Result {
 	if cmd.Deleted {
 		return deleted(cmd)
 	}
+	if st.definitionSuspended(m.definition.Key) {
+		return refuse(api.Code_INVALID_STATE, "version %d of process %q is suspended: resume it, or deploy a new version", m.definition.Version, m.ID)
+	}
 	if latest != nil {
 		if i := st.instances.get(latest.Key); i != nil && i.State == api.State_ACTIVE {
 			result := refuse(api.Code_ALREADY_EXISTS,

@@ -96,6 +96,7 @@ func (se *startEventTable) update(update *record.StartEvents) {
 			se.rows.Delete(key)
 		}
 	}
+	se.updateProcessSettings(update.ProcessSettings)
 	se.meta.BarrierPaths |= update.BarrierPaths
 	se.meta.StartEventsBegun = update.CatalogVersion
 	if !update.Partial {

@@ -27,6 +27,8 @@ const (
 	tableSchedule    = 31 // slot, process
 	tableErased      = 40 // instance
 
+	tableProcessSettings = 41 //
+
 	tableCancelledTree = 32 // the instance and the wait of its top call
 
 	tableChange              = store.Ordered | 1  // number

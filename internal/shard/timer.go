@@ -18,7 +18,7 @@ import (
 // The problem: a timer must fire once and never early, on every replica at the same place in the log,
 // although their clocks differ. So no replica looks at a clock.
 //
-// The invariant: each open timer wait has one row. Each process has a queue of its own, so that a backlog
+// The invariant: each open timer wait has one row, unless its instance is suspended. Each process has a queue of its own, so that a backlog
 // in one does not make the timers of another late.
 //
 // The steps:
@@ -42,18 +42,34 @@ const Never = math.MaxInt64
 // timerKey sorts a process's timers by due time, and then by the age of their instances, which is the order that
 // those have on disk. A date in the past counts as due when it was set, so that no timer appears far
 // behind the ones already fired. A cycle that catches up after an outage therefore joins the end of
-// the queue for each of its repetitions.
+// the queue for each of its repetitions. So does a timer that fell due while its instance was suspended.
 func timerKey(inst *process.Instance, w *process.Wait) rows.Key {
-	return timersOf(inst.FirstDefinition()).Time(max(w.DueAt, w.OpenedAt)).Key(inst.Key).Number(w.ID)
+	return timersOf(inst.FirstDefinition()).Time(queuedFor(inst, w)).Key(inst.Key).Number(w.ID)
+}
+
+func queuedFor(inst *process.Instance, w *process.Wait) int64 {
+	return max(w.DueAt, w.OpenedAt, inst.ResumedAt())
 }
 
 func (tq *timerQueue) set(inst *process.Instance, w *process.Wait) {
+	if !inst.Suspended() {
+		tq.insert(inst, w)
+	}
+}
+
+func (tq *timerQueue) insert(inst *process.Instance, w *process.Wait) {
 	tq.rows.Insert(timerKey(inst, w), []byte{})
-	tq.floors.lower(inst.FirstDefinition(), max(w.DueAt, w.OpenedAt))
+	tq.floors.lower(inst.FirstDefinition(), queuedFor(inst, w))
 	tq.usageOf(inst.FirstDefinition()).TimersAdded++
 }
 
 func (tq *timerQueue) cancel(inst *process.Instance, w *process.Wait) {
+	if !inst.Suspended() {
+		tq.remove(inst, w)
+	}
+}
+
+func (tq *timerQueue) remove(inst *process.Instance, w *process.Wait) {
 	tq.rows.Delete(timerKey(inst, w))
 	tq.usageOf(inst.FirstDefinition()).TimersAdded--
 }

@@ -78,6 +78,7 @@ func (j *jobLeaser) offer(jobType string, place shard.JobPlace) {
 func (h *Host) jobsChanged(changes []shard.JobChange) {
 	for _, c := range changes {
 		switch {
+		case c.Withheld:
 		case c.Lease == nil && !c.Queued:
 			delete(h.leases, c.Place.Key)
 		case h.leader == nil:

@@ -36,6 +36,9 @@ func (v *View) describeCount(c index.Count) *api.DefinitionCount {
 		d.WithIncident = times
 	case state == api.State_ACTIVE:
 		d.Active = times
+	case state == api.State_SUSPENDED:
+		d.Active = times
+		d.Suspended = times
 	case state == api.State_COMPLETED:
 		d.Completed = times
 	default:

@@ -51,7 +51,7 @@ func ofInstance(inst *process.Instance) search.Facts {
 	return func(c search.Condition) search.Verdict {
 		switch c.Field {
 		case api.FieldState:
-			return c.Texts(inst.State.String())
+			return c.Texts(inst.ShownState().String())
 		case api.FieldHasIncident:
 			return c.Truth(inst.Summary().HasIncident)
 		case api.FieldParentKey:

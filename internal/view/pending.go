@@ -7,6 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/view/index"
 )
@@ -29,10 +30,10 @@ func (v *View) onStep(key uint64, inst *process.Instance) {
 	case !v.hasRoom():
 		v.recordDelta(key, nil)
 		return
-	case inst != nil && inst.Breadth() > maxEagerBreadth:
-		v.pending.add(key, nil)
+	case inst == nil || inst.Breadth() > maxEagerBreadth:
+		v.pending.addUnknown(key)
 	default:
-		v.pending.add(key, inst)
+		v.pending.add(key, inst, v.shard.ProcessSettings())
 	}
 	v.recordDelta(key, v.pending.entries[from:])
 }
@@ -64,25 +65,26 @@ type queuedStep struct {
 	serial, from, to uint32
 }
 
-func (b *batch) add(key uint64, inst *process.Instance) {
+func (b *batch) add(key uint64, inst *process.Instance, settings *record.ProcessSettings) {
 	from := len(b.entries)
-	if inst != nil {
-		b.appendEntry(inst)
-	}
+	b.appendEntry(inst, settings)
 	b.enqueue(key, from)
 }
+
+// addUnknown queues an instance whose entry has to be computed from its journal.
+func (b *batch) addUnknown(key uint64) { b.enqueue(key, len(b.entries)) }
 
 // enqueue records that entries[from:] is the entry of the instance with this key.
 func (b *batch) enqueue(key uint64, from int) {
 	b.steps = append(b.steps, queuedStep{keys.Age(key), uint32(len(b.steps)), uint32(from), uint32(len(b.entries))})
 }
 
-func (b *batch) appendEntry(inst *process.Instance) {
+func (b *batch) appendEntry(inst *process.Instance, settings *record.ProcessSettings) {
 	b.terms = b.terms[:0]
 	add := func(kind index.Kind, value int) {
 		b.terms = append(b.terms, index.NewTerm(kind, inst.DefinitionKey, uint64(value)))
 	}
-	add(index.State, int(inst.State))
+	add(index.State, int(inst.ShownState()))
 	if inst.Summary().HasIncident {
 		add(index.HasIncident, 0)
 	}
@@ -92,6 +94,7 @@ func (b *batch) appendEntry(inst *process.Instance) {
 			b.terms = append(b.terms, term)
 		}
 	})
+	b.terms = appendVariableTerms(b.terms, inst, settings)
 	b.entries = index.AppendEntry(b.entries, inst.StartedAt, inst.EndedAt, inst.DefinitionKey, b.terms)
 }
 
@@ -123,7 +126,7 @@ func (b *batch) updates(s *shard.Shard) []index.Update {
 		entry := b.entries[n.from:n.to]
 		if len(entry) == 0 {
 			from := len(b.entries)
-			s.Visit(key, func(kept shard.Kept) { b.appendEntry(kept.Instance) })
+			s.Visit(key, func(kept shard.Kept) { b.appendEntry(kept.Instance, s.ProcessSettings()) })
 			entry = b.entries[from:]
 		}
 		b.sorted = append(b.sorted, index.Update{Key: key, Entry: entry})

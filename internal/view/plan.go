@@ -39,7 +39,7 @@ func (v *View) clauses(kind api.Search_Kind, f search.Filter) []clause {
 		withoutType := slices.DeleteFunc(slices.Clone(f), func(c search.Condition) bool { return c.Field == api.FieldType })
 		return v.clause(kind, index.Element, withoutType).narrowed(func(term index.Term) bool { return v.element(term).Job != nil })
 	case api.Search_MESSAGE_SUBSCRIPTIONS:
-		return v.clause(kind, index.State, f).narrowed(func(term index.Term) bool { return api.State(term.Value()) == api.State_ACTIVE })
+		return v.clause(kind, index.State, f).narrowed(func(term index.Term) bool { return !api.State(term.Value()).Ended() })
 	}
 	return v.instanceClauses(f)
 }
@@ -65,6 +65,9 @@ func (v *View) instanceClauses(f search.Filter) []clause {
 			at.decisive = at.decisive && oneEach && len(others) == len(f)-1
 			at.times = at.instances
 			clauses = append(clauses, at)
+		}
+		if byValue, ok := v.variableClause(clauses[0], c); ok {
+			clauses = append(clauses, byValue)
 		}
 	}
 	slices.SortStableFunc(clauses, func(a, b clause) int { return int(a.instances - b.instances) })
@@ -106,7 +109,7 @@ func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 		case c.Field == api.FieldState && of == index.State:
 			return c.Texts(api.State(term.Value()).String())
 		case c.Field == api.FieldState:
-			return c.Texts(api.State_ACTIVE.String())
+			return v.judgeRunning(c, term.Definition())
 		case c.Field == api.FieldHasIncident && (of == index.HasIncident || of == index.Incident):
 			return c.Truth(true)
 		case of == index.State || of == index.HasIncident:
@@ -114,6 +117,16 @@ func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 		}
 		return ofElement(v.element(term))(c)
 	}
+}
+
+// judgeRunning judges a condition on the state of an instance of which it is only known that it has not ended.
+func (v *View) judgeRunning(c search.Condition, definition uint64) search.Verdict {
+	suspended := index.NewTerm(index.State, definition, uint64(api.State_SUSPENDED))
+	ifActive := c.Texts(api.State_ACTIVE.String())
+	if ifActive == c.Texts(api.State_SUSPENDED.String()) || v.serving.Count(suspended).Instances == 0 {
+		return ifActive
+	}
+	return search.Unknown
 }
 
 func (v *View) element(term index.Term) *bpmn.Element {

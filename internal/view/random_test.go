@@ -35,6 +35,10 @@ func TestViewAgreesWithReadingEveryInstance(t *testing.T) {
 				if round == 12 {
 					w.keep([]keys.Range{lowHalf, highHalf}[seed%2])
 				}
+				// The index of a variable is declared for instances that exist, dropped, and declared again.
+				if round%5 == 4 {
+					w.setIndex(uint64(round), round%10 == 4)
+				}
 				w.disturb()
 				w.compare()
 			}
@@ -62,6 +66,12 @@ func (w *walk) step() {
 		w.fail(jobs[0], "broken")
 	case luck == 2:
 		w.Advance()
+	case luck == 3:
+		suspended := w.instance(key).Summary.State == api.State_SUSPENDED
+		w.must(w.command(&api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: key, Resume: suspended}}}))
+	case luck == 4:
+		w.setVariables(key, fmt.Sprintf(`{"size":%d}`, w.rand.IntN(10)))
+	case w.instance(key).Summary.State == api.State_SUSPENDED:
 	default:
 		w.complete(jobs[w.rand.IntN(len(jobs))])
 	}
@@ -120,7 +130,16 @@ func (w *walk) questions(moment int64) []question {
 		{instances, filter(is(api.FieldProcessID, "order"), is(api.FieldState, "ACTIVE")), func(i *api.Instance) int {
 			return once(i.Summary.Definition.Key == order && i.Summary.State == api.State_ACTIVE)
 		}},
-		{instances, filter(where(api.FieldState, api.Condition_NOT_IN, "ACTIVE")), func(i *api.Instance) int { return once(i.Summary.EndedAt != 0) }},
+		{instances, filter(where(api.FieldState, api.Condition_NOT_IN, "ACTIVE")), func(i *api.Instance) int { return once(i.Summary.State != api.State_ACTIVE) }},
+		{instances, filter(is(api.FieldState, "SUSPENDED"), is(api.FieldElementID, "pack")), func(i *api.Instance) int {
+			return once(i.Summary.State == api.State_SUSPENDED && timesAt(i, "pack") > 0)
+		}},
+		{instances, filter(is(api.FieldState, "ACTIVE"), is(api.FieldHasIncident, true)), func(i *api.Instance) int {
+			return once(i.Summary.State == api.State_ACTIVE && i.Summary.HasIncident)
+		}},
+		{instances, filter(size, is(api.FieldProcessID, "order")), func(i *api.Instance) int {
+			return once(i.Summary.Definition.Key == order && string(i.Variables) == `{"size":7}`)
+		}},
 		{instances, filter(is(api.FieldHasIncident, true)), func(i *api.Instance) int { return once(i.Summary.HasIncident) }},
 		{instances, filter(is(api.FieldHasIncident, false)), func(i *api.Instance) int { return once(!i.Summary.HasIncident) }},
 		{instances, filter(is(api.FieldElementID, "label")), func(i *api.Instance) int { return min(1, timesAt(i, "label")) }},
@@ -203,7 +222,8 @@ func (w *walk) compareCounts(kept []*api.Instance) {
 	}
 	for _, d := range w.Count(new(api.Count), w.now).Definitions {
 		id := d.Definition.ProcessId
-		got[id+"ACTIVE"] = d.Active
+		got[id+"ACTIVE"] = d.Active - d.Suspended
+		got[id+"SUSPENDED"] = d.Suspended
 		got[id+"COMPLETED"] = d.Completed
 		got[id+"TERMINATED"] = d.Terminated
 		got[id+" with incident"] = d.WithIncident

@@ -40,6 +40,8 @@ type View struct {
 	serving, building *index.Index
 	// hasOldRows says that rows of earlier generations may be left.
 	hasOldRows bool
+	// checkedSettings is the version of the process settings that was last searched for new indexes.
+	checkedSettings uint64
 
 	pending batch
 	// pending has every step after the change pendingFrom, unless overflowed is set. The changes
@@ -93,6 +95,7 @@ func (v *View) inherit() {
 func (v *View) Rebuild() {
 	v.state.Building = max(v.state.Serving, v.state.Building) + 1
 	v.state.BuiltTo = 0
+	v.state.BuildingSettings = v.shard.ProcessSettingsVersion()
 	v.openIndexes()
 }
 
@@ -130,6 +133,7 @@ func (v *View) Follow() {
 		v.overflowed = false
 	}
 	v.apply(&v.pending)
+	v.rebuildForNewIndexes()
 	if v.state.Cursor >= v.pendingFrom {
 		v.state.Cursor = v.shard.LastChange()
 	}
@@ -164,7 +168,7 @@ func (v *View) catchUp() {
 		v.changes = v.shard.AppendChanges(v.changes, v.state.Cursor)
 	}
 	for _, c := range v.changes {
-		v.pending.add(c.Instance, nil)
+		v.pending.addUnknown(c.Instance)
 	}
 }
 
@@ -180,12 +184,13 @@ func (v *View) build() {
 	instances, more := v.shard.InstancesAfter(v.state.BuiltTo, foldsPerSlice)
 	var found batch
 	for _, key := range instances {
-		found.add(key, nil)
+		found.addUnknown(key)
 		v.state.BuiltTo = key
 	}
 	v.building.Apply(found.updates(v.shard))
 	if !more {
 		v.state.Serving = v.state.Building
+		v.state.ServingSettings = v.state.BuildingSettings
 		v.state.Building = 0
 		v.hasOldRows = true
 		v.openIndexes()

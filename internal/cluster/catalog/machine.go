@@ -103,7 +103,7 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 		if len(replies) > 0 {
 			reply := &wire.Reply{Response: response}
 			if response.GetDeployment() != nil {
-				reply.Receipt = &record.Receipt{Rollout: m.current.rolloutFor(m.current.processesIn(cmd.Deploy, cmd.Delete))}
+				reply.Receipt = &record.Receipt{Rollout: m.current.rolloutOf(&cmd)}
 			}
 			replies[i](reply)
 		}
@@ -134,26 +134,20 @@ func (m *StateMachine) commit(change *record.Change) {
 	m.announce()
 }
 
-// changeResources deploys, deletes or begins a backup. It is idempotent by request id.
+// changeResources serves a client's request, such as a deployment. It is idempotent by request id.
 func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *api.Response {
 	answerKey := append([]byte{tableAnswer}, cmd.RequestId...)
 	answer := new(record.DeployAnswer)
 	if row := m.rows.Get(answerKey); row != nil {
 		decode(row, answer)
 		if answer.Fingerprint != cmd.Fingerprint {
-			return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment, deletion or backup: give this one a new id", cmd.RequestId)
+			return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment, deletion, suspension, index or backup: give this one a new id", cmd.RequestId)
 		}
 	} else {
-		if cmd.Backup {
-			m.commit(&record.Change{Backup: true})
-			answer.Deployment = &api.Deployment{Key: m.current.Version()}
-		} else if cmd.Delete == 0 {
-			answer.Deployment = m.addVersions(cmd.Deploy, now)
-		} else {
-			answer.Deployment = m.delete(cmd.Delete, now)
-			if answer.Deployment == nil {
-				return api.Failure(api.Code_NOT_FOUND, "there is no process definition, DMN file or form with key %d: it was never deployed, or is already deleted", cmd.Delete)
-			}
+		var refusal *api.Response
+		answer.Deployment, refusal = m.carryOut(cmd, &record.Change{LoggedAt: now, Actor: cmd.Actor})
+		if refusal != nil {
+			return refusal
 		}
 		answer.Fingerprint = cmd.Fingerprint
 		row, _ = answer.MarshalVT()
@@ -166,19 +160,37 @@ func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *a
 	return &api.Response{Key: answer.Deployment.Key, Result: &api.Response_Deployment{Deployment: answer.Deployment}}
 }
 
-// delete marks a definition or a file as deleted. It returns nil if there is no such resource.
-func (m *StateMachine) delete(key uint64, now int64) *api.Deployment {
+// carryOut does what a client has asked for, or returns a refusal. change says who asked, and when.
+func (m *StateMachine) carryOut(cmd *record.CatalogCommand, change *record.Change) (*api.Deployment, *api.Response) {
+	switch {
+	case cmd.Backup:
+		change.Backup = true
+		m.commit(change)
+		return &api.Deployment{Key: m.current.Version()}, nil
+	case cmd.Delete != 0:
+		return m.delete(cmd.Delete, change)
+	case cmd.Suspend != nil:
+		return m.suspend(cmd.Suspend, change)
+	case cmd.Index != nil:
+		return m.index(cmd.Index, change)
+	}
+	return m.addVersions(cmd.Deploy, change), nil
+}
+
+// delete marks a definition or a file as deleted.
+func (m *StateMachine) delete(key uint64, change *record.Change) (*api.Deployment, *api.Response) {
 	r := m.current.Resource(key)
 	if isFile := r != nil && r.Decision == nil; !isFile && m.current.Definition(key) == nil || m.current.Deleted(key) {
-		return nil
+		return nil, api.Failure(api.Code_NOT_FOUND, "there is no process definition, DMN file or form with key %d: it was never deployed, or is already deleted", key)
 	}
-	m.commit(&record.Change{Deleted: key, LoggedAt: now})
-	return &api.Deployment{Key: m.current.Version()}
+	change.Deleted = key
+	m.commit(change)
+	return &api.Deployment{Key: m.current.Version()}, nil
 }
 
 // addVersions gives everything in a deployment a new version, unless none of it differs from its
 // latest version. What is deployed together can therefore be bound together.
-func (m *StateMachine) addVersions(sources []*record.Source, now int64) *api.Deployment {
+func (m *StateMachine) addVersions(sources []*record.Source, change *record.Change) *api.Deployment {
 	deployment := new(api.Deployment)
 	changed := slices.ContainsFunc(sources, m.current.differsFrom)
 	lastKey := uint64(len(m.current.definitions))
@@ -197,7 +209,8 @@ func (m *StateMachine) addVersions(sources []*record.Source, now int64) *api.Dep
 	}
 	m.current.addResources(deployment, sources, changed)
 	if changed {
-		m.commit(&record.Change{Sources: sources, LoggedAt: now})
+		change.Sources = sources
+		m.commit(change)
 	}
 	deployment.Key = m.current.Version()
 	return deployment

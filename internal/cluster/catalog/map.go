@@ -55,6 +55,8 @@ type Map struct {
 	// addedBarrierPath has the ids of the processes in each deployment that added a barrier path.
 	addedBarrierPath []string
 	resources        resources
+	// processSettings is nil until an operator has made one.
+	processSettings *record.ProcessSettings
 }
 
 // A Definition is one version of a process.
@@ -112,6 +114,9 @@ func (m *Map) apply(c *record.Change, version uint64) {
 		}
 	}
 	m.resources = m.resources.with(c, version)
+	if changesProcessSettings(c) {
+		m.applyProcessSettings(c, version)
+	}
 	if c.Deleted != 0 {
 		deleted := map[uint64]bool{c.Deleted: true}
 		maps.Copy(deleted, m.deleted)

@@ -22,7 +22,7 @@ func TestALegacyHasOnlyResources(t *testing.T) {
 			full.Set(f, map[protoreflect.Kind]protoreflect.Value{
 				protoreflect.BoolKind: protoreflect.ValueOf(true), protoreflect.Uint32Kind: protoreflect.ValueOf(uint32(1)),
 				protoreflect.Uint64Kind: protoreflect.ValueOf(uint64(1)), protoreflect.Fixed64Kind: protoreflect.ValueOf(uint64(1)),
-				protoreflect.Int64Kind: protoreflect.ValueOf(int64(1)),
+				protoreflect.Int64Kind: protoreflect.ValueOf(int64(1)), protoreflect.StringKind: protoreflect.ValueOf("a"),
 			}[f.Kind()])
 		}
 	}
@@ -33,5 +33,5 @@ func TestALegacyHasOnlyResources(t *testing.T) {
 		return true
 	})
 	onlyInTheFirst := []protoreflect.Name{"cluster", "shards", "catalog", "restored"}
-	require.ElementsMatch(t, append(onlyInTheFirst, "sources", "deleted", "logged_at"), kept)
+	require.ElementsMatch(t, append(onlyInTheFirst, "sources", "deleted", "suspended", "resumed", "index", "logged_at", "actor"), kept)
 }

@@ -12,13 +12,13 @@ import (
 // deployment's start events must log them before it is acknowledged. That is called a rollout.
 
 // StartEventsVersion returns the version of the last change that may have altered what some
-// message or signal starts, or zero.
+// message or signal starts, or the process settings. It is zero if there was none.
 func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
 
 // StartEvents returns the start events that the shard of some slots must have: those of every
 // message name, and those of the signal names in its slots.
 func (m *Map) StartEvents(slots keys.Range) *record.StartEvents {
-	all := &record.StartEvents{CatalogVersion: m.startEventsVersion, BarrierPaths: m.barrierPaths}
+	all := &record.StartEvents{CatalogVersion: m.startEventsVersion, BarrierPaths: m.barrierPaths, ProcessSettings: m.processSettings}
 	for _, name := range slices.Sorted(maps.Keys(m.byMessage)) {
 		all.Events = append(all.Events, &record.StartEvent{Name: name, Definitions: m.byMessage[name], Caught: m.caught[name] || m.caught[""]})
 	}
@@ -28,6 +28,14 @@ func (m *Map) StartEvents(slots keys.Range) *record.StartEvents {
 		}
 	}
 	return all
+}
+
+// rolloutOf returns the rollout that the answer to a command must wait for, or nil.
+func (m *Map) rolloutOf(cmd *record.CatalogCommand) *record.Rollout {
+	if cmd.Suspend != nil || cmd.Index != nil {
+		return &record.Rollout{CatalogVersion: m.startEventsVersion, AllSlots: true}
+	}
+	return m.rolloutFor(m.processesIn(cmd.Deploy, cmd.Delete))
 }
 
 // rolloutFor says which shards must have m's start events before a deployment or deletion of some

@@ -111,6 +111,11 @@ func Sample(req *api.Request) *api.Response {
 			Key: 8, Plan: &api.BatchPlan{Type: api.BatchPlan_RESOLVE_INCIDENT}, State: api.Batch_COMPLETED, CreatedAt: Time, EndedAt: Time + 1000,
 			Expected: 9, Completed: 6, Failed: 1, Failures: []*api.BatchFailure{{InstanceKey: Key, Detail: "refused"}},
 		}}}}
+	case *api.Request_SuspendProcess:
+		resp.Result = &api.Response_Deployment{Deployment: &api.Deployment{Definitions: []*api.Definition{definition}, BatchKey: 8}}
+	case *api.Request_GetAuditLog:
+		entry := &api.AuditEntry{Version: 4, Time: Time, Actor: "ada", Action: "DEPLOY", Subjects: []string{"process shipment version 2"}}
+		resp.Result = &api.Response_AuditLog{AuditLog: &api.AuditLog{Entries: []*api.AuditEntry{entry}}}
 	case *api.Request_BeginBackup:
 		resp.Result = &api.Response_Backup{Backup: &api.Backup{Id: 5, Name: "c1-5", Shards: 2}}
 	case *api.Request_GetBackup:

@@ -76,7 +76,7 @@ func modifyBatch(c *call, b *batchModificationRequest) *api.Request {
 // BatchCreated answers the creation of a batch operation.
 type BatchCreated struct {
 	BatchOperationKey  Key    `json:"batchOperationKey"`
-	BatchOperationType string `json:"batchOperationType" doc:"CANCEL_PROCESS_INSTANCE, RESOLVE_INCIDENT, MIGRATE_PROCESS_INSTANCE, MODIFY_PROCESS_INSTANCE or DELETE_PROCESS_INSTANCE."`
+	BatchOperationType string `json:"batchOperationType" doc:"CANCEL_PROCESS_INSTANCE, RESOLVE_INCIDENT, MIGRATE_PROCESS_INSTANCE, MODIFY_PROCESS_INSTANCE, SUSPEND_PROCESS_INSTANCE, RESUME_PROCESS_INSTANCE or DELETE_PROCESS_INSTANCE."`
 }
 
 func batchCreatedOf(resp *api.Response) BatchCreated { return batchReply(resp).BatchCreated }
@@ -149,9 +149,9 @@ type BatchOperation struct {
 	Failures                 []BatchFailure `json:"failures" doc:"The first few. A list of operations leaves them out."`
 	MissingShards            []uint64       `json:"missingShards" doc:"The shards that did not answer, and are not counted."`
 
-	ActorType Null   `json:"actorType"`
-	ActorID   Null   `json:"actorId"`
-	Errors    []Null `json:"errors" doc:"Always empty: see failures."`
+	ActorType Null         `json:"actorType"`
+	ActorID   NullableText `json:"actorId" doc:"Who created it."`
+	Errors    []Null       `json:"errors" doc:"Always empty: see failures."`
 }
 
 // A BatchFailure is an instance that refused a batch operation.
@@ -180,7 +180,7 @@ func batchPageOf(resp *api.Response) BatchPage {
 			State:        b.State.String(), StartDate: timeOf(b.CreatedAt), EndDate: nullableTime(b.EndedAt),
 			OperationsTotalCount: total, OperationsCompletedCount: b.Completed, OperationsFailedCount: b.Failed,
 			Failures:      list(b.Failures, func(f *api.BatchFailure) BatchFailure { return BatchFailure{Key(f.InstanceKey), f.Detail} }),
-			MissingShards: ids(all.Coverage.GetMissingShards()), Errors: []Null{},
+			MissingShards: ids(all.Coverage.GetMissingShards()), ActorID: NullableText(b.Actor), Errors: []Null{},
 		}
 	})
 	return BatchPage{items, Paging{TotalItems: uint64(len(items)), HasMoreTotalItems: len(items) == api.MaxListedBatches}}

@@ -87,6 +87,7 @@ type DefinitionCount struct {
 	Completed    uint64         `json:"completed"`
 	Terminated   uint64         `json:"terminated"`
 	WithIncident uint64         `json:"withIncident" doc:"These count as active too."`
+	Suspended    uint64         `json:"suspended" doc:"These count as active too."`
 	Elements     []ElementCount `json:"elements" doc:"Those that are active somewhere."`
 }
 
@@ -104,7 +105,7 @@ func elementCountOf(e *api.ElementCount) ElementCount {
 func countsOf(resp *api.Response) Counts {
 	counts := resp.GetCounts()
 	return Counts{list(counts.GetDefinitions(), func(d *api.DefinitionCount) DefinitionCount {
-		return DefinitionCount{definitionOf(d.Definition), d.Active, d.Completed, d.Terminated, d.WithIncident, list(d.Elements, elementCountOf)}
+		return DefinitionCount{definitionOf(d.Definition), d.Active, d.Completed, d.Terminated, d.WithIncident, d.Suspended, list(d.Elements, elementCountOf)}
 	}), coverageOf(counts.GetCoverage())}
 }
 

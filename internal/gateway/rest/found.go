@@ -26,20 +26,28 @@ func userTaskPageOf(resp *api.Response) UserTaskPage {
 
 // A ProcessDefinition is one version of a process.
 type ProcessDefinition struct {
-	ProcessDefinitionKey Key    `json:"processDefinitionKey"`
-	ProcessDefinitionID  string `json:"processDefinitionId"`
-	Name                 string `json:"name" doc:"The same as processDefinitionId."`
-	Version              int32  `json:"version"`
-	ResourceName         string `json:"resourceName"`
-	TenantID             string `json:"tenantId"`
-	HasStartForm         bool   `json:"hasStartForm"`
-	State                string `json:"state" doc:"Always ACTIVE."`
-	VersionTag           Null   `json:"versionTag"`
+	ProcessDefinitionKey Key      `json:"processDefinitionKey"`
+	ProcessDefinitionID  string   `json:"processDefinitionId"`
+	Name                 string   `json:"name" doc:"The same as processDefinitionId."`
+	Version              int32    `json:"version"`
+	ResourceName         string   `json:"resourceName"`
+	TenantID             string   `json:"tenantId"`
+	HasStartForm         bool     `json:"hasStartForm"`
+	State                string   `json:"state" doc:"ACTIVE or SUSPENDED."`
+	VersionTag           Null     `json:"versionTag"`
+	IndexedVariables     []string `json:"indexedVariables" doc:"Those that its model or an operator has declared."`
 }
 
 func processDefinitionOf(item *api.Item) ProcessDefinition {
 	d := item.Instance.Definition
-	return ProcessDefinition{Key(d.Key), d.ProcessId, d.ProcessId, d.Version, d.ResourceName, defaultTenant, d.StartForm != nil, "ACTIVE", Null{}}
+	state := api.State_ACTIVE
+	if item.Status.GetSuspended() {
+		state = api.State_SUSPENDED
+	}
+	return ProcessDefinition{
+		Key(d.Key), d.ProcessId, d.ProcessId, d.Version, d.ResourceName, defaultTenant, d.StartForm != nil, state.String(), Null{},
+		append([]string{}, item.Status.GetIndexedVariables()...),
+	}
 }
 
 func definitionPageOf(resp *api.Response) DefinitionPage {
@@ -48,6 +56,12 @@ func definitionPageOf(resp *api.Response) DefinitionPage {
 
 func getDefinition(c *call) *api.Request {
 	return &api.Request{Op: &api.Request_GetDefinition{GetDefinition: &api.GetDefinition{DefinitionKey: c.path("key")}}}
+}
+
+func getDefinitionWithStatus(c *call) *api.Request {
+	req := getDefinition(c)
+	req.GetGetDefinition().WithStatus = true
+	return req
 }
 
 func processDefinitionReply(resp *api.Response) ProcessDefinition {

@@ -98,7 +98,7 @@ func getView(c *call) *api.Request {
 // A View sums up an instance as of a journal version.
 type View struct {
 	ProcessInstanceKey Key    `json:"processInstanceKey"`
-	State              string `json:"state" doc:"ACTIVE, COMPLETED or TERMINATED."`
+	State              string `json:"state" doc:"ACTIVE, SUSPENDED, COMPLETED or TERMINATED."`
 	JournalVersion     uint64 `json:"journalVersion" doc:"The last event that this reply reflects."`
 	Definition
 	ProcessDefinitionName       string       `json:"processDefinitionName" doc:"The same as processDefinitionId."`
@@ -111,7 +111,7 @@ type View struct {
 	Tags                        []string     `json:"tags" doc:"Always empty."`
 	RootProcessInstanceKey      Null         `json:"rootProcessInstanceKey"`
 	ProcessDefinitionVersionTag Null         `json:"processDefinitionVersionTag"`
-	SuspendedDate               Null         `json:"suspendedDate"`
+	SuspendedDate               NullableTime `json:"suspendedDate"`
 }
 
 func viewReply(resp *api.Response) View { return viewOf(resp.GetView()) }
@@ -121,7 +121,7 @@ func viewOf(v *api.View) View {
 		ProcessInstanceKey: Key(v.GetInstanceKey()), State: v.GetState().String(), JournalVersion: v.GetJournalVersion(),
 		Definition: definitionOf(v.GetDefinition()), ProcessDefinitionName: v.GetDefinition().GetProcessId(),
 		BusinessID: NullableText(v.GetBusinessId()), StartDate: timeOf(v.GetStartedAt()), EndDate: nullableTime(v.GetEndedAt()),
-		HasIncident: v.GetHasIncident(), Tags: []string{},
+		HasIncident: v.GetHasIncident(), SuspendedDate: nullableTime(v.GetSuspendedAt()), Tags: []string{},
 		ParentProcessInstanceKey: NullableKey(v.GetParentInstanceKey()), ParentElementInstanceKey: NullableKey(v.GetParentElementInstanceKey()),
 	}
 }
@@ -186,6 +186,7 @@ type Event struct {
 	Time      Time            `json:"time"`
 	ElementID string          `json:"elementId,omitempty"`
 	RequestID string          `json:"requestId,omitempty"`
+	Actor     string          `json:"actor,omitempty" doc:"Who sent the request, if it is of a kind that operators and people send."`
 	Variables json.RawMessage `json:"variables,omitempty"`
 	Local     bool            `json:"local,omitempty" doc:"The variables went to an element's own scope."`
 	Subject
@@ -198,7 +199,7 @@ func journalOf(resp *api.Response) Journal {
 
 func eventOf(e *api.Event) Event {
 	return Event{
-		e.Version, e.Type, timeOf(e.Time), e.ElementId, e.RequestId, e.Variables, e.Local,
+		e.Version, e.Type, timeOf(e.Time), e.ElementId, e.RequestId, e.Actor, e.Variables, e.Local,
 		Subject{Key(e.Key), e.Name, e.CorrelationKey, optionalTime(e.DueAt), e.Retries, e.ErrorMessage},
 	}
 }

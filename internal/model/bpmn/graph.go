@@ -24,6 +24,7 @@ func (p *parser) process(n *node) *Process {
 	if tag := n.extension("versionTag"); tag != nil {
 		g.VersionTag = tag.attr("value")
 	}
+	g.IndexedVariables = p.indexedVariables(n)
 	g.fill(g.add(&Element{ID: g.ID, Kind: Root}, n, nil), n)
 	for _, flow := range g.flows {
 		g.connect(flow)

@@ -26,6 +26,8 @@ type Process struct {
 	MessageStarts, SignalStarts []string
 	TimerStarts                 []*Element
 	VersionTag                  string
+	// IndexedVariables are those by whose values a search can find an instance quickly.
+	IndexedVariables []string
 	// Leads has the goals that any of its elements leads to.
 	Leads Goals
 

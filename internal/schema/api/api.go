@@ -40,3 +40,6 @@ func (r *Response) InstanceOfFailure() uint64 {
 	}
 	return 0
 }
+
+// Ended reports whether an instance in this state will change no more.
+func (s State) Ended() bool { return s == State_COMPLETED || s == State_TERMINATED }

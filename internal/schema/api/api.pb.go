@@ -117,6 +117,8 @@ const (
 	State_ACTIVE     State = 0
 	State_COMPLETED  State = 1
 	State_TERMINATED State = 2
+	// Only a View has this. Inside the engine a suspended instance is active.
+	State_SUSPENDED State = 3
 )
 
 // Enum value maps for State.
@@ -125,11 +127,13 @@ var (
 		0: "ACTIVE",
 		1: "COMPLETED",
 		2: "TERMINATED",
+		3: "SUSPENDED",
 	}
 	State_value = map[string]int32{
 		"ACTIVE":     0,
 		"COMPLETED":  1,
 		"TERMINATED": 2,
+		"SUSPENDED":  3,
 	}
 )
 
@@ -326,6 +330,8 @@ const (
 	BatchPlan_MIGRATE_PROCESS_INSTANCE BatchPlan_Type = 3
 	BatchPlan_MODIFY_PROCESS_INSTANCE  BatchPlan_Type = 4
 	BatchPlan_DELETE_PROCESS_INSTANCE  BatchPlan_Type = 5
+	BatchPlan_SUSPEND_PROCESS_INSTANCE BatchPlan_Type = 6
+	BatchPlan_RESUME_PROCESS_INSTANCE  BatchPlan_Type = 7
 )
 
 // Enum value maps for BatchPlan_Type.
@@ -337,6 +343,8 @@ var (
 		3: "MIGRATE_PROCESS_INSTANCE",
 		4: "MODIFY_PROCESS_INSTANCE",
 		5: "DELETE_PROCESS_INSTANCE",
+		6: "SUSPEND_PROCESS_INSTANCE",
+		7: "RESUME_PROCESS_INSTANCE",
 	}
 	BatchPlan_Type_value = map[string]int32{
 		"UNSPECIFIED":              0,
@@ -345,6 +353,8 @@ var (
 		"MIGRATE_PROCESS_INSTANCE": 3,
 		"MODIFY_PROCESS_INSTANCE":  4,
 		"DELETE_PROCESS_INSTANCE":  5,
+		"SUSPEND_PROCESS_INSTANCE": 6,
+		"RESUME_PROCESS_INSTANCE":  7,
 	}
 )
 
@@ -372,7 +382,7 @@ func (x BatchPlan_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchPlan_Type.Descriptor instead.
 func (BatchPlan_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88, 0}
 }
 
 type Batch_State int32
@@ -432,7 +442,7 @@ func (x Batch_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Batch_State.Descriptor instead.
 func (Batch_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92, 0}
 }
 
 type RequestBatch struct {
@@ -541,6 +551,8 @@ type Request struct {
 	// On a start: the caller knows of no earlier attempt that may have been stored. An overloaded
 	// node then seldom looks for one before it refuses. It never changes what is stored.
 	ProbablyNew bool `protobuf:"varint,90,opt,name=probably_new,json=probablyNew,proto3" json:"probably_new,omitempty"`
+	// Who sent it. The node sets this from the credential, and ignores what a client sends.
+	Actor string `protobuf:"bytes,175,opt,name=actor,proto3" json:"actor,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Start
@@ -584,6 +596,10 @@ type Request struct {
 	//	*Request_GetBatches
 	//	*Request_Erase
 	//	*Request_MoveTimer
+	//	*Request_Suspend
+	//	*Request_SuspendProcess
+	//	*Request_IndexVariable
+	//	*Request_GetAuditLog
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -638,6 +654,13 @@ func (x *Request) GetProbablyNew() bool {
 		return x.ProbablyNew
 	}
 	return false
+}
+
+func (x *Request) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -1016,6 +1039,42 @@ func (x *Request) GetMoveTimer() *MoveTimer {
 	return nil
 }
 
+func (x *Request) GetSuspend() *Suspend {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Suspend); ok {
+			return x.Suspend
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSuspendProcess() *SuspendProcess {
+	if x != nil {
+		if x, ok := x.Op.(*Request_SuspendProcess); ok {
+			return x.SuspendProcess
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetIndexVariable() *IndexVariable {
+	if x != nil {
+		if x, ok := x.Op.(*Request_IndexVariable); ok {
+			return x.IndexVariable
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetAuditLog() *GetAuditLog {
+	if x != nil {
+		if x, ok := x.Op.(*Request_GetAuditLog); ok {
+			return x.GetAuditLog
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -1184,6 +1243,22 @@ type Request_MoveTimer struct {
 	MoveTimer *MoveTimer `protobuf:"bytes,174,opt,name=move_timer,json=moveTimer,proto3,oneof"`
 }
 
+type Request_Suspend struct {
+	Suspend *Suspend `protobuf:"bytes,176,opt,name=suspend,proto3,oneof"`
+}
+
+type Request_SuspendProcess struct {
+	SuspendProcess *SuspendProcess `protobuf:"bytes,177,opt,name=suspend_process,json=suspendProcess,proto3,oneof"`
+}
+
+type Request_IndexVariable struct {
+	IndexVariable *IndexVariable `protobuf:"bytes,178,opt,name=index_variable,json=indexVariable,proto3,oneof"`
+}
+
+type Request_GetAuditLog struct {
+	GetAuditLog *GetAuditLog `protobuf:"bytes,179,opt,name=get_audit_log,json=getAuditLog,proto3,oneof"`
+}
+
 func (*Request_Start) isRequest_Op() {}
 
 func (*Request_Publish) isRequest_Op() {}
@@ -1266,6 +1341,14 @@ func (*Request_Erase) isRequest_Op() {}
 
 func (*Request_MoveTimer) isRequest_Op() {}
 
+func (*Request_Suspend) isRequest_Op() {}
+
+func (*Request_SuspendProcess) isRequest_Op() {}
+
+func (*Request_IndexVariable) isRequest_Op() {}
+
+func (*Request_GetAuditLog) isRequest_Op() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -1296,6 +1379,7 @@ type Response struct {
 	//	*Response_Evaluation
 	//	*Response_Resource
 	//	*Response_Batches
+	//	*Response_AuditLog
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1535,6 +1619,15 @@ func (x *Response) GetBatches() *Batches {
 	return nil
 }
 
+func (x *Response) GetAuditLog() *AuditLog {
+	if x != nil {
+		if x, ok := x.Result.(*Response_AuditLog); ok {
+			return x.AuditLog
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -1612,6 +1705,10 @@ type Response_Batches struct {
 	Batches *Batches `protobuf:"bytes,170,opt,name=batches,proto3,oneof"`
 }
 
+type Response_AuditLog struct {
+	AuditLog *AuditLog `protobuf:"bytes,171,opt,name=audit_log,json=auditLog,proto3,oneof"`
+}
+
 func (*Response_Definition) isResponse_Result() {}
 
 func (*Response_UserTask) isResponse_Result() {}
@@ -1647,6 +1744,8 @@ func (*Response_Evaluation) isResponse_Result() {}
 func (*Response_Resource) isResponse_Result() {}
 
 func (*Response_Batches) isResponse_Result() {}
+
+func (*Response_AuditLog) isResponse_Result() {}
 
 type Start struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3903,8 +4002,12 @@ type Deployment struct {
 	Requirements   []*Requirements `protobuf:"bytes,10,rep,name=requirements,proto3" json:"requirements,omitempty"`
 	Decisions      []*Decision     `protobuf:"bytes,11,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	Forms          []*Form         `protobuf:"bytes,12,rep,name=forms,proto3" json:"forms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For SuspendProcess: those of the definitions that were in the wanted state already.
+	UnchangedDefinitions []uint64 `protobuf:"varint,170,rep,packed,name=unchanged_definitions,json=unchangedDefinitions,proto3" json:"unchanged_definitions,omitempty"`
+	// For SuspendProcess: the batch operation that changes the instances, if one was asked for.
+	BatchKey      uint64 `protobuf:"varint,171,opt,name=batch_key,json=batchKey,proto3" json:"batch_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Deployment) Reset() {
@@ -3977,6 +4080,20 @@ func (x *Deployment) GetForms() []*Form {
 		return x.Forms
 	}
 	return nil
+}
+
+func (x *Deployment) GetUnchangedDefinitions() []uint64 {
+	if x != nil {
+		return x.UnchangedDefinitions
+	}
+	return nil
+}
+
+func (x *Deployment) GetBatchKey() uint64 {
+	if x != nil {
+		return x.BatchKey
+	}
+	return 0
 }
 
 // Requirements is one version of a DMN file: a graph of decisions.
@@ -5065,8 +5182,10 @@ type View struct {
 	// The instance and the call activity that started this one, if one did.
 	ParentInstanceKey        uint64 `protobuf:"varint,30,opt,name=parent_instance_key,json=parentInstanceKey,proto3" json:"parent_instance_key,omitempty"`
 	ParentElementInstanceKey uint64 `protobuf:"varint,31,opt,name=parent_element_instance_key,json=parentElementInstanceKey,proto3" json:"parent_element_instance_key,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Zero unless it is suspended.
+	SuspendedAt   int64 `protobuf:"varint,170,opt,name=suspended_at,json=suspendedAt,proto3" json:"suspended_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
@@ -5169,6 +5288,13 @@ func (x *View) GetParentElementInstanceKey() uint64 {
 	return 0
 }
 
+func (x *View) GetSuspendedAt() int64 {
+	if x != nil {
+		return x.SuspendedAt
+	}
+	return 0
+}
+
 type Found struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
@@ -5263,7 +5389,9 @@ type Item struct {
 	// For a job or a message subscription.
 	Wait *Wait `protobuf:"bytes,22,opt,name=wait,proto3" json:"wait,omitempty"`
 	// For a job, without its variables.
-	Job           *Job `protobuf:"bytes,23,opt,name=job,proto3" json:"job,omitempty"`
+	Job *Job `protobuf:"bytes,23,opt,name=job,proto3" json:"job,omitempty"`
+	// For a definition.
+	Status        *DefinitionStatus `protobuf:"bytes,170,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5368,6 +5496,13 @@ func (x *Item) GetJob() *Job {
 	return nil
 }
 
+func (x *Item) GetStatus() *DefinitionStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
 type Counts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of keys.
@@ -5438,7 +5573,9 @@ type DefinitionCount struct {
 	Terminated   uint64                 `protobuf:"varint,4,opt,name=terminated,proto3" json:"terminated,omitempty"`
 	WithIncident uint64                 `protobuf:"varint,5,opt,name=with_incident,json=withIncident,proto3" json:"with_incident,omitempty"`
 	// In the order of ids.
-	Elements      []*ElementCount `protobuf:"bytes,6,rep,name=elements,proto3" json:"elements,omitempty"`
+	Elements []*ElementCount `protobuf:"bytes,6,rep,name=elements,proto3" json:"elements,omitempty"`
+	// These count as active too.
+	Suspended     uint64 `protobuf:"varint,170,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5513,6 +5650,13 @@ func (x *DefinitionCount) GetElements() []*ElementCount {
 		return x.Elements
 	}
 	return nil
+}
+
+func (x *DefinitionCount) GetSuspended() uint64 {
+	if x != nil {
+		return x.Suspended
+	}
+	return 0
 }
 
 type Feed struct {
@@ -5923,7 +6067,9 @@ type Event struct {
 	// Set where the variables went to an element's own scope, not the instance's.
 	Local bool `protobuf:"varint,13,opt,name=local,proto3" json:"local,omitempty"`
 	// On the events of a user task: the task as it is afterwards, without its definition.
-	UserTask      *UserTask `protobuf:"bytes,30,opt,name=user_task,json=userTask,proto3" json:"user_task,omitempty"`
+	UserTask *UserTask `protobuf:"bytes,30,opt,name=user_task,json=userTask,proto3" json:"user_task,omitempty"`
+	// Who sent the request, if the journal records that for its kind.
+	Actor         string `protobuf:"bytes,170,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6054,6 +6200,13 @@ func (x *Event) GetUserTask() *UserTask {
 		return x.UserTask
 	}
 	return nil
+}
+
+func (x *Event) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
 }
 
 type MessageStatus struct {
@@ -7064,6 +7217,424 @@ func (x *MoveTimer) GetDueAt() int64 {
 	return 0
 }
 
+// Suspend suspends an instance, or resumes it.
+type Suspend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InstanceKey   uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	Resume        bool                   `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspend) Reset() {
+	*x = Suspend{}
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspend) ProtoMessage() {}
+
+func (x *Suspend) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspend.ProtoReflect.Descriptor instead.
+func (*Suspend) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *Suspend) GetInstanceKey() uint64 {
+	if x != nil {
+		return x.InstanceKey
+	}
+	return 0
+}
+
+func (x *Suspend) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
+}
+
+// SuspendProcess suspends process definitions, or resumes them. It is answered by Deployment.
+type SuspendProcess struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Either a process id, with a version or zero for all, or a definition key.
+	ProcessId     string `protobuf:"bytes,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Version       int32  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	DefinitionKey uint64 `protobuf:"varint,3,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
+	Resume        bool   `protobuf:"varint,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	// A batch operation does the same to the definitions' instances.
+	IncludeInstances bool `protobuf:"varint,5,opt,name=include_instances,json=includeInstances,proto3" json:"include_instances,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SuspendProcess) Reset() {
+	*x = SuspendProcess{}
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspendProcess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspendProcess) ProtoMessage() {}
+
+func (x *SuspendProcess) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspendProcess.ProtoReflect.Descriptor instead.
+func (*SuspendProcess) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *SuspendProcess) GetProcessId() string {
+	if x != nil {
+		return x.ProcessId
+	}
+	return ""
+}
+
+func (x *SuspendProcess) GetVersion() int32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SuspendProcess) GetDefinitionKey() uint64 {
+	if x != nil {
+		return x.DefinitionKey
+	}
+	return 0
+}
+
+func (x *SuspendProcess) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
+}
+
+func (x *SuspendProcess) GetIncludeInstances() bool {
+	if x != nil {
+		return x.IncludeInstances
+	}
+	return false
+}
+
+// IndexVariable has the shards index a variable in all versions of a process, or drops that index. It is
+// answered by Deployment.
+type IndexVariable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId     string                 `protobuf:"bytes,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Variable      string                 `protobuf:"bytes,2,opt,name=variable,proto3" json:"variable,omitempty"`
+	Drop          bool                   `protobuf:"varint,3,opt,name=drop,proto3" json:"drop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexVariable) Reset() {
+	*x = IndexVariable{}
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexVariable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexVariable) ProtoMessage() {}
+
+func (x *IndexVariable) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexVariable.ProtoReflect.Descriptor instead.
+func (*IndexVariable) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *IndexVariable) GetProcessId() string {
+	if x != nil {
+		return x.ProcessId
+	}
+	return ""
+}
+
+func (x *IndexVariable) GetVariable() string {
+	if x != nil {
+		return x.Variable
+	}
+	return ""
+}
+
+func (x *IndexVariable) GetDrop() bool {
+	if x != nil {
+		return x.Drop
+	}
+	return false
+}
+
+// DefinitionStatus is what operators can change about a process definition.
+type DefinitionStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Suspended bool                   `protobuf:"varint,1,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// Those that its model declares, and those that an operator has.
+	IndexedVariables []string `protobuf:"bytes,2,rep,name=indexed_variables,json=indexedVariables,proto3" json:"indexed_variables,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DefinitionStatus) Reset() {
+	*x = DefinitionStatus{}
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DefinitionStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DefinitionStatus) ProtoMessage() {}
+
+func (x *DefinitionStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DefinitionStatus.ProtoReflect.Descriptor instead.
+func (*DefinitionStatus) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *DefinitionStatus) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+func (x *DefinitionStatus) GetIndexedVariables() []string {
+	if x != nil {
+		return x.IndexedVariables
+	}
+	return nil
+}
+
+// GetAuditLog asks who has changed what is deployed.
+type GetAuditLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero means the newest entries.
+	BeforeVersion uint64 `protobuf:"varint,1,opt,name=before_version,json=beforeVersion,proto3" json:"before_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAuditLog) Reset() {
+	*x = GetAuditLog{}
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAuditLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAuditLog) ProtoMessage() {}
+
+func (x *GetAuditLog) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAuditLog.ProtoReflect.Descriptor instead.
+func (*GetAuditLog) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *GetAuditLog) GetBeforeVersion() uint64 {
+	if x != nil {
+		return x.BeforeVersion
+	}
+	return 0
+}
+
+type AuditLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest comes first.
+	Entries       []*AuditEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditLog) Reset() {
+	*x = AuditLog{}
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditLog) ProtoMessage() {}
+
+func (x *AuditLog) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditLog.ProtoReflect.Descriptor instead.
+func (*AuditLog) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
+}
+
+func (x *AuditLog) GetEntries() []*AuditEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type AuditEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the catalog that the change made.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Time    int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Actor   string `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	// DEPLOY, DELETE, SUSPEND, RESUME, CREATE_INDEX, DROP_INDEX or BACKUP.
+	Action string `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
+	// What it was done to, in words.
+	Subjects      []string `protobuf:"bytes,5,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditEntry) Reset() {
+	*x = AuditEntry{}
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditEntry) ProtoMessage() {}
+
+func (x *AuditEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
+func (*AuditEntry) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
+}
+
+func (x *AuditEntry) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AuditEntry) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *AuditEntry) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
 // Erase deletes an instance that has ended, with its journal and its variables.
 type Erase struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -7074,7 +7645,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7086,7 +7657,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7099,7 +7670,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Erase) GetInstanceKey() uint64 {
@@ -7119,14 +7690,16 @@ type BatchPlan struct {
 	// The target of a migration.
 	DefinitionKey uint64 `protobuf:"varint,3,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
 	// The mappings of a migration, or the moves of a modification.
-	Mappings      []*ElementMapping `protobuf:"bytes,4,rep,name=mappings,proto3" json:"mappings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mappings []*ElementMapping `protobuf:"bytes,4,rep,name=mappings,proto3" json:"mappings,omitempty"`
+	// For a suspension or a resumption: an instance is changed only into the state that its definition has then.
+	FollowsDefinition bool `protobuf:"varint,5,opt,name=follows_definition,json=followsDefinition,proto3" json:"follows_definition,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BatchPlan) Reset() {
 	*x = BatchPlan{}
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7138,7 +7711,7 @@ func (x *BatchPlan) String() string {
 func (*BatchPlan) ProtoMessage() {}
 
 func (x *BatchPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7151,7 +7724,7 @@ func (x *BatchPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPlan.ProtoReflect.Descriptor instead.
 func (*BatchPlan) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *BatchPlan) GetType() BatchPlan_Type {
@@ -7182,6 +7755,13 @@ func (x *BatchPlan) GetMappings() []*ElementMapping {
 	return nil
 }
 
+func (x *BatchPlan) GetFollowsDefinition() bool {
+	if x != nil {
+		return x.FollowsDefinition
+	}
+	return false
+}
+
 // SteerBatch suspends, resumes or cancels a batch operation.
 type SteerBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -7194,7 +7774,7 @@ type SteerBatch struct {
 
 func (x *SteerBatch) Reset() {
 	*x = SteerBatch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7206,7 +7786,7 @@ func (x *SteerBatch) String() string {
 func (*SteerBatch) ProtoMessage() {}
 
 func (x *SteerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7219,7 +7799,7 @@ func (x *SteerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerBatch.ProtoReflect.Descriptor instead.
 func (*SteerBatch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *SteerBatch) GetBatchKey() uint64 {
@@ -7247,7 +7827,7 @@ type GetBatches struct {
 
 func (x *GetBatches) Reset() {
 	*x = GetBatches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7259,7 +7839,7 @@ func (x *GetBatches) String() string {
 func (*GetBatches) ProtoMessage() {}
 
 func (x *GetBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7272,7 +7852,7 @@ func (x *GetBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatches.ProtoReflect.Descriptor instead.
 func (*GetBatches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *GetBatches) GetBatchKey() uint64 {
@@ -7293,7 +7873,7 @@ type Batches struct {
 
 func (x *Batches) Reset() {
 	*x = Batches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7305,7 +7885,7 @@ func (x *Batches) String() string {
 func (*Batches) ProtoMessage() {}
 
 func (x *Batches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7318,7 +7898,7 @@ func (x *Batches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batches.ProtoReflect.Descriptor instead.
 func (*Batches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Batches) GetBatches() []*Batch {
@@ -7351,14 +7931,16 @@ type Batch struct {
 	Completed uint64 `protobuf:"varint,9,opt,name=completed,proto3" json:"completed,omitempty"`
 	Failed    uint64 `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"`
 	// The first few of those that refused.
-	Failures      []*BatchFailure `protobuf:"bytes,11,rep,name=failures,proto3" json:"failures,omitempty"`
+	Failures []*BatchFailure `protobuf:"bytes,11,rep,name=failures,proto3" json:"failures,omitempty"`
+	// Who created it.
+	Actor         string `protobuf:"bytes,12,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7370,7 +7952,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7383,7 +7965,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Batch) GetKey() uint64 {
@@ -7463,6 +8045,13 @@ func (x *Batch) GetFailures() []*BatchFailure {
 	return nil
 }
 
+func (x *Batch) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
 // BatchOrder records one SteerBatch request.
 type BatchOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -7477,7 +8066,7 @@ type BatchOrder struct {
 
 func (x *BatchOrder) Reset() {
 	*x = BatchOrder{}
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7489,7 +8078,7 @@ func (x *BatchOrder) String() string {
 func (*BatchOrder) ProtoMessage() {}
 
 func (x *BatchOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7502,7 +8091,7 @@ func (x *BatchOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchOrder.ProtoReflect.Descriptor instead.
 func (*BatchOrder) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *BatchOrder) GetId() uint64 {
@@ -7536,7 +8125,7 @@ type BatchFailure struct {
 
 func (x *BatchFailure) Reset() {
 	*x = BatchFailure{}
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7548,7 +8137,7 @@ func (x *BatchFailure) String() string {
 func (*BatchFailure) ProtoMessage() {}
 
 func (x *BatchFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7561,7 +8150,7 @@ func (x *BatchFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchFailure.ProtoReflect.Descriptor instead.
 func (*BatchFailure) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *BatchFailure) GetInstanceKey() uint64 {
@@ -7587,12 +8176,13 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"u\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\x12/\n" +
-	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xe0\x13\n" +
+	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xfa\x15\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12!\n" +
-	"\fprobably_new\x18Z \x01(\bR\vprobablyNew\x12*\n" +
+	"\fprobably_new\x18Z \x01(\bR\vprobablyNew\x12\x15\n" +
+	"\x05actor\x18\xaf\x01 \x01(\tR\x05actor\x12*\n" +
 	"\x05start\x18\x03 \x01(\v2\x12.millrace.v1.StartH\x00R\x05start\x120\n" +
 	"\apublish\x18\x04 \x01(\v2\x14.millrace.v1.PublishH\x00R\apublish\x12=\n" +
 	"\fcomplete_job\x18\x05 \x01(\v2\x18.millrace.v1.CompleteJobH\x00R\vcompleteJob\x12@\n" +
@@ -7644,8 +8234,12 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"getBatches\x12+\n" +
 	"\x05erase\x18\xad\x01 \x01(\v2\x12.millrace.v1.EraseH\x00R\x05erase\x128\n" +
 	"\n" +
-	"move_timer\x18\xae\x01 \x01(\v2\x16.millrace.v1.MoveTimerH\x00R\tmoveTimerB\x04\n" +
-	"\x02op\"\xa9\b\n" +
+	"move_timer\x18\xae\x01 \x01(\v2\x16.millrace.v1.MoveTimerH\x00R\tmoveTimer\x121\n" +
+	"\asuspend\x18\xb0\x01 \x01(\v2\x14.millrace.v1.SuspendH\x00R\asuspend\x12G\n" +
+	"\x0fsuspend_process\x18\xb1\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessH\x00R\x0esuspendProcess\x12D\n" +
+	"\x0eindex_variable\x18\xb2\x01 \x01(\v2\x1a.millrace.v1.IndexVariableH\x00R\rindexVariable\x12?\n" +
+	"\rget_audit_log\x18\xb3\x01 \x01(\v2\x18.millrace.v1.GetAuditLogH\x00R\vgetAuditLogB\x04\n" +
+	"\x02op\"\xe0\b\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.millrace.v1.CodeR\x04code\x12\x16\n" +
@@ -7676,7 +8270,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"evaluation\x18( \x01(\v2\x17.millrace.v1.EvaluationH\x00R\n" +
 	"evaluation\x129\n" +
 	"\bresource\x18) \x01(\v2\x1b.millrace.v1.StoredResourceH\x00R\bresource\x121\n" +
-	"\abatches\x18\xaa\x01 \x01(\v2\x14.millrace.v1.BatchesH\x00R\abatchesB\b\n" +
+	"\abatches\x18\xaa\x01 \x01(\v2\x14.millrace.v1.BatchesH\x00R\abatches\x125\n" +
+	"\taudit_log\x18\xab\x01 \x01(\v2\x15.millrace.v1.AuditLogH\x00R\bauditLogB\b\n" +
 	"\x06result\"\xf3\x01\n" +
 	"\x05Start\x12\x1d\n" +
 	"\n" +
@@ -7841,7 +8436,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x05R\abinding\x12\x1f\n" +
 	"\vversion_tag\x18\x03 \x01(\tR\n" +
-	"versionTag\"\x9f\x02\n" +
+	"versionTag\"\xf3\x02\n" +
 	"\n" +
 	"Deployment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x129\n" +
@@ -7850,7 +8445,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\frequirements\x18\n" +
 	" \x03(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12'\n" +
-	"\x05forms\x18\f \x03(\v2\x11.millrace.v1.FormR\x05forms\"\x83\x01\n" +
+	"\x05forms\x18\f \x03(\v2\x11.millrace.v1.FormR\x05forms\x124\n" +
+	"\x15unchanged_definitions\x18\xaa\x01 \x03(\x04R\x14unchangedDefinitions\x12\x1c\n" +
+	"\tbatch_key\x18\xab\x01 \x01(\x04R\bbatchKey\"\x83\x01\n" +
 	"\fRequirements\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -7961,7 +8558,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05State\x12\v\n" +
 	"\aCREATED\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\f\n" +
-	"\bCANCELED\x10\x02\"\xa2\x03\n" +
+	"\bCANCELED\x10\x02\"\xc6\x03\n" +
 	"\x04View\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12'\n" +
 	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\x12(\n" +
@@ -7976,13 +8573,14 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\bended_at\x18\a \x01(\x03R\aendedAt\x12!\n" +
 	"\fhas_incident\x18\b \x01(\bR\vhasIncident\x12.\n" +
 	"\x13parent_instance_key\x18\x1e \x01(\x04R\x11parentInstanceKey\x12=\n" +
-	"\x1bparent_element_instance_key\x18\x1f \x01(\x04R\x18parentElementInstanceKey\"\xb7\x01\n" +
+	"\x1bparent_element_instance_key\x18\x1f \x01(\x04R\x18parentElementInstanceKey\x12\"\n" +
+	"\fsuspended_at\x18\xaa\x01 \x01(\x03R\vsuspendedAt\"\xb7\x01\n" +
 	"\x05Found\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.millrace.v1.ItemR\x05items\x12&\n" +
 	"\x04next\x18\x02 \x01(\v2\x12.millrace.v1.PlaceR\x04next\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x14\n" +
 	"\x05exact\x18\x04 \x01(\bR\x05exact\x121\n" +
-	"\bcoverage\x18\x05 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xcd\x03\n" +
+	"\bcoverage\x18\x05 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\x85\x04\n" +
 	"\x04Item\x12(\n" +
 	"\x05place\x18\x01 \x01(\v2\x12.millrace.v1.PlaceR\x05place\x12-\n" +
 	"\binstance\x18\x02 \x01(\v2\x11.millrace.v1.ViewR\binstance\x126\n" +
@@ -7993,11 +8591,12 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\frequirements\x18\x14 \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x121\n" +
 	"\bdecision\x18\x15 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\x12%\n" +
 	"\x04wait\x18\x16 \x01(\v2\x11.millrace.v1.WaitR\x04wait\x12\"\n" +
-	"\x03job\x18\x17 \x01(\v2\x10.millrace.v1.JobR\x03job\"\xa9\x01\n" +
+	"\x03job\x18\x17 \x01(\v2\x10.millrace.v1.JobR\x03job\x126\n" +
+	"\x06status\x18\xaa\x01 \x01(\v2\x1d.millrace.v1.DefinitionStatusR\x06status\"\xa9\x01\n" +
 	"\x06Counts\x12>\n" +
 	"\vdefinitions\x18\x01 \x03(\v2\x1c.millrace.v1.DefinitionCountR\vdefinitions\x12,\n" +
 	"\x05hours\x18\x02 \x03(\v2\x16.millrace.v1.HourCountR\x05hours\x121\n" +
-	"\bcoverage\x18\x03 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xfc\x01\n" +
+	"\bcoverage\x18\x03 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\x9b\x02\n" +
 	"\x0fDefinitionCount\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -8008,7 +8607,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"terminated\x18\x04 \x01(\x04R\n" +
 	"terminated\x12#\n" +
 	"\rwith_incident\x18\x05 \x01(\x04R\fwithIncident\x125\n" +
-	"\belements\x18\x06 \x03(\v2\x19.millrace.v1.ElementCountR\belements\"\xbe\x01\n" +
+	"\belements\x18\x06 \x03(\v2\x19.millrace.v1.ElementCountR\belements\x12\x1d\n" +
+	"\tsuspended\x18\xaa\x01 \x01(\x04R\tsuspended\"\xbe\x01\n" +
 	"\x04Feed\x12+\n" +
 	"\x05steps\x18\x01 \x03(\v2\x15.millrace.v1.FeedStepR\x05steps\x12+\n" +
 	"\x04next\x18\x02 \x01(\v2\x17.millrace.v1.FeedCursorR\x04next\x12+\n" +
@@ -8043,7 +8643,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	" \x01(\tR\ferrorMessage\"^\n" +
 	"\aJournal\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.millrace.v1.EventR\x06events\x12'\n" +
-	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\x94\x03\n" +
+	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\xab\x03\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x12\n" +
@@ -8061,7 +8661,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\aretries\x18\v \x01(\x05R\aretries\x12#\n" +
 	"\rerror_message\x18\f \x01(\tR\ferrorMessage\x12\x14\n" +
 	"\x05local\x18\r \x01(\bR\x05local\x122\n" +
-	"\tuser_task\x18\x1e \x01(\v2\x15.millrace.v1.UserTaskR\buserTask\"\xe1\x02\n" +
+	"\tuser_task\x18\x1e \x01(\v2\x15.millrace.v1.UserTaskR\buserTask\x12\x15\n" +
+	"\x05actor\x18\xaa\x01 \x01(\tR\x05actor\"\xe1\x02\n" +
 	"\rMessageStatus\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -8154,23 +8755,55 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12\x1d\n" +
 	"\n" +
 	"element_id\x18\x02 \x01(\tR\telementId\x12\x15\n" +
-	"\x06due_at\x18\x03 \x01(\x03R\x05dueAt\"*\n" +
+	"\x06due_at\x18\x03 \x01(\x03R\x05dueAt\"D\n" +
+	"\aSuspend\x12!\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12\x16\n" +
+	"\x06resume\x18\x02 \x01(\bR\x06resume\"\xb5\x01\n" +
+	"\x0eSuspendProcess\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x05R\aversion\x12%\n" +
+	"\x0edefinition_key\x18\x03 \x01(\x04R\rdefinitionKey\x12\x16\n" +
+	"\x06resume\x18\x04 \x01(\bR\x06resume\x12+\n" +
+	"\x11include_instances\x18\x05 \x01(\bR\x10includeInstances\"^\n" +
+	"\rIndexVariable\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x1a\n" +
+	"\bvariable\x18\x02 \x01(\tR\bvariable\x12\x12\n" +
+	"\x04drop\x18\x03 \x01(\bR\x04drop\"]\n" +
+	"\x10DefinitionStatus\x12\x1c\n" +
+	"\tsuspended\x18\x01 \x01(\bR\tsuspended\x12+\n" +
+	"\x11indexed_variables\x18\x02 \x03(\tR\x10indexedVariables\"4\n" +
+	"\vGetAuditLog\x12%\n" +
+	"\x0ebefore_version\x18\x01 \x01(\x04R\rbeforeVersion\"=\n" +
+	"\bAuditLog\x121\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.millrace.v1.AuditEntryR\aentries\"\x84\x01\n" +
+	"\n" +
+	"AuditEntry\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
+	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x16\n" +
+	"\x06action\x18\x04 \x01(\tR\x06action\x12\x1a\n" +
+	"\bsubjects\x18\x05 \x03(\tR\bsubjects\"*\n" +
 	"\x05Erase\x12!\n" +
-	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\"\xf9\x02\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\"\xe3\x03\n" +
 	"\tBatchPlan\x12/\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1b.millrace.v1.BatchPlan.TypeR\x04type\x126\n" +
 	"\n" +
 	"conditions\x18\x02 \x03(\v2\x16.millrace.v1.ConditionR\n" +
 	"conditions\x12%\n" +
 	"\x0edefinition_key\x18\x03 \x01(\x04R\rdefinitionKey\x127\n" +
-	"\bmappings\x18\x04 \x03(\v2\x1b.millrace.v1.ElementMappingR\bmappings\"\xa2\x01\n" +
+	"\bmappings\x18\x04 \x03(\v2\x1b.millrace.v1.ElementMappingR\bmappings\x12-\n" +
+	"\x12follows_definition\x18\x05 \x01(\bR\x11followsDefinition\"\xdd\x01\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CANCEL_PROCESS_INSTANCE\x10\x01\x12\x14\n" +
 	"\x10RESOLVE_INCIDENT\x10\x02\x12\x1c\n" +
 	"\x18MIGRATE_PROCESS_INSTANCE\x10\x03\x12\x1b\n" +
 	"\x17MODIFY_PROCESS_INSTANCE\x10\x04\x12\x1b\n" +
-	"\x17DELETE_PROCESS_INSTANCE\x10\x05\"Y\n" +
+	"\x17DELETE_PROCESS_INSTANCE\x10\x05\x12\x1c\n" +
+	"\x18SUSPEND_PROCESS_INSTANCE\x10\x06\x12\x1b\n" +
+	"\x17RESUME_PROCESS_INSTANCE\x10\a\"Y\n" +
 	"\n" +
 	"SteerBatch\x12\x1b\n" +
 	"\tbatch_key\x18\x01 \x01(\x04R\bbatchKey\x12.\n" +
@@ -8180,7 +8813,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tbatch_key\x18\x01 \x01(\x04R\bbatchKey\"j\n" +
 	"\aBatches\x12,\n" +
 	"\abatches\x18\x01 \x03(\v2\x12.millrace.v1.BatchR\abatches\x121\n" +
-	"\bcoverage\x18\x02 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xe5\x03\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xfb\x03\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
 	"\x04plan\x18\x02 \x01(\v2\x16.millrace.v1.BatchPlanR\x04plan\x12 \n" +
@@ -8194,7 +8827,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tcompleted\x18\t \x01(\x04R\tcompleted\x12\x16\n" +
 	"\x06failed\x18\n" +
 	" \x01(\x04R\x06failed\x125\n" +
-	"\bfailures\x18\v \x03(\v2\x19.millrace.v1.BatchFailureR\bfailures\"X\n" +
+	"\bfailures\x18\v \x03(\v2\x19.millrace.v1.BatchFailureR\bfailures\x12\x14\n" +
+	"\x05actor\x18\f \x01(\tR\x05actor\"X\n" +
 	"\x05State\x12\v\n" +
 	"\aCREATED\x10\x00\x12\n" +
 	"\n" +
@@ -8224,13 +8858,14 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x12RESOURCE_EXHAUSTED\x10\b\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\t\x12\x13\n" +
 	"\x0fUNAUTHENTICATED\x10\x14\x12\x15\n" +
-	"\x11PERMISSION_DENIED\x10\x15*2\n" +
+	"\x11PERMISSION_DENIED\x10\x15*A\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\x0e\n" +
 	"\n" +
-	"TERMINATED\x10\x022Q\n" +
+	"TERMINATED\x10\x02\x12\r\n" +
+	"\tSUSPENDED\x10\x032Q\n" +
 	"\bMillrace\x12E\n" +
 	"\bExchange\x12\x19.millrace.v1.RequestBatch\x1a\x1a.millrace.v1.ResponseBatch(\x010\x01B5Z3github.com/millrace-io/millrace/internal/schema/apib\x06proto3"
 
@@ -8247,7 +8882,7 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
 	(State)(0),                // 1: millrace.v1.State
@@ -8336,26 +8971,33 @@ var file_millrace_v1_api_proto_goTypes = []any{
 	(*Activity)(nil),          // 84: millrace.v1.Activity
 	(*Shard)(nil),             // 85: millrace.v1.Shard
 	(*MoveTimer)(nil),         // 86: millrace.v1.MoveTimer
-	(*Erase)(nil),             // 87: millrace.v1.Erase
-	(*BatchPlan)(nil),         // 88: millrace.v1.BatchPlan
-	(*SteerBatch)(nil),        // 89: millrace.v1.SteerBatch
-	(*GetBatches)(nil),        // 90: millrace.v1.GetBatches
-	(*Batches)(nil),           // 91: millrace.v1.Batches
-	(*Batch)(nil),             // 92: millrace.v1.Batch
-	(*BatchOrder)(nil),        // 93: millrace.v1.BatchOrder
-	(*BatchFailure)(nil),      // 94: millrace.v1.BatchFailure
-	(*Search)(nil),            // 95: millrace.v1.Search
-	(*Count)(nil),             // 96: millrace.v1.Count
-	(*GetDefinition)(nil),     // 97: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 98: millrace.v1.ReadFeed
-	(*Place)(nil),             // 99: millrace.v1.Place
-	(*Coverage)(nil),          // 100: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 101: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 102: millrace.v1.Variable
-	(*HourCount)(nil),         // 103: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 104: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 105: millrace.v1.FeedCursor
-	(*Condition)(nil),         // 106: millrace.v1.Condition
+	(*Suspend)(nil),           // 87: millrace.v1.Suspend
+	(*SuspendProcess)(nil),    // 88: millrace.v1.SuspendProcess
+	(*IndexVariable)(nil),     // 89: millrace.v1.IndexVariable
+	(*DefinitionStatus)(nil),  // 90: millrace.v1.DefinitionStatus
+	(*GetAuditLog)(nil),       // 91: millrace.v1.GetAuditLog
+	(*AuditLog)(nil),          // 92: millrace.v1.AuditLog
+	(*AuditEntry)(nil),        // 93: millrace.v1.AuditEntry
+	(*Erase)(nil),             // 94: millrace.v1.Erase
+	(*BatchPlan)(nil),         // 95: millrace.v1.BatchPlan
+	(*SteerBatch)(nil),        // 96: millrace.v1.SteerBatch
+	(*GetBatches)(nil),        // 97: millrace.v1.GetBatches
+	(*Batches)(nil),           // 98: millrace.v1.Batches
+	(*Batch)(nil),             // 99: millrace.v1.Batch
+	(*BatchOrder)(nil),        // 100: millrace.v1.BatchOrder
+	(*BatchFailure)(nil),      // 101: millrace.v1.BatchFailure
+	(*Search)(nil),            // 102: millrace.v1.Search
+	(*Count)(nil),             // 103: millrace.v1.Count
+	(*GetDefinition)(nil),     // 104: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),          // 105: millrace.v1.ReadFeed
+	(*Place)(nil),             // 106: millrace.v1.Place
+	(*Coverage)(nil),          // 107: millrace.v1.Coverage
+	(*ElementInstance)(nil),   // 108: millrace.v1.ElementInstance
+	(*Variable)(nil),          // 109: millrace.v1.Variable
+	(*HourCount)(nil),         // 110: millrace.v1.HourCount
+	(*ElementCount)(nil),      // 111: millrace.v1.ElementCount
+	(*FeedCursor)(nil),        // 112: millrace.v1.FeedCursor
+	(*Condition)(nil),         // 113: millrace.v1.Condition
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
 	9,   // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
@@ -8365,10 +9007,10 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	18,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
 	17,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
 	38,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	95,  // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	96,  // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	97,  // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	98,  // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	102, // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	103, // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	104, // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	105, // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
 	14,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
 	15,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
 	16,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
@@ -8396,112 +9038,119 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	79,  // 35: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
 	56,  // 36: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
 	54,  // 37: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	88,  // 38: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
-	89,  // 39: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
-	90,  // 40: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
-	87,  // 41: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
+	95,  // 38: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
+	96,  // 39: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
+	97,  // 40: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
+	94,  // 41: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
 	86,  // 42: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
-	0,   // 43: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	48,  // 44: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	63,  // 45: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	61,  // 46: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	64,  // 47: millrace.v1.Response.view:type_name -> millrace.v1.View
-	65,  // 48: millrace.v1.Response.found:type_name -> millrace.v1.Found
-	67,  // 49: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
-	69,  // 50: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
-	50,  // 51: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	71,  // 52: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	73,  // 53: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	75,  // 54: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	77,  // 55: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	78,  // 56: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	80,  // 57: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	47,  // 58: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
-	57,  // 59: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	55,  // 60: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	91,  // 61: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
-	12,  // 62: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	25,  // 63: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	27,  // 64: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	26,  // 65: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	29,  // 66: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	33,  // 67: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	33,  // 68: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	37,  // 69: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	12,  // 70: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	49,  // 71: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
-	48,  // 72: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	51,  // 73: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	52,  // 74: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	53,  // 75: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	2,   // 76: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
-	53,  // 77: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	52,  // 78: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	58,  // 79: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	52,  // 80: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	59,  // 81: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	60,  // 82: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	59,  // 83: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	62,  // 84: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	48,  // 85: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	3,   // 86: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	48,  // 87: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	1,   // 88: millrace.v1.View.state:type_name -> millrace.v1.State
-	48,  // 89: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	66,  // 90: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	99,  // 91: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	100, // 92: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	99,  // 93: millrace.v1.Item.place:type_name -> millrace.v1.Place
-	64,  // 94: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	101, // 95: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	102, // 96: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
-	63,  // 97: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
-	51,  // 98: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
-	52,  // 99: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
-	72,  // 100: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
-	62,  // 101: millrace.v1.Item.job:type_name -> millrace.v1.Job
-	68,  // 102: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	103, // 103: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	100, // 104: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	48,  // 105: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	104, // 106: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	70,  // 107: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	105, // 108: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	105, // 109: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	48,  // 110: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	74,  // 111: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	64,  // 112: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	72,  // 113: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	104, // 114: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
-	74,  // 115: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	63,  // 116: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	4,   // 117: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	76,  // 118: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	83,  // 119: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	85,  // 120: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	82,  // 121: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	81,  // 122: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
-	85,  // 123: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	85,  // 124: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	84,  // 125: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
-	5,   // 126: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
-	106, // 127: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
-	29,  // 128: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
-	6,   // 129: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
-	92,  // 130: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
-	100, // 131: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
-	88,  // 132: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
-	93,  // 133: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
-	6,   // 134: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
-	94,  // 135: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
-	6,   // 136: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
-	7,   // 137: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	8,   // 138: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	138, // [138:139] is the sub-list for method output_type
-	137, // [137:138] is the sub-list for method input_type
-	137, // [137:137] is the sub-list for extension type_name
-	137, // [137:137] is the sub-list for extension extendee
-	0,   // [0:137] is the sub-list for field type_name
+	87,  // 43: millrace.v1.Request.suspend:type_name -> millrace.v1.Suspend
+	88,  // 44: millrace.v1.Request.suspend_process:type_name -> millrace.v1.SuspendProcess
+	89,  // 45: millrace.v1.Request.index_variable:type_name -> millrace.v1.IndexVariable
+	91,  // 46: millrace.v1.Request.get_audit_log:type_name -> millrace.v1.GetAuditLog
+	0,   // 47: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	48,  // 48: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	63,  // 49: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	61,  // 50: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	64,  // 51: millrace.v1.Response.view:type_name -> millrace.v1.View
+	65,  // 52: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	67,  // 53: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	69,  // 54: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	50,  // 55: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	71,  // 56: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	73,  // 57: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	75,  // 58: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	77,  // 59: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	78,  // 60: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	80,  // 61: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	47,  // 62: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
+	57,  // 63: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	55,  // 64: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	98,  // 65: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
+	92,  // 66: millrace.v1.Response.audit_log:type_name -> millrace.v1.AuditLog
+	12,  // 67: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	25,  // 68: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	27,  // 69: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	26,  // 70: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	29,  // 71: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	33,  // 72: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	33,  // 73: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	37,  // 74: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	12,  // 75: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	49,  // 76: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
+	48,  // 77: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	51,  // 78: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	52,  // 79: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	53,  // 80: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	2,   // 81: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
+	53,  // 82: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	52,  // 83: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	58,  // 84: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	52,  // 85: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	59,  // 86: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	60,  // 87: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	59,  // 88: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	62,  // 89: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	48,  // 90: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	3,   // 91: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	48,  // 92: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	1,   // 93: millrace.v1.View.state:type_name -> millrace.v1.State
+	48,  // 94: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	66,  // 95: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	106, // 96: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	107, // 97: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	106, // 98: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	64,  // 99: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	108, // 100: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	109, // 101: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	63,  // 102: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	51,  // 103: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
+	52,  // 104: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
+	72,  // 105: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
+	62,  // 106: millrace.v1.Item.job:type_name -> millrace.v1.Job
+	90,  // 107: millrace.v1.Item.status:type_name -> millrace.v1.DefinitionStatus
+	68,  // 108: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	110, // 109: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	107, // 110: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	48,  // 111: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	111, // 112: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	70,  // 113: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	112, // 114: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	112, // 115: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	48,  // 116: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	74,  // 117: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	64,  // 118: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	72,  // 119: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	111, // 120: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
+	74,  // 121: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	63,  // 122: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	4,   // 123: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	76,  // 124: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	83,  // 125: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	85,  // 126: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	82,  // 127: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	81,  // 128: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
+	85,  // 129: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	85,  // 130: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	84,  // 131: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
+	93,  // 132: millrace.v1.AuditLog.entries:type_name -> millrace.v1.AuditEntry
+	5,   // 133: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
+	113, // 134: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
+	29,  // 135: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
+	6,   // 136: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
+	99,  // 137: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
+	107, // 138: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
+	95,  // 139: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
+	100, // 140: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
+	6,   // 141: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
+	101, // 142: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
+	6,   // 143: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
+	7,   // 144: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	8,   // 145: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	145, // [145:146] is the sub-list for method output_type
+	144, // [144:145] is the sub-list for method input_type
+	144, // [144:144] is the sub-list for extension type_name
+	144, // [144:144] is the sub-list for extension extendee
+	0,   // [0:144] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -8552,6 +9201,10 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_GetBatches)(nil),
 		(*Request_Erase)(nil),
 		(*Request_MoveTimer)(nil),
+		(*Request_Suspend)(nil),
+		(*Request_SuspendProcess)(nil),
+		(*Request_IndexVariable)(nil),
+		(*Request_GetAuditLog)(nil),
 	}
 	file_millrace_v1_api_proto_msgTypes[3].OneofWrappers = []any{
 		(*Response_Definition)(nil),
@@ -8572,6 +9225,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Response_Evaluation)(nil),
 		(*Response_Resource)(nil),
 		(*Response_Batches)(nil),
+		(*Response_AuditLog)(nil),
 	}
 	file_millrace_v1_api_proto_msgTypes[14].OneofWrappers = []any{}
 	file_millrace_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
@@ -8581,7 +9235,7 @@ func file_millrace_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   88,
+			NumMessages:   95,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

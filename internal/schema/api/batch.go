@@ -12,10 +12,16 @@ func (p *BatchPlan) Selection() []*Condition {
 	require := func(field string, operator Condition_Operator, operands ...*Operand) {
 		all = append(all, &Condition{Field: field, Operator: operator, Operands: operands})
 	}
-	if p.Type == BatchPlan_DELETE_PROCESS_INSTANCE {
-		require(FieldState, Condition_IN, &Operand{Text: State_COMPLETED.String()}, &Operand{Text: State_TERMINATED.String()})
-	} else {
-		require(FieldState, Condition_IN, &Operand{Text: State_ACTIVE.String()})
+	state := func(s State) *Operand { return &Operand{Text: s.String()} }
+	switch p.Type {
+	case BatchPlan_DELETE_PROCESS_INSTANCE:
+		require(FieldState, Condition_IN, state(State_COMPLETED), state(State_TERMINATED))
+	case BatchPlan_SUSPEND_PROCESS_INSTANCE:
+		require(FieldState, Condition_IN, state(State_ACTIVE))
+	case BatchPlan_RESUME_PROCESS_INSTANCE:
+		require(FieldState, Condition_IN, state(State_SUSPENDED))
+	default:
+		require(FieldState, Condition_IN, state(State_ACTIVE), state(State_SUSPENDED))
 	}
 	switch p.Type {
 	case BatchPlan_CANCEL_PROCESS_INSTANCE:

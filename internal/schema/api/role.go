@@ -42,16 +42,16 @@ func (r *Request) Role() Role {
 		return RoleWrite
 	case *Request_Modify, *Request_Migrate, *Request_CompleteUserTask, *Request_AssignUserTask, *Request_UpdateUserTask:
 		return RoleWrite
-	case *Request_GetBatches:
+	case *Request_GetBatches, *Request_GetAuditLog:
 		return RoleRead
 	case *Request_CreateBatch:
 		if r.GetCreateBatch().GetType() == BatchPlan_DELETE_PROCESS_INSTANCE {
 			return RoleAdmin
 		}
 		return RoleWrite
-	case *Request_SteerBatch, *Request_MoveTimer:
+	case *Request_SteerBatch, *Request_MoveTimer, *Request_Suspend:
 		return RoleWrite
-	case *Request_Erase:
+	case *Request_Erase, *Request_SuspendProcess, *Request_IndexVariable:
 		return RoleAdmin
 	case *Request_Deploy, *Request_BeginBackup, *Request_DeleteResource, *Request_Drain:
 		return RoleAdmin
@@ -62,6 +62,8 @@ func (r *Request) Role() Role {
 // A Caller is the result of authenticating a call's credential.
 type Caller struct {
 	Role Role
+	// Name is the name of its token, or who its provider says that it is.
+	Name string
 	// Doubt, if not nil, is the refusal that says why the credential was not accepted.
 	Doubt *Response
 }

@@ -25,6 +25,8 @@ func (r *Request) Target() (key uint64, noun string) {
 		return op.Cancel.GetInstanceKey(), NounInstance
 	case *Request_Erase:
 		return op.Erase.GetInstanceKey(), NounInstance
+	case *Request_Suspend:
+		return op.Suspend.GetInstanceKey(), NounInstance
 	case *Request_MoveTimer:
 		return op.MoveTimer.GetInstanceKey(), NounInstance
 	case *Request_Modify:

@@ -1005,6 +1005,8 @@ func (x *HourCount) GetTimers() uint64 {
 type GetDefinition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DefinitionKey uint64                 `protobuf:"varint,1,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
+	// The item is to have the status too, for which the node asks the catalog.
+	WithStatus    bool `protobuf:"varint,2,opt,name=with_status,json=withStatus,proto3" json:"with_status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1044,6 +1046,13 @@ func (x *GetDefinition) GetDefinitionKey() uint64 {
 		return x.DefinitionKey
 	}
 	return 0
+}
+
+func (x *GetDefinition) GetWithStatus() bool {
+	if x != nil {
+		return x.WithStatus
+	}
+	return false
 }
 
 // ReadFeed asks for the events after a cursor. It is answered by Feed.
@@ -1262,9 +1271,11 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\tincidents\x18\x03 \x01(\x04R\tincidents\"7\n" +
 	"\tHourCount\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x16\n" +
-	"\x06timers\x18\x02 \x01(\x04R\x06timers\"6\n" +
+	"\x06timers\x18\x02 \x01(\x04R\x06timers\"W\n" +
 	"\rGetDefinition\x12%\n" +
-	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\"r\n" +
+	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\x12\x1f\n" +
+	"\vwith_status\x18\x02 \x01(\bR\n" +
+	"withStatus\"r\n" +
 	"\bReadFeed\x12/\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x17.millrace.v1.FeedCursorR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1f\n" +

@@ -785,6 +785,16 @@ func (m *GetDefinition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithStatus {
+		i--
+		if m.WithStatus {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.DefinitionKey != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DefinitionKey))
 		i--
@@ -1201,6 +1211,9 @@ func (m *GetDefinition) SizeVT() (n int) {
 	_ = l
 	if m.DefinitionKey != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DefinitionKey))
+	}
+	if m.WithStatus {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3115,6 +3128,26 @@ func (m *GetDefinition) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithStatus", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithStatus = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,8 +40,13 @@ type Change struct {
 	Abandoned []uint64 `protobuf:"varint,72,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// The key of a resource that is deleted.
 	Deleted uint64 `protobuf:"varint,30,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// When a deployment or a deletion was logged, in milliseconds since the Unix epoch.
-	LoggedAt int64 `protobuf:"varint,90,opt,name=logged_at,json=loggedAt,proto3" json:"logged_at,omitempty"`
+	// The keys of the definitions that are suspended, and of those that are resumed.
+	Suspended []uint64           `protobuf:"varint,170,rep,packed,name=suspended,proto3" json:"suspended,omitempty"`
+	Resumed   []uint64           `protobuf:"varint,171,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`
+	Index     *api.IndexVariable `protobuf:"bytes,172,opt,name=index,proto3" json:"index,omitempty"`
+	// For a change that a client asked for: when it was logged, in milliseconds since the Unix epoch, and who asked.
+	LoggedAt int64  `protobuf:"varint,90,opt,name=logged_at,json=loggedAt,proto3" json:"logged_at,omitempty"`
+	Actor    string `protobuf:"bytes,173,opt,name=actor,proto3" json:"actor,omitempty"`
 	// A backup begins, whose id is this change's version.
 	Backup bool `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Every node knows this cluster version, so the groups may switch to it.
@@ -145,11 +150,39 @@ func (x *Change) GetDeleted() uint64 {
 	return 0
 }
 
+func (x *Change) GetSuspended() []uint64 {
+	if x != nil {
+		return x.Suspended
+	}
+	return nil
+}
+
+func (x *Change) GetResumed() []uint64 {
+	if x != nil {
+		return x.Resumed
+	}
+	return nil
+}
+
+func (x *Change) GetIndex() *api.IndexVariable {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
 func (x *Change) GetLoggedAt() int64 {
 	if x != nil {
 		return x.LoggedAt
 	}
 	return 0
+}
+
+func (x *Change) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
 }
 
 func (x *Change) GetBackup() bool {
@@ -610,8 +643,10 @@ type Deployed struct {
 	ListensAfterCall      bool `protobuf:"varint,36,opt,name=listens_after_call,json=listensAfterCall,proto3" json:"listens_after_call,omitempty"`
 	// The names of the messages that its instances can wait for. An empty name stands for an expression.
 	MessageCatches []string `protobuf:"bytes,37,rep,name=message_catches,json=messageCatches,proto3" json:"message_catches,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The variables that its model declares as indexed.
+	IndexedVariables []string `protobuf:"bytes,170,rep,name=indexed_variables,json=indexedVariables,proto3" json:"indexed_variables,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Deployed) Reset() {
@@ -714,6 +749,13 @@ func (x *Deployed) GetMessageCatches() []string {
 	return nil
 }
 
+func (x *Deployed) GetIndexedVariables() []string {
+	if x != nil {
+		return x.IndexedVariables
+	}
+	return nil
+}
+
 // CatalogCommand asks for a change. Ids, keys and versions are left for the
 // catalog to fill in.
 type CatalogCommand struct {
@@ -724,6 +766,9 @@ type CatalogCommand struct {
 	Deploy      []*Source              `protobuf:"bytes,4,rep,name=deploy,proto3" json:"deploy,omitempty"`
 	Delete      uint64                 `protobuf:"varint,30,opt,name=delete,proto3" json:"delete,omitempty"`
 	Backup      bool                   `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
+	Suspend     *api.SuspendProcess    `protobuf:"bytes,170,opt,name=suspend,proto3" json:"suspend,omitempty"`
+	Index       *api.IndexVariable     `protobuf:"bytes,171,opt,name=index,proto3" json:"index,omitempty"`
+	Actor       string                 `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
 	Arrange     *Arrangement           `protobuf:"bytes,70,opt,name=arrange,proto3" json:"arrange,omitempty"`
 	Outcome     *MoveOutcome           `protobuf:"bytes,71,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The id of a node that has been silent for the whole grace period.
@@ -803,6 +848,27 @@ func (x *CatalogCommand) GetBackup() bool {
 		return x.Backup
 	}
 	return false
+}
+
+func (x *CatalogCommand) GetSuspend() *api.SuspendProcess {
+	if x != nil {
+		return x.Suspend
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetIndex() *api.IndexVariable {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
 }
 
 func (x *CatalogCommand) GetArrange() *Arrangement {
@@ -996,7 +1062,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\x9d\x04\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xa1\x05\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1006,8 +1072,12 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x05moves\x18F \x03(\v2\x18.millrace.record.v1.MoveR\x05moves\x12\x1a\n" +
 	"\bfinished\x18G \x03(\x04R\bfinished\x12\x1c\n" +
 	"\tabandoned\x18H \x03(\x04R\tabandoned\x12\x18\n" +
-	"\adeleted\x18\x1e \x01(\x04R\adeleted\x12\x1b\n" +
-	"\tlogged_at\x18Z \x01(\x03R\bloggedAt\x12\x16\n" +
+	"\adeleted\x18\x1e \x01(\x04R\adeleted\x12\x1d\n" +
+	"\tsuspended\x18\xaa\x01 \x03(\x04R\tsuspended\x12\x19\n" +
+	"\aresumed\x18\xab\x01 \x03(\x04R\aresumed\x121\n" +
+	"\x05index\x18\xac\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x12\x1b\n" +
+	"\tlogged_at\x18Z \x01(\x03R\bloggedAt\x12\x15\n" +
+	"\x05actor\x18\xad\x01 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06backup\x18P \x01(\bR\x06backup\x12'\n" +
 	"\x0fcluster_version\x18Q \x01(\rR\x0eclusterVersion\x12;\n" +
 	"\brestored\x18R \x01(\v2\x1f.millrace.record.v1.RestorationR\brestored\"s\n" +
@@ -1048,7 +1118,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\frequirements\x18\n" +
 	" \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
-	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\"\xaa\x03\n" +
+	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\"\xd8\x03\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -1062,7 +1132,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x05calls\x18\" \x03(\tR\x05calls\x127\n" +
 	"\x18listens_at_message_start\x18# \x01(\bR\x15listensAtMessageStart\x12,\n" +
 	"\x12listens_after_call\x18$ \x01(\bR\x10listensAfterCall\x12'\n" +
-	"\x0fmessage_catches\x18% \x03(\tR\x0emessageCatches\"\x99\x03\n" +
+	"\x0fmessage_catches\x18% \x03(\tR\x0emessageCatches\x12,\n" +
+	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\"\x9b\x04\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1070,7 +1141,10 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x122\n" +
 	"\x06deploy\x18\x04 \x03(\v2\x1a.millrace.record.v1.SourceR\x06deploy\x12\x16\n" +
 	"\x06delete\x18\x1e \x01(\x04R\x06delete\x12\x16\n" +
-	"\x06backup\x18P \x01(\bR\x06backup\x129\n" +
+	"\x06backup\x18P \x01(\bR\x06backup\x126\n" +
+	"\asuspend\x18\xaa\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessR\asuspend\x121\n" +
+	"\x05index\x18\xab\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x12\x15\n" +
+	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\x129\n" +
 	"\aarrange\x18F \x01(\v2\x1f.millrace.record.v1.ArrangementR\aarrange\x129\n" +
 	"\aoutcome\x18G \x01(\v2\x1f.millrace.record.v1.MoveOutcomeR\aoutcome\x12\x12\n" +
 	"\x04gone\x18H \x01(\x04R\x04gone\x12(\n" +
@@ -1101,23 +1175,25 @@ func file_millrace_record_v1_catalog_proto_rawDescGZIP() []byte {
 
 var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_millrace_record_v1_catalog_proto_goTypes = []any{
-	(*Change)(nil),           // 0: millrace.record.v1.Change
-	(*Restoration)(nil),      // 1: millrace.record.v1.Restoration
-	(*Member)(nil),           // 2: millrace.record.v1.Member
-	(*Placement)(nil),        // 3: millrace.record.v1.Placement
-	(*Move)(nil),             // 4: millrace.record.v1.Move
-	(*Source)(nil),           // 5: millrace.record.v1.Source
-	(*Deployed)(nil),         // 6: millrace.record.v1.Deployed
-	(*CatalogCommand)(nil),   // 7: millrace.record.v1.CatalogCommand
-	(*Arrangement)(nil),      // 8: millrace.record.v1.Arrangement
-	(*MoveOutcome)(nil),      // 9: millrace.record.v1.MoveOutcome
-	(*DeployAnswer)(nil),     // 10: millrace.record.v1.DeployAnswer
-	(*api.Requirements)(nil), // 11: millrace.v1.Requirements
-	(*api.Decision)(nil),     // 12: millrace.v1.Decision
-	(*api.Form)(nil),         // 13: millrace.v1.Form
-	(*api.Definition)(nil),   // 14: millrace.v1.Definition
-	(*api.Drain)(nil),        // 15: millrace.v1.Drain
-	(*api.Deployment)(nil),   // 16: millrace.v1.Deployment
+	(*Change)(nil),             // 0: millrace.record.v1.Change
+	(*Restoration)(nil),        // 1: millrace.record.v1.Restoration
+	(*Member)(nil),             // 2: millrace.record.v1.Member
+	(*Placement)(nil),          // 3: millrace.record.v1.Placement
+	(*Move)(nil),               // 4: millrace.record.v1.Move
+	(*Source)(nil),             // 5: millrace.record.v1.Source
+	(*Deployed)(nil),           // 6: millrace.record.v1.Deployed
+	(*CatalogCommand)(nil),     // 7: millrace.record.v1.CatalogCommand
+	(*Arrangement)(nil),        // 8: millrace.record.v1.Arrangement
+	(*MoveOutcome)(nil),        // 9: millrace.record.v1.MoveOutcome
+	(*DeployAnswer)(nil),       // 10: millrace.record.v1.DeployAnswer
+	(*api.IndexVariable)(nil),  // 11: millrace.v1.IndexVariable
+	(*api.Requirements)(nil),   // 12: millrace.v1.Requirements
+	(*api.Decision)(nil),       // 13: millrace.v1.Decision
+	(*api.Form)(nil),           // 14: millrace.v1.Form
+	(*api.Definition)(nil),     // 15: millrace.v1.Definition
+	(*api.SuspendProcess)(nil), // 16: millrace.v1.SuspendProcess
+	(*api.Drain)(nil),          // 17: millrace.v1.Drain
+	(*api.Deployment)(nil),     // 18: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
@@ -1125,25 +1201,28 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	3,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
 	5,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
 	4,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
-	1,  // 5: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
-	3,  // 6: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
-	6,  // 7: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	11, // 8: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	12, // 9: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	13, // 10: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	14, // 11: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	2,  // 12: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	5,  // 13: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	8,  // 14: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	9,  // 15: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	15, // 16: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	0,  // 17: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	16, // 18: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
+	1,  // 6: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
+	3,  // 7: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
+	6,  // 8: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	12, // 9: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	13, // 10: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	14, // 11: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	15, // 12: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	2,  // 13: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	5,  // 14: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	16, // 15: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	11, // 16: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	8,  // 17: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	9,  // 18: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	17, // 19: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	0,  // 20: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	18, // 21: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }

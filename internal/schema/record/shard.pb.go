@@ -73,7 +73,7 @@ func (x Binding_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Binding_Type.Descriptor instead.
 func (Binding_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12, 0}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Binding_Kind int32
@@ -130,7 +130,7 @@ func (x Binding_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Binding_Kind.Descriptor instead.
 func (Binding_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12, 1}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14, 1}
 }
 
 // Command is one change to a shard. Exactly one of its parts is set.
@@ -164,8 +164,10 @@ type Command struct {
 	SetAside        *SetAside       `protobuf:"bytes,140,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	Disk            *DiskState      `protobuf:"bytes,155,opt,name=disk,proto3" json:"disk,omitempty"`
 	// Creates the shard's part of a batch operation unless it exists, and adds the orders that it lacks.
-	Batch         *api.Batch  `protobuf:"bytes,170,opt,name=batch,proto3" json:"batch,omitempty"`
-	BatchSlice    *BatchSlice `protobuf:"bytes,171,opt,name=batch_slice,json=batchSlice,proto3" json:"batch_slice,omitempty"`
+	Batch      *api.Batch  `protobuf:"bytes,170,opt,name=batch,proto3" json:"batch,omitempty"`
+	BatchSlice *BatchSlice `protobuf:"bytes,171,opt,name=batch_slice,json=batchSlice,proto3" json:"batch_slice,omitempty"`
+	// Who sent the request, if the journal is to record that.
+	Actor         string `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +342,13 @@ func (x *Command) GetBatchSlice() *BatchSlice {
 	return nil
 }
 
+func (x *Command) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
 // DiskState is what a leader has found out about its disk.
 type DiskState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -394,9 +403,11 @@ type StartEvents struct {
 	// More updates are needed to reach that version.
 	Partial bool `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"`
 	// Meta.barrier_paths by the same catalog. The processes may need it, and a message may come through a node that lacks it.
-	BarrierPaths  uint32 `protobuf:"varint,4,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BarrierPaths uint32 `protobuf:"varint,4,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
+	// By the same catalog. It is not set until an operator has made such a setting.
+	ProcessSettings *ProcessSettings `protobuf:"bytes,170,opt,name=process_settings,json=processSettings,proto3" json:"process_settings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StartEvents) Reset() {
@@ -457,6 +468,138 @@ func (x *StartEvents) GetBarrierPaths() uint32 {
 	return 0
 }
 
+func (x *StartEvents) GetProcessSettings() *ProcessSettings {
+	if x != nil {
+		return x.ProcessSettings
+	}
+	return nil
+}
+
+// ProcessSettings is what operators have set for processes. Every shard has all of it.
+type ProcessSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the catalog that last changed it.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The keys of the suspended definitions, ascending.
+	Suspended     []uint64         `protobuf:"varint,2,rep,packed,name=suspended,proto3" json:"suspended,omitempty"`
+	Indexes       []*VariableIndex `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProcessSettings) Reset() {
+	*x = ProcessSettings{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessSettings) ProtoMessage() {}
+
+func (x *ProcessSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessSettings.ProtoReflect.Descriptor instead.
+func (*ProcessSettings) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ProcessSettings) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ProcessSettings) GetSuspended() []uint64 {
+	if x != nil {
+		return x.Suspended
+	}
+	return nil
+}
+
+func (x *ProcessSettings) GetIndexes() []*VariableIndex {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+// VariableIndex says that a variable is indexed in all versions of a process.
+type VariableIndex struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId string                 `protobuf:"bytes,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Variable  string                 `protobuf:"bytes,2,opt,name=variable,proto3" json:"variable,omitempty"`
+	// The version of the catalog that declared it.
+	Since         uint64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VariableIndex) Reset() {
+	*x = VariableIndex{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VariableIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VariableIndex) ProtoMessage() {}
+
+func (x *VariableIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VariableIndex.ProtoReflect.Descriptor instead.
+func (*VariableIndex) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *VariableIndex) GetProcessId() string {
+	if x != nil {
+		return x.ProcessId
+	}
+	return ""
+}
+
+func (x *VariableIndex) GetVariable() string {
+	if x != nil {
+		return x.Variable
+	}
+	return ""
+}
+
+func (x *VariableIndex) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 // StartEvent says which definitions a message name or a signal name starts. With none it deletes the row.
 type StartEvent struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -471,7 +614,7 @@ type StartEvent struct {
 
 func (x *StartEvent) Reset() {
 	*x = StartEvent{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +626,7 @@ func (x *StartEvent) String() string {
 func (*StartEvent) ProtoMessage() {}
 
 func (x *StartEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +639,7 @@ func (x *StartEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEvent.ProtoReflect.Descriptor instead.
 func (*StartEvent) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StartEvent) GetSignal() bool {
@@ -538,7 +681,7 @@ type StartEventsProgress struct {
 
 func (x *StartEventsProgress) Reset() {
 	*x = StartEventsProgress{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +693,7 @@ func (x *StartEventsProgress) String() string {
 func (*StartEventsProgress) ProtoMessage() {}
 
 func (x *StartEventsProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +706,7 @@ func (x *StartEventsProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEventsProgress.ProtoReflect.Descriptor instead.
 func (*StartEventsProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StartEventsProgress) GetCatalogVersion() uint64 {
@@ -593,7 +736,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +748,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +761,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Rollout) GetCatalogVersion() uint64 {
@@ -653,7 +796,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +808,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +821,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetAside) GetCommand() uint64 {
@@ -710,7 +853,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +865,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +878,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControlEntry) GetClusterVersion() uint32 {
@@ -785,7 +928,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +940,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +953,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Work) GetTimers() uint32 {
@@ -868,7 +1011,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1023,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1036,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Model) GetDefinition() *api.Definition {
@@ -934,7 +1077,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1089,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1102,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settings) GetDedupWindow() int64 {
@@ -1017,7 +1160,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1172,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1185,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Envelope) GetSlot() uint32 {
@@ -1200,7 +1343,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1355,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1368,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Binding) GetKind() Binding_Kind {
@@ -1274,7 +1417,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1429,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1442,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Decide) GetInstance() uint64 {
@@ -1335,7 +1478,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1490,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1503,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Caller) GetInstance() uint64 {
@@ -1429,7 +1572,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1584,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1597,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Call) GetCaller() *Caller {
@@ -1515,7 +1658,7 @@ type ChildUpdate struct {
 
 func (x *ChildUpdate) Reset() {
 	*x = ChildUpdate{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1670,7 @@ func (x *ChildUpdate) String() string {
 func (*ChildUpdate) ProtoMessage() {}
 
 func (x *ChildUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1683,7 @@ func (x *ChildUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildUpdate.ProtoReflect.Descriptor instead.
 func (*ChildUpdate) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChildUpdate) GetCaller() *Caller {
@@ -1599,7 +1742,7 @@ type Throw struct {
 
 func (x *Throw) Reset() {
 	*x = Throw{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1754,7 @@ func (x *Throw) String() string {
 func (*Throw) ProtoMessage() {}
 
 func (x *Throw) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1767,7 @@ func (x *Throw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throw.ProtoReflect.Descriptor instead.
 func (*Throw) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Throw) GetThrower() uint64 {
@@ -1713,7 +1856,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1868,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1881,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Schedule) GetProcessId() string {
@@ -1809,7 +1952,7 @@ type StartTimer struct {
 
 func (x *StartTimer) Reset() {
 	*x = StartTimer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1964,7 @@ func (x *StartTimer) String() string {
 func (*StartTimer) ProtoMessage() {}
 
 func (x *StartTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1977,7 @@ func (x *StartTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTimer.ProtoReflect.Descriptor instead.
 func (*StartTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StartTimer) GetElement() uint32 {
@@ -1872,7 +2015,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2027,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2040,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Confirmation) GetOutboxKey() []byte {
@@ -1964,7 +2107,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2119,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2132,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Receipt) GetPast() *PastSignals {
@@ -2097,7 +2240,7 @@ type SignalBacklog struct {
 
 func (x *SignalBacklog) Reset() {
 	*x = SignalBacklog{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2252,7 @@ func (x *SignalBacklog) String() string {
 func (*SignalBacklog) ProtoMessage() {}
 
 func (x *SignalBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2265,7 @@ func (x *SignalBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalBacklog.ProtoReflect.Descriptor instead.
 func (*SignalBacklog) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SignalBacklog) GetWait() int64 {
@@ -2159,7 +2302,7 @@ type PastSignals struct {
 
 func (x *PastSignals) Reset() {
 	*x = PastSignals{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2314,7 @@ func (x *PastSignals) String() string {
 func (*PastSignals) ProtoMessage() {}
 
 func (x *PastSignals) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2327,7 @@ func (x *PastSignals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastSignals.ProtoReflect.Descriptor instead.
 func (*PastSignals) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PastSignals) GetIds() []uint64 {
@@ -2227,7 +2370,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2382,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2395,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Subscription) GetInstance() uint64 {
@@ -2342,7 +2485,7 @@ type SubscriptionUpdate struct {
 
 func (x *SubscriptionUpdate) Reset() {
 	*x = SubscriptionUpdate{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2497,7 @@ func (x *SubscriptionUpdate) String() string {
 func (*SubscriptionUpdate) ProtoMessage() {}
 
 func (x *SubscriptionUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2510,7 @@ func (x *SubscriptionUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionUpdate.ProtoReflect.Descriptor instead.
 func (*SubscriptionUpdate) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SubscriptionUpdate) GetName() string {
@@ -2461,7 +2604,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2616,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2629,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Offer) GetName() string {
@@ -2565,7 +2708,7 @@ type FollowingMessage struct {
 
 func (x *FollowingMessage) Reset() {
 	*x = FollowingMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2720,7 @@ func (x *FollowingMessage) String() string {
 func (*FollowingMessage) ProtoMessage() {}
 
 func (x *FollowingMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2733,7 @@ func (x *FollowingMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowingMessage.ProtoReflect.Descriptor instead.
 func (*FollowingMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FollowingMessage) GetMessage() uint64 {
@@ -2635,7 +2778,7 @@ type StartedInstanceEnded struct {
 
 func (x *StartedInstanceEnded) Reset() {
 	*x = StartedInstanceEnded{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2790,7 @@ func (x *StartedInstanceEnded) String() string {
 func (*StartedInstanceEnded) ProtoMessage() {}
 
 func (x *StartedInstanceEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2803,7 @@ func (x *StartedInstanceEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartedInstanceEnded.ProtoReflect.Descriptor instead.
 func (*StartedInstanceEnded) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StartedInstanceEnded) GetName() string {
@@ -2720,7 +2863,7 @@ type InterestUpdate struct {
 
 func (x *InterestUpdate) Reset() {
 	*x = InterestUpdate{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2875,7 @@ func (x *InterestUpdate) String() string {
 func (*InterestUpdate) ProtoMessage() {}
 
 func (x *InterestUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2888,7 @@ func (x *InterestUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestUpdate.ProtoReflect.Descriptor instead.
 func (*InterestUpdate) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InterestUpdate) GetName() string {
@@ -2817,7 +2960,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2972,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2985,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Signal) GetKey() uint64 {
@@ -2890,7 +3033,7 @@ type BroadcastRequest struct {
 
 func (x *BroadcastRequest) Reset() {
 	*x = BroadcastRequest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3045,7 @@ func (x *BroadcastRequest) String() string {
 func (*BroadcastRequest) ProtoMessage() {}
 
 func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3058,7 @@ func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BroadcastRequest.ProtoReflect.Descriptor instead.
 func (*BroadcastRequest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BroadcastRequest) GetName() string {
@@ -2975,7 +3118,7 @@ type SeenSignal struct {
 
 func (x *SeenSignal) Reset() {
 	*x = SeenSignal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3130,7 @@ func (x *SeenSignal) String() string {
 func (*SeenSignal) ProtoMessage() {}
 
 func (x *SeenSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3143,7 @@ func (x *SeenSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenSignal.ProtoReflect.Descriptor instead.
 func (*SeenSignal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SeenSignal) GetKey() uint64 {
@@ -3050,7 +3193,7 @@ type FanoutResult struct {
 
 func (x *FanoutResult) Reset() {
 	*x = FanoutResult{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3205,7 @@ func (x *FanoutResult) String() string {
 func (*FanoutResult) ProtoMessage() {}
 
 func (x *FanoutResult) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3218,7 @@ func (x *FanoutResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FanoutResult.ProtoReflect.Descriptor instead.
 func (*FanoutResult) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FanoutResult) GetSignal() uint64 {
@@ -3139,7 +3282,9 @@ type Meta struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The identities of the commands that an operator has set aside, oldest first.
 	SetAside []uint64 `protobuf:"fixed64,140,rep,packed,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
-	Format   uint32   `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	// The version of the shard's ProcessSettings, or zero if it has none.
+	ProcessSettingsVersion uint64 `protobuf:"varint,170,opt,name=process_settings_version,json=processSettingsVersion,proto3" json:"process_settings_version,omitempty"`
+	Format                 uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	// The latest time that may have come, and the latest that surely has.
 	Now      int64     `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
 	Passed   int64     `protobuf:"varint,3,opt,name=passed,proto3" json:"passed,omitempty"`
@@ -3180,7 +3325,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3337,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3350,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Meta) GetSetAside() []uint64 {
@@ -3213,6 +3358,13 @@ func (x *Meta) GetSetAside() []uint64 {
 		return x.SetAside
 	}
 	return nil
+}
+
+func (x *Meta) GetProcessSettingsVersion() uint64 {
+	if x != nil {
+		return x.ProcessSettingsVersion
+	}
+	return 0
 }
 
 func (x *Meta) GetFormat() uint32 {
@@ -3369,7 +3521,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3533,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3546,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -3449,7 +3601,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3461,7 +3613,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3474,7 +3626,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Mailbox) GetStartsDue() bool {
@@ -3551,7 +3703,7 @@ type BufferedMessage struct {
 
 func (x *BufferedMessage) Reset() {
 	*x = BufferedMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3715,7 @@ func (x *BufferedMessage) String() string {
 func (*BufferedMessage) ProtoMessage() {}
 
 func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3576,7 +3728,7 @@ func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BufferedMessage.ProtoReflect.Descriptor instead.
 func (*BufferedMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BufferedMessage) GetPosition() uint64 {
@@ -3663,7 +3815,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +3827,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +3840,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Consumer) GetProcessId() string {
@@ -3814,7 +3966,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3978,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +3991,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -3879,7 +4031,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4043,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4056,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Message) GetName() string {
@@ -4011,7 +4163,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4023,7 +4175,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4036,7 +4188,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -4112,7 +4264,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4276,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4289,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Broadcast) GetName() string {
@@ -4256,7 +4408,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4268,7 +4420,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4281,7 +4433,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -4333,7 +4485,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4497,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4510,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Fanout) GetSerial() uint64 {
@@ -4495,7 +4647,7 @@ type BatchPart struct {
 
 func (x *BatchPart) Reset() {
 	*x = BatchPart{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4507,7 +4659,7 @@ func (x *BatchPart) String() string {
 func (*BatchPart) ProtoMessage() {}
 
 func (x *BatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4520,7 +4672,7 @@ func (x *BatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPart.ProtoReflect.Descriptor instead.
 func (*BatchPart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BatchPart) GetBatch() *api.Batch {
@@ -4584,7 +4736,7 @@ type IncidentCursor struct {
 
 func (x *IncidentCursor) Reset() {
 	*x = IncidentCursor{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4596,7 +4748,7 @@ func (x *IncidentCursor) String() string {
 func (*IncidentCursor) ProtoMessage() {}
 
 func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4609,7 +4761,7 @@ func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentCursor.ProtoReflect.Descriptor instead.
 func (*IncidentCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *IncidentCursor) GetInstance() uint64 {
@@ -4652,7 +4804,7 @@ type BatchSlice struct {
 
 func (x *BatchSlice) Reset() {
 	*x = BatchSlice{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4664,7 +4816,7 @@ func (x *BatchSlice) String() string {
 func (*BatchSlice) ProtoMessage() {}
 
 func (x *BatchSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4677,7 +4829,7 @@ func (x *BatchSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSlice.ProtoReflect.Descriptor instead.
 func (*BatchSlice) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BatchSlice) GetBatchKey() uint64 {
@@ -4734,7 +4886,7 @@ type BatchTarget struct {
 
 func (x *BatchTarget) Reset() {
 	*x = BatchTarget{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4746,7 +4898,7 @@ func (x *BatchTarget) String() string {
 func (*BatchTarget) ProtoMessage() {}
 
 func (x *BatchTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4759,7 +4911,7 @@ func (x *BatchTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTarget.ProtoReflect.Descriptor instead.
 func (*BatchTarget) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BatchTarget) GetInstance() uint64 {
@@ -4787,7 +4939,7 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\x1a\x17millrace/v1/views.proto\"\xb9\a\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\x1a\x17millrace/v1/views.proto\"\xd0\a\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
@@ -4809,15 +4961,26 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04disk\x18\x9b\x01 \x01(\v2\x1d.millrace.record.v1.DiskStateR\x04disk\x12)\n" +
 	"\x05batch\x18\xaa\x01 \x01(\v2\x12.millrace.v1.BatchR\x05batch\x12@\n" +
 	"\vbatch_slice\x18\xab\x01 \x01(\v2\x1e.millrace.record.v1.BatchSliceR\n" +
-	"batchSlice\",\n" +
+	"batchSlice\x12\x15\n" +
+	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\",\n" +
 	"\tDiskState\x12\x1f\n" +
 	"\vnearly_full\x18\x01 \x01(\bR\n" +
-	"nearlyFull\"\xad\x01\n" +
+	"nearlyFull\"\xfe\x01\n" +
 	"\vStartEvents\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x126\n" +
 	"\x06events\x18\x02 \x03(\v2\x1e.millrace.record.v1.StartEventR\x06events\x12\x18\n" +
 	"\apartial\x18\x03 \x01(\bR\apartial\x12#\n" +
-	"\rbarrier_paths\x18\x04 \x01(\rR\fbarrierPaths\"r\n" +
+	"\rbarrier_paths\x18\x04 \x01(\rR\fbarrierPaths\x12O\n" +
+	"\x10process_settings\x18\xaa\x01 \x01(\v2#.millrace.record.v1.ProcessSettingsR\x0fprocessSettings\"\x86\x01\n" +
+	"\x0fProcessSettings\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
+	"\tsuspended\x18\x02 \x03(\x04R\tsuspended\x12;\n" +
+	"\aindexes\x18\x03 \x03(\v2!.millrace.record.v1.VariableIndexR\aindexes\"`\n" +
+	"\rVariableIndex\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x1a\n" +
+	"\bvariable\x18\x02 \x01(\tR\bvariable\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x04R\x05since\"r\n" +
 	"\n" +
 	"StartEvent\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\bR\x06signal\x12\x12\n" +
@@ -5075,9 +5238,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12\x12\n" +
-	"\x04cost\x18\a \x01(\x03R\x04cost\"\x91\x06\n" +
+	"\x04cost\x18\a \x01(\x03R\x04cost\"\xcc\x06\n" +
 	"\x04Meta\x12\x1c\n" +
-	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x12\x16\n" +
+	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x129\n" +
+	"\x18process_settings_version\x18\xaa\x01 \x01(\x04R\x16processSettingsVersion\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x16\n" +
 	"\x06passed\x18\x03 \x01(\x03R\x06passed\x128\n" +
@@ -5269,133 +5433,137 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),            // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),            // 1: millrace.record.v1.Binding.Kind
 	(*Command)(nil),              // 2: millrace.record.v1.Command
 	(*DiskState)(nil),            // 3: millrace.record.v1.DiskState
 	(*StartEvents)(nil),          // 4: millrace.record.v1.StartEvents
-	(*StartEvent)(nil),           // 5: millrace.record.v1.StartEvent
-	(*StartEventsProgress)(nil),  // 6: millrace.record.v1.StartEventsProgress
-	(*Rollout)(nil),              // 7: millrace.record.v1.Rollout
-	(*SetAside)(nil),             // 8: millrace.record.v1.SetAside
-	(*ControlEntry)(nil),         // 9: millrace.record.v1.ControlEntry
-	(*Work)(nil),                 // 10: millrace.record.v1.Work
-	(*Model)(nil),                // 11: millrace.record.v1.Model
-	(*Settings)(nil),             // 12: millrace.record.v1.Settings
-	(*Envelope)(nil),             // 13: millrace.record.v1.Envelope
-	(*Binding)(nil),              // 14: millrace.record.v1.Binding
-	(*Decide)(nil),               // 15: millrace.record.v1.Decide
-	(*Caller)(nil),               // 16: millrace.record.v1.Caller
-	(*Call)(nil),                 // 17: millrace.record.v1.Call
-	(*ChildUpdate)(nil),          // 18: millrace.record.v1.ChildUpdate
-	(*Throw)(nil),                // 19: millrace.record.v1.Throw
-	(*Schedule)(nil),             // 20: millrace.record.v1.Schedule
-	(*StartTimer)(nil),           // 21: millrace.record.v1.StartTimer
-	(*Confirmation)(nil),         // 22: millrace.record.v1.Confirmation
-	(*Receipt)(nil),              // 23: millrace.record.v1.Receipt
-	(*SignalBacklog)(nil),        // 24: millrace.record.v1.SignalBacklog
-	(*PastSignals)(nil),          // 25: millrace.record.v1.PastSignals
-	(*Subscription)(nil),         // 26: millrace.record.v1.Subscription
-	(*SubscriptionUpdate)(nil),   // 27: millrace.record.v1.SubscriptionUpdate
-	(*Offer)(nil),                // 28: millrace.record.v1.Offer
-	(*FollowingMessage)(nil),     // 29: millrace.record.v1.FollowingMessage
-	(*StartedInstanceEnded)(nil), // 30: millrace.record.v1.StartedInstanceEnded
-	(*InterestUpdate)(nil),       // 31: millrace.record.v1.InterestUpdate
-	(*Signal)(nil),               // 32: millrace.record.v1.Signal
-	(*BroadcastRequest)(nil),     // 33: millrace.record.v1.BroadcastRequest
-	(*SeenSignal)(nil),           // 34: millrace.record.v1.SeenSignal
-	(*FanoutResult)(nil),         // 35: millrace.record.v1.FanoutResult
-	(*Meta)(nil),                 // 36: millrace.record.v1.Meta
-	(*Answer)(nil),               // 37: millrace.record.v1.Answer
-	(*Mailbox)(nil),              // 38: millrace.record.v1.Mailbox
-	(*BufferedMessage)(nil),      // 39: millrace.record.v1.BufferedMessage
-	(*Consumer)(nil),             // 40: millrace.record.v1.Consumer
-	(*Skip)(nil),                 // 41: millrace.record.v1.Skip
-	(*Message)(nil),              // 42: millrace.record.v1.Message
-	(*Interest)(nil),             // 43: millrace.record.v1.Interest
-	(*Broadcast)(nil),            // 44: millrace.record.v1.Broadcast
-	(*Span)(nil),                 // 45: millrace.record.v1.Span
-	(*Fanout)(nil),               // 46: millrace.record.v1.Fanout
-	(*BatchPart)(nil),            // 47: millrace.record.v1.BatchPart
-	(*IncidentCursor)(nil),       // 48: millrace.record.v1.IncidentCursor
-	(*BatchSlice)(nil),           // 49: millrace.record.v1.BatchSlice
-	(*BatchTarget)(nil),          // 50: millrace.record.v1.BatchTarget
-	(*api.Request)(nil),          // 51: millrace.v1.Request
-	(*api.Batch)(nil),            // 52: millrace.v1.Batch
-	(*api.Definition)(nil),       // 53: millrace.v1.Definition
-	(*api.Requirements)(nil),     // 54: millrace.v1.Requirements
-	(*api.Decision)(nil),         // 55: millrace.v1.Decision
-	(*api.Delivery)(nil),         // 56: millrace.v1.Delivery
-	(*api.Place)(nil),            // 57: millrace.v1.Place
+	(*ProcessSettings)(nil),      // 5: millrace.record.v1.ProcessSettings
+	(*VariableIndex)(nil),        // 6: millrace.record.v1.VariableIndex
+	(*StartEvent)(nil),           // 7: millrace.record.v1.StartEvent
+	(*StartEventsProgress)(nil),  // 8: millrace.record.v1.StartEventsProgress
+	(*Rollout)(nil),              // 9: millrace.record.v1.Rollout
+	(*SetAside)(nil),             // 10: millrace.record.v1.SetAside
+	(*ControlEntry)(nil),         // 11: millrace.record.v1.ControlEntry
+	(*Work)(nil),                 // 12: millrace.record.v1.Work
+	(*Model)(nil),                // 13: millrace.record.v1.Model
+	(*Settings)(nil),             // 14: millrace.record.v1.Settings
+	(*Envelope)(nil),             // 15: millrace.record.v1.Envelope
+	(*Binding)(nil),              // 16: millrace.record.v1.Binding
+	(*Decide)(nil),               // 17: millrace.record.v1.Decide
+	(*Caller)(nil),               // 18: millrace.record.v1.Caller
+	(*Call)(nil),                 // 19: millrace.record.v1.Call
+	(*ChildUpdate)(nil),          // 20: millrace.record.v1.ChildUpdate
+	(*Throw)(nil),                // 21: millrace.record.v1.Throw
+	(*Schedule)(nil),             // 22: millrace.record.v1.Schedule
+	(*StartTimer)(nil),           // 23: millrace.record.v1.StartTimer
+	(*Confirmation)(nil),         // 24: millrace.record.v1.Confirmation
+	(*Receipt)(nil),              // 25: millrace.record.v1.Receipt
+	(*SignalBacklog)(nil),        // 26: millrace.record.v1.SignalBacklog
+	(*PastSignals)(nil),          // 27: millrace.record.v1.PastSignals
+	(*Subscription)(nil),         // 28: millrace.record.v1.Subscription
+	(*SubscriptionUpdate)(nil),   // 29: millrace.record.v1.SubscriptionUpdate
+	(*Offer)(nil),                // 30: millrace.record.v1.Offer
+	(*FollowingMessage)(nil),     // 31: millrace.record.v1.FollowingMessage
+	(*StartedInstanceEnded)(nil), // 32: millrace.record.v1.StartedInstanceEnded
+	(*InterestUpdate)(nil),       // 33: millrace.record.v1.InterestUpdate
+	(*Signal)(nil),               // 34: millrace.record.v1.Signal
+	(*BroadcastRequest)(nil),     // 35: millrace.record.v1.BroadcastRequest
+	(*SeenSignal)(nil),           // 36: millrace.record.v1.SeenSignal
+	(*FanoutResult)(nil),         // 37: millrace.record.v1.FanoutResult
+	(*Meta)(nil),                 // 38: millrace.record.v1.Meta
+	(*Answer)(nil),               // 39: millrace.record.v1.Answer
+	(*Mailbox)(nil),              // 40: millrace.record.v1.Mailbox
+	(*BufferedMessage)(nil),      // 41: millrace.record.v1.BufferedMessage
+	(*Consumer)(nil),             // 42: millrace.record.v1.Consumer
+	(*Skip)(nil),                 // 43: millrace.record.v1.Skip
+	(*Message)(nil),              // 44: millrace.record.v1.Message
+	(*Interest)(nil),             // 45: millrace.record.v1.Interest
+	(*Broadcast)(nil),            // 46: millrace.record.v1.Broadcast
+	(*Span)(nil),                 // 47: millrace.record.v1.Span
+	(*Fanout)(nil),               // 48: millrace.record.v1.Fanout
+	(*BatchPart)(nil),            // 49: millrace.record.v1.BatchPart
+	(*IncidentCursor)(nil),       // 50: millrace.record.v1.IncidentCursor
+	(*BatchSlice)(nil),           // 51: millrace.record.v1.BatchSlice
+	(*BatchTarget)(nil),          // 52: millrace.record.v1.BatchTarget
+	(*api.Request)(nil),          // 53: millrace.v1.Request
+	(*api.Batch)(nil),            // 54: millrace.v1.Batch
+	(*api.Definition)(nil),       // 55: millrace.v1.Definition
+	(*api.Requirements)(nil),     // 56: millrace.v1.Requirements
+	(*api.Decision)(nil),         // 57: millrace.v1.Decision
+	(*api.Delivery)(nil),         // 58: millrace.v1.Delivery
+	(*api.Place)(nil),            // 59: millrace.v1.Place
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	51, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
-	13, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
-	22, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
-	10, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
-	11, // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
-	12, // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
-	20, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
+	53, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	15, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
+	24, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
+	12, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
+	13, // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
+	14, // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
+	22, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
 	4,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
-	8,  // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
+	10, // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	3,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
-	52, // 10: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
-	49, // 11: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
-	5,  // 12: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
-	53, // 13: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	54, // 14: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	55, // 15: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	27, // 16: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
-	28, // 17: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
-	31, // 18: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
-	32, // 19: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
-	35, // 20: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
-	30, // 21: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
-	33, // 22: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
-	27, // 23: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
-	14, // 24: millrace.record.v1.Envelope.binding:type_name -> millrace.record.v1.Binding
-	17, // 25: millrace.record.v1.Envelope.call:type_name -> millrace.record.v1.Call
-	18, // 26: millrace.record.v1.Envelope.child:type_name -> millrace.record.v1.ChildUpdate
-	19, // 27: millrace.record.v1.Envelope.throw:type_name -> millrace.record.v1.Throw
-	15, // 28: millrace.record.v1.Envelope.decide:type_name -> millrace.record.v1.Decide
-	1,  // 29: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
-	0,  // 30: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
-	16, // 31: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
-	16, // 32: millrace.record.v1.ChildUpdate.caller:type_name -> millrace.record.v1.Caller
-	16, // 33: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
-	11, // 34: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
-	21, // 35: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
-	23, // 36: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
-	25, // 37: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
-	6,  // 38: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
-	7,  // 39: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
-	24, // 40: millrace.record.v1.Receipt.backlog:type_name -> millrace.record.v1.SignalBacklog
-	26, // 41: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
-	26, // 42: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
-	26, // 43: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
-	29, // 44: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
-	12, // 45: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	39, // 46: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
-	40, // 47: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
-	26, // 48: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
-	41, // 49: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
-	26, // 50: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	56, // 51: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	26, // 52: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
-	45, // 53: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	32, // 54: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	52, // 55: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
-	57, // 56: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
-	48, // 57: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
-	50, // 58: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
-	57, // 59: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	54, // 10: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
+	51, // 11: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
+	7,  // 12: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
+	5,  // 13: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
+	6,  // 14: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
+	55, // 15: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	56, // 16: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	57, // 17: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	29, // 18: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
+	30, // 19: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
+	33, // 20: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
+	34, // 21: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
+	37, // 22: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
+	32, // 23: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
+	35, // 24: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
+	29, // 25: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
+	16, // 26: millrace.record.v1.Envelope.binding:type_name -> millrace.record.v1.Binding
+	19, // 27: millrace.record.v1.Envelope.call:type_name -> millrace.record.v1.Call
+	20, // 28: millrace.record.v1.Envelope.child:type_name -> millrace.record.v1.ChildUpdate
+	21, // 29: millrace.record.v1.Envelope.throw:type_name -> millrace.record.v1.Throw
+	17, // 30: millrace.record.v1.Envelope.decide:type_name -> millrace.record.v1.Decide
+	1,  // 31: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
+	0,  // 32: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
+	18, // 33: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
+	18, // 34: millrace.record.v1.ChildUpdate.caller:type_name -> millrace.record.v1.Caller
+	18, // 35: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
+	13, // 36: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
+	23, // 37: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	25, // 38: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
+	27, // 39: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
+	8,  // 40: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
+	9,  // 41: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
+	26, // 42: millrace.record.v1.Receipt.backlog:type_name -> millrace.record.v1.SignalBacklog
+	28, // 43: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
+	28, // 44: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
+	28, // 45: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
+	31, // 46: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
+	14, // 47: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	41, // 48: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
+	42, // 49: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
+	28, // 50: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
+	43, // 51: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	28, // 52: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
+	58, // 53: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	28, // 54: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
+	47, // 55: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	34, // 56: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	54, // 57: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	59, // 58: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	50, // 59: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	52, // 60: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	59, // 61: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -5409,7 +5577,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,9 +39,13 @@ type ViewState struct {
 	FirstSlot uint32 `protobuf:"varint,6,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
 	LastSlot  uint32 `protobuf:"varint,7,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	// From this page on, the index that answers may hold instances of other slots.
-	PruneFrom     *uint64 `protobuf:"varint,8,opt,name=prune_from,json=pruneFrom,proto3,oneof" json:"prune_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PruneFrom *uint64 `protobuf:"varint,8,opt,name=prune_from,json=pruneFrom,proto3,oneof" json:"prune_from,omitempty"`
+	// For each of the two generations: the version of the ProcessSettings when it was begun. It has the
+	// variable indexes that were declared by then.
+	ServingSettings  uint64 `protobuf:"varint,9,opt,name=serving_settings,json=servingSettings,proto3" json:"serving_settings,omitempty"`
+	BuildingSettings uint64 `protobuf:"varint,10,opt,name=building_settings,json=buildingSettings,proto3" json:"building_settings,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ViewState) Reset() {
@@ -130,11 +134,25 @@ func (x *ViewState) GetPruneFrom() uint64 {
 	return 0
 }
 
+func (x *ViewState) GetServingSettings() uint64 {
+	if x != nil {
+		return x.ServingSettings
+	}
+	return 0
+}
+
+func (x *ViewState) GetBuildingSettings() uint64 {
+	if x != nil {
+		return x.BuildingSettings
+	}
+	return 0
+}
+
 var File_millrace_record_v1_view_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_view_proto_rawDesc = "" +
 	"\n" +
-	"\x1dmillrace/record/v1/view.proto\x12\x12millrace.record.v1\"\xfb\x01\n" +
+	"\x1dmillrace/record/v1/view.proto\x12\x12millrace.record.v1\"\xd3\x02\n" +
 	"\tViewState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x18\n" +
@@ -145,7 +163,10 @@ const file_millrace_record_v1_view_proto_rawDesc = "" +
 	"first_slot\x18\x06 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\a \x01(\rR\blastSlot\x12\"\n" +
 	"\n" +
-	"prune_from\x18\b \x01(\x04H\x00R\tpruneFrom\x88\x01\x01B\r\n" +
+	"prune_from\x18\b \x01(\x04H\x00R\tpruneFrom\x88\x01\x01\x12)\n" +
+	"\x10serving_settings\x18\t \x01(\x04R\x0fservingSettings\x12+\n" +
+	"\x11building_settings\x18\n" +
+	" \x01(\x04R\x10buildingSettingsB\r\n" +
 	"\v_prune_fromB8Z6github.com/millrace-io/millrace/internal/schema/recordb\x06proto3"
 
 var (

@@ -49,6 +49,16 @@ func (m *ViewState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BuildingSettings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BuildingSettings))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ServingSettings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServingSettings))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.PruneFrom != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PruneFrom))
 		i--
@@ -122,6 +132,12 @@ func (m *ViewState) SizeVT() (n int) {
 	}
 	if m.PruneFrom != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.PruneFrom))
+	}
+	if m.ServingSettings != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServingSettings))
+	}
+	if m.BuildingSettings != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BuildingSettings))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -300,6 +316,44 @@ func (m *ViewState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PruneFrom = &v
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServingSettings", wireType)
+			}
+			m.ServingSettings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServingSettings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BuildingSettings", wireType)
+			}
+			m.BuildingSettings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BuildingSettings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

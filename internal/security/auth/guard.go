@@ -37,6 +37,8 @@ type Guard struct {
 // A grant is what a genuine token allows.
 type grant struct {
 	role api.Role
+	// name is recorded as the actor of what the token does.
+	name string
 	// until is zero for a token that does not expire.
 	until time.Time
 }
@@ -70,7 +72,7 @@ func (g *Guard) Identify(ctx context.Context, authorization string) api.Caller {
 	case err != nil:
 		return api.Caller{Doubt: api.Failure(api.Code_UNAUTHENTICATED, "%v", err)}
 	}
-	return api.Caller{Role: found.role}
+	return api.Caller{Role: found.role, Name: strings.ToValidUTF8(found.name[:min(len(found.name), api.MaxName)], "")}
 }
 
 var errExpired = errors.New("the token has expired: get a new one")

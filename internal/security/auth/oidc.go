@@ -111,7 +111,17 @@ func (p *provider) check(ctx context.Context, token string) (grant, error) {
 	case err != nil:
 		return grant{}, fmt.Errorf("the token is not one of %s for %s: %w", p.Issuer, p.Audience, err)
 	}
-	return grant{strongestRole(claimAt(claims, p.RolesClaim)), genuine.Expiry}, nil
+	return grant{strongestRole(claimAt(claims, p.RolesClaim)), nameIn(claims), genuine.Expiry}, nil
+}
+
+// nameIn returns the claim that best tells a reader whose token this is.
+func nameIn(claims map[string]any) string {
+	for _, claim := range []string{"preferred_username", "email", "client_id", "sub"} {
+		if name, _ := claims[claim].(string); name != "" {
+			return name
+		}
+	}
+	return ""
 }
 
 // discover asks the issuer where its keys are, until it has once answered.

@@ -96,6 +96,7 @@ func parseToken(fields []string) (hash digest, g grant, err error) {
 	if len(fields) != 4 {
 		return hash, g, errors.New("a line must be NAME ROLE EXPIRY HASH, as `millrace token` writes it")
 	}
+	g.name = fields[0]
 	g.role, err = ParseRole(fields[1])
 	if err != nil {
 		return hash, g, err

@@ -189,7 +189,7 @@ func (e *exporter) read(ctx context.Context, cursor string) (page rest.Feed, pau
 }
 
 var columns = []string{
-	"process_instance_key", "version", "type", "time", "process_definition_id", "process_definition_version", "business_id", "element_id", "event",
+	"process_instance_key", "version", "type", "time", "process_definition_id", "process_definition_version", "business_id", "element_id", "actor", "event",
 }
 
 func store(ctx context.Context, tx pgx.Tx, events []rest.FeedEvent) error {
@@ -199,7 +199,7 @@ func store(ctx context.Context, tx pgx.Tx, events []rest.FeedEvent) error {
 		whole, badEvent := json.Marshal(e)
 		return []any{
 			int64(e.ProcessInstanceKey), int64(e.Version), e.Type, at, text(e.ProcessDefinitionID), e.ProcessDefinitionVersion,
-			text(e.BusinessID), text(e.ElementID), whole,
+			text(e.BusinessID), text(e.ElementID), text(e.Actor), whole,
 		}, errors.Join(badTime, badEvent)
 	}))
 	return err

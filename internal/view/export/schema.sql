@@ -7,6 +7,8 @@ CREATE TABLE IF NOT EXISTS millrace_events (
     process_definition_version integer     NOT NULL,
     business_id                text,
     element_id                 text,
+    -- Who sent the request, for the kinds that operators and people send.
+    actor                      text,
     -- The whole event, as the feed gives it. It is not jsonb, which refuses some valid JSON.
     event                      json        NOT NULL,
     PRIMARY KEY (process_instance_key, version)
@@ -29,10 +31,15 @@ DO $$ BEGIN
         -- Events arrive roughly in the order of time, so a BRIN index finds a day and costs an insert little.
         CREATE INDEX millrace_events_time ON millrace_events USING brin (time) WITH (autosummarize = on);
         CREATE INDEX millrace_events_business_id ON millrace_events (business_id) WHERE version = 1;
+        CREATE INDEX millrace_events_actor ON millrace_events (actor, time) WHERE actor IS NOT NULL;
 
         CREATE VIEW millrace_incidents AS
         SELECT time, process_definition_id, process_instance_key, business_id, element_id, event
         FROM millrace_events WHERE type = 'INCIDENT_RAISED';
+
+        CREATE VIEW millrace_audit AS
+        SELECT time, actor, type, process_definition_id, process_instance_key, business_id, element_id, event
+        FROM millrace_events WHERE actor IS NOT NULL;
 
         -- Days are in the session's time zone. The bounds are on the column itself, so that the index applies.
         CREATE VIEW millrace_daily AS

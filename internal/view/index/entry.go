@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A Kind is a kind of thing that can be true of an instance. The values are stored.
@@ -17,10 +19,11 @@ const (
 	Incident                // the index of an element with an incident
 	Task                    // the index of an element with an open user task
 	Timer                   // the hour in which a timer is due
+	Value                   // a hash of the name and the value of an indexed variable
 )
 
 // A Term is something that is true of an instance, perhaps several times. It has a
-// kind, a definition unless it is a Timer, and a value. Terms sort in that order.
+// kind, a definition unless it is a Timer or a Value, and a value. Terms sort in that order.
 type Term uint64
 
 const (
@@ -28,7 +31,21 @@ const (
 	kindBits                   = 3
 )
 
-// NewTerm returns a term. The definition of a Timer is zero.
+func (k Kind) hasDefinition() bool { return k != Timer && k != Value }
+
+// AnyValue is the term of an instance whose variables may have any values.
+const AnyValue = Term(uint64(Value) << kindShift)
+
+// maxHashedBytes bounds the work of a term for a large value.
+const maxHashedBytes = 1024
+
+// ValueTerm returns the term for a variable with a value, which is JSON text. Different values may share a term.
+func ValueTerm(name string, value []byte) Term {
+	hash := xxhash.Sum64String(name)*3 + xxhash.Sum64(value[:min(len(value), maxHashedBytes)]) + uint64(len(value))
+	return NewTerm(Value, 0, uint64(max(1, uint32(hash))))
+}
+
+// NewTerm returns a term. The definition of a Timer or a Value is zero.
 func NewTerm(kind Kind, definition, value uint64) Term {
 	return Term(uint64(kind)<<kindShift | definition<<definitionShift | value)
 }
@@ -41,7 +58,7 @@ func (t Term) Definition() uint64 { return uint64(uint32(t >> definitionShift)) 
 
 // Value returns the term's value.
 func (t Term) Value() uint64 {
-	if t.Kind() == Timer {
+	if !t.Kind().hasDefinition() {
 		return uint64(t) & (1<<kindShift - 1)
 	}
 	return uint64(t) & (1<<definitionShift - 1)
@@ -97,8 +114,9 @@ func (e Entry) Terms() iter.Seq2[Term, int64] {
 		rest.take()
 		for definition := rest.take(); len(rest) > 0; {
 			n := rest.take()
-			term := NewTerm(Timer, 0, n>>kindBits)
-			if kind := Kind(n & (1<<kindBits - 1)); kind != Timer {
+			kind := Kind(n & (1<<kindBits - 1))
+			term := NewTerm(kind, 0, n>>kindBits)
+			if kind.hasDefinition() {
 				term = NewTerm(kind, definition, n>>kindBits)
 			}
 			if !yield(term, int64(rest.take())) {

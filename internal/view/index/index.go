@@ -17,7 +17,7 @@ import (
 )
 
 // Format is the version of the rows.
-const Format = 1
+const Format = 2
 
 const table = store.Local | store.Ordered | 1
 
@@ -25,7 +25,7 @@ const table = store.Local | store.Ordered | 1
 // sorts after every key on the disk, which keeps compactions cheap.
 const (
 	rowCount  = 1 // term → instances, times
-	rowBitmap = 2 // term, number → a bit for each of pagesPerBitmap pages
+	rowBitmap = 2 // term, number → a bit for each of pagesPerBitmap pages; see storedBitmap
 	rowPage   = 3 // number → entries
 )
 
@@ -78,6 +78,11 @@ func (x *Index) Counts(from, to Term) (counts []Count) {
 	return counts
 }
 
+// Count returns the count of one term.
+func (x *Index) Count(term Term) Count {
+	return decodeCount(term, x.rows.Get(x.key(rowCount, uint64(term))))
+}
+
 // Page returns a page, which is valid until the index changes.
 func (x *Index) Page(number uint64) Page { return Page{number, x.rows.Get(x.key(rowPage, number))} }
 
@@ -121,13 +126,21 @@ func (s PageRange) Split(fromEnd bool) (part, rest PageRange) {
 	return PageRange{s.First, at}, PageRange{at, s.End}
 }
 
+// storedBitmap decodes a bitmap's row. That lacks the zero bytes at both ends, and begins with the number of
+// those in front. So the bitmap of a value that one instance has takes two or three bytes.
+func storedBitmap(row []byte) (offset int, stored []byte) {
+	skipped, size := binary.Uvarint(row)
+	return int(skipped), row[size:]
+}
+
 // PagesWith returns, in order, the pages of a part that have any of the terms.
 func (x *Index) PagesWith(terms []Term, part PageRange) (numbers []uint64) {
 	var union [pagesPerBitmap / 8]byte
 	bitmap := part.First / pagesPerBitmap
 	for _, term := range terms {
-		for at, b := range x.rows.Get(x.key(rowBitmap, uint64(term), bitmap)) {
-			union[at] |= b
+		offset, stored := storedBitmap(x.rows.Get(x.key(rowBitmap, uint64(term), bitmap)))
+		for at, b := range stored {
+			union[offset+at] |= b
 		}
 	}
 	for at, b := range union {

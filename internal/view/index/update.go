@@ -69,7 +69,10 @@ func (x *Index) rewrite(old Page, updates []Update) {
 
 	page := Page{old.Number, x.data}
 	for _, delta := range x.page.counts {
-		x.batch.add(delta)
+		// Values are only searched, never counted, which saves a row for each.
+		if delta.Term.Kind() != Value {
+			x.batch.add(delta)
+		}
 		// Timer terms are only counted, never searched, so they need no bitmap.
 		if gained := delta.Instances > 0; delta.Term.Kind() != Timer && (gained || delta.Instances < 0 && !page.has(delta.Term)) {
 			x.mark(delta.Term, page.Number, gained)
@@ -90,17 +93,27 @@ func (x *Index) replace(old Entry, u Update) {
 	}
 }
 
-// mark sets or clears a page's bit. A bitmap is stored without the zeros at its end.
+// mark sets or clears a page's bit.
 func (x *Index) mark(term Term, page uint64, set bool) {
 	var bitmap [pagesPerBitmap / 8]byte
 	key := x.key(rowBitmap, uint64(term), page/pagesPerBitmap)
-	copy(bitmap[:], x.rows.Get(key))
+	offset, stored := storedBitmap(x.rows.Get(key))
+	copy(bitmap[offset:], stored)
 	at := page % pagesPerBitmap / 8
 	bit := byte(1) << (page % 8)
 	if (bitmap[at]&bit != 0) != set {
 		bitmap[at] ^= bit
-		x.store(key, bytes.TrimRight(bitmap[:], "\x00"))
+		x.store(key, encodeBitmap(bitmap[:]))
 	}
+}
+
+// encodeBitmap returns what storedBitmap decodes, or nothing if no bit is set.
+func encodeBitmap(bitmap []byte) []byte {
+	rest := bytes.TrimLeft(bitmap, "\x00")
+	if len(rest) == 0 {
+		return nil
+	}
+	return append(binary.AppendUvarint(nil, uint64(len(bitmap)-len(rest))), bytes.TrimRight(rest, "\x00")...)
 }
 
 func (x *Index) count(delta Count) {

@@ -32,7 +32,7 @@ func AsksWhereEndedInstancesWere(s *api.Search) bool {
 	}
 	filter := NewFilter(s.Conditions)
 	excludesActive := slices.ContainsFunc(filter, func(c Condition) bool {
-		return c.Field == api.FieldState && c.Texts(api.State_ACTIVE.String()) == Fails
+		return c.Field == api.FieldState && c.Texts(api.State_ACTIVE.String()) == Fails && c.Texts(api.State_SUSPENDED.String()) == Fails
 	})
 	return excludesActive && slices.ContainsFunc(filter, func(c Condition) bool {
 		return (c.Field == api.FieldElementID || c.Field == api.FieldErrorMessage) && !c.Negative()

@@ -59,6 +59,7 @@ func MergeCounts(all, part *api.Counts) {
 func addDefinition(to, d *api.DefinitionCount) {
 	to.Active = to.Active + d.Active
 	to.WithIncident = to.WithIncident + d.WithIncident
+	to.Suspended = to.Suspended + d.Suspended
 	to.Completed = to.Completed + d.Completed
 	to.Terminated = to.Terminated + d.Terminated
 	to.Elements = merge(to.Elements, d.Elements, func(e *api.ElementCount) string { return e.ElementId }, func(to, e *api.ElementCount) {

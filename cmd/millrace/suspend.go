@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+)
+
+func init() {
+	root.AddCommand(
+		suspensionCommand("suspend", "suspension", "Suspended", "Stop an instance, or a whole process, until it is resumed"),
+		suspensionCommand("resume", "resumption", "Resumed", "Let a suspended instance or process go on"))
+}
+
+// suspensionFlags holds the flags of `millrace suspend` or `millrace resume`, and the words in which they differ.
+type suspensionFlags struct {
+	route, outcome string
+
+	process                string
+	version                int
+	withoutInstances, wait bool
+}
+
+func suspensionCommand(name, route, outcome, summary string) *cobra.Command {
+	f := &suspensionFlags{route: route, outcome: outcome}
+	cmd := remoteWriteCommand(&cobra.Command{Use: name + " (INSTANCE | --process ID)", Short: summary, Args: cobra.MaximumNArgs(1)}, f.run)
+	cmd.Flags().StringVar(&f.process, "process", "", "the id of a process, in place of one instance")
+	cmd.Flags().IntVar(&f.version, "process-version", 0, "only this version of the process")
+	cmd.Flags().BoolVar(&f.withoutInstances, "without-instances", false, "leave the instances that the process has as they are")
+	cmd.Flags().BoolVar(&f.wait, "wait", false, "wait until all instances of the process have been changed")
+	return cmd
+}
+
+func (f *suspensionFlags) run(ctx context.Context, r *remote, args []string) error {
+	if (len(args) == 0) == (f.process == "") {
+		return errors.New("give either the key of an instance or --process")
+	}
+	if f.process != "" {
+		return f.changeProcess(ctx, r)
+	}
+	key, err := instanceKeyArg(args[0])
+	if err != nil {
+		return err
+	}
+	if err := r.post(ctx, fmt.Sprintf("/v2/process-instances/%d/%s", key, f.route), nil, nil); err != nil {
+		return err
+	}
+	return r.report(map[string]any{"processInstanceKey": key}, func(w io.Writer) { fmt.Fprintf(w, "%s instance %d\n", f.outcome, key) })
+}
+
+func (f *suspensionFlags) changeProcess(ctx context.Context, r *remote) error {
+	body := map[string]any{"processDefinitionId": f.process, "processDefinitionVersion": f.version, "includeProcessInstances": !f.withoutInstances}
+	var changed rest.ProcessSuspension
+	if err := r.post(ctx, "/v2/process-definitions/"+f.route, body, &changed); err != nil {
+		return err
+	}
+	if f.wait && changed.BatchOperationKey != 0 {
+		return r.awaitBatch(ctx, rest.Key(changed.BatchOperationKey))
+	}
+	return r.report(changed, func(w io.Writer) {
+		for _, d := range changed.ProcessDefinitions {
+			fmt.Fprintf(w, "%s %s version %d\n", f.outcome, f.process, d.ProcessDefinitionVersion)
+		}
+		if changed.BatchOperationKey != 0 {
+			fmt.Fprintf(w, "Its instances follow in the background. To watch that, run `millrace batch show %d`\n", changed.BatchOperationKey)
+		}
+	})
+}

@@ -1,0 +1,27 @@
+package rest
+
+import "github.com/millrace-io/millrace/internal/schema/api"
+
+func getAuditLog(c *call) *api.Request {
+	return &api.Request{Op: &api.Request_GetAuditLog{GetAuditLog: &api.GetAuditLog{BeforeVersion: c.query("before")}}}
+}
+
+// An AuditLog is a page of the changes to what is deployed, newest first.
+type AuditLog struct {
+	Entries []AuditEntry `json:"entries" doc:"For the next page, send the last version as before. An empty page is the last."`
+}
+
+// An AuditEntry says who changed what is deployed, and when.
+type AuditEntry struct {
+	Version  uint64       `json:"version" doc:"The version of the catalog that the change made."`
+	Time     Time         `json:"time"`
+	Actor    NullableText `json:"actor" doc:"Null if the node asked for no credentials, or acted by itself."`
+	Action   string       `json:"action" doc:"DEPLOY, DELETE, SUSPEND, RESUME, CREATE_INDEX, DROP_INDEX or BACKUP."`
+	Subjects []string     `json:"subjects" doc:"What it was done to, in words."`
+}
+
+func auditLogOf(resp *api.Response) AuditLog {
+	return AuditLog{list(resp.GetAuditLog().GetEntries(), func(e *api.AuditEntry) AuditEntry {
+		return AuditEntry{e.Version, timeOf(e.Time), NullableText(e.Actor), e.Action, append([]string{}, e.Subjects...)}
+	})}
+}

@@ -1,0 +1,64 @@
+package process
+
+import "github.com/millrace-io/millrace/internal/schema/api"
+
+// A suspended instance enters no further element, and the host neither fires its timers nor hands out its jobs.
+//
+// Whatever arrives meanwhile is still recorded, and ends the wait that it was meant for. A sender cannot know
+// of the suspension, and is owed a place in the journal. The token then stays on its sequence flow, just as
+// in a step that was cut short, and the timer of that pause takes it on once the instance is resumed.
+
+// Suspend suspends an active instance, or resumes a suspended one. Its step has only that event, so it
+// neither opens nor closes a wait.
+func (r *Runner) Suspend(inst *Instance, c Cause, req *api.Suspend) ([]byte, *Refusal) {
+	switch {
+	case inst.State != api.State_ACTIVE:
+		return nil, inst.hasEnded()
+	case req.Resume && !inst.Suspended():
+		return nil, refuse(api.Code_INVALID_STATE, "instance %d is not suspended", inst.Key)
+	case !req.Resume && inst.Suspended():
+		return nil, refuse(api.Code_INVALID_STATE, "instance %d is suspended already", inst.Key)
+	}
+	kind := instanceSuspended
+	if req.Resume {
+		kind = instanceResumed
+	}
+	r.begin(inst, &c)
+	r.emitAbout(&inst.root, &event{kind: kind})
+	return r.finishWithoutRunning(), nil
+}
+
+// Suspended reports whether the instance is suspended, or was when it ended.
+func (inst *Instance) Suspended() bool { return inst.suspendedAt != 0 }
+
+// ResumedAt returns when the instance was last resumed, or zero.
+func (inst *Instance) ResumedAt() int64 { return inst.resumedAt }
+
+// ShownState returns the state that readers see, in which a suspended instance does not count as active.
+func (inst *Instance) ShownState() api.State {
+	if inst.State == api.State_ACTIVE && inst.Suspended() {
+		return api.State_SUSPENDED
+	}
+	return inst.State
+}
+
+// suspendIfNew suspends an instance of a suspended definition in its first step.
+func (r *Runner) suspendIfNew() {
+	if r.closings.before == 0 && r.host.StartsSuspended(r.inst) {
+		r.emitAbout(&r.inst.root, &event{kind: instanceStartedSuspended})
+	}
+}
+
+func (inst *Instance) applySuspension(e *event, now int64) bool {
+	resumes := e.kind == instanceResumed
+	if resumes != inst.Suspended() {
+		return false
+	}
+	if resumes {
+		inst.suspendedAt = 0
+		inst.resumedAt = now
+	} else {
+		inst.suspendedAt = max(now, 1)
+	}
+	return true
+}

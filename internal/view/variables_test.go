@@ -1,0 +1,82 @@
+package view
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// setIndex declares or drops the index of the variable size in the process order, as of a version of the catalog.
+func (f *fixture) setIndex(version uint64, declared bool) {
+	settings := &record.ProcessSettings{Version: version}
+	if declared {
+		settings.Indexes = []*record.VariableIndex{{ProcessId: "order", Variable: "size", Since: version}}
+	}
+	f.must(&record.Command{StartEvents: &record.StartEvents{CatalogVersion: version, ProcessSettings: settings}})
+}
+
+func (f *fixture) setVariables(scope uint64, variables string) {
+	f.must(f.command(&api.Request{Op: &api.Request_SetVariables{SetVariables: &api.SetVariables{ScopeKey: scope, Variables: []byte(variables), Local: true}}}))
+}
+
+// findBySize returns the instances of a process that have a size, and the estimated cost of finding them.
+func (f *fixture) findBySize(process, value string) ([]uint64, time.Duration) {
+	f.Follow()
+	size := is(api.FieldVariables, value)
+	size.Variable = "size"
+	s := f.Search(&api.Search{Conditions: []*api.Condition{size, is(api.FieldProcessID, process)}, Limit: 10})
+	for !s.Step() {
+	}
+	return instancesOf(s.Found().Items), s.totalCost
+}
+
+func TestAnOperatorsIndexCoversTheInstancesThatExist(t *testing.T) {
+	f := newFixture(t)
+	var started []uint64
+	for n := range 2000 {
+		started = append(started, f.start(order, fmt.Sprint("S-", n), fmt.Sprintf(`{"size":%d}`, n)))
+	}
+	found, scanning := f.findBySize("order", "1234")
+	require.Equal(t, started[1234:1235], found)
+
+	f.setIndex(1, true)
+	found, _ = f.findBySize("order", "1234")
+	require.Equal(t, started[1234:1235], found, "while the index is being built")
+
+	f.settle()
+	f.reopen()
+	found, lookingUp := f.findBySize("order", "1234")
+	require.Equal(t, started[1234:1235], found)
+	require.Less(t, lookingUp, scanning/100)
+}
+
+func TestAModelsIndexFindsTheValuesOfEveryScope(t *testing.T) {
+	f := newFixture(t)
+	const crate = 3
+	model := bpmntest.Sketch("crate", "pack: serviceTask; job pack; each size =sizes\nstart -> pack -> end")
+	property := `<extensionElements><z:properties><z:property name="millrace:index" value="colour, size"/></z:properties></extensionElements>`
+	f.deploy(crate, "crate", bytes.Replace(model, []byte(`isExecutable="true">`), []byte(`isExecutable="true">`+property), 1))
+	for n := range 1000 {
+		f.start(crate, fmt.Sprint("S-", n), `{"sizes":[1]}`)
+	}
+	narrow := f.start(crate, "narrow", `{"sizes":[5,6]}`)
+	wide := f.start(crate, "wide", `{"sizes":[6`+string(bytes.Repeat([]byte(",7"), maxEagerBreadth))+`]}`)
+
+	found, cost := f.findBySize("crate", "6")
+	require.Equal(t, []uint64{narrow, wide}, found)
+	require.Less(t, cost, 100*costOfFold)
+
+	f.complete(f.jobs(narrow)[1])
+	f.setVariables(narrow, `{"size":"large"}`)
+	found, _ = f.findBySize("crate", "6")
+	require.Equal(t, []uint64{wide}, found)
+	found, _ = f.findBySize("crate", `"large"`)
+	require.Equal(t, []uint64{narrow}, found)
+}
