@@ -41,5 +41,13 @@ func (r *Response) InstanceOfFailure() uint64 {
 	return 0
 }
 
+// Name returns the event's name, or "" for a job that is not a listener's.
+func (e ListenerEvent) Name() string {
+	if e == ListenerEvent_UNSPECIFIED {
+		return ""
+	}
+	return e.String()
+}
+
 // Ended reports whether an instance in this state will change no more.
 func (s State) Ended() bool { return s == State_COMPLETED || s == State_TERMINATED }

@@ -111,6 +111,68 @@ func (Code) EnumDescriptor() ([]byte, []int) {
 	return file_millrace_v1_api_proto_rawDescGZIP(), []int{0}
 }
 
+// ListenerEvent is what a listener's job was created for.
+type ListenerEvent int32
+
+const (
+	ListenerEvent_UNSPECIFIED ListenerEvent = 0
+	ListenerEvent_START       ListenerEvent = 1
+	ListenerEvent_END         ListenerEvent = 2
+	ListenerEvent_CREATING    ListenerEvent = 3
+	ListenerEvent_ASSIGNING   ListenerEvent = 4
+	ListenerEvent_UPDATING    ListenerEvent = 5
+	ListenerEvent_COMPLETING  ListenerEvent = 6
+)
+
+// Enum value maps for ListenerEvent.
+var (
+	ListenerEvent_name = map[int32]string{
+		0: "UNSPECIFIED",
+		1: "START",
+		2: "END",
+		3: "CREATING",
+		4: "ASSIGNING",
+		5: "UPDATING",
+		6: "COMPLETING",
+	}
+	ListenerEvent_value = map[string]int32{
+		"UNSPECIFIED": 0,
+		"START":       1,
+		"END":         2,
+		"CREATING":    3,
+		"ASSIGNING":   4,
+		"UPDATING":    5,
+		"COMPLETING":  6,
+	}
+)
+
+func (x ListenerEvent) Enum() *ListenerEvent {
+	p := new(ListenerEvent)
+	*p = x
+	return p
+}
+
+func (x ListenerEvent) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ListenerEvent) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_v1_api_proto_enumTypes[1].Descriptor()
+}
+
+func (ListenerEvent) Type() protoreflect.EnumType {
+	return &file_millrace_v1_api_proto_enumTypes[1]
+}
+
+func (x ListenerEvent) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ListenerEvent.Descriptor instead.
+func (ListenerEvent) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{1}
+}
+
 type State int32
 
 const (
@@ -148,11 +210,11 @@ func (x State) String() string {
 }
 
 func (State) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[1].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[2].Descriptor()
 }
 
 func (State) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[1]
+	return &file_millrace_v1_api_proto_enumTypes[2]
 }
 
 func (x State) Number() protoreflect.EnumNumber {
@@ -161,7 +223,7 @@ func (x State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use State.Descriptor instead.
 func (State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{1}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{2}
 }
 
 // What the key is a key of.
@@ -206,11 +268,11 @@ func (x GetResource_Kind) String() string {
 }
 
 func (GetResource_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[2].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[3].Descriptor()
 }
 
 func (GetResource_Kind) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[2]
+	return &file_millrace_v1_api_proto_enumTypes[3]
 }
 
 func (x GetResource_Kind) Number() protoreflect.EnumNumber {
@@ -219,7 +281,59 @@ func (x GetResource_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetResource_Kind.Descriptor instead.
 func (GetResource_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51, 0}
+}
+
+type Job_Kind int32
+
+const (
+	Job_BPMN_ELEMENT       Job_Kind = 0
+	Job_EXECUTION_LISTENER Job_Kind = 1
+	Job_TASK_LISTENER      Job_Kind = 2
+	Job_AD_HOC_SUB_PROCESS Job_Kind = 3
+)
+
+// Enum value maps for Job_Kind.
+var (
+	Job_Kind_name = map[int32]string{
+		0: "BPMN_ELEMENT",
+		1: "EXECUTION_LISTENER",
+		2: "TASK_LISTENER",
+		3: "AD_HOC_SUB_PROCESS",
+	}
+	Job_Kind_value = map[string]int32{
+		"BPMN_ELEMENT":       0,
+		"EXECUTION_LISTENER": 1,
+		"TASK_LISTENER":      2,
+		"AD_HOC_SUB_PROCESS": 3,
+	}
+)
+
+func (x Job_Kind) Enum() *Job_Kind {
+	p := new(Job_Kind)
+	*p = x
+	return p
+}
+
+func (x Job_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Job_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_millrace_v1_api_proto_enumTypes[4].Descriptor()
+}
+
+func (Job_Kind) Type() protoreflect.EnumType {
+	return &file_millrace_v1_api_proto_enumTypes[4]
+}
+
+func (x Job_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Job_Kind.Descriptor instead.
+func (Job_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59, 0}
 }
 
 type UserTask_State int32
@@ -228,6 +342,11 @@ const (
 	UserTask_CREATED   UserTask_State = 0
 	UserTask_COMPLETED UserTask_State = 1
 	UserTask_CANCELED  UserTask_State = 2
+	// In these four, the task waits for its listeners.
+	UserTask_CREATING   UserTask_State = 3
+	UserTask_ASSIGNING  UserTask_State = 4
+	UserTask_UPDATING   UserTask_State = 5
+	UserTask_COMPLETING UserTask_State = 6
 )
 
 // Enum value maps for UserTask_State.
@@ -236,11 +355,19 @@ var (
 		0: "CREATED",
 		1: "COMPLETED",
 		2: "CANCELED",
+		3: "CREATING",
+		4: "ASSIGNING",
+		5: "UPDATING",
+		6: "COMPLETING",
 	}
 	UserTask_State_value = map[string]int32{
-		"CREATED":   0,
-		"COMPLETED": 1,
-		"CANCELED":  2,
+		"CREATED":    0,
+		"COMPLETED":  1,
+		"CANCELED":   2,
+		"CREATING":   3,
+		"ASSIGNING":  4,
+		"UPDATING":   5,
+		"COMPLETING": 6,
 	}
 )
 
@@ -255,11 +382,11 @@ func (x UserTask_State) String() string {
 }
 
 func (UserTask_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[3].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[5].Descriptor()
 }
 
 func (UserTask_State) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[3]
+	return &file_millrace_v1_api_proto_enumTypes[5]
 }
 
 func (x UserTask_State) Number() protoreflect.EnumNumber {
@@ -268,7 +395,7 @@ func (x UserTask_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UserTask_State.Descriptor instead.
 func (UserTask_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61, 0}
 }
 
 type MessageStatus_State int32
@@ -304,11 +431,11 @@ func (x MessageStatus_State) String() string {
 }
 
 func (MessageStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[4].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[6].Descriptor()
 }
 
 func (MessageStatus_State) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[4]
+	return &file_millrace_v1_api_proto_enumTypes[6]
 }
 
 func (x MessageStatus_State) Number() protoreflect.EnumNumber {
@@ -317,7 +444,7 @@ func (x MessageStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MessageStatus_State.Descriptor instead.
 func (MessageStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73, 0}
 }
 
 // These are Camunda's names.
@@ -369,11 +496,11 @@ func (x BatchPlan_Type) String() string {
 }
 
 func (BatchPlan_Type) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[5].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[7].Descriptor()
 }
 
 func (BatchPlan_Type) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[5]
+	return &file_millrace_v1_api_proto_enumTypes[7]
 }
 
 func (x BatchPlan_Type) Number() protoreflect.EnumNumber {
@@ -382,7 +509,7 @@ func (x BatchPlan_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchPlan_Type.Descriptor instead.
 func (BatchPlan_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{93, 0}
 }
 
 type Batch_State int32
@@ -429,11 +556,11 @@ func (x Batch_State) String() string {
 }
 
 func (Batch_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_millrace_v1_api_proto_enumTypes[6].Descriptor()
+	return file_millrace_v1_api_proto_enumTypes[8].Descriptor()
 }
 
 func (Batch_State) Type() protoreflect.EnumType {
-	return &file_millrace_v1_api_proto_enumTypes[6]
+	return &file_millrace_v1_api_proto_enumTypes[8]
 }
 
 func (x Batch_State) Number() protoreflect.EnumNumber {
@@ -442,7 +569,7 @@ func (x Batch_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Batch_State.Descriptor instead.
 func (Batch_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{97, 0}
 }
 
 type RequestBatch struct {
@@ -579,6 +706,7 @@ type Request struct {
 	//	*Request_UpdateUserTask
 	//	*Request_GetUserTask
 	//	*Request_DeleteResource
+	//	*Request_ActivateAdHoc
 	//	*Request_Deploy
 	//	*Request_GetInstance
 	//	*Request_GetJournal
@@ -886,6 +1014,15 @@ func (x *Request) GetDeleteResource() *DeleteResource {
 	return nil
 }
 
+func (x *Request) GetActivateAdHoc() *ActivateAdHoc {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ActivateAdHoc); ok {
+			return x.ActivateAdHoc
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetDeploy() *Deploy {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Deploy); ok {
@@ -1175,6 +1312,10 @@ type Request_DeleteResource struct {
 	DeleteResource *DeleteResource `protobuf:"bytes,36,opt,name=delete_resource,json=deleteResource,proto3,oneof"`
 }
 
+type Request_ActivateAdHoc struct {
+	ActivateAdHoc *ActivateAdHoc `protobuf:"bytes,37,opt,name=activate_ad_hoc,json=activateAdHoc,proto3,oneof"`
+}
+
 type Request_Deploy struct {
 	Deploy *Deploy `protobuf:"bytes,16,opt,name=deploy,proto3,oneof"`
 }
@@ -1306,6 +1447,8 @@ func (*Request_UpdateUserTask) isRequest_Op() {}
 func (*Request_GetUserTask) isRequest_Op() {}
 
 func (*Request_DeleteResource) isRequest_Op() {}
+
+func (*Request_ActivateAdHoc) isRequest_Op() {}
 
 func (*Request_Deploy) isRequest_Op() {}
 
@@ -2210,9 +2353,13 @@ func (x *ActivateJobs) GetFetchVariables() []string {
 }
 
 type CompleteJob struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	JobKey        uint64                 `protobuf:"varint,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
-	Variables     []byte                 `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	JobKey    uint64                 `protobuf:"varint,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
+	Variables []byte                 `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	// Only for the job of a task listener.
+	Verdict *TaskVerdict `protobuf:"bytes,3,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// Only for the job of an ad-hoc subprocess.
+	AdHoc         *AdHocInstruction `protobuf:"bytes,4,opt,name=ad_hoc,json=adHoc,proto3" json:"ad_hoc,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2261,6 +2408,262 @@ func (x *CompleteJob) GetVariables() []byte {
 	return nil
 }
 
+func (x *CompleteJob) GetVerdict() *TaskVerdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
+func (x *CompleteJob) GetAdHoc() *AdHocInstruction {
+	if x != nil {
+		return x.AdHoc
+	}
+	return nil
+}
+
+// TaskVerdict is a task listener's answer to a change of its user task.
+type TaskVerdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Drops the change, with all corrections to it.
+	Denied       bool   `protobuf:"varint,1,opt,name=denied,proto3" json:"denied,omitempty"`
+	DeniedReason string `protobuf:"bytes,2,opt,name=denied_reason,json=deniedReason,proto3" json:"denied_reason,omitempty"`
+	// Corrects the assignee. Empty means nobody.
+	Assignee *string `protobuf:"bytes,3,opt,name=assignee,proto3,oneof" json:"assignee,omitempty"`
+	// Corrects the other attributes. Its key and its action are not used.
+	Corrections   *UpdateUserTask `protobuf:"bytes,4,opt,name=corrections,proto3" json:"corrections,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskVerdict) Reset() {
+	*x = TaskVerdict{}
+	mi := &file_millrace_v1_api_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskVerdict) ProtoMessage() {}
+
+func (x *TaskVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskVerdict.ProtoReflect.Descriptor instead.
+func (*TaskVerdict) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *TaskVerdict) GetDenied() bool {
+	if x != nil {
+		return x.Denied
+	}
+	return false
+}
+
+func (x *TaskVerdict) GetDeniedReason() string {
+	if x != nil {
+		return x.DeniedReason
+	}
+	return ""
+}
+
+func (x *TaskVerdict) GetAssignee() string {
+	if x != nil && x.Assignee != nil {
+		return *x.Assignee
+	}
+	return ""
+}
+
+func (x *TaskVerdict) GetCorrections() *UpdateUserTask {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
+}
+
+// ActivateAdHoc activates elements inside an ad-hoc subprocess.
+type ActivateAdHoc struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key of the subprocess's element instance.
+	SubprocessKey uint64            `protobuf:"varint,1,opt,name=subprocess_key,json=subprocessKey,proto3" json:"subprocess_key,omitempty"`
+	Instruction   *AdHocInstruction `protobuf:"bytes,2,opt,name=instruction,proto3" json:"instruction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivateAdHoc) Reset() {
+	*x = ActivateAdHoc{}
+	mi := &file_millrace_v1_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivateAdHoc) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivateAdHoc) ProtoMessage() {}
+
+func (x *ActivateAdHoc) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivateAdHoc.ProtoReflect.Descriptor instead.
+func (*ActivateAdHoc) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ActivateAdHoc) GetSubprocessKey() uint64 {
+	if x != nil {
+		return x.SubprocessKey
+	}
+	return 0
+}
+
+func (x *ActivateAdHoc) GetInstruction() *AdHocInstruction {
+	if x != nil {
+		return x.Instruction
+	}
+	return nil
+}
+
+// AdHocInstruction says what an ad-hoc subprocess does next.
+type AdHocInstruction struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Activate []*AdHocActivation     `protobuf:"bytes,1,rep,name=activate,proto3" json:"activate,omitempty"`
+	// Completes the subprocess once nothing is active in it. It excludes activations.
+	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	// First terminates all that is active in the subprocess.
+	CancelRemaining bool `protobuf:"varint,3,opt,name=cancel_remaining,json=cancelRemaining,proto3" json:"cancel_remaining,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AdHocInstruction) Reset() {
+	*x = AdHocInstruction{}
+	mi := &file_millrace_v1_api_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdHocInstruction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdHocInstruction) ProtoMessage() {}
+
+func (x *AdHocInstruction) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdHocInstruction.ProtoReflect.Descriptor instead.
+func (*AdHocInstruction) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AdHocInstruction) GetActivate() []*AdHocActivation {
+	if x != nil {
+		return x.Activate
+	}
+	return nil
+}
+
+func (x *AdHocInstruction) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *AdHocInstruction) GetCancelRemaining() bool {
+	if x != nil {
+		return x.CancelRemaining
+	}
+	return false
+}
+
+type AdHocActivation struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ElementId string                 `protobuf:"bytes,1,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
+	// These are local to the path that begins at the element.
+	Variables     []byte `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdHocActivation) Reset() {
+	*x = AdHocActivation{}
+	mi := &file_millrace_v1_api_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdHocActivation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdHocActivation) ProtoMessage() {}
+
+func (x *AdHocActivation) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdHocActivation.ProtoReflect.Descriptor instead.
+func (*AdHocActivation) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AdHocActivation) GetElementId() string {
+	if x != nil {
+		return x.ElementId
+	}
+	return ""
+}
+
+func (x *AdHocActivation) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
 type FailJob struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	JobKey uint64                 `protobuf:"varint,1,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
@@ -2275,7 +2678,7 @@ type FailJob struct {
 
 func (x *FailJob) Reset() {
 	*x = FailJob{}
-	mi := &file_millrace_v1_api_proto_msgTypes[12]
+	mi := &file_millrace_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2690,7 @@ func (x *FailJob) String() string {
 func (*FailJob) ProtoMessage() {}
 
 func (x *FailJob) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[12]
+	mi := &file_millrace_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2703,7 @@ func (x *FailJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailJob.ProtoReflect.Descriptor instead.
 func (*FailJob) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FailJob) GetJobKey() uint64 {
@@ -2350,7 +2753,7 @@ type ThrowError struct {
 
 func (x *ThrowError) Reset() {
 	*x = ThrowError{}
-	mi := &file_millrace_v1_api_proto_msgTypes[13]
+	mi := &file_millrace_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2765,7 @@ func (x *ThrowError) String() string {
 func (*ThrowError) ProtoMessage() {}
 
 func (x *ThrowError) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[13]
+	mi := &file_millrace_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2778,7 @@ func (x *ThrowError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThrowError.ProtoReflect.Descriptor instead.
 func (*ThrowError) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ThrowError) GetJobKey() uint64 {
@@ -2420,7 +2823,7 @@ type UpdateJob struct {
 
 func (x *UpdateJob) Reset() {
 	*x = UpdateJob{}
-	mi := &file_millrace_v1_api_proto_msgTypes[14]
+	mi := &file_millrace_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2835,7 @@ func (x *UpdateJob) String() string {
 func (*UpdateJob) ProtoMessage() {}
 
 func (x *UpdateJob) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[14]
+	mi := &file_millrace_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2848,7 @@ func (x *UpdateJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateJob.ProtoReflect.Descriptor instead.
 func (*UpdateJob) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateJob) GetJobKey() uint64 {
@@ -2478,7 +2881,7 @@ type ResolveIncident struct {
 
 func (x *ResolveIncident) Reset() {
 	*x = ResolveIncident{}
-	mi := &file_millrace_v1_api_proto_msgTypes[15]
+	mi := &file_millrace_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2893,7 @@ func (x *ResolveIncident) String() string {
 func (*ResolveIncident) ProtoMessage() {}
 
 func (x *ResolveIncident) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[15]
+	mi := &file_millrace_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2906,7 @@ func (x *ResolveIncident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveIncident.ProtoReflect.Descriptor instead.
 func (*ResolveIncident) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResolveIncident) GetIncidentKey() uint64 {
@@ -2525,7 +2928,7 @@ type SetVariables struct {
 
 func (x *SetVariables) Reset() {
 	*x = SetVariables{}
-	mi := &file_millrace_v1_api_proto_msgTypes[16]
+	mi := &file_millrace_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2940,7 @@ func (x *SetVariables) String() string {
 func (*SetVariables) ProtoMessage() {}
 
 func (x *SetVariables) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[16]
+	mi := &file_millrace_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2953,7 @@ func (x *SetVariables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVariables.ProtoReflect.Descriptor instead.
 func (*SetVariables) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetVariables) GetScopeKey() uint64 {
@@ -2586,7 +2989,7 @@ type Modify struct {
 
 func (x *Modify) Reset() {
 	*x = Modify{}
-	mi := &file_millrace_v1_api_proto_msgTypes[17]
+	mi := &file_millrace_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +3001,7 @@ func (x *Modify) String() string {
 func (*Modify) ProtoMessage() {}
 
 func (x *Modify) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[17]
+	mi := &file_millrace_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +3014,7 @@ func (x *Modify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Modify.ProtoReflect.Descriptor instead.
 func (*Modify) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Modify) GetInstanceKey() uint64 {
@@ -2647,7 +3050,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_millrace_v1_api_proto_msgTypes[18]
+	mi := &file_millrace_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +3062,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[18]
+	mi := &file_millrace_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +3075,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Activation) GetElementId() string {
@@ -2707,7 +3110,7 @@ type ScopedVariables struct {
 
 func (x *ScopedVariables) Reset() {
 	*x = ScopedVariables{}
-	mi := &file_millrace_v1_api_proto_msgTypes[19]
+	mi := &file_millrace_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +3122,7 @@ func (x *ScopedVariables) String() string {
 func (*ScopedVariables) ProtoMessage() {}
 
 func (x *ScopedVariables) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[19]
+	mi := &file_millrace_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +3135,7 @@ func (x *ScopedVariables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopedVariables.ProtoReflect.Descriptor instead.
 func (*ScopedVariables) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScopedVariables) GetScopeId() string {
@@ -2760,7 +3163,7 @@ type Termination struct {
 
 func (x *Termination) Reset() {
 	*x = Termination{}
-	mi := &file_millrace_v1_api_proto_msgTypes[20]
+	mi := &file_millrace_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +3175,7 @@ func (x *Termination) String() string {
 func (*Termination) ProtoMessage() {}
 
 func (x *Termination) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[20]
+	mi := &file_millrace_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +3188,7 @@ func (x *Termination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Termination.ProtoReflect.Descriptor instead.
 func (*Termination) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Termination) GetElementInstanceKey() uint64 {
@@ -2814,7 +3217,7 @@ type Migrate struct {
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_millrace_v1_api_proto_msgTypes[21]
+	mi := &file_millrace_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +3229,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[21]
+	mi := &file_millrace_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +3242,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Migrate) GetInstanceKey() uint64 {
@@ -2873,7 +3276,7 @@ type ElementMapping struct {
 
 func (x *ElementMapping) Reset() {
 	*x = ElementMapping{}
-	mi := &file_millrace_v1_api_proto_msgTypes[22]
+	mi := &file_millrace_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +3288,7 @@ func (x *ElementMapping) String() string {
 func (*ElementMapping) ProtoMessage() {}
 
 func (x *ElementMapping) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[22]
+	mi := &file_millrace_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +3301,7 @@ func (x *ElementMapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElementMapping.ProtoReflect.Descriptor instead.
 func (*ElementMapping) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ElementMapping) GetSourceId() string {
@@ -2916,16 +3319,18 @@ func (x *ElementMapping) GetTargetId() string {
 }
 
 type CompleteUserTask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UserTaskKey   uint64                 `protobuf:"varint,1,opt,name=user_task_key,json=userTaskKey,proto3" json:"user_task_key,omitempty"`
-	Variables     []byte                 `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	UserTaskKey uint64                 `protobuf:"varint,1,opt,name=user_task_key,json=userTaskKey,proto3" json:"user_task_key,omitempty"`
+	Variables   []byte                 `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	// A word of the client's choice, which the task's listeners are shown.
+	Action        string `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompleteUserTask) Reset() {
 	*x = CompleteUserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[23]
+	mi := &file_millrace_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3342,7 @@ func (x *CompleteUserTask) String() string {
 func (*CompleteUserTask) ProtoMessage() {}
 
 func (x *CompleteUserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[23]
+	mi := &file_millrace_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3355,7 @@ func (x *CompleteUserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUserTask.ProtoReflect.Descriptor instead.
 func (*CompleteUserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CompleteUserTask) GetUserTaskKey() uint64 {
@@ -2967,6 +3372,13 @@ func (x *CompleteUserTask) GetVariables() []byte {
 	return nil
 }
 
+func (x *CompleteUserTask) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
 type AssignUserTask struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	UserTaskKey uint64                 `protobuf:"varint,1,opt,name=user_task_key,json=userTaskKey,proto3" json:"user_task_key,omitempty"`
@@ -2974,13 +3386,15 @@ type AssignUserTask struct {
 	Assignee string `protobuf:"bytes,2,opt,name=assignee,proto3" json:"assignee,omitempty"`
 	// Refuses the request if the task has an assignee.
 	OnlyIfUnassigned bool `protobuf:"varint,3,opt,name=only_if_unassigned,json=onlyIfUnassigned,proto3" json:"only_if_unassigned,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in CompleteUserTask.
+	Action        string `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AssignUserTask) Reset() {
 	*x = AssignUserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[24]
+	mi := &file_millrace_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3406,7 @@ func (x *AssignUserTask) String() string {
 func (*AssignUserTask) ProtoMessage() {}
 
 func (x *AssignUserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[24]
+	mi := &file_millrace_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3419,7 @@ func (x *AssignUserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignUserTask.ProtoReflect.Descriptor instead.
 func (*AssignUserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AssignUserTask) GetUserTaskKey() uint64 {
@@ -3029,6 +3443,13 @@ func (x *AssignUserTask) GetOnlyIfUnassigned() bool {
 	return false
 }
 
+func (x *AssignUserTask) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
 // UpdateUserTask changes what is set, and leaves the rest.
 type UpdateUserTask struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -3036,16 +3457,18 @@ type UpdateUserTask struct {
 	CandidateUsers  *Names                 `protobuf:"bytes,2,opt,name=candidate_users,json=candidateUsers,proto3" json:"candidate_users,omitempty"`
 	CandidateGroups *Names                 `protobuf:"bytes,3,opt,name=candidate_groups,json=candidateGroups,proto3" json:"candidate_groups,omitempty"`
 	// RFC 3339, or empty to remove the date.
-	DueDate       *string `protobuf:"bytes,4,opt,name=due_date,json=dueDate,proto3,oneof" json:"due_date,omitempty"`
-	FollowUpDate  *string `protobuf:"bytes,5,opt,name=follow_up_date,json=followUpDate,proto3,oneof" json:"follow_up_date,omitempty"`
-	Priority      *int32  `protobuf:"varint,6,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	DueDate      *string `protobuf:"bytes,4,opt,name=due_date,json=dueDate,proto3,oneof" json:"due_date,omitempty"`
+	FollowUpDate *string `protobuf:"bytes,5,opt,name=follow_up_date,json=followUpDate,proto3,oneof" json:"follow_up_date,omitempty"`
+	Priority     *int32  `protobuf:"varint,6,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	// As in CompleteUserTask.
+	Action        string `protobuf:"bytes,7,opt,name=action,proto3" json:"action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateUserTask) Reset() {
 	*x = UpdateUserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[25]
+	mi := &file_millrace_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3480,7 @@ func (x *UpdateUserTask) String() string {
 func (*UpdateUserTask) ProtoMessage() {}
 
 func (x *UpdateUserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[25]
+	mi := &file_millrace_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3493,7 @@ func (x *UpdateUserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateUserTask.ProtoReflect.Descriptor instead.
 func (*UpdateUserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UpdateUserTask) GetUserTaskKey() uint64 {
@@ -3115,6 +3538,13 @@ func (x *UpdateUserTask) GetPriority() int32 {
 	return 0
 }
 
+func (x *UpdateUserTask) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
 type Names struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -3124,7 +3554,7 @@ type Names struct {
 
 func (x *Names) Reset() {
 	*x = Names{}
-	mi := &file_millrace_v1_api_proto_msgTypes[26]
+	mi := &file_millrace_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3566,7 @@ func (x *Names) String() string {
 func (*Names) ProtoMessage() {}
 
 func (x *Names) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[26]
+	mi := &file_millrace_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3579,7 @@ func (x *Names) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Names.ProtoReflect.Descriptor instead.
 func (*Names) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Names) GetNames() []string {
@@ -3168,7 +3598,7 @@ type GetUserTask struct {
 
 func (x *GetUserTask) Reset() {
 	*x = GetUserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[27]
+	mi := &file_millrace_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3610,7 @@ func (x *GetUserTask) String() string {
 func (*GetUserTask) ProtoMessage() {}
 
 func (x *GetUserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[27]
+	mi := &file_millrace_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3623,7 @@ func (x *GetUserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUserTask.ProtoReflect.Descriptor instead.
 func (*GetUserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetUserTask) GetUserTaskKey() uint64 {
@@ -3213,7 +3643,7 @@ type DeleteResource struct {
 
 func (x *DeleteResource) Reset() {
 	*x = DeleteResource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[28]
+	mi := &file_millrace_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3655,7 @@ func (x *DeleteResource) String() string {
 func (*DeleteResource) ProtoMessage() {}
 
 func (x *DeleteResource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[28]
+	mi := &file_millrace_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3668,7 @@ func (x *DeleteResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResource.ProtoReflect.Descriptor instead.
 func (*DeleteResource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeleteResource) GetResourceKey() uint64 {
@@ -3257,7 +3687,7 @@ type Deploy struct {
 
 func (x *Deploy) Reset() {
 	*x = Deploy{}
-	mi := &file_millrace_v1_api_proto_msgTypes[29]
+	mi := &file_millrace_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3699,7 @@ func (x *Deploy) String() string {
 func (*Deploy) ProtoMessage() {}
 
 func (x *Deploy) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[29]
+	mi := &file_millrace_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3712,7 @@ func (x *Deploy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deploy.ProtoReflect.Descriptor instead.
 func (*Deploy) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Deploy) GetResources() []*Resource {
@@ -3302,7 +3732,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[30]
+	mi := &file_millrace_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3744,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[30]
+	mi := &file_millrace_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3757,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Resource) GetName() string {
@@ -3355,7 +3785,7 @@ type GetView struct {
 
 func (x *GetView) Reset() {
 	*x = GetView{}
-	mi := &file_millrace_v1_api_proto_msgTypes[31]
+	mi := &file_millrace_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3797,7 @@ func (x *GetView) String() string {
 func (*GetView) ProtoMessage() {}
 
 func (x *GetView) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[31]
+	mi := &file_millrace_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3810,7 @@ func (x *GetView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetView.ProtoReflect.Descriptor instead.
 func (*GetView) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetView) GetInstanceKey() uint64 {
@@ -3410,7 +3840,7 @@ type GetInstance struct {
 
 func (x *GetInstance) Reset() {
 	*x = GetInstance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[32]
+	mi := &file_millrace_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3852,7 @@ func (x *GetInstance) String() string {
 func (*GetInstance) ProtoMessage() {}
 
 func (x *GetInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[32]
+	mi := &file_millrace_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3865,7 @@ func (x *GetInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInstance.ProtoReflect.Descriptor instead.
 func (*GetInstance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetInstance) GetInstanceKey() uint64 {
@@ -3472,7 +3902,7 @@ type GetJournal struct {
 
 func (x *GetJournal) Reset() {
 	*x = GetJournal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[33]
+	mi := &file_millrace_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3914,7 @@ func (x *GetJournal) String() string {
 func (*GetJournal) ProtoMessage() {}
 
 func (x *GetJournal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[33]
+	mi := &file_millrace_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3927,7 @@ func (x *GetJournal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJournal.ProtoReflect.Descriptor instead.
 func (*GetJournal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetJournal) GetInstanceKey() uint64 {
@@ -3530,7 +3960,7 @@ type GetMessage struct {
 
 func (x *GetMessage) Reset() {
 	*x = GetMessage{}
-	mi := &file_millrace_v1_api_proto_msgTypes[34]
+	mi := &file_millrace_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3972,7 @@ func (x *GetMessage) String() string {
 func (*GetMessage) ProtoMessage() {}
 
 func (x *GetMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[34]
+	mi := &file_millrace_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3985,7 @@ func (x *GetMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMessage.ProtoReflect.Descriptor instead.
 func (*GetMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetMessage) GetMessageKey() uint64 {
@@ -3574,7 +4004,7 @@ type GetSignal struct {
 
 func (x *GetSignal) Reset() {
 	*x = GetSignal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[35]
+	mi := &file_millrace_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +4016,7 @@ func (x *GetSignal) String() string {
 func (*GetSignal) ProtoMessage() {}
 
 func (x *GetSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[35]
+	mi := &file_millrace_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +4029,7 @@ func (x *GetSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSignal.ProtoReflect.Descriptor instead.
 func (*GetSignal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetSignal) GetSignalKey() uint64 {
@@ -3619,7 +4049,7 @@ type ListInstances struct {
 
 func (x *ListInstances) Reset() {
 	*x = ListInstances{}
-	mi := &file_millrace_v1_api_proto_msgTypes[36]
+	mi := &file_millrace_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +4061,7 @@ func (x *ListInstances) String() string {
 func (*ListInstances) ProtoMessage() {}
 
 func (x *ListInstances) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[36]
+	mi := &file_millrace_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +4074,7 @@ func (x *ListInstances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInstances.ProtoReflect.Descriptor instead.
 func (*ListInstances) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListInstances) GetShard() uint64 {
@@ -3669,7 +4099,7 @@ type GetCluster struct {
 
 func (x *GetCluster) Reset() {
 	*x = GetCluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[37]
+	mi := &file_millrace_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +4111,7 @@ func (x *GetCluster) String() string {
 func (*GetCluster) ProtoMessage() {}
 
 func (x *GetCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[37]
+	mi := &file_millrace_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +4124,7 @@ func (x *GetCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCluster.ProtoReflect.Descriptor instead.
 func (*GetCluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 type BeginBackup struct {
@@ -3705,7 +4135,7 @@ type BeginBackup struct {
 
 func (x *BeginBackup) Reset() {
 	*x = BeginBackup{}
-	mi := &file_millrace_v1_api_proto_msgTypes[38]
+	mi := &file_millrace_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +4147,7 @@ func (x *BeginBackup) String() string {
 func (*BeginBackup) ProtoMessage() {}
 
 func (x *BeginBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[38]
+	mi := &file_millrace_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3730,7 +4160,7 @@ func (x *BeginBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBackup.ProtoReflect.Descriptor instead.
 func (*BeginBackup) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 type GetBackup struct {
@@ -3742,7 +4172,7 @@ type GetBackup struct {
 
 func (x *GetBackup) Reset() {
 	*x = GetBackup{}
-	mi := &file_millrace_v1_api_proto_msgTypes[39]
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +4184,7 @@ func (x *GetBackup) String() string {
 func (*GetBackup) ProtoMessage() {}
 
 func (x *GetBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[39]
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +4197,7 @@ func (x *GetBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackup.ProtoReflect.Descriptor instead.
 func (*GetBackup) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetBackup) GetId() uint64 {
@@ -3792,7 +4222,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_millrace_v1_api_proto_msgTypes[40]
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3804,7 +4234,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[40]
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3817,7 +4247,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Backup) GetId() uint64 {
@@ -3869,7 +4299,7 @@ type Definition struct {
 
 func (x *Definition) Reset() {
 	*x = Definition{}
-	mi := &file_millrace_v1_api_proto_msgTypes[41]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +4311,7 @@ func (x *Definition) String() string {
 func (*Definition) ProtoMessage() {}
 
 func (x *Definition) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[41]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +4324,7 @@ func (x *Definition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Definition.ProtoReflect.Descriptor instead.
 func (*Definition) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Definition) GetKey() uint64 {
@@ -3944,7 +4374,7 @@ type StartForm struct {
 
 func (x *StartForm) Reset() {
 	*x = StartForm{}
-	mi := &file_millrace_v1_api_proto_msgTypes[42]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4386,7 @@ func (x *StartForm) String() string {
 func (*StartForm) ProtoMessage() {}
 
 func (x *StartForm) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[42]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4399,7 @@ func (x *StartForm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartForm.ProtoReflect.Descriptor instead.
 func (*StartForm) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StartForm) GetId() string {
@@ -4012,7 +4442,7 @@ type Deployment struct {
 
 func (x *Deployment) Reset() {
 	*x = Deployment{}
-	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4454,7 @@ func (x *Deployment) String() string {
 func (*Deployment) ProtoMessage() {}
 
 func (x *Deployment) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4467,7 @@ func (x *Deployment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployment.ProtoReflect.Descriptor instead.
 func (*Deployment) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Deployment) GetKey() uint64 {
@@ -4110,7 +4540,7 @@ type Requirements struct {
 
 func (x *Requirements) Reset() {
 	*x = Requirements{}
-	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4122,7 +4552,7 @@ func (x *Requirements) String() string {
 func (*Requirements) ProtoMessage() {}
 
 func (x *Requirements) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4135,7 +4565,7 @@ func (x *Requirements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requirements.ProtoReflect.Descriptor instead.
 func (*Requirements) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Requirements) GetKey() uint64 {
@@ -4189,7 +4619,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[45]
+	mi := &file_millrace_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4201,7 +4631,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[45]
+	mi := &file_millrace_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4214,7 +4644,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Decision) GetKey() uint64 {
@@ -4280,7 +4710,7 @@ type Form struct {
 
 func (x *Form) Reset() {
 	*x = Form{}
-	mi := &file_millrace_v1_api_proto_msgTypes[46]
+	mi := &file_millrace_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4722,7 @@ func (x *Form) String() string {
 func (*Form) ProtoMessage() {}
 
 func (x *Form) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[46]
+	mi := &file_millrace_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4735,7 @@ func (x *Form) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Form.ProtoReflect.Descriptor instead.
 func (*Form) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Form) GetKey() uint64 {
@@ -4354,7 +4784,7 @@ type GetResource struct {
 
 func (x *GetResource) Reset() {
 	*x = GetResource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[47]
+	mi := &file_millrace_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4366,7 +4796,7 @@ func (x *GetResource) String() string {
 func (*GetResource) ProtoMessage() {}
 
 func (x *GetResource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[47]
+	mi := &file_millrace_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4379,7 +4809,7 @@ func (x *GetResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResource.ProtoReflect.Descriptor instead.
 func (*GetResource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetResource) GetKey() uint64 {
@@ -4407,7 +4837,7 @@ type StoredResource struct {
 
 func (x *StoredResource) Reset() {
 	*x = StoredResource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[48]
+	mi := &file_millrace_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4419,7 +4849,7 @@ func (x *StoredResource) String() string {
 func (*StoredResource) ProtoMessage() {}
 
 func (x *StoredResource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[48]
+	mi := &file_millrace_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4432,7 +4862,7 @@ func (x *StoredResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredResource.ProtoReflect.Descriptor instead.
 func (*StoredResource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StoredResource) GetContent() []byte {
@@ -4462,7 +4892,7 @@ type EvaluateDecision struct {
 
 func (x *EvaluateDecision) Reset() {
 	*x = EvaluateDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[49]
+	mi := &file_millrace_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4474,7 +4904,7 @@ func (x *EvaluateDecision) String() string {
 func (*EvaluateDecision) ProtoMessage() {}
 
 func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[49]
+	mi := &file_millrace_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4487,7 +4917,7 @@ func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluateDecision.ProtoReflect.Descriptor instead.
 func (*EvaluateDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *EvaluateDecision) GetDecisionId() string {
@@ -4527,7 +4957,7 @@ type Evaluation struct {
 
 func (x *Evaluation) Reset() {
 	*x = Evaluation{}
-	mi := &file_millrace_v1_api_proto_msgTypes[50]
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4539,7 +4969,7 @@ func (x *Evaluation) String() string {
 func (*Evaluation) ProtoMessage() {}
 
 func (x *Evaluation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[50]
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4552,7 +4982,7 @@ func (x *Evaluation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evaluation.ProtoReflect.Descriptor instead.
 func (*Evaluation) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Evaluation) GetDecision() *Decision {
@@ -4604,7 +5034,7 @@ type EvaluatedDecision struct {
 
 func (x *EvaluatedDecision) Reset() {
 	*x = EvaluatedDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[51]
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4616,7 +5046,7 @@ func (x *EvaluatedDecision) String() string {
 func (*EvaluatedDecision) ProtoMessage() {}
 
 func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[51]
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4629,7 +5059,7 @@ func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedDecision.ProtoReflect.Descriptor instead.
 func (*EvaluatedDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *EvaluatedDecision) GetDecision() *Decision {
@@ -4679,7 +5109,7 @@ type EvaluatedValue struct {
 
 func (x *EvaluatedValue) Reset() {
 	*x = EvaluatedValue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[52]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4691,7 +5121,7 @@ func (x *EvaluatedValue) String() string {
 func (*EvaluatedValue) ProtoMessage() {}
 
 func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[52]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4704,7 +5134,7 @@ func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedValue.ProtoReflect.Descriptor instead.
 func (*EvaluatedValue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EvaluatedValue) GetId() string {
@@ -4740,7 +5170,7 @@ type MatchedRule struct {
 
 func (x *MatchedRule) Reset() {
 	*x = MatchedRule{}
-	mi := &file_millrace_v1_api_proto_msgTypes[53]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4752,7 +5182,7 @@ func (x *MatchedRule) String() string {
 func (*MatchedRule) ProtoMessage() {}
 
 func (x *MatchedRule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[53]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4765,7 +5195,7 @@ func (x *MatchedRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchedRule.ProtoReflect.Descriptor instead.
 func (*MatchedRule) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *MatchedRule) GetId() string {
@@ -4798,7 +5228,7 @@ type Jobs struct {
 
 func (x *Jobs) Reset() {
 	*x = Jobs{}
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4810,7 +5240,7 @@ func (x *Jobs) String() string {
 func (*Jobs) ProtoMessage() {}
 
 func (x *Jobs) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4823,7 +5253,7 @@ func (x *Jobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jobs.ProtoReflect.Descriptor instead.
 func (*Jobs) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Jobs) GetJobs() []*Job {
@@ -4842,19 +5272,23 @@ type Job struct {
 	ElementId          string                 `protobuf:"bytes,5,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
 	ElementInstanceKey uint64                 `protobuf:"varint,6,opt,name=element_instance_key,json=elementInstanceKey,proto3" json:"element_instance_key,omitempty"`
 	// A JSON object of strings.
-	CustomHeaders []byte `protobuf:"bytes,7,opt,name=custom_headers,json=customHeaders,proto3" json:"custom_headers,omitempty"`
-	Worker        string `protobuf:"bytes,8,opt,name=worker,proto3" json:"worker,omitempty"`
-	Retries       int32  `protobuf:"varint,9,opt,name=retries,proto3" json:"retries,omitempty"`
-	Deadline      int64  `protobuf:"varint,10,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	Variables     []byte `protobuf:"bytes,11,opt,name=variables,proto3" json:"variables,omitempty"`
-	BusinessId    string `protobuf:"bytes,12,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
+	CustomHeaders []byte        `protobuf:"bytes,7,opt,name=custom_headers,json=customHeaders,proto3" json:"custom_headers,omitempty"`
+	Worker        string        `protobuf:"bytes,8,opt,name=worker,proto3" json:"worker,omitempty"`
+	Retries       int32         `protobuf:"varint,9,opt,name=retries,proto3" json:"retries,omitempty"`
+	Deadline      int64         `protobuf:"varint,10,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Variables     []byte        `protobuf:"bytes,11,opt,name=variables,proto3" json:"variables,omitempty"`
+	BusinessId    string        `protobuf:"bytes,12,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
+	Kind          Job_Kind      `protobuf:"varint,13,opt,name=kind,proto3,enum=millrace.v1.Job_Kind" json:"kind,omitempty"`
+	ListenerEvent ListenerEvent `protobuf:"varint,14,opt,name=listener_event,json=listenerEvent,proto3,enum=millrace.v1.ListenerEvent" json:"listener_event,omitempty"`
+	// Set for a task listener.
+	TaskChange    *TaskChange `protobuf:"bytes,15,opt,name=task_change,json=taskChange,proto3" json:"task_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4866,7 +5300,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4879,7 +5313,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Job) GetKey() uint64 {
@@ -4966,6 +5400,90 @@ func (x *Job) GetBusinessId() string {
 	return ""
 }
 
+func (x *Job) GetKind() Job_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Job_BPMN_ELEMENT
+}
+
+func (x *Job) GetListenerEvent() ListenerEvent {
+	if x != nil {
+		return x.ListenerEvent
+	}
+	return ListenerEvent_UNSPECIFIED
+}
+
+func (x *Job) GetTaskChange() *TaskChange {
+	if x != nil {
+		return x.TaskChange
+	}
+	return nil
+}
+
+// TaskChange is a change of a user task that waits for the task's listeners.
+type TaskChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The task as it will be, with the corrections so far.
+	Task   *UserTask `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	Action string    `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
+	// Camunda's names of the attributes that differ from the task's present ones. It is not stored.
+	ChangedAttributes []string `protobuf:"bytes,3,rep,name=changed_attributes,json=changedAttributes,proto3" json:"changed_attributes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *TaskChange) Reset() {
+	*x = TaskChange{}
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskChange) ProtoMessage() {}
+
+func (x *TaskChange) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskChange.ProtoReflect.Descriptor instead.
+func (*TaskChange) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *TaskChange) GetTask() *UserTask {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
+func (x *TaskChange) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *TaskChange) GetChangedAttributes() []string {
+	if x != nil {
+		return x.ChangedAttributes
+	}
+	return nil
+}
+
 type UserTask struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Key                uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -4995,13 +5513,15 @@ type UserTask struct {
 	CustomHeaders []byte `protobuf:"bytes,16,opt,name=custom_headers,json=customHeaders,proto3" json:"custom_headers,omitempty"`
 	CreatedAt     int64  `protobuf:"varint,17,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	EndedAt       int64  `protobuf:"varint,18,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	// Set while the task waits for its listeners.
+	Change        *TaskChange `protobuf:"bytes,19,opt,name=change,proto3" json:"change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UserTask) Reset() {
 	*x = UserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5013,7 +5533,7 @@ func (x *UserTask) String() string {
 func (*UserTask) ProtoMessage() {}
 
 func (x *UserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5026,7 +5546,7 @@ func (x *UserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserTask.ProtoReflect.Descriptor instead.
 func (*UserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *UserTask) GetKey() uint64 {
@@ -5169,6 +5689,13 @@ func (x *UserTask) GetEndedAt() int64 {
 	return 0
 }
 
+func (x *UserTask) GetChange() *TaskChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
 type View struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	InstanceKey    uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
@@ -5190,7 +5717,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5202,7 +5729,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5215,7 +5742,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *View) GetInstanceKey() uint64 {
@@ -5310,7 +5837,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5322,7 +5849,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5335,7 +5862,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Found) GetItems() []*Item {
@@ -5398,7 +5925,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5410,7 +5937,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5423,7 +5950,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Item) GetPlace() *Place {
@@ -5516,7 +6043,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5528,7 +6055,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5541,7 +6068,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Counts) GetDefinitions() []*DefinitionCount {
@@ -5582,7 +6109,7 @@ type DefinitionCount struct {
 
 func (x *DefinitionCount) Reset() {
 	*x = DefinitionCount{}
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5594,7 +6121,7 @@ func (x *DefinitionCount) String() string {
 func (*DefinitionCount) ProtoMessage() {}
 
 func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5607,7 +6134,7 @@ func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DefinitionCount.ProtoReflect.Descriptor instead.
 func (*DefinitionCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *DefinitionCount) GetDefinition() *Definition {
@@ -5674,7 +6201,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5686,7 +6213,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5699,7 +6226,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Feed) GetSteps() []*FeedStep {
@@ -5750,7 +6277,7 @@ type FeedStep struct {
 
 func (x *FeedStep) Reset() {
 	*x = FeedStep{}
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5762,7 +6289,7 @@ func (x *FeedStep) String() string {
 func (*FeedStep) ProtoMessage() {}
 
 func (x *FeedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5775,7 +6302,7 @@ func (x *FeedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStep.ProtoReflect.Descriptor instead.
 func (*FeedStep) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *FeedStep) GetInstanceKey() uint64 {
@@ -5819,7 +6346,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5831,7 +6358,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5844,7 +6371,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Instance) GetSummary() *View {
@@ -5878,7 +6405,7 @@ func (x *Instance) GetElements() []*ElementCount {
 // Wait is something that must happen before an instance can move on.
 type Wait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT or INCIDENT.
+	// JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT, DECISION, CONDITION or INCIDENT.
 	Kind               string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	ElementId          string `protobuf:"bytes,2,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
 	ElementInstanceKey uint64 `protobuf:"varint,3,opt,name=element_instance_key,json=elementInstanceKey,proto3" json:"element_instance_key,omitempty"`
@@ -5897,7 +6424,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5909,7 +6436,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5922,7 +6449,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Wait) GetKind() string {
@@ -6006,7 +6533,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6018,7 +6545,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6031,7 +6558,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Journal) GetEvents() []*Event {
@@ -6064,6 +6591,8 @@ type Event struct {
 	CorrelationKey string `protobuf:"bytes,10,opt,name=correlation_key,json=correlationKey,proto3" json:"correlation_key,omitempty"`
 	Retries        int32  `protobuf:"varint,11,opt,name=retries,proto3" json:"retries,omitempty"`
 	ErrorMessage   string `protobuf:"bytes,12,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	// Set where a job is created for a listener.
+	ListenerEvent ListenerEvent `protobuf:"varint,50,opt,name=listener_event,json=listenerEvent,proto3,enum=millrace.v1.ListenerEvent" json:"listener_event,omitempty"`
 	// Set where the variables went to an element's own scope, not the instance's.
 	Local bool `protobuf:"varint,13,opt,name=local,proto3" json:"local,omitempty"`
 	// On the events of a user task: the task as it is afterwards, without its definition.
@@ -6076,7 +6605,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6088,7 +6617,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6101,7 +6630,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -6188,6 +6717,13 @@ func (x *Event) GetErrorMessage() string {
 	return ""
 }
 
+func (x *Event) GetListenerEvent() ListenerEvent {
+	if x != nil {
+		return x.ListenerEvent
+	}
+	return ListenerEvent_UNSPECIFIED
+}
+
 func (x *Event) GetLocal() bool {
 	if x != nil {
 		return x.Local
@@ -6227,7 +6763,7 @@ type MessageStatus struct {
 
 func (x *MessageStatus) Reset() {
 	*x = MessageStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6239,7 +6775,7 @@ func (x *MessageStatus) String() string {
 func (*MessageStatus) ProtoMessage() {}
 
 func (x *MessageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6252,7 +6788,7 @@ func (x *MessageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageStatus.ProtoReflect.Descriptor instead.
 func (*MessageStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *MessageStatus) GetKey() uint64 {
@@ -6321,7 +6857,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6333,7 +6869,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6346,7 +6882,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Delivery) GetProcessId() string {
@@ -6379,7 +6915,7 @@ type SignalStatus struct {
 
 func (x *SignalStatus) Reset() {
 	*x = SignalStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6391,7 +6927,7 @@ func (x *SignalStatus) String() string {
 func (*SignalStatus) ProtoMessage() {}
 
 func (x *SignalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6404,7 +6940,7 @@ func (x *SignalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalStatus.ProtoReflect.Descriptor instead.
 func (*SignalStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *SignalStatus) GetKey() uint64 {
@@ -6465,7 +7001,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6477,7 +7013,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6490,7 +7026,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Keys) GetKeys() []uint64 {
@@ -6512,7 +7048,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6524,7 +7060,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6537,7 +7073,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Drain) GetNode() uint64 {
@@ -6578,7 +7114,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6590,7 +7126,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6603,7 +7139,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Cluster) GetId() string {
@@ -6695,7 +7231,7 @@ type JobQueue struct {
 
 func (x *JobQueue) Reset() {
 	*x = JobQueue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6707,7 +7243,7 @@ func (x *JobQueue) String() string {
 func (*JobQueue) ProtoMessage() {}
 
 func (x *JobQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6720,7 +7256,7 @@ func (x *JobQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobQueue.ProtoReflect.Descriptor instead.
 func (*JobQueue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *JobQueue) GetType() string {
@@ -6778,7 +7314,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6790,7 +7326,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6803,7 +7339,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Move) GetFrom() *Shard {
@@ -6855,7 +7391,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6867,7 +7403,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6880,7 +7416,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Node) GetId() uint64 {
@@ -6992,7 +7528,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7004,7 +7540,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7017,7 +7553,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Activity) GetUptime() int64 {
@@ -7085,7 +7621,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7097,7 +7633,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7110,7 +7646,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -7168,7 +7704,7 @@ type MoveTimer struct {
 
 func (x *MoveTimer) Reset() {
 	*x = MoveTimer{}
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7180,7 +7716,7 @@ func (x *MoveTimer) String() string {
 func (*MoveTimer) ProtoMessage() {}
 
 func (x *MoveTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7193,7 +7729,7 @@ func (x *MoveTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTimer.ProtoReflect.Descriptor instead.
 func (*MoveTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *MoveTimer) GetInstanceKey() uint64 {
@@ -7228,7 +7764,7 @@ type Suspend struct {
 
 func (x *Suspend) Reset() {
 	*x = Suspend{}
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7240,7 +7776,7 @@ func (x *Suspend) String() string {
 func (*Suspend) ProtoMessage() {}
 
 func (x *Suspend) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7253,7 +7789,7 @@ func (x *Suspend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspend.ProtoReflect.Descriptor instead.
 func (*Suspend) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Suspend) GetInstanceKey() uint64 {
@@ -7286,7 +7822,7 @@ type SuspendProcess struct {
 
 func (x *SuspendProcess) Reset() {
 	*x = SuspendProcess{}
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7298,7 +7834,7 @@ func (x *SuspendProcess) String() string {
 func (*SuspendProcess) ProtoMessage() {}
 
 func (x *SuspendProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7311,7 +7847,7 @@ func (x *SuspendProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendProcess.ProtoReflect.Descriptor instead.
 func (*SuspendProcess) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *SuspendProcess) GetProcessId() string {
@@ -7362,7 +7898,7 @@ type IndexVariable struct {
 
 func (x *IndexVariable) Reset() {
 	*x = IndexVariable{}
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7374,7 +7910,7 @@ func (x *IndexVariable) String() string {
 func (*IndexVariable) ProtoMessage() {}
 
 func (x *IndexVariable) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7387,7 +7923,7 @@ func (x *IndexVariable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexVariable.ProtoReflect.Descriptor instead.
 func (*IndexVariable) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *IndexVariable) GetProcessId() string {
@@ -7423,7 +7959,7 @@ type DefinitionStatus struct {
 
 func (x *DefinitionStatus) Reset() {
 	*x = DefinitionStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7435,7 +7971,7 @@ func (x *DefinitionStatus) String() string {
 func (*DefinitionStatus) ProtoMessage() {}
 
 func (x *DefinitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7448,7 +7984,7 @@ func (x *DefinitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DefinitionStatus.ProtoReflect.Descriptor instead.
 func (*DefinitionStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *DefinitionStatus) GetSuspended() bool {
@@ -7476,7 +8012,7 @@ type GetAuditLog struct {
 
 func (x *GetAuditLog) Reset() {
 	*x = GetAuditLog{}
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7488,7 +8024,7 @@ func (x *GetAuditLog) String() string {
 func (*GetAuditLog) ProtoMessage() {}
 
 func (x *GetAuditLog) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7501,7 +8037,7 @@ func (x *GetAuditLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditLog.ProtoReflect.Descriptor instead.
 func (*GetAuditLog) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *GetAuditLog) GetBeforeVersion() uint64 {
@@ -7521,7 +8057,7 @@ type AuditLog struct {
 
 func (x *AuditLog) Reset() {
 	*x = AuditLog{}
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7533,7 +8069,7 @@ func (x *AuditLog) String() string {
 func (*AuditLog) ProtoMessage() {}
 
 func (x *AuditLog) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7546,7 +8082,7 @@ func (x *AuditLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditLog.ProtoReflect.Descriptor instead.
 func (*AuditLog) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *AuditLog) GetEntries() []*AuditEntry {
@@ -7572,7 +8108,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7584,7 +8120,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7597,7 +8133,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *AuditEntry) GetVersion() uint64 {
@@ -7645,7 +8181,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7657,7 +8193,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7670,7 +8206,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Erase) GetInstanceKey() uint64 {
@@ -7699,7 +8235,7 @@ type BatchPlan struct {
 
 func (x *BatchPlan) Reset() {
 	*x = BatchPlan{}
-	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	mi := &file_millrace_v1_api_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7711,7 +8247,7 @@ func (x *BatchPlan) String() string {
 func (*BatchPlan) ProtoMessage() {}
 
 func (x *BatchPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	mi := &file_millrace_v1_api_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7724,7 +8260,7 @@ func (x *BatchPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPlan.ProtoReflect.Descriptor instead.
 func (*BatchPlan) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *BatchPlan) GetType() BatchPlan_Type {
@@ -7774,7 +8310,7 @@ type SteerBatch struct {
 
 func (x *SteerBatch) Reset() {
 	*x = SteerBatch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	mi := &file_millrace_v1_api_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7786,7 +8322,7 @@ func (x *SteerBatch) String() string {
 func (*SteerBatch) ProtoMessage() {}
 
 func (x *SteerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	mi := &file_millrace_v1_api_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7799,7 +8335,7 @@ func (x *SteerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerBatch.ProtoReflect.Descriptor instead.
 func (*SteerBatch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{89}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *SteerBatch) GetBatchKey() uint64 {
@@ -7827,7 +8363,7 @@ type GetBatches struct {
 
 func (x *GetBatches) Reset() {
 	*x = GetBatches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	mi := &file_millrace_v1_api_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7839,7 +8375,7 @@ func (x *GetBatches) String() string {
 func (*GetBatches) ProtoMessage() {}
 
 func (x *GetBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	mi := &file_millrace_v1_api_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7852,7 +8388,7 @@ func (x *GetBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatches.ProtoReflect.Descriptor instead.
 func (*GetBatches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *GetBatches) GetBatchKey() uint64 {
@@ -7873,7 +8409,7 @@ type Batches struct {
 
 func (x *Batches) Reset() {
 	*x = Batches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	mi := &file_millrace_v1_api_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7885,7 +8421,7 @@ func (x *Batches) String() string {
 func (*Batches) ProtoMessage() {}
 
 func (x *Batches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	mi := &file_millrace_v1_api_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7898,7 +8434,7 @@ func (x *Batches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batches.ProtoReflect.Descriptor instead.
 func (*Batches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{91}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Batches) GetBatches() []*Batch {
@@ -7940,7 +8476,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[92]
+	mi := &file_millrace_v1_api_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7952,7 +8488,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[92]
+	mi := &file_millrace_v1_api_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7965,7 +8501,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Batch) GetKey() uint64 {
@@ -8066,7 +8602,7 @@ type BatchOrder struct {
 
 func (x *BatchOrder) Reset() {
 	*x = BatchOrder{}
-	mi := &file_millrace_v1_api_proto_msgTypes[93]
+	mi := &file_millrace_v1_api_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8078,7 +8614,7 @@ func (x *BatchOrder) String() string {
 func (*BatchOrder) ProtoMessage() {}
 
 func (x *BatchOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[93]
+	mi := &file_millrace_v1_api_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8091,7 +8627,7 @@ func (x *BatchOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchOrder.ProtoReflect.Descriptor instead.
 func (*BatchOrder) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{93}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *BatchOrder) GetId() uint64 {
@@ -8125,7 +8661,7 @@ type BatchFailure struct {
 
 func (x *BatchFailure) Reset() {
 	*x = BatchFailure{}
-	mi := &file_millrace_v1_api_proto_msgTypes[94]
+	mi := &file_millrace_v1_api_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8137,7 +8673,7 @@ func (x *BatchFailure) String() string {
 func (*BatchFailure) ProtoMessage() {}
 
 func (x *BatchFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[94]
+	mi := &file_millrace_v1_api_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8150,7 +8686,7 @@ func (x *BatchFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchFailure.ProtoReflect.Descriptor instead.
 func (*BatchFailure) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{94}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *BatchFailure) GetInstanceKey() uint64 {
@@ -8176,7 +8712,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"u\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\x12/\n" +
-	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xfa\x15\n" +
+	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xc0\x16\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -8209,7 +8745,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x10assign_user_task\x18! \x01(\v2\x1b.millrace.v1.AssignUserTaskH\x00R\x0eassignUserTask\x12G\n" +
 	"\x10update_user_task\x18\" \x01(\v2\x1b.millrace.v1.UpdateUserTaskH\x00R\x0eupdateUserTask\x12>\n" +
 	"\rget_user_task\x18# \x01(\v2\x18.millrace.v1.GetUserTaskH\x00R\vgetUserTask\x12F\n" +
-	"\x0fdelete_resource\x18$ \x01(\v2\x1b.millrace.v1.DeleteResourceH\x00R\x0edeleteResource\x12-\n" +
+	"\x0fdelete_resource\x18$ \x01(\v2\x1b.millrace.v1.DeleteResourceH\x00R\x0edeleteResource\x12D\n" +
+	"\x0factivate_ad_hoc\x18% \x01(\v2\x1a.millrace.v1.ActivateAdHocH\x00R\ractivateAdHoc\x12-\n" +
 	"\x06deploy\x18\x10 \x01(\v2\x13.millrace.v1.DeployH\x00R\x06deploy\x12=\n" +
 	"\fget_instance\x18\x11 \x01(\v2\x18.millrace.v1.GetInstanceH\x00R\vgetInstance\x12:\n" +
 	"\vget_journal\x18\x12 \x01(\v2\x17.millrace.v1.GetJournalH\x00R\n" +
@@ -8307,9 +8844,28 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\atimeout\x18\x03 \x01(\x03R\atimeout\x12\x19\n" +
 	"\bmax_jobs\x18\x04 \x01(\x05R\amaxJobs\x12'\n" +
 	"\x0frequest_timeout\x18\x05 \x01(\x03R\x0erequestTimeout\x12'\n" +
-	"\x0ffetch_variables\x18\x06 \x03(\tR\x0efetchVariables\"D\n" +
+	"\x0ffetch_variables\x18\x06 \x03(\tR\x0efetchVariables\"\xae\x01\n" +
 	"\vCompleteJob\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x1c\n" +
+	"\tvariables\x18\x02 \x01(\fR\tvariables\x122\n" +
+	"\averdict\x18\x03 \x01(\v2\x18.millrace.v1.TaskVerdictR\averdict\x124\n" +
+	"\x06ad_hoc\x18\x04 \x01(\v2\x1d.millrace.v1.AdHocInstructionR\x05adHoc\"\xb7\x01\n" +
+	"\vTaskVerdict\x12\x16\n" +
+	"\x06denied\x18\x01 \x01(\bR\x06denied\x12#\n" +
+	"\rdenied_reason\x18\x02 \x01(\tR\fdeniedReason\x12\x1f\n" +
+	"\bassignee\x18\x03 \x01(\tH\x00R\bassignee\x88\x01\x01\x12=\n" +
+	"\vcorrections\x18\x04 \x01(\v2\x1b.millrace.v1.UpdateUserTaskR\vcorrectionsB\v\n" +
+	"\t_assignee\"w\n" +
+	"\rActivateAdHoc\x12%\n" +
+	"\x0esubprocess_key\x18\x01 \x01(\x04R\rsubprocessKey\x12?\n" +
+	"\vinstruction\x18\x02 \x01(\v2\x1d.millrace.v1.AdHocInstructionR\vinstruction\"\x93\x01\n" +
+	"\x10AdHocInstruction\x128\n" +
+	"\bactivate\x18\x01 \x03(\v2\x1c.millrace.v1.AdHocActivationR\bactivate\x12\x1a\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12)\n" +
+	"\x10cancel_remaining\x18\x03 \x01(\bR\x0fcancelRemaining\"N\n" +
+	"\x0fAdHocActivation\x12\x1d\n" +
+	"\n" +
+	"element_id\x18\x01 \x01(\tR\telementId\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\"\xa5\x01\n" +
 	"\aFailJob\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x18\n" +
@@ -8359,21 +8915,24 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\bmappings\x18\x03 \x03(\v2\x1b.millrace.v1.ElementMappingR\bmappings\"J\n" +
 	"\x0eElementMapping\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12\x1b\n" +
-	"\ttarget_id\x18\x02 \x01(\tR\btargetId\"T\n" +
+	"\ttarget_id\x18\x02 \x01(\tR\btargetId\"l\n" +
 	"\x10CompleteUserTask\x12\"\n" +
 	"\ruser_task_key\x18\x01 \x01(\x04R\vuserTaskKey\x12\x1c\n" +
-	"\tvariables\x18\x02 \x01(\fR\tvariables\"~\n" +
+	"\tvariables\x18\x02 \x01(\fR\tvariables\x12\x16\n" +
+	"\x06action\x18\x03 \x01(\tR\x06action\"\x96\x01\n" +
 	"\x0eAssignUserTask\x12\"\n" +
 	"\ruser_task_key\x18\x01 \x01(\x04R\vuserTaskKey\x12\x1a\n" +
 	"\bassignee\x18\x02 \x01(\tR\bassignee\x12,\n" +
-	"\x12only_if_unassigned\x18\x03 \x01(\bR\x10onlyIfUnassigned\"\xc9\x02\n" +
+	"\x12only_if_unassigned\x18\x03 \x01(\bR\x10onlyIfUnassigned\x12\x16\n" +
+	"\x06action\x18\x04 \x01(\tR\x06action\"\xe1\x02\n" +
 	"\x0eUpdateUserTask\x12\"\n" +
 	"\ruser_task_key\x18\x01 \x01(\x04R\vuserTaskKey\x12;\n" +
 	"\x0fcandidate_users\x18\x02 \x01(\v2\x12.millrace.v1.NamesR\x0ecandidateUsers\x12=\n" +
 	"\x10candidate_groups\x18\x03 \x01(\v2\x12.millrace.v1.NamesR\x0fcandidateGroups\x12\x1e\n" +
 	"\bdue_date\x18\x04 \x01(\tH\x00R\adueDate\x88\x01\x01\x12)\n" +
 	"\x0efollow_up_date\x18\x05 \x01(\tH\x01R\ffollowUpDate\x88\x01\x01\x12\x1f\n" +
-	"\bpriority\x18\x06 \x01(\x05H\x02R\bpriority\x88\x01\x01B\v\n" +
+	"\bpriority\x18\x06 \x01(\x05H\x02R\bpriority\x88\x01\x01\x12\x16\n" +
+	"\x06action\x18\a \x01(\tR\x06actionB\v\n" +
 	"\t_due_dateB\x11\n" +
 	"\x0f_follow_up_dateB\v\n" +
 	"\t_priority\"\x1d\n" +
@@ -8510,7 +9069,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x05R\x05index\x125\n" +
 	"\aoutputs\x18\x03 \x03(\v2\x1b.millrace.v1.EvaluatedValueR\aoutputs\",\n" +
 	"\x04Jobs\x12$\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x10.millrace.v1.JobR\x04jobs\"\x8c\x03\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x10.millrace.v1.JobR\x04jobs\"\x91\x05\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12!\n" +
@@ -8528,7 +9087,21 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	" \x01(\x03R\bdeadline\x12\x1c\n" +
 	"\tvariables\x18\v \x01(\fR\tvariables\x12\x1f\n" +
 	"\vbusiness_id\x18\f \x01(\tR\n" +
-	"businessId\"\x8f\x06\n" +
+	"businessId\x12)\n" +
+	"\x04kind\x18\r \x01(\x0e2\x15.millrace.v1.Job.KindR\x04kind\x12A\n" +
+	"\x0elistener_event\x18\x0e \x01(\x0e2\x1a.millrace.v1.ListenerEventR\rlistenerEvent\x128\n" +
+	"\vtask_change\x18\x0f \x01(\v2\x17.millrace.v1.TaskChangeR\n" +
+	"taskChange\"[\n" +
+	"\x04Kind\x12\x10\n" +
+	"\fBPMN_ELEMENT\x10\x00\x12\x16\n" +
+	"\x12EXECUTION_LISTENER\x10\x01\x12\x11\n" +
+	"\rTASK_LISTENER\x10\x02\x12\x16\n" +
+	"\x12AD_HOC_SUB_PROCESS\x10\x03\"~\n" +
+	"\n" +
+	"TaskChange\x12)\n" +
+	"\x04task\x18\x01 \x01(\v2\x15.millrace.v1.UserTaskR\x04task\x12\x16\n" +
+	"\x06action\x18\x02 \x01(\tR\x06action\x12-\n" +
+	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\xfb\x06\n" +
 	"\bUserTask\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.millrace.v1.UserTask.StateR\x05state\x12!\n" +
@@ -8554,11 +9127,17 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x0ecustom_headers\x18\x10 \x01(\fR\rcustomHeaders\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x11 \x01(\x03R\tcreatedAt\x12\x19\n" +
-	"\bended_at\x18\x12 \x01(\x03R\aendedAt\"1\n" +
+	"\bended_at\x18\x12 \x01(\x03R\aendedAt\x12/\n" +
+	"\x06change\x18\x13 \x01(\v2\x17.millrace.v1.TaskChangeR\x06change\"l\n" +
 	"\x05State\x12\v\n" +
 	"\aCREATED\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\f\n" +
-	"\bCANCELED\x10\x02\"\xc6\x03\n" +
+	"\bCANCELED\x10\x02\x12\f\n" +
+	"\bCREATING\x10\x03\x12\r\n" +
+	"\tASSIGNING\x10\x04\x12\f\n" +
+	"\bUPDATING\x10\x05\x12\x0e\n" +
+	"\n" +
+	"COMPLETING\x10\x06\"\xc6\x03\n" +
 	"\x04View\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12'\n" +
 	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\x12(\n" +
@@ -8643,7 +9222,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	" \x01(\tR\ferrorMessage\"^\n" +
 	"\aJournal\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.millrace.v1.EventR\x06events\x12'\n" +
-	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\xab\x03\n" +
+	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\xee\x03\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x12\n" +
@@ -8659,7 +9238,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x0fcorrelation_key\x18\n" +
 	" \x01(\tR\x0ecorrelationKey\x12\x18\n" +
 	"\aretries\x18\v \x01(\x05R\aretries\x12#\n" +
-	"\rerror_message\x18\f \x01(\tR\ferrorMessage\x12\x14\n" +
+	"\rerror_message\x18\f \x01(\tR\ferrorMessage\x12A\n" +
+	"\x0elistener_event\x182 \x01(\x0e2\x1a.millrace.v1.ListenerEventR\rlistenerEvent\x12\x14\n" +
 	"\x05local\x18\r \x01(\bR\x05local\x122\n" +
 	"\tuser_task\x18\x1e \x01(\v2\x15.millrace.v1.UserTaskR\buserTask\x12\x15\n" +
 	"\x05actor\x18\xaa\x01 \x01(\tR\x05actor\"\xe1\x02\n" +
@@ -8858,7 +9438,16 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x12RESOURCE_EXHAUSTED\x10\b\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\t\x12\x13\n" +
 	"\x0fUNAUTHENTICATED\x10\x14\x12\x15\n" +
-	"\x11PERMISSION_DENIED\x10\x15*A\n" +
+	"\x11PERMISSION_DENIED\x10\x15*o\n" +
+	"\rListenerEvent\x12\x0f\n" +
+	"\vUNSPECIFIED\x10\x00\x12\t\n" +
+	"\x05START\x10\x01\x12\a\n" +
+	"\x03END\x10\x02\x12\f\n" +
+	"\bCREATING\x10\x03\x12\r\n" +
+	"\tASSIGNING\x10\x04\x12\f\n" +
+	"\bUPDATING\x10\x05\x12\x0e\n" +
+	"\n" +
+	"COMPLETING\x10\x06*A\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\r\n" +
@@ -8881,276 +9470,295 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 	return file_millrace_v1_api_proto_rawDescData
 }
 
-var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
+var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
-	(State)(0),                // 1: millrace.v1.State
-	(GetResource_Kind)(0),     // 2: millrace.v1.GetResource.Kind
-	(UserTask_State)(0),       // 3: millrace.v1.UserTask.State
-	(MessageStatus_State)(0),  // 4: millrace.v1.MessageStatus.State
-	(BatchPlan_Type)(0),       // 5: millrace.v1.BatchPlan.Type
-	(Batch_State)(0),          // 6: millrace.v1.Batch.State
-	(*RequestBatch)(nil),      // 7: millrace.v1.RequestBatch
-	(*ResponseBatch)(nil),     // 8: millrace.v1.ResponseBatch
-	(*Request)(nil),           // 9: millrace.v1.Request
-	(*Response)(nil),          // 10: millrace.v1.Response
-	(*Start)(nil),             // 11: millrace.v1.Start
-	(*Await)(nil),             // 12: millrace.v1.Await
-	(*Publish)(nil),           // 13: millrace.v1.Publish
-	(*Broadcast)(nil),         // 14: millrace.v1.Broadcast
-	(*SendMessage)(nil),       // 15: millrace.v1.SendMessage
-	(*Cancel)(nil),            // 16: millrace.v1.Cancel
-	(*ActivateJobs)(nil),      // 17: millrace.v1.ActivateJobs
-	(*CompleteJob)(nil),       // 18: millrace.v1.CompleteJob
-	(*FailJob)(nil),           // 19: millrace.v1.FailJob
-	(*ThrowError)(nil),        // 20: millrace.v1.ThrowError
-	(*UpdateJob)(nil),         // 21: millrace.v1.UpdateJob
-	(*ResolveIncident)(nil),   // 22: millrace.v1.ResolveIncident
-	(*SetVariables)(nil),      // 23: millrace.v1.SetVariables
-	(*Modify)(nil),            // 24: millrace.v1.Modify
-	(*Activation)(nil),        // 25: millrace.v1.Activation
-	(*ScopedVariables)(nil),   // 26: millrace.v1.ScopedVariables
-	(*Termination)(nil),       // 27: millrace.v1.Termination
-	(*Migrate)(nil),           // 28: millrace.v1.Migrate
-	(*ElementMapping)(nil),    // 29: millrace.v1.ElementMapping
-	(*CompleteUserTask)(nil),  // 30: millrace.v1.CompleteUserTask
-	(*AssignUserTask)(nil),    // 31: millrace.v1.AssignUserTask
-	(*UpdateUserTask)(nil),    // 32: millrace.v1.UpdateUserTask
-	(*Names)(nil),             // 33: millrace.v1.Names
-	(*GetUserTask)(nil),       // 34: millrace.v1.GetUserTask
-	(*DeleteResource)(nil),    // 35: millrace.v1.DeleteResource
-	(*Deploy)(nil),            // 36: millrace.v1.Deploy
-	(*Resource)(nil),          // 37: millrace.v1.Resource
-	(*GetView)(nil),           // 38: millrace.v1.GetView
-	(*GetInstance)(nil),       // 39: millrace.v1.GetInstance
-	(*GetJournal)(nil),        // 40: millrace.v1.GetJournal
-	(*GetMessage)(nil),        // 41: millrace.v1.GetMessage
-	(*GetSignal)(nil),         // 42: millrace.v1.GetSignal
-	(*ListInstances)(nil),     // 43: millrace.v1.ListInstances
-	(*GetCluster)(nil),        // 44: millrace.v1.GetCluster
-	(*BeginBackup)(nil),       // 45: millrace.v1.BeginBackup
-	(*GetBackup)(nil),         // 46: millrace.v1.GetBackup
-	(*Backup)(nil),            // 47: millrace.v1.Backup
-	(*Definition)(nil),        // 48: millrace.v1.Definition
-	(*StartForm)(nil),         // 49: millrace.v1.StartForm
-	(*Deployment)(nil),        // 50: millrace.v1.Deployment
-	(*Requirements)(nil),      // 51: millrace.v1.Requirements
-	(*Decision)(nil),          // 52: millrace.v1.Decision
-	(*Form)(nil),              // 53: millrace.v1.Form
-	(*GetResource)(nil),       // 54: millrace.v1.GetResource
-	(*StoredResource)(nil),    // 55: millrace.v1.StoredResource
-	(*EvaluateDecision)(nil),  // 56: millrace.v1.EvaluateDecision
-	(*Evaluation)(nil),        // 57: millrace.v1.Evaluation
-	(*EvaluatedDecision)(nil), // 58: millrace.v1.EvaluatedDecision
-	(*EvaluatedValue)(nil),    // 59: millrace.v1.EvaluatedValue
-	(*MatchedRule)(nil),       // 60: millrace.v1.MatchedRule
-	(*Jobs)(nil),              // 61: millrace.v1.Jobs
-	(*Job)(nil),               // 62: millrace.v1.Job
-	(*UserTask)(nil),          // 63: millrace.v1.UserTask
-	(*View)(nil),              // 64: millrace.v1.View
-	(*Found)(nil),             // 65: millrace.v1.Found
-	(*Item)(nil),              // 66: millrace.v1.Item
-	(*Counts)(nil),            // 67: millrace.v1.Counts
-	(*DefinitionCount)(nil),   // 68: millrace.v1.DefinitionCount
-	(*Feed)(nil),              // 69: millrace.v1.Feed
-	(*FeedStep)(nil),          // 70: millrace.v1.FeedStep
-	(*Instance)(nil),          // 71: millrace.v1.Instance
-	(*Wait)(nil),              // 72: millrace.v1.Wait
-	(*Journal)(nil),           // 73: millrace.v1.Journal
-	(*Event)(nil),             // 74: millrace.v1.Event
-	(*MessageStatus)(nil),     // 75: millrace.v1.MessageStatus
-	(*Delivery)(nil),          // 76: millrace.v1.Delivery
-	(*SignalStatus)(nil),      // 77: millrace.v1.SignalStatus
-	(*Keys)(nil),              // 78: millrace.v1.Keys
-	(*Drain)(nil),             // 79: millrace.v1.Drain
-	(*Cluster)(nil),           // 80: millrace.v1.Cluster
-	(*JobQueue)(nil),          // 81: millrace.v1.JobQueue
-	(*Move)(nil),              // 82: millrace.v1.Move
-	(*Node)(nil),              // 83: millrace.v1.Node
-	(*Activity)(nil),          // 84: millrace.v1.Activity
-	(*Shard)(nil),             // 85: millrace.v1.Shard
-	(*MoveTimer)(nil),         // 86: millrace.v1.MoveTimer
-	(*Suspend)(nil),           // 87: millrace.v1.Suspend
-	(*SuspendProcess)(nil),    // 88: millrace.v1.SuspendProcess
-	(*IndexVariable)(nil),     // 89: millrace.v1.IndexVariable
-	(*DefinitionStatus)(nil),  // 90: millrace.v1.DefinitionStatus
-	(*GetAuditLog)(nil),       // 91: millrace.v1.GetAuditLog
-	(*AuditLog)(nil),          // 92: millrace.v1.AuditLog
-	(*AuditEntry)(nil),        // 93: millrace.v1.AuditEntry
-	(*Erase)(nil),             // 94: millrace.v1.Erase
-	(*BatchPlan)(nil),         // 95: millrace.v1.BatchPlan
-	(*SteerBatch)(nil),        // 96: millrace.v1.SteerBatch
-	(*GetBatches)(nil),        // 97: millrace.v1.GetBatches
-	(*Batches)(nil),           // 98: millrace.v1.Batches
-	(*Batch)(nil),             // 99: millrace.v1.Batch
-	(*BatchOrder)(nil),        // 100: millrace.v1.BatchOrder
-	(*BatchFailure)(nil),      // 101: millrace.v1.BatchFailure
-	(*Search)(nil),            // 102: millrace.v1.Search
-	(*Count)(nil),             // 103: millrace.v1.Count
-	(*GetDefinition)(nil),     // 104: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 105: millrace.v1.ReadFeed
-	(*Place)(nil),             // 106: millrace.v1.Place
-	(*Coverage)(nil),          // 107: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 108: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 109: millrace.v1.Variable
-	(*HourCount)(nil),         // 110: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 111: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 112: millrace.v1.FeedCursor
-	(*Condition)(nil),         // 113: millrace.v1.Condition
+	(ListenerEvent)(0),        // 1: millrace.v1.ListenerEvent
+	(State)(0),                // 2: millrace.v1.State
+	(GetResource_Kind)(0),     // 3: millrace.v1.GetResource.Kind
+	(Job_Kind)(0),             // 4: millrace.v1.Job.Kind
+	(UserTask_State)(0),       // 5: millrace.v1.UserTask.State
+	(MessageStatus_State)(0),  // 6: millrace.v1.MessageStatus.State
+	(BatchPlan_Type)(0),       // 7: millrace.v1.BatchPlan.Type
+	(Batch_State)(0),          // 8: millrace.v1.Batch.State
+	(*RequestBatch)(nil),      // 9: millrace.v1.RequestBatch
+	(*ResponseBatch)(nil),     // 10: millrace.v1.ResponseBatch
+	(*Request)(nil),           // 11: millrace.v1.Request
+	(*Response)(nil),          // 12: millrace.v1.Response
+	(*Start)(nil),             // 13: millrace.v1.Start
+	(*Await)(nil),             // 14: millrace.v1.Await
+	(*Publish)(nil),           // 15: millrace.v1.Publish
+	(*Broadcast)(nil),         // 16: millrace.v1.Broadcast
+	(*SendMessage)(nil),       // 17: millrace.v1.SendMessage
+	(*Cancel)(nil),            // 18: millrace.v1.Cancel
+	(*ActivateJobs)(nil),      // 19: millrace.v1.ActivateJobs
+	(*CompleteJob)(nil),       // 20: millrace.v1.CompleteJob
+	(*TaskVerdict)(nil),       // 21: millrace.v1.TaskVerdict
+	(*ActivateAdHoc)(nil),     // 22: millrace.v1.ActivateAdHoc
+	(*AdHocInstruction)(nil),  // 23: millrace.v1.AdHocInstruction
+	(*AdHocActivation)(nil),   // 24: millrace.v1.AdHocActivation
+	(*FailJob)(nil),           // 25: millrace.v1.FailJob
+	(*ThrowError)(nil),        // 26: millrace.v1.ThrowError
+	(*UpdateJob)(nil),         // 27: millrace.v1.UpdateJob
+	(*ResolveIncident)(nil),   // 28: millrace.v1.ResolveIncident
+	(*SetVariables)(nil),      // 29: millrace.v1.SetVariables
+	(*Modify)(nil),            // 30: millrace.v1.Modify
+	(*Activation)(nil),        // 31: millrace.v1.Activation
+	(*ScopedVariables)(nil),   // 32: millrace.v1.ScopedVariables
+	(*Termination)(nil),       // 33: millrace.v1.Termination
+	(*Migrate)(nil),           // 34: millrace.v1.Migrate
+	(*ElementMapping)(nil),    // 35: millrace.v1.ElementMapping
+	(*CompleteUserTask)(nil),  // 36: millrace.v1.CompleteUserTask
+	(*AssignUserTask)(nil),    // 37: millrace.v1.AssignUserTask
+	(*UpdateUserTask)(nil),    // 38: millrace.v1.UpdateUserTask
+	(*Names)(nil),             // 39: millrace.v1.Names
+	(*GetUserTask)(nil),       // 40: millrace.v1.GetUserTask
+	(*DeleteResource)(nil),    // 41: millrace.v1.DeleteResource
+	(*Deploy)(nil),            // 42: millrace.v1.Deploy
+	(*Resource)(nil),          // 43: millrace.v1.Resource
+	(*GetView)(nil),           // 44: millrace.v1.GetView
+	(*GetInstance)(nil),       // 45: millrace.v1.GetInstance
+	(*GetJournal)(nil),        // 46: millrace.v1.GetJournal
+	(*GetMessage)(nil),        // 47: millrace.v1.GetMessage
+	(*GetSignal)(nil),         // 48: millrace.v1.GetSignal
+	(*ListInstances)(nil),     // 49: millrace.v1.ListInstances
+	(*GetCluster)(nil),        // 50: millrace.v1.GetCluster
+	(*BeginBackup)(nil),       // 51: millrace.v1.BeginBackup
+	(*GetBackup)(nil),         // 52: millrace.v1.GetBackup
+	(*Backup)(nil),            // 53: millrace.v1.Backup
+	(*Definition)(nil),        // 54: millrace.v1.Definition
+	(*StartForm)(nil),         // 55: millrace.v1.StartForm
+	(*Deployment)(nil),        // 56: millrace.v1.Deployment
+	(*Requirements)(nil),      // 57: millrace.v1.Requirements
+	(*Decision)(nil),          // 58: millrace.v1.Decision
+	(*Form)(nil),              // 59: millrace.v1.Form
+	(*GetResource)(nil),       // 60: millrace.v1.GetResource
+	(*StoredResource)(nil),    // 61: millrace.v1.StoredResource
+	(*EvaluateDecision)(nil),  // 62: millrace.v1.EvaluateDecision
+	(*Evaluation)(nil),        // 63: millrace.v1.Evaluation
+	(*EvaluatedDecision)(nil), // 64: millrace.v1.EvaluatedDecision
+	(*EvaluatedValue)(nil),    // 65: millrace.v1.EvaluatedValue
+	(*MatchedRule)(nil),       // 66: millrace.v1.MatchedRule
+	(*Jobs)(nil),              // 67: millrace.v1.Jobs
+	(*Job)(nil),               // 68: millrace.v1.Job
+	(*TaskChange)(nil),        // 69: millrace.v1.TaskChange
+	(*UserTask)(nil),          // 70: millrace.v1.UserTask
+	(*View)(nil),              // 71: millrace.v1.View
+	(*Found)(nil),             // 72: millrace.v1.Found
+	(*Item)(nil),              // 73: millrace.v1.Item
+	(*Counts)(nil),            // 74: millrace.v1.Counts
+	(*DefinitionCount)(nil),   // 75: millrace.v1.DefinitionCount
+	(*Feed)(nil),              // 76: millrace.v1.Feed
+	(*FeedStep)(nil),          // 77: millrace.v1.FeedStep
+	(*Instance)(nil),          // 78: millrace.v1.Instance
+	(*Wait)(nil),              // 79: millrace.v1.Wait
+	(*Journal)(nil),           // 80: millrace.v1.Journal
+	(*Event)(nil),             // 81: millrace.v1.Event
+	(*MessageStatus)(nil),     // 82: millrace.v1.MessageStatus
+	(*Delivery)(nil),          // 83: millrace.v1.Delivery
+	(*SignalStatus)(nil),      // 84: millrace.v1.SignalStatus
+	(*Keys)(nil),              // 85: millrace.v1.Keys
+	(*Drain)(nil),             // 86: millrace.v1.Drain
+	(*Cluster)(nil),           // 87: millrace.v1.Cluster
+	(*JobQueue)(nil),          // 88: millrace.v1.JobQueue
+	(*Move)(nil),              // 89: millrace.v1.Move
+	(*Node)(nil),              // 90: millrace.v1.Node
+	(*Activity)(nil),          // 91: millrace.v1.Activity
+	(*Shard)(nil),             // 92: millrace.v1.Shard
+	(*MoveTimer)(nil),         // 93: millrace.v1.MoveTimer
+	(*Suspend)(nil),           // 94: millrace.v1.Suspend
+	(*SuspendProcess)(nil),    // 95: millrace.v1.SuspendProcess
+	(*IndexVariable)(nil),     // 96: millrace.v1.IndexVariable
+	(*DefinitionStatus)(nil),  // 97: millrace.v1.DefinitionStatus
+	(*GetAuditLog)(nil),       // 98: millrace.v1.GetAuditLog
+	(*AuditLog)(nil),          // 99: millrace.v1.AuditLog
+	(*AuditEntry)(nil),        // 100: millrace.v1.AuditEntry
+	(*Erase)(nil),             // 101: millrace.v1.Erase
+	(*BatchPlan)(nil),         // 102: millrace.v1.BatchPlan
+	(*SteerBatch)(nil),        // 103: millrace.v1.SteerBatch
+	(*GetBatches)(nil),        // 104: millrace.v1.GetBatches
+	(*Batches)(nil),           // 105: millrace.v1.Batches
+	(*Batch)(nil),             // 106: millrace.v1.Batch
+	(*BatchOrder)(nil),        // 107: millrace.v1.BatchOrder
+	(*BatchFailure)(nil),      // 108: millrace.v1.BatchFailure
+	(*Search)(nil),            // 109: millrace.v1.Search
+	(*Count)(nil),             // 110: millrace.v1.Count
+	(*GetDefinition)(nil),     // 111: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),          // 112: millrace.v1.ReadFeed
+	(*Place)(nil),             // 113: millrace.v1.Place
+	(*Coverage)(nil),          // 114: millrace.v1.Coverage
+	(*ElementInstance)(nil),   // 115: millrace.v1.ElementInstance
+	(*Variable)(nil),          // 116: millrace.v1.Variable
+	(*HourCount)(nil),         // 117: millrace.v1.HourCount
+	(*ElementCount)(nil),      // 118: millrace.v1.ElementCount
+	(*FeedCursor)(nil),        // 119: millrace.v1.FeedCursor
+	(*Condition)(nil),         // 120: millrace.v1.Condition
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
-	9,   // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
-	10,  // 1: millrace.v1.ResponseBatch.responses:type_name -> millrace.v1.Response
-	11,  // 2: millrace.v1.Request.start:type_name -> millrace.v1.Start
-	13,  // 3: millrace.v1.Request.publish:type_name -> millrace.v1.Publish
-	18,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
-	17,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
-	38,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	102, // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	103, // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	104, // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	105, // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
-	14,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
-	15,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
-	16,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
-	19,  // 14: millrace.v1.Request.fail_job:type_name -> millrace.v1.FailJob
-	20,  // 15: millrace.v1.Request.throw_error:type_name -> millrace.v1.ThrowError
-	21,  // 16: millrace.v1.Request.update_job:type_name -> millrace.v1.UpdateJob
-	22,  // 17: millrace.v1.Request.resolve_incident:type_name -> millrace.v1.ResolveIncident
-	23,  // 18: millrace.v1.Request.set_variables:type_name -> millrace.v1.SetVariables
-	24,  // 19: millrace.v1.Request.modify:type_name -> millrace.v1.Modify
-	28,  // 20: millrace.v1.Request.migrate:type_name -> millrace.v1.Migrate
-	30,  // 21: millrace.v1.Request.complete_user_task:type_name -> millrace.v1.CompleteUserTask
-	31,  // 22: millrace.v1.Request.assign_user_task:type_name -> millrace.v1.AssignUserTask
-	32,  // 23: millrace.v1.Request.update_user_task:type_name -> millrace.v1.UpdateUserTask
-	34,  // 24: millrace.v1.Request.get_user_task:type_name -> millrace.v1.GetUserTask
-	35,  // 25: millrace.v1.Request.delete_resource:type_name -> millrace.v1.DeleteResource
-	36,  // 26: millrace.v1.Request.deploy:type_name -> millrace.v1.Deploy
-	39,  // 27: millrace.v1.Request.get_instance:type_name -> millrace.v1.GetInstance
-	40,  // 28: millrace.v1.Request.get_journal:type_name -> millrace.v1.GetJournal
-	41,  // 29: millrace.v1.Request.get_message:type_name -> millrace.v1.GetMessage
-	42,  // 30: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
-	43,  // 31: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
-	44,  // 32: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
-	45,  // 33: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
-	46,  // 34: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
-	79,  // 35: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
-	56,  // 36: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
-	54,  // 37: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	95,  // 38: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
-	96,  // 39: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
-	97,  // 40: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
-	94,  // 41: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
-	86,  // 42: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
-	87,  // 43: millrace.v1.Request.suspend:type_name -> millrace.v1.Suspend
-	88,  // 44: millrace.v1.Request.suspend_process:type_name -> millrace.v1.SuspendProcess
-	89,  // 45: millrace.v1.Request.index_variable:type_name -> millrace.v1.IndexVariable
-	91,  // 46: millrace.v1.Request.get_audit_log:type_name -> millrace.v1.GetAuditLog
-	0,   // 47: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	48,  // 48: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	63,  // 49: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	61,  // 50: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	64,  // 51: millrace.v1.Response.view:type_name -> millrace.v1.View
-	65,  // 52: millrace.v1.Response.found:type_name -> millrace.v1.Found
-	67,  // 53: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
-	69,  // 54: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
-	50,  // 55: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	71,  // 56: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	73,  // 57: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	75,  // 58: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	77,  // 59: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	78,  // 60: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	80,  // 61: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	47,  // 62: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
-	57,  // 63: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	55,  // 64: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	98,  // 65: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
-	92,  // 66: millrace.v1.Response.audit_log:type_name -> millrace.v1.AuditLog
-	12,  // 67: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	25,  // 68: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	27,  // 69: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	26,  // 70: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	29,  // 71: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	33,  // 72: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	33,  // 73: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	37,  // 74: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	12,  // 75: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	49,  // 76: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
-	48,  // 77: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	51,  // 78: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	52,  // 79: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	53,  // 80: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	2,   // 81: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
-	53,  // 82: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	52,  // 83: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	58,  // 84: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	52,  // 85: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	59,  // 86: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	60,  // 87: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	59,  // 88: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	62,  // 89: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	48,  // 90: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	3,   // 91: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	48,  // 92: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	1,   // 93: millrace.v1.View.state:type_name -> millrace.v1.State
-	48,  // 94: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	66,  // 95: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	106, // 96: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	107, // 97: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	106, // 98: millrace.v1.Item.place:type_name -> millrace.v1.Place
-	64,  // 99: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	108, // 100: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	109, // 101: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
-	63,  // 102: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
-	51,  // 103: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
-	52,  // 104: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
-	72,  // 105: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
-	62,  // 106: millrace.v1.Item.job:type_name -> millrace.v1.Job
-	90,  // 107: millrace.v1.Item.status:type_name -> millrace.v1.DefinitionStatus
-	68,  // 108: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	110, // 109: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	107, // 110: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	48,  // 111: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	111, // 112: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	70,  // 113: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	112, // 114: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	112, // 115: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	48,  // 116: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	74,  // 117: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	64,  // 118: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	72,  // 119: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	111, // 120: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
-	74,  // 121: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	63,  // 122: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	4,   // 123: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	76,  // 124: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	83,  // 125: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	85,  // 126: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	82,  // 127: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	81,  // 128: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
-	85,  // 129: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	85,  // 130: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	84,  // 131: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
-	93,  // 132: millrace.v1.AuditLog.entries:type_name -> millrace.v1.AuditEntry
-	5,   // 133: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
-	113, // 134: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
-	29,  // 135: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
-	6,   // 136: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
-	99,  // 137: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
-	107, // 138: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
-	95,  // 139: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
-	100, // 140: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
-	6,   // 141: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
-	101, // 142: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
-	6,   // 143: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
-	7,   // 144: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	8,   // 145: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	145, // [145:146] is the sub-list for method output_type
-	144, // [144:145] is the sub-list for method input_type
-	144, // [144:144] is the sub-list for extension type_name
-	144, // [144:144] is the sub-list for extension extendee
-	0,   // [0:144] is the sub-list for field type_name
+	11,  // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
+	12,  // 1: millrace.v1.ResponseBatch.responses:type_name -> millrace.v1.Response
+	13,  // 2: millrace.v1.Request.start:type_name -> millrace.v1.Start
+	15,  // 3: millrace.v1.Request.publish:type_name -> millrace.v1.Publish
+	20,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
+	19,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
+	44,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
+	109, // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	110, // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	111, // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	112, // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	16,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
+	17,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
+	18,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
+	25,  // 14: millrace.v1.Request.fail_job:type_name -> millrace.v1.FailJob
+	26,  // 15: millrace.v1.Request.throw_error:type_name -> millrace.v1.ThrowError
+	27,  // 16: millrace.v1.Request.update_job:type_name -> millrace.v1.UpdateJob
+	28,  // 17: millrace.v1.Request.resolve_incident:type_name -> millrace.v1.ResolveIncident
+	29,  // 18: millrace.v1.Request.set_variables:type_name -> millrace.v1.SetVariables
+	30,  // 19: millrace.v1.Request.modify:type_name -> millrace.v1.Modify
+	34,  // 20: millrace.v1.Request.migrate:type_name -> millrace.v1.Migrate
+	36,  // 21: millrace.v1.Request.complete_user_task:type_name -> millrace.v1.CompleteUserTask
+	37,  // 22: millrace.v1.Request.assign_user_task:type_name -> millrace.v1.AssignUserTask
+	38,  // 23: millrace.v1.Request.update_user_task:type_name -> millrace.v1.UpdateUserTask
+	40,  // 24: millrace.v1.Request.get_user_task:type_name -> millrace.v1.GetUserTask
+	41,  // 25: millrace.v1.Request.delete_resource:type_name -> millrace.v1.DeleteResource
+	22,  // 26: millrace.v1.Request.activate_ad_hoc:type_name -> millrace.v1.ActivateAdHoc
+	42,  // 27: millrace.v1.Request.deploy:type_name -> millrace.v1.Deploy
+	45,  // 28: millrace.v1.Request.get_instance:type_name -> millrace.v1.GetInstance
+	46,  // 29: millrace.v1.Request.get_journal:type_name -> millrace.v1.GetJournal
+	47,  // 30: millrace.v1.Request.get_message:type_name -> millrace.v1.GetMessage
+	48,  // 31: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
+	49,  // 32: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
+	50,  // 33: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
+	51,  // 34: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
+	52,  // 35: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
+	86,  // 36: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
+	62,  // 37: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
+	60,  // 38: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
+	102, // 39: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
+	103, // 40: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
+	104, // 41: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
+	101, // 42: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
+	93,  // 43: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
+	94,  // 44: millrace.v1.Request.suspend:type_name -> millrace.v1.Suspend
+	95,  // 45: millrace.v1.Request.suspend_process:type_name -> millrace.v1.SuspendProcess
+	96,  // 46: millrace.v1.Request.index_variable:type_name -> millrace.v1.IndexVariable
+	98,  // 47: millrace.v1.Request.get_audit_log:type_name -> millrace.v1.GetAuditLog
+	0,   // 48: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	54,  // 49: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	70,  // 50: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	67,  // 51: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	71,  // 52: millrace.v1.Response.view:type_name -> millrace.v1.View
+	72,  // 53: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	74,  // 54: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	76,  // 55: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	56,  // 56: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	78,  // 57: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	80,  // 58: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	82,  // 59: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	84,  // 60: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	85,  // 61: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	87,  // 62: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	53,  // 63: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
+	63,  // 64: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	61,  // 65: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	105, // 66: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
+	99,  // 67: millrace.v1.Response.audit_log:type_name -> millrace.v1.AuditLog
+	14,  // 68: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	21,  // 69: millrace.v1.CompleteJob.verdict:type_name -> millrace.v1.TaskVerdict
+	23,  // 70: millrace.v1.CompleteJob.ad_hoc:type_name -> millrace.v1.AdHocInstruction
+	38,  // 71: millrace.v1.TaskVerdict.corrections:type_name -> millrace.v1.UpdateUserTask
+	23,  // 72: millrace.v1.ActivateAdHoc.instruction:type_name -> millrace.v1.AdHocInstruction
+	24,  // 73: millrace.v1.AdHocInstruction.activate:type_name -> millrace.v1.AdHocActivation
+	31,  // 74: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	33,  // 75: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	32,  // 76: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	35,  // 77: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	39,  // 78: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	39,  // 79: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	43,  // 80: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	14,  // 81: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	55,  // 82: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
+	54,  // 83: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	57,  // 84: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	58,  // 85: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	59,  // 86: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	3,   // 87: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
+	59,  // 88: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	58,  // 89: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	64,  // 90: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	58,  // 91: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	65,  // 92: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	66,  // 93: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	65,  // 94: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	68,  // 95: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	54,  // 96: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	4,   // 97: millrace.v1.Job.kind:type_name -> millrace.v1.Job.Kind
+	1,   // 98: millrace.v1.Job.listener_event:type_name -> millrace.v1.ListenerEvent
+	69,  // 99: millrace.v1.Job.task_change:type_name -> millrace.v1.TaskChange
+	70,  // 100: millrace.v1.TaskChange.task:type_name -> millrace.v1.UserTask
+	5,   // 101: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	54,  // 102: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	69,  // 103: millrace.v1.UserTask.change:type_name -> millrace.v1.TaskChange
+	2,   // 104: millrace.v1.View.state:type_name -> millrace.v1.State
+	54,  // 105: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	73,  // 106: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	113, // 107: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	114, // 108: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	113, // 109: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	71,  // 110: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	115, // 111: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	116, // 112: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	70,  // 113: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	57,  // 114: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
+	58,  // 115: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
+	79,  // 116: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
+	68,  // 117: millrace.v1.Item.job:type_name -> millrace.v1.Job
+	97,  // 118: millrace.v1.Item.status:type_name -> millrace.v1.DefinitionStatus
+	75,  // 119: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	117, // 120: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	114, // 121: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	54,  // 122: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	118, // 123: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	77,  // 124: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	119, // 125: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	119, // 126: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	54,  // 127: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	81,  // 128: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	71,  // 129: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	79,  // 130: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	118, // 131: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
+	81,  // 132: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	1,   // 133: millrace.v1.Event.listener_event:type_name -> millrace.v1.ListenerEvent
+	70,  // 134: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	6,   // 135: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	83,  // 136: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	90,  // 137: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	92,  // 138: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	89,  // 139: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	88,  // 140: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
+	92,  // 141: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	92,  // 142: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	91,  // 143: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
+	100, // 144: millrace.v1.AuditLog.entries:type_name -> millrace.v1.AuditEntry
+	7,   // 145: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
+	120, // 146: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
+	35,  // 147: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
+	8,   // 148: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
+	106, // 149: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
+	114, // 150: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
+	102, // 151: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
+	107, // 152: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
+	8,   // 153: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
+	108, // 154: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
+	8,   // 155: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
+	9,   // 156: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	10,  // 157: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	157, // [157:158] is the sub-list for method output_type
+	156, // [156:157] is the sub-list for method input_type
+	156, // [156:156] is the sub-list for extension type_name
+	156, // [156:156] is the sub-list for extension extendee
+	0,   // [0:156] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -9184,6 +9792,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_UpdateUserTask)(nil),
 		(*Request_GetUserTask)(nil),
 		(*Request_DeleteResource)(nil),
+		(*Request_ActivateAdHoc)(nil),
 		(*Request_Deploy)(nil),
 		(*Request_GetInstance)(nil),
 		(*Request_GetJournal)(nil),
@@ -9227,15 +9836,16 @@ func file_millrace_v1_api_proto_init() {
 		(*Response_Batches)(nil),
 		(*Response_AuditLog)(nil),
 	}
-	file_millrace_v1_api_proto_msgTypes[14].OneofWrappers = []any{}
-	file_millrace_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
+	file_millrace_v1_api_proto_msgTypes[12].OneofWrappers = []any{}
+	file_millrace_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
+	file_millrace_v1_api_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   95,
+			NumEnums:      9,
+			NumMessages:   100,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
