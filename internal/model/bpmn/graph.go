@@ -26,6 +26,7 @@ func (p *parser) process(n *node) *Process {
 	if tag := n.extension("versionTag"); tag != nil {
 		g.VersionTag = tag.attr("value")
 	}
+	g.IndexedVariables = p.indexedVariables(n)
 	root := g.add(&Element{ID: g.ID, Kind: Root}, n, nil)
 	g.listeners(root, n)
 	g.fill(root, n)
