@@ -31,6 +31,8 @@ func (inst *Instance) apply(e *event, now int64) bool {
 	case startOptionsSet:
 		return inst.Version == originEvents && inst.applyStartOptions(e.variables)
 	case instanceModified:
+	case instanceSuspended, instanceResumed, instanceStartedSuspended:
+		return inst.applySuspension(e, now)
 	case instanceMigrated:
 		return inst.applyMigration(e)
 	case instanceCompleted:

@@ -92,6 +92,9 @@ const (
 	conditionFailed
 	conditionDeferred
 	conditionResumed
+	instanceSuspended
+	instanceResumed
+	instanceStartedSuspended
 	startOptionsSet
 )
 
@@ -185,7 +188,11 @@ var eventKinds = [...]struct {
 	conditionFailed:     {name: "CONDITION_FAILED"},
 	conditionDeferred:   {name: "CONDITION_CHECK_DEFERRED"},
 	conditionResumed:    {name: "CONDITION_CHECK_RESUMED"},
-	startOptionsSet:     {name: "START_OPTIONS_SET"},
+
+	instanceSuspended:        {name: "INSTANCE_SUSPENDED", request: true},
+	instanceResumed:          {name: "INSTANCE_RESUMED", request: true},
+	instanceStartedSuspended: {name: "INSTANCE_SUSPENDED"},
+	startOptionsSet:          {name: "START_OPTIONS_SET"},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be

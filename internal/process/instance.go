@@ -51,6 +51,8 @@ type Instance struct {
 	Models func(definitionKey uint64) *bpmn.Process
 
 	migrations []migration
+	// suspendedAt is zero unless the instance is suspended; see suspend.go.
+	suspendedAt, resumedAt int64
 	// options is nil unless the start had any.
 	options *startOptions
 	// hadIncident stays set when the incident is over.

@@ -46,11 +46,23 @@ var routes = []route{
 	{"POST", "/api/v1/instances/{key}/timers", api.RoleWrite, "Move a timer", withBody(moveTimer), noContent},
 	{"GET", "/api/v1/messages/{key}", api.RoleRead, "Read the status of a message", withQuery(getMessage), replyOf(messageStatusOf)},
 	{"GET", "/api/v1/signals/{key}", api.RoleRead, "Read the status of a signal", withQuery(getSignal), replyOf(signalStatusOf)},
-	{"GET", "/api/v1/shards/{id}/instances", api.RoleRead, "List the instances of a shard", withQuery(listInstances, "after"), replyOf(keysOf)},
+	{"GET", "/api/v1/shards/{id}/instances", api.RoleRead, "List the instances of a shard", withQuery(listInstances, "after", "limit"), replyOf(keysOf)},
 	{"POST", "/api/v1/backups", api.RoleAdmin, "Begin a backup", withBody(beginBackup), replyOf(backupOf)},
 	{"GET", backupPath, api.RoleRead, "Read the state of a backup", withQuery(getBackup), replyOf(backupOf)},
 	{"GET", "/api/v1/cluster", api.RoleRead, "Read the nodes and shards", withQuery(getCluster), replyOf(clusterOf)},
 	{"POST", "/api/v1/nodes/{id}/drain", api.RoleAdmin, "Move all replicas off a node", withBody(drain), noContent},
+
+	{"POST", "/v2/process-instances/{key}/suspension", api.RoleWrite, "Suspend an instance", withBody(suspending.instance), noContent},
+	{"POST", "/v2/process-instances/{key}/resumption", api.RoleWrite, "Resume an instance", withBody(resuming.instance), noContent},
+	{"POST", "/v2/process-instances/suspension", api.RoleWrite, "Suspend instances by filter",
+		withBody(filterBatch(api.BatchPlan_SUSPEND_PROCESS_INSTANCE)), replyOf(batchCreatedOf)},
+	{"POST", "/v2/process-instances/resumption", api.RoleWrite, "Resume instances by filter",
+		withBody(filterBatch(api.BatchPlan_RESUME_PROCESS_INSTANCE)), replyOf(batchCreatedOf)},
+	{"POST", "/v2/process-definitions/suspension", api.RoleAdmin, "Suspend a process", withBody(suspending.process), replyTo(processSuspensionOf)},
+	{"POST", "/v2/process-definitions/resumption", api.RoleAdmin, "Resume a process", withBody(resuming.process), replyTo(processSuspensionOf)},
+	{"POST", "/api/v1/variable-indexes", api.RoleAdmin, "Index a variable", withBody(createVariableIndex), noContent},
+	{"POST", "/api/v1/variable-indexes/deletion", api.RoleAdmin, "Drop the index of a variable", withBody(dropVariableIndex), noContent},
+	{"GET", "/api/v1/audit-log", api.RoleRead, "Read who changed what is deployed", withQuery(getAuditLog, "before"), replyOf(auditLogOf)},
 
 	{"POST", "/v2/process-instances/{key}/deletion", api.RoleAdmin, "Erase an ended instance", withBody(erase), noContent},
 	{"POST", "/v2/process-instances/cancellation", api.RoleWrite, "Cancel instances by filter",
@@ -78,7 +90,7 @@ var routes = []route{
 	{"POST", "/v2/element-instances/search", api.RoleRead, "Search element instances", withBody(searchElements), replyOf(elementPageOf)},
 	{"POST", "/v2/user-tasks/search", api.RoleRead, "Search user tasks", withBody(searchUserTasks), replyOf(userTaskPageOf)},
 	{"POST", "/v2/variables/search", api.RoleRead, "Search variables", withBody(searchVariables).and("truncateValues"), replyOf(variablePageOf)},
-	{"GET", "/v2/process-definitions/{key}", api.RoleRead, "Read a definition", withQuery(getDefinition), replyOf(processDefinitionReply)},
+	{"GET", "/v2/process-definitions/{key}", api.RoleRead, "Read a definition", withQuery(getDefinitionWithStatus), replyOf(processDefinitionReply)},
 	{"GET", "/v2/process-definitions/{key}/xml", api.RoleRead, "Read the XML of a definition", withQuery(getDefinition), replyOf(xmlOf)},
 	{"POST", "/v2/process-definitions/{key}/statistics/element-instances", api.RoleRead, "Count the elements of a definition",
 		withBody(countElements), replyOf(statisticsOf)},
@@ -103,7 +115,7 @@ var routes = []route{
 	composed("POST", "/v2/process-definitions/statistics/process-instances-by-version", "Count instances by version", countByVersion),
 	{"GET", "/api/v1/counts", api.RoleRead, "Count instances", withQuery(countInstances, "processDefinitionKey", "minPosition"), replyOf(countsOf)},
 	{"GET", "/api/v1/timers", api.RoleRead, "Count timers by hour", withQuery(countTimers, "hours", "minPosition"), replyOf(timersOf)},
-	{"GET", feedPath, api.RoleRead, "Read the change feed", withQuery(readFeed, "cursor", "limit", "acceptLoss"), replyOf(feedOf)},
+	{"GET", feedPath, api.RoleRead, "Read the change feed", withQuery(readFeed, "cursor", "position", "limit", "acceptLoss", "processIdPrefix"), replyOf(feedOf)},
 }
 
 // activationPath is the one write that takes no request id.

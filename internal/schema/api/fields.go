@@ -160,7 +160,7 @@ type ItemStates struct {
 
 // States has the states of each kind of search that has any.
 var States = map[Search_Kind]ItemStates{
-	Search_INSTANCES: {Current: []string{"ACTIVE", "COMPLETED", "TERMINATED"}},
+	Search_INSTANCES: {Current: []string{"ACTIVE", "SUSPENDED", "COMPLETED", "TERMINATED"}},
 	Search_ELEMENTS:  {Current: []string{"ACTIVE"}, Past: []string{"COMPLETED", "TERMINATED"}},
 	Search_INCIDENTS: {Current: []string{"ACTIVE"}, Past: []string{"RESOLVED"}, Unused: []string{"MIGRATED", "PENDING", "UNKNOWN"}},
 	Search_USER_TASKS: {

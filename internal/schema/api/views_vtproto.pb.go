@@ -985,6 +985,16 @@ func (m *GetDefinition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithStatus {
+		i--
+		if m.WithStatus {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.DefinitionKey != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DefinitionKey))
 		i--
@@ -1022,6 +1032,13 @@ func (m *ReadFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ProcessIdPrefix) > 0 {
+		i -= len(m.ProcessIdPrefix)
+		copy(dAtA[i:], m.ProcessIdPrefix)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ProcessIdPrefix)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.AcceptLoss {
 		i--
@@ -1484,6 +1501,9 @@ func (m *GetDefinition) SizeVT() (n int) {
 	if m.DefinitionKey != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DefinitionKey))
 	}
+	if m.WithStatus {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1503,6 +1523,10 @@ func (m *ReadFeed) SizeVT() (n int) {
 	}
 	if m.AcceptLoss {
 		n += 2
+	}
+	l = len(m.ProcessIdPrefix)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3928,6 +3952,26 @@ func (m *GetDefinition) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithStatus", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithStatus = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4054,6 +4098,38 @@ func (m *ReadFeed) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptLoss = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessIdPrefix", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProcessIdPrefix = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
