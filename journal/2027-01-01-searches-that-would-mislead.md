@@ -1,7 +1,7 @@
 # Searches that would mislead
 
 Date: 2027-01-01
-Status: current
+Status: current for what is deployed; the refusals of what has ended are superseded by [history by replay](2027-01-01-history-by-replay.md)
 
 ## What is deployed
 

@@ -70,7 +70,7 @@ func newReplica(t testing.TB, slots keys.Range, cacheBytes int) *replica {
 
 func (r *replica) open(config Config) {
 	var err error
-	r.store, err = store.Open(r.dir, store.Options{FS: r.fs, Strict: true})
+	r.store, err = store.Open(r.dir, store.Options{FS: r.fs, Strict: true, Pacer: &brake})
 	require.NoError(r.t, err)
 	r.store.Confine(uint64(len(r.dir)-len("shard")), config.Keeps)
 	r.Shard, err = Open(r.store, config)

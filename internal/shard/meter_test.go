@@ -6,7 +6,9 @@ import (
 	"runtime/metrics"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -30,16 +32,34 @@ func allocated() int {
 	return int(sample[0].Value.Uint64())
 }
 
+// A compactionBrake is a store.Pacer that holds compactions up while it is on. A compaction writes to a
+// file system in memory, which would count as hundreds of megabytes of the entry beside it.
+type compactionBrake struct{ on atomic.Bool }
+
+var brake compactionBrake
+
+func (b *compactionBrake) Begin() func() { return b.YieldToLoops }
+func (b *compactionBrake) Press(float64) {}
+
+func (b *compactionBrake) YieldToLoops() {
+	for b.on.Load() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 // newBoundedCluster returns a cluster that fails the test when an entry exceeds the bounds.
 func newBoundedCluster(t testing.TB) *cluster {
 	c := newDayLongCluster(t)
+	t.Cleanup(func() { brake.on.Store(false) })
 	var allocatedBefore, storedBefore int
 	c.committing = func(r *replica) {
+		brake.on.Store(true)
 		allocatedBefore = allocated()
 		storedBefore = r.store.DirtyBytes()
 	}
 	c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
 		require.Less(t, allocated()-allocatedBefore, maxAllocatedPerEntry, "bytes allocated by one entry")
+		brake.on.Store(false)
 		require.Less(t, r.store.DirtyBytes()-storedBefore, maxStoredPerEntry, "bytes stored by one entry")
 		require.Less(t, effects.Cost.Work, 4*Budget.Work, "work of one entry")
 		if r.store.DirtyBytes() > 64<<20 {

@@ -63,6 +63,27 @@ assert.equal((await client.getProcessInstanceCallHierarchy({ processInstanceKey:
 assert.equal((await client.getProcessInstanceStatistics({ processInstanceKey: child.processInstanceKey }, atOnce)).items[0].completed, 1);
 assert.deepEqual(await search("searchProcessInstances", { processDefinitionId: "none" }), []);
 
+assert.equal((await search("searchIncidents", { processInstanceKey }))[0].state, "RESOLVED");
+assert.ok((await search("searchUserTasks", { processInstanceKey, state: "COMPLETED" }))[0].completionDate);
+assert.ok((await search("searchJobs", { processInstanceKey, state: "COMPLETED" }))[0].endTime);
+assert.equal((await search("searchMessageSubscriptions", { processInstanceKey }))[0].messageSubscriptionState, "DELETED");
+const sorted = await client.searchElementInstances({ filter: { processInstanceKey }, sort: [{ field: "elementId", order: "DESC" }] }, atOnce);
+assert.deepEqual(sorted.items.slice(0, 1).map((item) => [item.elementId, item.state]), [["weigh", "COMPLETED"]]);
+assert.equal((await client.getProcessInstanceSequenceFlows({ processInstanceKey }, atOnce)).items.length, 3);
+assert.deepEqual((await client.evaluateExpression({ expression: "={sum: 1 + n}", variables: { n: 2 } })).result, { sum: 3 });
+
+await client.deployResourcesFromFiles(["tour-history.bpmn"]);
+const tagged = await client.createProcessInstance({ processDefinitionId: "tour-history", variables: inputs, tags: ["urgent"] });
+const ofTagged = { processInstanceKey: tagged.processInstanceKey };
+const [listener] = (await client.activateJobs({ type: "pick-inspector", timeout: 60_000, maxJobsToActivate: 1 })).jobs;
+assert.deepEqual([listener.kind, listener.userTask.assignee, [...listener.tags]], ["TASK_LISTENER", null, ["urgent"]]);
+await client.completeJob({ jobKey: listener.jobKey, result: { type: "userTask", corrections: { assignee: "ada" } } });
+await client.publishMessage({ name: "release", correlationKey: "NL", timeToLive: 60_000 });
+await client.pinClock({ timestamp: Date.now() + 90_000 }); // This waits for the message.
+assert.deepEqual((await search("searchUserTasks", ofTagged)).map((task) => [task.state, task.assignee]), [["CANCELED", "ada"]]);
+assert.match((await search("searchDecisionInstances", ofTagged))[0].result, /green/);
+assert.equal((await search("searchCorrelatedMessageSubscriptions", ofTagged))[0].elementId, "released");
+
 assert.ok((await client.publishMessage({ name: "unheard", correlationKey: "k" })).messageKey);
 assert.ok((await client.broadcastSignal({ signalName: "unheard" })).signalKey);
 const { batchOperationKey } = await client.resolveProcessInstanceIncidents({ processInstanceKey });

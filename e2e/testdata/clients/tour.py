@@ -72,6 +72,33 @@ assert len(client.get_process_instance_call_hierarchy(child.process_instance_key
 assert client.get_process_instance_statistics(child.process_instance_key).items[0].completed == 1
 assert search(client.search_process_instances, sdk.ProcessInstanceSearchQuery, processDefinitionId="none") == []
 
+assert search(client.search_incidents, sdk.IncidentSearchQuery, processInstanceKey=key)[0].state == "RESOLVED"
+assert search(client.search_user_tasks, sdk.UserTaskSearchQuery, processInstanceKey=key, state="COMPLETED")[0].completion_date
+assert search(client.search_jobs, sdk.JobSearchQuery, processInstanceKey=key, state="COMPLETED")[0].end_time
+[closed] = search(client.search_message_subscriptions, sdk.MessageSubscriptionSearchQuery, processInstanceKey=key)
+assert closed.message_subscription_state == "DELETED"
+by_id = sdk.ElementInstanceSearchQuery.from_dict({"filter": {"processInstanceKey": key}, "sort": [{"field": "elementId", "order": "DESC"}]})
+last = client.search_element_instances(data=by_id).items[0]
+assert (last.element_id, last.state) == ("weigh", "COMPLETED")
+assert len(client.get_process_instance_sequence_flows(key).items) == 3
+expression = sdk.ExpressionEvaluationRequest(expression="=1 + 2")
+assert client.evaluate_expression(data=expression).result == 3
+
+client.deploy_resources_from_files(["tour-history.bpmn"])
+start = sdk.ProcessCreationById.from_dict({"processDefinitionId": "tour-history", "variables": inputs, "tags": ["urgent"]})
+tagged = client.create_process_instance(data=start).process_instance_key
+[listener] = client.activate_jobs(data=sdk.JobActivationRequest(type_="pick-inspector", timeout=60_000, max_jobs_to_activate=1)).jobs
+assert (listener.kind, listener.user_task.assignee, listener.tags) == ("TASK_LISTENER", None, ["urgent"])
+correction = sdk.JobCompletionRequest.from_dict({"result": {"type": "userTask", "corrections": {"assignee": "ada"}}})
+client.complete_job(listener.job_key, data=correction)
+client.publish_message(data=sdk.MessagePublicationRequest(name="release", correlation_key="NL", time_to_live=60_000))
+client.pin_clock(data=sdk.ClockPinRequest(timestamp=int(time.time() * 1000) + 90_000))  # This waits for the message.
+[task] = search(client.search_user_tasks, sdk.UserTaskSearchQuery, processInstanceKey=tagged)
+assert (task.state, task.assignee) == ("CANCELED", "ada")
+assert "green" in search(client.search_decision_instances, sdk.DecisionInstanceSearchQuery, processInstanceKey=tagged)[0].result
+[received] = search(client.search_correlated_message_subscriptions, sdk.CorrelatedMessageSubscriptionSearchQuery, processInstanceKey=tagged)
+assert received.element_id == "released"
+
 assert client.publish_message(data=sdk.MessagePublicationRequest(name="unheard", correlation_key="k")).message_key
 assert client.broadcast_signal(data=sdk.SignalBroadcastRequest(signal_name="unheard")).signal_key
 batch = client.resolve_process_instance_incidents(key)
