@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
