@@ -59,6 +59,7 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 	f.StringVar(&cfg.Dir, "data", "", "an empty folder in which to keep the nodes' data and logs (default: a temporary one)")
 	f.StringVar(&cfg.Binary, "binary", "", "the `file` of another build for the nodes to run, to compare it")
 	f.BoolVar(&cfg.Secure, "secure", false, "give the nodes TLS, mutual TLS and tokens")
+	f.IntVar(&cfg.NodeCores, "node-cores", 1, "how many cores to give each of those nodes")
 	f.BoolVar(&cfg.Unpinned, "unpinned", false, "let the nodes share the cores, instead of giving each its own")
 	f.Func("cpus", "a `list` of the cores that they and the generator may use, such as 0-7,12 (default: all)", func(list string) (err error) {
 		cfg.CPUs, err = localcluster.ParseCPUs(list)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/node"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -46,7 +45,8 @@ The same command line bootstraps the cluster, joins it, and restarts a node, eve
 	f.DurationVar(&c.Retention, "retention", 7*24*time.Hour, "how long ended instances are kept")
 	f.DurationVar(&c.FenceAfter, "fence-after", time.Minute, "how long a replica may be silent before the other two of its shard fence it off, so that either can reboot without it; 0 means never")
 	f.DurationVar(&c.ReplaceAfter, "replace-after", 5*time.Minute, "how long a node may be silent before its replicas are rebuilt on other nodes; 0 means never")
-	f.Var(&c.Memory, "memory", "the node's memory budget, such as 2GiB, apart from the page cache (default: half of the machine's or container's memory, at most 2GiB)")
+	f.IntVar(&c.Cores, "cores", 0, "how many cores the node is to use, which decides its share of the shards (default: all that it may run on, up to its container's limit)")
+	f.Var(&c.Memory, "memory", "the node's memory budget, such as 2GiB, apart from the page cache (default: half of its cores' share of the machine's or container's memory, at most 2GiB a core)")
 	f.StringVar(&c.BackupDir, "backup-dir", "", "where this node writes its parts of backups; preferably one folder that all nodes share")
 	f.StringVar(&c.Restore, "restore", "", "the folder of a backup, from which a new cluster is to begin")
 	f.Uint32Var(&c.MaxClusterVersion, "max-cluster-version", record.ClusterVersion, "keep the cluster from switching to a cluster version above this, so that an upgrade can be undone")
@@ -65,7 +65,7 @@ The same command line bootstraps the cluster, joins it, and restarts a node, eve
 	f.StringSliceVar(&c.AllowedHosts, "allowed-hosts", nil, "answer HTTP only under these host names, besides IP addresses, localhost and the node's own name (default: any name, if the node has credentials or --insecure)")
 	f.BoolVar(&c.TrustDisks, "trust-disks", false, "declare that disks are never restored from older copies, so that a rebooted node need not hear from all the others")
 	f.StringVar(&c.MarkDir, "mark-dir", "/dev/shm/millrace", "the folder for high-water marks; it must outlive the process but not a reboot, and must never be restored with --data")
-	f.Int64Var(&c.LogSpare, "test-log-spare", engine.DefaultSizes.LogSpare, "for tests: bytes of log kept for replicas that lag")
+	f.Int64Var(&c.LogSpare, "test-log-spare", 0, "for tests: bytes of log kept for replicas that lag")
 	f.StringVar(&c.TestClockFile, "test-clock-file", "", "for tests: a file with a duration to add to the clock")
 	_ = f.MarkHidden("test-log-spare")
 	_ = f.MarkHidden("test-clock-file")

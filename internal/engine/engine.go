@@ -108,6 +108,9 @@ type Sizes struct {
 // slowReplicaFactor is how many times LogSpare is kept for a replica that is slow but in touch.
 const slowReplicaFactor = 16
 
+// coresPerCheckpointLoop leaves room to catch up, since checkpoints are about a tenth of a node's work.
+const coresPerCheckpointLoop = 2
+
 // DefaultSizes suit a memory budget of 2 GiB.
 var DefaultSizes = Sizes{
 	BlockCache: 128 << 20, InstanceCache: 48 << 20, CheckpointBytes: 240 << 20, CheckpointEvery: 15 * time.Second,
@@ -324,7 +327,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		PollMembers:     e.pollMembers,
 		Established:     func(move uint64) { e.membership.finishMove(move) },
 		Abandoned:       func(move uint64) { e.membership.abandonMove(move) },
-		CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
+		CheckpointEvery: e.Sizes.CheckpointEvery, CheckpointLoops: (int(e.Self.Cores) + coresPerCheckpointLoop - 1) / coresPerCheckpointLoop, TrustDisks: e.TrustDisks,
 		WriteSetEvery: e.Sizes.WriteSetEvery, ScrubEvery: e.Sizes.ScrubEvery, CompareEvery: e.Sizes.CompareEvery, AuditOneIn: e.Sizes.AuditOneIn,
 		FenceAfter: e.FenceAfter,
 	})

@@ -21,14 +21,16 @@ const (
 // Go grows its heap upwards from the lowest free address, so that is the memory just beyond the
 // collector's goal.
 type heapWarmer struct {
-	base     uintptr
+	base uintptr
+	// most is how far the heap is ever touched.
+	most     int
 	warnings chan int
 	yield    func()
 }
 
 // newHeapWarmer must be called while the heap is still small.
-func newHeapWarmer(ctx context.Context, yield func()) *heapWarmer {
-	w := &heapWarmer{warnings: make(chan int, 64), yield: yield}
+func newHeapWarmer(ctx context.Context, most int, yield func()) *heapWarmer {
+	w := &heapWarmer{most: most, warnings: make(chan int, 64), yield: yield}
 	w.base = uintptr(unsafe.Pointer(w)) &^ (touchStep - 1)
 	go w.run(ctx)
 	return w
@@ -53,7 +55,7 @@ func (w *heapWarmer) run(ctx context.Context) {
 				touched = 0
 				wanted = heapGoal()
 			}
-			wanted = int(min(int64(wanted+bytes), standardHeap, debug.SetMemoryLimit(-1)))
+			wanted = int(min(int64(wanted+bytes), int64(w.most), debug.SetMemoryLimit(-1)))
 		}
 		for ; touched < wanted && ctx.Err() == nil && touch(w.base+uintptr(touched), touchStep); touched += touchStep {
 			w.yield()

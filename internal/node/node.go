@@ -22,6 +22,7 @@ import (
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/gateway/tracing"
 	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/platform/machine"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/platform/version"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -41,13 +42,15 @@ type Config struct {
 	BackupDir, Restore             string
 	// MaxClusterVersion keeps the cluster from switching to a later cluster version.
 	MaxClusterVersion uint32
+	// Cores is how many cores the node is to use. Zero stands for all that it may.
+	Cores int
 	// Memory is the node's memory budget. Zero stands for the default.
 	Memory memory.Bytes
 	Security
 	// AllowedHosts are further names under which the node answers HTTP requests.
 	AllowedHosts []string
 	Tracing      tracing.Config
-	// LogSpare is how much of the Raft log is kept for replicas that lag.
+	// LogSpare is how much of the Raft log is kept for replicas that lag. Zero stands for the default.
 	LogSpare int64
 	// TestClockFile holds a duration by which to falsify the wall clock.
 	TestClockFile string
@@ -65,8 +68,9 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	shares := divide(cmp.Or(c.Memory, memory.Default(1)))
-	tuneRuntime(shares.heap)
+	c.fitToMachine()
+	shares := divide(c.Memory)
+	tuneRuntime(c.Cores, shares.heap)
 	unlock, err := lockFolder(c.Data)
 	if err != nil {
 		return err
@@ -104,12 +108,12 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	}
 	defer tracer.Close()
 
-	system := loop.NewSystem()
+	system := loop.NewSystem(c.Cores)
 	if c.TestClockFile != "" {
 		followClockFile(ctx, c.TestClockFile, system)
 	}
 	config := c.engine(system, network, self, shares.engine, stop)
-	config.ExpectMemory = newHeapWarmer(ctx, system.YieldToLoops).expect
+	config.ExpectMemory = newHeapWarmer(ctx, c.Cores*standardHeap, system.YieldToLoops).expect
 	e, err := engine.Start(config)
 	if err != nil {
 		system.Stop()
@@ -150,6 +154,13 @@ func failure(ctx context.Context) error {
 // A fatalError is a reason to stop that came from the engine, and not from a signal.
 type fatalError struct{ error }
 
+// fitToMachine fills in the cores and the memory budget, where no flag has set them.
+func (c *Config) fitToMachine() {
+	own := machine.Own()
+	c.Cores = cmp.Or(c.Cores, own.Cores)
+	c.Memory = cmp.Or(c.Memory, memory.Default(memory.Bytes(own.Part(c.Cores).Memory), c.Cores))
+}
+
 func (c *Config) check() error {
 	switch {
 	case c.Data == "":
@@ -158,6 +169,8 @@ func (c *Config) check() error {
 		return errors.New("--expect must be at least 1: give the number of nodes that found the cluster")
 	case c.Expect > 1 && len(c.Join) == 0:
 		return errors.New("--expect above 1 needs --join: give every node the same few peer addresses")
+	case c.Cores < 0:
+		return errors.New("--cores cannot be negative")
 	case c.Memory != 0 && c.Memory < memory.Least:
 		return fmt.Errorf("--memory must be at least %s", memory.Least)
 	case c.DedupWindow < time.Second || c.Retention < 0:
@@ -174,8 +187,9 @@ func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.
 		Version: version.Current(), Self: self, Join: c.Join, Expect: c.Expect,
 		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, FenceAfter: c.FenceAfter, Sizes: sizes,
 	}
-	config.Sizes.LogSpare = c.LogSpare
-	config.Sizes.LogSegment = min(config.Sizes.LogSegment, c.LogSpare/4)
+	// The log grows with the node's cores, and is to reach equally far back in time on any node.
+	config.Sizes.LogSpare = cmp.Or(c.LogSpare, int64(c.Cores)*sizes.LogSpare)
+	config.Sizes.LogSegment = min(config.Sizes.LogSegment, config.Sizes.LogSpare/4)
 	_, _ = rand.Read(config.Seed[:]) // It never fails.
 	return config
 }
@@ -183,7 +197,7 @@ func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.
 // member describes the node as others will reach it.
 func (c *Config) member(peer, rest, rpc string) *record.Member {
 	hostname, _ := os.Hostname()
-	m := &record.Member{PeerAddress: c.Advertise, Machine: c.Machine, Zone: c.Zone, Cores: uint32(runtime.NumCPU()), ClusterVersion: min(c.MaxClusterVersion, record.ClusterVersion)}
+	m := &record.Member{PeerAddress: c.Advertise, Machine: c.Machine, Zone: c.Zone, Cores: uint32(c.Cores), ClusterVersion: min(c.MaxClusterVersion, record.ClusterVersion)}
 	if m.Machine == "" {
 		m.Machine = hostname
 	}
@@ -223,13 +237,13 @@ func lockFolder(dir string) (unlock func(), err error) {
 const leastThreads = 3
 
 // tuneRuntime configures the Go runtime, except where an environment variable has.
-func tuneRuntime(heapLimit int) {
-	preferHugePages(min(heapLimit, standardHeap))
+func tuneRuntime(cores, heapLimit int) {
+	preferHugePages(min(heapLimit, cores*standardHeap))
 	// With one thread, a commit queues behind a whole compaction. With a few, the
 	// kernel shares even a single core fairly between them. With many, the garbage
 	// collector takes each idle one for a spare core.
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(max(leastThreads, runtime.GOMAXPROCS(0)))
+		runtime.GOMAXPROCS(max(leastThreads, cores))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(heapLimit))

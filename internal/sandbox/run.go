@@ -50,7 +50,7 @@ func (noNetwork) Send(string, []byte) {}
 
 // startRun returns an empty engine that is ready for requests. Its clock is pinned unless at is zero.
 func startRun(ctx context.Context, c Config, at time.Time) (*run, error) {
-	r := &run{system: loop.NewSystem()}
+	r := &run{system: loop.NewSystem(1)}
 	r.alive, r.end = context.WithCancelCause(context.Background())
 	if !at.IsZero() {
 		r.clock.pin(at)

@@ -19,9 +19,10 @@ const (
 	yieldStep, yieldSteps = time.Millisecond, 12
 )
 
-// A gauge measures the share of time in which some of its loops have work.
+// A gauge measures the share of the node's cores for which its loops have work.
 // Unlike CPU time, that also rises when other processes take the core.
 type gauge struct {
+	cores int32
 	// As the share rises from light to heavy, the gauge asks for an ever longer batch interval.
 	light, heavy  float64
 	busy          atomic.Int32
@@ -36,17 +37,21 @@ type gauge struct {
 func (g *gauge) begin(now time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.busy.Add(1) == 1 {
-		g.busySince = now
-	}
+	g.count(now)
+	g.busy.Add(1)
+}
+
+// count adds the time since a loop last began or ended.
+func (g *gauge) count(now time.Duration) {
+	g.busyFor += (now - g.busySince) * time.Duration(min(g.busy.Load(), g.cores)) / time.Duration(g.cores)
+	g.busySince = now
 }
 
 func (g *gauge) end(now time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.count(now)
 	g.busy.Add(-1)
-	g.busyFor = g.busyFor + now - g.busySince
-	g.busySince = now
 	if window := now - g.opened; window >= loadWindow {
 		g.share += (float64(g.busyFor)/float64(window) - g.share) / 3
 		g.busyFor = 0
@@ -82,7 +87,7 @@ func (*System) Yield() { runtime.Gosched() }
 // the loops need every core. The kernel would give such work an equal share, and a
 // fifth of a second of that shows in every request's latency.
 func (s *System) YieldToLoops() {
-	for step := 0; step < yieldSteps && int(s.working.busy.Load()) >= runtime.NumCPU(); step++ {
+	for step := 0; step < yieldSteps && int(s.working.busy.Load()) >= s.cores; step++ {
 		time.Sleep(yieldStep)
 	}
 }

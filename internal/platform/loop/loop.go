@@ -44,6 +44,8 @@ const (
 	Background
 )
 
+func (k Kind) String() string { return [...]string{"control", "apply", "sync", "background"}[k] }
+
 // A Loop runs functions one at a time, in the order they were posted. Its
 // methods are safe on any goroutine.
 type Loop interface {

@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,7 +31,7 @@ type Pacer struct {
 }
 
 // NewPacer returns a pacer whose work also yields to the system's loops.
-func NewPacer(s *System) *Pacer { return &Pacer{system: s, cores: float64(runtime.NumCPU())} }
+func NewPacer(s *System) *Pacer { return &Pacer{system: s, cores: float64(s.cores)} }
 
 // Begin returns the function for one piece of work to call many times a millisecond. It is safe
 // on any goroutine, since Pebble writes a file's blocks on one of its own.

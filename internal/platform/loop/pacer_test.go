@@ -29,8 +29,7 @@ func shareTaken(p *Pacer, workers int) float64 {
 
 func TestBulkWorkSharesOneBudgetThatPressureRaisesForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := NewPacer(NewSystem())
-		p.cores = 1
+		p := NewPacer(NewSystem(1))
 		require.InEpsilon(t, baseShare, shareTaken(p, 1), 0.05)
 		require.InEpsilon(t, baseShare, shareTaken(p, 4), 0.05)
 

@@ -13,6 +13,8 @@ const maxLowPriorityWait = 20 * time.Millisecond
 // priorityGate lets low-priority work run only on cores that no other work has taken. That also
 // leaves Go a spare thread, without which it polls the network only every 10 ms.
 type priorityGate struct {
+	cores int
+
 	mu      sync.Mutex
 	running int
 	waiting []chan struct{}
@@ -28,7 +30,7 @@ func (p *priorityGate) leave() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.running--
-	if len(p.waiting) > 0 && p.running < runtime.NumCPU() {
+	if len(p.waiting) > 0 && p.running < p.cores {
 		p.admit(0)
 	}
 }
@@ -44,7 +46,7 @@ func (p *priorityGate) enterLow() {
 	admitted := make(chan struct{})
 	p.mu.Lock()
 	p.waiting = append(p.waiting, admitted)
-	if p.running < runtime.NumCPU() {
+	if p.running < p.cores {
 		p.admit(len(p.waiting) - 1)
 	}
 	p.mu.Unlock()

@@ -1,6 +1,8 @@
 package loop
 
 import (
+	"context"
+	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,6 +11,7 @@ import (
 // System is the Runtime of a real node.
 type System struct {
 	start             time.Time
+	cores             int
 	offset            atomic.Int64
 	stopped           atomic.Bool
 	stop              chan struct{}
@@ -17,11 +20,11 @@ type System struct {
 	working, applying gauge
 }
 
-// NewSystem returns a Runtime on goroutines and the machine's clocks.
-func NewSystem() *System {
+// NewSystem returns a Runtime on goroutines and the machine's clocks, for a node with so many cores.
+func NewSystem(cores int) *System {
 	return &System{
-		start: time.Now(), stop: make(chan struct{}),
-		working: gauge{light: 0.2, heavy: 0.6}, applying: gauge{light: 0.07, heavy: 0.3},
+		start: time.Now(), cores: cores, stop: make(chan struct{}), gate: priorityGate{cores: cores},
+		working: gauge{cores: int32(cores), light: 0.2, heavy: 0.6}, applying: gauge{cores: int32(cores), light: 0.07, heavy: 0.3},
 	}
 }
 
@@ -37,7 +40,11 @@ func (s *System) SetWallOffset(d time.Duration) { s.offset.Store(int64(d)) }
 // NewLoop implements Runtime.
 func (s *System) NewLoop(kind Kind) Loop {
 	l := &goroutine{system: s, gauges: s.gauges(kind), wake: make(chan struct{}, 1)}
-	s.running.Go(l.run)
+	s.running.Go(func() {
+		// The label lets a CPU profile be divided by the kind of loop.
+		pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("loop", kind.String())))
+		l.run()
+	})
 	return l
 }
 

@@ -12,7 +12,7 @@ import (
 
 func TestALoopKeepsEachPostersOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := NewSystem()
+		s := NewSystem(1)
 		l := s.NewLoop(Control)
 		const posters, each = 8, 2000
 		// Only the loop touches this, so the race detector checks that it is serial.
@@ -37,7 +37,7 @@ func TestALoopKeepsEachPostersOrder(t *testing.T) {
 
 func TestEveryPausesBetweenRunsUntilStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := NewSystem()
+		s := NewSystem(1)
 		var at []time.Duration
 		Every(s.NewLoop(Control), 2*time.Second, func() {
 			at = append(at, s.Now())
@@ -52,7 +52,7 @@ func TestEveryPausesBetweenRunsUntilStop(t *testing.T) {
 
 func TestStopWaitsForWhatRunsAndDropsWhatIsQueued(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := NewSystem()
+		s := NewSystem(1)
 		l := s.NewLoop(Sync)
 		var ran []string
 		l.Post(func() {
@@ -70,9 +70,26 @@ func TestStopWaitsForWhatRunsAndDropsWhatIsQueued(t *testing.T) {
 
 func TestAWrongWallLeavesTheMonotonicClockAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := NewSystem()
+		s := NewSystem(1)
 		s.SetWallOffset(-time.Hour)
 		require.Equal(t, time.Hour, time.Since(s.Wall()))
 		require.Zero(t, s.Now())
 	})
+}
+
+func TestTheBatchIntervalFollowsTheLoadOfEachCore(t *testing.T) {
+	intervalWith := func(cores, busyLoops int) (interval time.Duration) {
+		synctest.Test(t, func(*testing.T) {
+			s := NewSystem(cores)
+			for range busyLoops {
+				Every(s.NewLoop(Apply), 6*time.Millisecond, func() { time.Sleep(4 * time.Millisecond) })
+			}
+			time.Sleep(5 * time.Second)
+			interval = s.BatchInterval()
+			s.Stop()
+		})
+		return interval
+	}
+	require.Equal(t, intervalWith(1, 1), intervalWith(8, 8))
+	require.Less(t, intervalWith(8, 1), intervalWith(1, 1)/2)
 }

@@ -3,17 +3,13 @@ package memory
 
 import (
 	"errors"
-	"io/fs"
-	"math"
-	"os"
-	"path"
 	"strconv"
 	"strings"
 )
 
 const (
 	// Standard is the budget for which the sizes of the caches were measured. It is half of a machine
-	// with 4 GiB.
+	// with one core and 4 GiB.
 	Standard Bytes = 2 << 30
 	// Least is the smallest budget that has room for the largest requests and frames.
 	Least Bytes = 256 << 20
@@ -54,49 +50,11 @@ func (b Bytes) Scale(standard int) int {
 	return int(float64(standard) * float64(b) / float64(Standard))
 }
 
-// Default returns the budget of each of some nodes that share this machine or container.
+// Default returns the budget of a node that has so much memory and so many cores to itself.
 //
-// They get half of its memory, and the other half serves their stores as page cache. No node takes
-// more than Standard unless it is told to, because it cannot know what else a large machine runs.
-func Default(nodes int) Bytes { return share(available(os.DirFS("/")), nodes) }
-
-func share(available Bytes, nodes int) Bytes {
+// It takes half of the memory, and the other half serves its stores as page cache. It takes no more than
+// Standard for each core, because a core does no more work with larger caches.
+func Default(available Bytes, cores int) Bytes {
 	const mebibyte = 1 << 20
-	return min(max(available/2/Bytes(nodes)/mebibyte*mebibyte, Least), Standard)
-}
-
-// available returns the machine's memory, or the lowest limit of this process's control group and
-// of those above it. root is the file system. Where it says nothing, there is no limit.
-func available(root fs.FS) Bytes {
-	least := Bytes(math.MaxInt64)
-	lowerTo := func(number string, unit int64) {
-		if n, err := strconv.ParseInt(strings.TrimSpace(number), 10, 64); err == nil {
-			least = min(least, Bytes(n*unit))
-		}
-	}
-	read := func(name string) string {
-		text, _ := fs.ReadFile(root, name)
-		return string(text)
-	}
-	for line := range strings.Lines(read("proc/meminfo")) {
-		if fields := strings.Fields(line); len(fields) == 3 && fields[0] == "MemTotal:" {
-			lowerTo(fields[1], 1024)
-		}
-	}
-	for line := range strings.Lines(read("proc/self/cgroup")) {
-		// A line is ID:CONTROLLERS:PATH. Version 2 of control groups names no controllers.
-		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
-		if len(fields) < 3 || fields[1] != "" && !strings.Contains(fields[1], "memory") {
-			continue
-		}
-		// In a container the path may not exist, because the container's group is mounted as the top.
-		for group := path.Join("/", fields[2]); ; group = path.Dir(group) {
-			lowerTo(read(path.Join("sys/fs/cgroup", group, "memory.max")), 1)
-			lowerTo(read(path.Join("sys/fs/cgroup/memory", group, "memory.limit_in_bytes")), 1)
-			if group == "/" {
-				break
-			}
-		}
-	}
-	return least
+	return min(max(available/2/mebibyte*mebibyte, Least), Standard*Bytes(cores))
 }

@@ -2,39 +2,17 @@ package memory
 
 import (
 	"testing"
-	"testing/fstest"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestTheBudgetFollowsTheMachineAndItsControlGroups(t *testing.T) {
-	const machine = "MemTotal:       16777216 kB\nMemFree: 1 kB\n"
-	for name, test := range map[string]struct {
-		files map[string]string
-		nodes int
-		want  Bytes
-	}{
-		"nothing known":   {nil, 1, Standard},
-		"4 GiB":           {map[string]string{"proc/meminfo": "MemTotal: 4194304 kB\n"}, 1, Standard},
-		"a large machine": {map[string]string{"proc/meminfo": machine}, 1, Standard},
-		"shared by eight": {map[string]string{"proc/meminfo": machine}, 8, 1 << 30},
-		"crowded":         {map[string]string{"proc/meminfo": machine}, 100, Least},
-		"a limit further up": {map[string]string{
-			"proc/meminfo": machine, "proc/self/cgroup": "0::/pod/node\n",
-			"sys/fs/cgroup/pod/node/memory.max": "max\n", "sys/fs/cgroup/pod/memory.max": "1073741824\n",
-		}, 1, 512 << 20},
-		"a container with version 1": {map[string]string{
-			"proc/meminfo": machine, "proc/self/cgroup": "5:cpu:/\n4:memory:/docker/abc\n",
-			"sys/fs/cgroup/memory/memory.limit_in_bytes": "2147483648\n",
-		}, 1, 1 << 30},
-	} {
-		root := fstest.MapFS{}
-		for path, text := range test.files {
-			root[path] = &fstest.MapFile{Data: []byte(text)}
-		}
-		require.Equal(t, test.want, share(available(root), test.nodes), name)
-	}
+func TestTheBudgetIsHalfOfTheMemoryUpToAnAmountForEachCore(t *testing.T) {
+	require.Equal(t, Standard, Default(4<<30, 1))
+	require.Equal(t, Standard, Default(64<<30, 1))
+	require.Equal(t, 8*Standard, Default(64<<30, 8))
+	require.Equal(t, Standard, Default(4<<30, 8))
+	require.Equal(t, Least, Default(100<<20, 1))
 }
 
 func TestAmountsAreReadWithTheirUnits(t *testing.T) {

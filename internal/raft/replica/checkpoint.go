@@ -5,14 +5,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
 // A checkpointer decides when a store writes its recent changes to its files. It belongs to the apply loop.
 //
-// A node writes one checkpoint at a time. One that waited behind another would only grow stale, and
-// leave more of the log to replay after a restart. So while another is queued, a checkpoint is put
-// off, by up to a quarter of its interval or of its size.
+// A checkpoint that waited behind another would only grow stale, and leave more of the log to replay after
+// a restart. So while all of the node's writers are busy, a checkpoint is put off, by up to a quarter of
+// its interval or of its size.
 type checkpointer struct {
 	applier  *applier
 	interval time.Duration
@@ -40,7 +41,7 @@ func (c *checkpointer) beginIfFull() {
 	switch {
 	case dirty > (backedUpFactor-1)*full:
 		c.beginUrgently()
-	case dirty > full+full/4, dirty > full && h.checkpointsQueued.Load() == 0:
+	case dirty > full+full/4, dirty > full && h.checkpoints.anyIdle():
 		c.begin()
 	}
 }
@@ -52,7 +53,7 @@ func (c *checkpointer) beginIfDue() {
 	if c.applier.NearlyFull() && c.applier.store.HasDeletions() {
 		late += max(0, c.interval-intervalWhenNearlyFull)
 	}
-	if c.requested.Swap(false) || late >= c.interval/4 || late >= 0 && h.checkpointsQueued.Load() == 0 {
+	if c.requested.Swap(false) || late >= c.interval/4 || late >= 0 && h.checkpoints.anyIdle() {
 		c.begin()
 	}
 }
@@ -83,9 +84,7 @@ func (c *checkpointer) postpone() { c.dueAt = c.applier.host.Runtime.Now() + c.i
 
 func (c *checkpointer) write(frozen *store.Checkpoint, at store.Position) {
 	a := c.applier
-	a.host.checkpointsQueued.Add(1)
-	a.host.checkpoints.Post(func() {
-		defer a.host.checkpointsQueued.Add(-1)
+	a.host.checkpoints.post(func() {
 		if err := frozen.Write(); err != nil {
 			a.After(retryDiskAfter, func() {
 				a.replica.logger.Error("cannot write a checkpoint; trying again", "error", err)
@@ -109,4 +108,42 @@ func (r *Replica) onCheckpointed(at store.Position) {
 	}
 	r.durable = at
 	r.releaseLog()
+}
+
+// checkpointWriters are the loops on which a node writes checkpoints. They are safe on any loop. A store
+// has one checkpoint under way at most, so it does not matter which writer takes it.
+type checkpointWriters []checkpointWriter
+
+type checkpointWriter struct {
+	loop   loop.Loop
+	queued atomic.Int32
+}
+
+func newCheckpointWriters(runtime loop.Runtime, count int) checkpointWriters {
+	writers := make(checkpointWriters, count)
+	for i := range writers {
+		writers[i].loop = runtime.NewLoop(loop.Background)
+	}
+	return writers
+}
+
+func (w checkpointWriters) leastBusy() *checkpointWriter {
+	least := &w[0]
+	for i := range w {
+		if w[i].queued.Load() < least.queued.Load() {
+			least = &w[i]
+		}
+	}
+	return least
+}
+
+func (w checkpointWriters) anyIdle() bool { return w.leastBusy().queued.Load() == 0 }
+
+func (w checkpointWriters) post(write func()) {
+	writer := w.leastBusy()
+	writer.queued.Add(1)
+	writer.loop.Post(func() {
+		defer writer.queued.Add(-1)
+		write()
+	})
 }

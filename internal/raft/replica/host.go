@@ -40,6 +40,8 @@ type Config struct {
 	Store store.Options
 	// A store is checkpointed at least this often.
 	CheckpointEvery time.Duration
+	// CheckpointLoops is how many checkpoints may be written at once. It is at least one.
+	CheckpointLoops int
 	// WriteSetEvery is how long after a write set's first entry the leader sends it. With zero there are none.
 	WriteSetEvery time.Duration
 	// ScrubEvery is the least time between two scrubs of the same files. With zero there are none.
@@ -85,9 +87,8 @@ type GroupConfig struct {
 type Host struct {
 	Config
 	syncLoop, background loop.Loop
-	// checkpoints is paced, and so is too slow to share with the snapshots on background.
-	checkpoints       loop.Loop
-	checkpointsQueued atomic.Int32
+	// checkpoints are paced, and so are too slow to share with the snapshots on background.
+	checkpoints checkpointWriters
 	// archive writes backups, to a disk that may be far away.
 	archive loop.Loop
 	// verifying reads whole files or ranges of rows, slowly, to look for damage.
@@ -120,7 +121,7 @@ func NewHost(config Config) (*Host, error) {
 		Config:      config,
 		syncLoop:    config.Runtime.NewLoop(loop.Sync),
 		background:  config.Runtime.NewLoop(loop.Background),
-		checkpoints: config.Runtime.NewLoop(loop.Background),
+		checkpoints: newCheckpointWriters(config.Runtime, max(1, config.CheckpointLoops)),
 		verifying:   config.Runtime.NewLoop(loop.Background),
 		archive:     config.Runtime.NewLoop(loop.Background),
 		byID:        map[uint64]*Replica{},

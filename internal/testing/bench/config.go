@@ -31,6 +31,8 @@ type Config struct {
 	// default, all. Unpinned lets them share those cores.
 	CPUs     []int
 	Unpinned bool
+	// NodeCores is how many cores each of its own nodes is pinned to. Zero is one.
+	NodeCores int
 	// ServerCores counts the cores of a running cluster, which it cannot be asked.
 	ServerCores int
 	Protocol    string
@@ -61,6 +63,8 @@ func (c Config) validate() error {
 	switch {
 	case c.Protocol != Stream && c.Protocol != REST:
 		return fmt.Errorf("--protocol is %s or %s, not %q", Stream, REST, c.Protocol)
+	case c.NodeCores < 0:
+		return errors.New("--node-cores cannot be negative")
 	case c.Duration <= 0:
 		return errors.New("--duration must be positive")
 	case c.Rate < 0 || c.Guess < 0 || c.Residents < 0 || c.Timers < 0 || c.Subscribers < 0:

@@ -11,9 +11,9 @@ import (
 const (
 	probeDuration = 15 * time.Second
 	holdDuration  = 2 * time.Minute
-	// The search begins at firstRatePerNode, and ends when it knows the limit to
+	// The search begins at firstRatePerCore, and ends when it knows the limit to
 	// within resolution or has come down to lowestRate.
-	firstRatePerNode = 250
+	firstRatePerCore = 250
 	lowestRate       = 10
 	resolution       = 1.05
 	// A hold that fails is tried again at holdStep times its rate.
@@ -60,7 +60,7 @@ func (r *run) search(plan func(float64, time.Duration) trial, hold time.Duration
 	first := r.cfg.Guess
 	stride := guessStride
 	if first == 0 {
-		first = float64(firstRatePerNode * len(r.servers.all))
+		first = float64(firstRatePerCore * len(r.servers.all) * r.servers.coresPerNode())
 		stride = blindStride
 	}
 	rate := findLimit(first, stride, func(rate float64, isHold bool) bool {

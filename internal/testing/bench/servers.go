@@ -29,6 +29,9 @@ type servers struct {
 	stopGuard context.CancelFunc
 }
 
+// coresPerNode is one if it is not known.
+func (s *servers) coresPerNode() int { return max(1, s.cores/len(s.all)) }
+
 func (r *run) openServers() (*servers, error) {
 	if len(r.cfg.CPUs) > 0 {
 		if err := localcluster.PinSelf(r.cfg.CPUs); err != nil {
@@ -83,13 +86,15 @@ func (r *run) startServers() (*servers, error) {
 	nodes := r.cfg.Nodes
 	s := &servers{cores: cmp.Or(len(cpus), runtime.NumCPU())}
 	cfg := localcluster.Config{Nodes: nodes, Binary: r.cfg.Binary, Dir: r.cfg.Dir, Secure: r.cfg.Secure}
-	if !r.cfg.Unpinned && 0 < nodes && nodes < len(cpus) {
-		s.cores = nodes
-		cfg.CPUs = cpus[:nodes]
-		if err := localcluster.PinSelf(cpus[nodes:]); err != nil {
+	each := max(1, r.cfg.NodeCores)
+	if !r.cfg.Unpinned && 0 < nodes && nodes*each < len(cpus) {
+		s.cores = nodes * each
+		cfg.CPUs = cpus[:s.cores]
+		cfg.CoresPerNode = each
+		if err := localcluster.PinSelf(cpus[s.cores:]); err != nil {
 			return nil, err
 		}
-		r.say("starting %d nodes on cores %v, one each; the generator has %v", nodes, cfg.CPUs, cpus[nodes:])
+		r.say("starting %d nodes on cores %v, %d each; the generator has %v", nodes, cfg.CPUs, each, cpus[s.cores:])
 	} else {
 		r.say("starting %d nodes, which share %d cores with the generator", nodes, s.cores)
 	}

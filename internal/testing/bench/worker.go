@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	// Each node has one worker for each job type, with these bounds.
-	pollsPerWorker = 3
-	jobsPerPoll    = 256
-	jobsPerWorker  = 2048
-	pollWait       = time.Second
+	// Each node has one worker for each job type. It has so many polls and jobs for each of the node's cores.
+	pollsPerCore = 3
+	jobsPerPoll  = 256
+	jobsPerCore  = 2048
+	pollWait     = time.Second
 	// lease is also how long a job that is not of this run is kept from its own workers.
 	lease = 20 * time.Second
 	// A generator is short of CPU while its goroutines wait strainDelay for their turn.
@@ -69,8 +69,9 @@ type worker struct {
 }
 
 func (r *run) employ(polling context.Context, w *worker) {
-	w.room = semaphore.NewWeighted(jobsPerWorker)
-	for range pollsPerWorker {
+	cores := r.servers.coresPerNode()
+	w.room = semaphore.NewWeighted(int64(jobsPerCore * cores))
+	for range pollsPerCore * cores {
 		r.pending.Go(func() { r.poll(polling, w) })
 	}
 }

@@ -40,8 +40,9 @@ type Config struct {
 	WellKnownPorts bool
 	// Flags and Env are added for every node.
 	Flags, Env []string
-	// CPUs pins node i to core CPUs[i%len(CPUs)]. Only Linux can do so.
-	CPUs []int
+	// CPUs pins the nodes to these cores in turn, CoresPerNode each, or else one. Only Linux can do so.
+	CPUs         []int
+	CoresPerNode int
 	// Secure gives the nodes certificates, and makes them ask for tokens.
 	Secure bool
 	// Prepare is called for each node before any starts. It may change the

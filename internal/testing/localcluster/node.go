@@ -10,10 +10,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/platform/machine"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/security/login"
 )
@@ -66,8 +68,12 @@ func nodeName(index int) string { return fmt.Sprintf("node-%d", index+1) }
 
 func logFile(dir string, index int) string { return filepath.Join(dir, nodeName(index)+".log") }
 
-// memoryVariable stands for --memory. Unlike the flag, it is ignored by a build that does not know it.
-const memoryVariable = "MILLRACE_MEMORY"
+// These stand for --memory and --cores. Unlike flags, they are ignored by a build that does not know them.
+const memoryVariable, coresVariable = "MILLRACE_MEMORY", "MILLRACE_CORES"
+
+// mostSharedCores bounds the cores of a node that is not pinned. Such a cluster is for trying things out
+// and for tests, and seldom has the machine to itself.
+const mostSharedCores = 4
 
 func newNode(cfg Config, index int, addresses Addresses, dir, marks string) *Node {
 	name := nodeName(index)
@@ -76,14 +82,27 @@ func newNode(cfg Config, index int, addresses Addresses, dir, marks string) *Nod
 		DataDir: filepath.Join(dir, name), MarkDir: filepath.Join(marks, name), LogFile: logFile(dir, index),
 		Flags: slices.Clone(cfg.Flags), Env: slices.Clone(cfg.Env), Binary: cfg.Binary,
 	}
-	// The nodes share this machine. A flag or a variable of the caller's still decides.
-	if os.Getenv(memoryVariable) == "" {
-		n.Env = slices.Insert(n.Env, 0, memoryVariable+"="+memory.Default(cfg.Nodes+cfg.Spares).String())
-	}
+	own := machine.Own()
+	nodes := cfg.Nodes + cfg.Spares
+	cores := cfg.CoresPerNode
 	if len(cfg.CPUs) > 0 {
-		n.cpus = []int{cfg.CPUs[index%len(cfg.CPUs)]}
+		cores = max(1, cores)
+		for i := range cores {
+			n.cpus = append(n.cpus, cfg.CPUs[(index*cores+i)%len(cfg.CPUs)])
+		}
+	} else if cores == 0 {
+		cores = min(max(1, own.Cores/nodes), mostSharedCores)
 	}
+	n.setDefault(coresVariable, strconv.Itoa(cores))
+	n.setDefault(memoryVariable, memory.Default(memory.Bytes(own.Memory/int64(nodes)), cores).String())
 	return n
+}
+
+// setDefault sets a variable for the node. A flag or a variable of the caller's still decides.
+func (n *Node) setDefault(variable, value string) {
+	if os.Getenv(variable) == "" {
+		n.Env = slices.Insert(n.Env, 0, variable+"="+value)
+	}
 }
 
 // Start launches the node, unless it is running.
