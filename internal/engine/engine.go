@@ -327,7 +327,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		PollMembers:     e.pollMembers,
 		Established:     func(move uint64) { e.membership.finishMove(move) },
 		Abandoned:       func(move uint64) { e.membership.abandonMove(move) },
-		CheckpointEvery: e.Sizes.CheckpointEvery, CheckpointLoops: (int(e.Self.Cores) + coresPerCheckpointLoop - 1) / coresPerCheckpointLoop, TrustDisks: e.TrustDisks,
+		CheckpointEvery: e.Sizes.CheckpointEvery, CheckpointLoops: 1 + int(e.Self.Cores)/coresPerCheckpointLoop, TrustDisks: e.TrustDisks,
 		WriteSetEvery: e.Sizes.WriteSetEvery, ScrubEvery: e.Sizes.ScrubEvery, CompareEvery: e.Sizes.CompareEvery, AuditOneIn: e.Sizes.AuditOneIn,
 		FenceAfter: e.FenceAfter,
 	})

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"encoding/json"
-	"sync"
 	"time"
 
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
@@ -56,6 +55,7 @@ const (
 	countStormTimers    counter = "stormTimers"
 	countSubscribers    counter = "subscribers"
 	countCensuses       counter = "censuses"
+	countTotals         counter = "totals"
 	countUnrecovered    counter = "unrecovered"
 	countWrong          counter = "wrong"
 )
@@ -89,7 +89,10 @@ func (s series) late() series  { return s + "Late" }
 // A meter collects the raw measurements of one trial, in a form in which those
 // of several generators add up exactly. Its exported fields are its JSON.
 type meter struct {
-	mu sync.Mutex
+	// updates guards the exported fields while the trial runs.
+	updates combiner
+	// deaf leaves requests out, which spares the generator their cost.
+	deaf bool
 
 	Start    time.Time          `json:"start"`
 	Duration time.Duration      `json:"duration"`
@@ -106,6 +109,13 @@ func newMeter() *meter {
 	return &meter{Requests: map[kind]*tally{}, Counts: map[counter]int64{}, Samples: map[series]summary{}}
 }
 
+// unmeasured returns a meter for requests that are off the clock.
+func unmeasured() *meter {
+	m := newMeter()
+	m.deaf = true
+	return m
+}
+
 // A tally counts requests by the outcome of their first attempt.
 type tally struct {
 	Sent     int64 `json:"sent"`
@@ -117,24 +127,23 @@ type tally struct {
 }
 
 func (m *meter) tally(k kind, update func(*tally)) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.Requests[k] == nil {
-		m.Requests[k] = &tally{Latency: newHistogram(), RefusalLatency: newHistogram()}
+	if m.deaf {
+		return
 	}
-	update(m.Requests[k])
+	m.updates.do(func() {
+		if m.Requests[k] == nil {
+			m.Requests[k] = &tally{Latency: newHistogram(), RefusalLatency: newHistogram()}
+		}
+		update(m.Requests[k])
+	})
 }
 
 func (m *meter) add(c counter, n int) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.Counts[c] += int64(n)
+	m.updates.do(func() { m.Counts[c] += int64(n) })
 }
 
 func (m *meter) sample(s series, value float64) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.Samples[s] = m.Samples[s].plus(summary{Count: 1, Min: value, Max: value, Sum: value})
+	m.updates.do(func() { m.Samples[s] = m.Samples[s].plus(summary{Count: 1, Min: value, Max: value, Sum: value}) })
 }
 
 func (m *meter) time(s series, d time.Duration) { m.sample(s, millis(d)) }
