@@ -104,6 +104,8 @@ func (d dice) input(h *harness) input {
 		return in
 	}
 	switch n := d.IntN(200); {
+	case n < 2 || n < 30 && inst.Suspended():
+		return request((*Runner).Suspend, &api.Suspend{Resume: n != 0})
 	case n < 90 && len(inst.waits) > 0:
 		return end(inst.waits[d.IntN(len(inst.waits))], doc)
 	case n < 115:

@@ -7,6 +7,8 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/security/login"
@@ -44,38 +46,57 @@ func (r *run) openServers() (*servers, error) {
 	return r.startServers()
 }
 
-// discover asks each of the given nodes where it serves gRPC.
+// discover finds out where each of the given nodes serves gRPC.
 func (r *run) discover() (*servers, error) {
 	in, err := r.cfg.Login.Login()
 	if err != nil {
 		return nil, err
 	}
 	s := &servers{http: r.cfg.Addresses, login: in, cores: r.cfg.ServerCores}
-	for _, address := range s.http {
-		var cluster client.Cluster
-		d := newRESTEndpoint(in, address)
-		err := d.call(r.ctx, "/api/v1/cluster", "", nil, &struct {
-			Self  *int64
-			Nodes *[]client.Node
-		}{&cluster.Self, &cluster.Nodes})
-		d.Close()
-		if err != nil {
-			return nil, fmt.Errorf("--address %s must be where a running node serves HTTP: %w", address, err)
+	if r.cfg.Night != nil {
+		if err := r.awaitReady(s); err != nil {
+			return nil, err
 		}
-		self := slices.IndexFunc(cluster.Nodes, func(n client.Node) bool { return n.ID == cluster.Self })
-		if self < 0 {
-			return nil, fmt.Errorf("%s has not joined a cluster yet: wait for its /readyz", address)
+	}
+	var nodes []client.Node
+	for _, address := range s.http {
+		var self client.Node
+		self, nodes, err = r.identify(in, address, nodes)
+		if err != nil {
+			return nil, err
 		}
 		// The host that reached the node's HTTP is a better guess than the one it knows itself by.
 		host, _, _ := net.SplitHostPort(address)
-		_, port, _ := net.SplitHostPort(cluster.Nodes[self].GRPCAddress)
+		_, port, _ := net.SplitHostPort(self.GRPCAddress)
 		s.grpc = append(s.grpc, net.JoinHostPort(host, port))
-		s.all = s.all[:0]
-		for _, n := range cluster.Nodes {
-			s.all = append(s.all, n.Address)
-		}
+	}
+	for _, n := range nodes {
+		s.all = append(s.all, n.Address)
 	}
 	return s, nil
+}
+
+// identify returns the node at an address, and all nodes. It asks only if the address is not among
+// those known already, because a node that is asked surveys the whole cluster.
+func (r *run) identify(in login.Login, address string, known []client.Node) (self client.Node, all []client.Node, err error) {
+	d := newRESTEndpoint(in, address)
+	defer d.Close()
+	at := slices.IndexFunc(known, func(n client.Node) bool { return n.Address == address })
+	if at >= 0 && d.passes(r.ctx, "/healthz", attemptTimeout) {
+		return known[at], known, nil
+	}
+	var cluster struct {
+		Self  int64
+		Nodes []client.Node
+	}
+	if err := d.call(r.ctx, "/api/v1/cluster", "", nil, &cluster); err != nil {
+		return self, nil, fmt.Errorf("--address %s must be where a running node serves HTTP: %w", address, err)
+	}
+	at = slices.IndexFunc(cluster.Nodes, func(n client.Node) bool { return n.ID == cluster.Self })
+	if at < 0 {
+		return self, nil, fmt.Errorf("%s has not joined a cluster yet: wait for its /readyz", address)
+	}
+	return cluster.Nodes[at], cluster.Nodes, nil
 }
 
 func (r *run) startServers() (*servers, error) {
@@ -135,25 +156,58 @@ func (r *run) guard(s *servers) error {
 // chill restarts the nodes, if they are the run's own, so that what was loaded
 // is no longer in their memory.
 func (r *run) chill() {
+	if r.servers.own != nil {
+		r.restartOwn(r.servers.own.Restart)
+	}
+}
+
+func (r *run) restartOwn(restart func() error) {
 	s := r.servers
-	if s.own == nil || r.ctx.Err() != nil {
+	if r.ctx.Err() != nil {
 		return
 	}
 	r.say("restarting the nodes")
 	s.stopGuard()
-	err := s.own.Restart()
+	err := restart()
 	if err == nil {
 		err = r.guard(s)
 	}
 	if err != nil {
 		r.abort(err)
 	}
-	// Any answer shows that an endpoint has connected again, before the clock starts.
+	r.reconnect()
+}
+
+// reconnect waits for any answer through each endpoint, which shows that it has connected again.
+func (r *run) reconnect() {
+	var all sync.WaitGroup
 	for _, d := range r.endpoints {
-		for pause := firstPause; r.backOff(&pause); {
-			if _, err := d.View(r.ctx, 1, 0); !transient(err) {
-				break
+		all.Go(func() {
+			for pause := firstPause; r.backOff(&pause); {
+				if _, err := d.View(r.ctx, 1, 0); !transient(err) {
+					break
+				}
 			}
+		})
+	}
+	all.Wait()
+}
+
+// awaitReady waits for the nodes that this generator talks to, which may just have been restarted.
+func (r *run) awaitReady(s *servers) error {
+	since := time.Now()
+	for _, address := range s.http {
+		d := newRESTEndpoint(s.login, address)
+		defer d.Close()
+		stop := every(progressInterval, func() { r.say("waiting for %s to be ready", address) })
+		ready := d.passes(r.ctx, "/readyz", attemptTimeout)
+		for !ready && time.Since(since) < stallTimeout && r.sleepUntil(time.Now().Add(healthInterval)) {
+			ready = d.passes(r.ctx, "/readyz", attemptTimeout)
+		}
+		stop()
+		if !ready {
+			return cmp.Or(context.Cause(r.ctx), fmt.Errorf("%s was not ready within %s: see its /readyz, or leave it out of --address", address, stallTimeout))
 		}
 	}
+	return nil
 }
