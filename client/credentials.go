@@ -30,8 +30,11 @@ func WithToken(token string) Option {
 // golang.org/x/oauth2/clientcredentials. A node ends a stream when its token
 // does; the client then opens another with a new token, and repeats what was under way.
 func WithTokenSource(source oauth2.TokenSource) Option {
-	return WithDialOptions(grpc.WithPerRPCCredentials(bearer{source}))
+	return WithDialOptions(grpc.WithPerRPCCredentials(TokenCredentials(source)))
 }
+
+// TokenCredentials sends tokens as [WithTokenSource] does, on a gRPC connection of your own.
+func TokenCredentials(source oauth2.TokenSource) credentials.PerRPCCredentials { return bearer{source} }
 
 type bearer struct{ source oauth2.TokenSource }
 

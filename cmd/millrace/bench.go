@@ -96,7 +96,7 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 
 	f := cmd.Flags()
 	addServerFlags(f, &cfg)
-	f.StringVar(&cfg.Protocol, "protocol", bench.Stream, "stream (gRPC, with the Go client) or rest")
+	f.StringVar(&cfg.Protocol, "protocol", bench.Stream, "stream (gRPC, with the Go client), rest, or zeebe (gRPC, as Camunda's clients call it)")
 	f.Float64Var(&cfg.Rate, "rate", 0, "arrivals a second, from all generators together (default: search for the score)")
 	f.Float64Var(&cfg.Guess, "guess", 0, "a rate near the score's, which shortens the search")
 	f.DurationVar(&cfg.Duration, "duration", s.Duration, "how long the rate is held")

@@ -15,6 +15,9 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/oauth2"
 	"golang.org/x/oauth2/clientcredentials"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/millrace-io/millrace/client"
 	"github.com/millrace-io/millrace/internal/security/certs"
@@ -108,4 +111,17 @@ func (l Login) Dial(addresses []string, options ...client.Option) (*client.Clien
 		options = append(options, client.WithTokenSource(l.tokens))
 	}
 	return client.Dial(addresses, options...)
+}
+
+// DialGRPC returns a plain gRPC connection to a node, logged in.
+func (l Login) DialGRPC(address string) (*grpc.ClientConn, error) {
+	transport := insecure.NewCredentials()
+	if l.tls != nil {
+		transport = credentials.NewTLS(l.tls)
+	}
+	options := []grpc.DialOption{grpc.WithTransportCredentials(transport)}
+	if l.tokens != nil {
+		options = append(options, grpc.WithPerRPCCredentials(client.TokenCredentials(l.tokens)))
+	}
+	return grpc.NewClient("passthrough:///"+address, options...)
 }

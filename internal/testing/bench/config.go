@@ -13,6 +13,7 @@ import (
 const (
 	Stream = "stream"
 	REST   = "rest"
+	Zeebe  = "zeebe"
 )
 
 // Config is what the flags of the bench command say.
@@ -67,8 +68,8 @@ type Config struct {
 func (c Config) validate() error {
 	several := c.Generators > 1
 	switch {
-	case c.Protocol != Stream && c.Protocol != REST:
-		return fmt.Errorf("--protocol is %s or %s, not %q", Stream, REST, c.Protocol)
+	case c.Protocol != Stream && c.Protocol != REST && c.Protocol != Zeebe:
+		return fmt.Errorf("--protocol is %s, %s or %s, not %q", Stream, REST, Zeebe, c.Protocol)
 	case c.NodeCores < 0:
 		return errors.New("--node-cores cannot be negative")
 	case c.Rate < 0 || c.Guess < 0 || c.Residents < 0 || c.Timers < 0 || c.Subscribers < 0:

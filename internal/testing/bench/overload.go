@@ -55,6 +55,6 @@ func (r *run) timeRecovery(m *meter) (started []*cohort) {
 }
 
 func (m *meter) keptLimits(k kind) (kept bool) {
-	m.tally(k, func(t *tally) { kept = len(t.figures().missed(k)) == 0 })
+	m.updates.await(func() { kept = m.Requests[k] == nil || len(m.Requests[k].figures().missed(k)) == 0 })
 	return kept
 }

@@ -127,7 +127,8 @@ func (r *run) measure(s Scenario) *Report {
 	var m *meter
 	if r.cfg.Population == "" {
 		earlier := r.earlierInstances()
-		waiting, parked := r.loadResidents()
+		var waiting, parked *cohort
+		r.overStream(func() { waiting, parked = r.loadResidents() })
 		m = s.measure(r)
 		r.finishResidents(m, waiting, parked)
 		r.census(m, earlier)
@@ -201,15 +202,8 @@ func (r *run) connect() (err error) {
 		return err
 	}
 	r.watcher = r.reader
-	for i, address := range r.servers.grpc {
-		var d endpoint = newRESTEndpoint(r.servers.login, r.servers.http[i])
-		if r.cfg.Protocol == Stream {
-			d, err = r.servers.login.Dial([]string{address}, client.WithoutRetries(), client.WithAttemptTimeout(attemptTimeout))
-			if err != nil {
-				return err
-			}
-		}
-		r.endpoints = append(r.endpoints, d)
+	if err := r.openEndpoints(r.cfg.Protocol); err != nil {
+		return err
 	}
 	_, err = ask(r, func(ctx context.Context) (client.Deployment, error) {
 		return r.reader.Deploy(ctx, client.DeployRequest{Resources: []client.Resource{
@@ -219,6 +213,36 @@ func (r *run) connect() (err error) {
 	})
 	r.say("run %s on %d nodes, through %d of them, from %s on", r.run, len(r.servers.all), len(r.servers.http), r.servers.http[0])
 	return err
+}
+
+// openEndpoints connects to each node by a protocol, in place of any earlier connections.
+func (r *run) openEndpoints(protocol string) (err error) {
+	for _, d := range r.endpoints {
+		err = errors.Join(err, d.Close())
+	}
+	r.endpoints = nil
+	for node := range r.servers.grpc {
+		d, failure := r.servers.dial(node, protocol)
+		if failure != nil {
+			return failure
+		}
+		r.endpoints = append(r.endpoints, d)
+	}
+	return err
+}
+
+// overStream runs f with the endpoints on the stream, which is the quickest way to load residents.
+func (r *run) overStream(f func()) {
+	switchTo := func(protocol string) {
+		if err := r.openEndpoints(protocol); err != nil {
+			r.abort(err)
+		}
+	}
+	if r.cfg.Protocol != Stream {
+		switchTo(Stream)
+		defer switchTo(r.cfg.Protocol)
+	}
+	f()
 }
 
 func (r *run) close() (err error) {

@@ -34,6 +34,18 @@ type servers struct {
 // coresPerNode is one if it is not known.
 func (s *servers) coresPerNode() int { return max(1, s.cores/len(s.all)) }
 
+// dial returns an endpoint for one of the generator's nodes.
+func (s *servers) dial(node int, protocol string) (endpoint, error) {
+	switch protocol {
+	case REST:
+		return newRESTEndpoint(s.login, s.http[node]), nil
+	case Zeebe:
+		return newZeebeEndpoint(s.login, s.grpc[node], s.http[node])
+	default:
+		return s.login.Dial(s.grpc[node:node+1], client.WithoutRetries(), client.WithAttemptTimeout(attemptTimeout))
+	}
+}
+
 func (r *run) openServers() (*servers, error) {
 	if len(r.cfg.CPUs) > 0 {
 		if err := localcluster.PinSelf(r.cfg.CPUs); err != nil {

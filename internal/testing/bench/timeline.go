@@ -55,13 +55,13 @@ func (m *meter) during(t time.Time, update func(*moment)) {
 	if m.Night == nil {
 		return
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	second := t.Unix() - m.Night.At.Unix()
-	if m.Timeline[second] == nil {
-		m.Timeline[second] = newMoment()
-	}
-	update(m.Timeline[second])
+	m.updates.do(func() {
+		if m.Timeline[second] == nil {
+			m.Timeline[second] = newMoment()
+		}
+		update(m.Timeline[second])
+	})
 }
 
 // NightFigures count seconds from the storm's due time.

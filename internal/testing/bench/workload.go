@@ -83,6 +83,8 @@ type workload struct {
 	midnight time.Time
 	// These make the measured shipments variants of the main job's.
 	bulky, inspected bool
+	// labelled repeats their tracking number in a variable, for a protocol whose jobs lack the business id.
+	labelled bool
 }
 
 // An origin has the prefix of some items' names, and the salts of their content and ids.
@@ -113,7 +115,7 @@ func newWorkload(cfg Config) workload {
 	w := workload{
 		run:         prefixOf(name),
 		contentSalt: xxhash.Sum64(fmt.Append(nil, cfg.Seed)), idSalt: name,
-		generators: cfg.Generators, subscribers: cfg.Subscribers,
+		generators: cfg.Generators, subscribers: cfg.Subscribers, labelled: cfg.Protocol == Zeebe,
 	}
 	w.population = origin{w.run, w.contentSalt, w.idSalt}
 	if cfg.Population != "" {
@@ -240,6 +242,9 @@ func (w *workload) startVariables(it item) []byte {
 	_, hold := holdOf(it)
 	template := `{"consignee":"#","hold":"` + hold + `","manifest":"#","port":"` + w.port(it) + `","returnWindow":"PT2S","sender":"#"}`
 	doc := w.fill(it, stepStart, template, 60, 200, 60)
+	if w.labelled && it.role == travelling {
+		doc = append(doc[:len(doc)-1], `,"trackingNumber":"`+w.trackingNumber(it)+`"}`...)
+	}
 	if w.bulky && it.role == travelling {
 		return w.withBulk(it, doc)
 	}
