@@ -96,7 +96,7 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 
 	f := cmd.Flags()
 	addServerFlags(f, &cfg)
-	f.StringVar(&cfg.Protocol, "protocol", bench.Stream, "stream (gRPC, with the Go client) or rest")
+	f.StringVar(&cfg.Protocol, "protocol", bench.Stream, "stream (gRPC, with the Go client), rest, or zeebe (gRPC, as Camunda's clients call it)")
 	f.Float64Var(&cfg.Rate, "rate", 0, "arrivals a second, from all generators together (default: search for the score)")
 	f.Float64Var(&cfg.Guess, "guess", 0, "a rate near the score's, which shortens the search")
 	f.DurationVar(&cfg.Duration, "duration", s.Duration, "how long the rate is held")
@@ -119,6 +119,7 @@ func addServerFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.StringVar(&cfg.Dir, "data", "", "an empty folder in which to keep the nodes' data and logs (default: a temporary one)")
 	f.StringVar(&cfg.Binary, "binary", "", "the `file` of another build for the nodes to run, to compare it")
 	f.BoolVar(&cfg.Secure, "secure", false, "give the nodes TLS, mutual TLS and tokens")
+	f.IntVar(&cfg.NodeCores, "node-cores", 1, "how many cores to give each of those nodes")
 	f.BoolVar(&cfg.Unpinned, "unpinned", false, "let the nodes share the cores, instead of giving each its own")
 	f.Func("cpus", "a `list` of the cores that they and the generator may use, such as 0-7,12 (default: all)", func(list string) (err error) {
 		cfg.CPUs, err = localcluster.ParseCPUs(list)

@@ -85,7 +85,7 @@ func drawPlan(seed uint64) plan {
 	r := rand.New(rand.NewPCG(seed, 0))
 	p := plainPlan(seed, oneOf(r, 1, 3, 3, 3, 3, 4, 4, 5, 5, 7))
 	if p.size <= 3 {
-		p.cores = oneOf[uint32](r, 1, 1, 8)
+		p.cores = oneOf[uint32](r, 1, 1, 2)
 	}
 	p.sizes = engine.Sizes{
 		BlockCache: oneOf(r, 64<<10, 4<<20), InstanceCache: oneOf(r, 0, 16<<10, 1<<20),
