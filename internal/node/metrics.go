@@ -64,14 +64,14 @@ func (m *metrics) handler() http.Handler {
 	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
 }
 
-func (m *metrics) measure(backend api.Backend) api.Backend { return measured{m, backend} }
+func (m *metrics) measure(backend api.Backend) api.Backend { return &measured{m, backend} }
 
 type measured struct {
 	*metrics
 	backend api.Backend
 }
 
-func (m measured) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+func (m *measured) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
 	operation := req.Operation()
 	began := time.Now()
 	m.backend.Submit(ctx, req, func(response *api.Response) {

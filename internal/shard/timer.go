@@ -43,18 +43,18 @@ const Never = math.MaxInt64
 // those have on disk. A date in the past counts as due when it was set, so that no timer appears far
 // behind the ones already fired. A cycle that catches up after an outage therefore joins the end of
 // the queue for each of its repetitions.
-func timerKey(inst *process.Instance, w *process.Wait) rows.Key {
-	return timersOf(inst.FirstDefinition()).Time(max(w.DueAt, w.OpenedAt)).Key(inst.Key).Number(w.ID)
+func timerKey(table rows.Key, inst *process.Instance, w *process.Wait) rows.Key {
+	return table.Number(inst.FirstDefinition()).Time(max(w.DueAt, w.OpenedAt)).Key(inst.Key).Number(w.ID)
 }
 
 func (tq *timerQueue) set(inst *process.Instance, w *process.Wait) {
-	tq.rows.Insert(timerKey(inst, w), []byte{})
+	tq.rows.Insert(timerKey(rows.In(tableTimer), inst, w), []byte{})
 	tq.floors.lower(inst.FirstDefinition(), max(w.DueAt, w.OpenedAt))
 	tq.usageOf(inst.FirstDefinition()).TimersAdded++
 }
 
 func (tq *timerQueue) cancel(inst *process.Instance, w *process.Wait) {
-	tq.rows.Delete(timerKey(inst, w))
+	tq.rows.Delete(timerKey(rows.In(tableTimer), inst, w))
 	tq.usageOf(inst.FirstDefinition()).TimersAdded--
 }
 

@@ -274,7 +274,7 @@ func (s *outboxSender) logConfirmations() {
 			}
 		}
 	})
-	s.confirming = nil
+	s.confirming = make([]inFlightEnvelope, 0, min(len(batch), window))
 	s.confirmations = s.confirmations[:0]
 }
 

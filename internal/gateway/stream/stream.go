@@ -29,6 +29,9 @@ const (
 	maxBytes    = 64 << 20
 )
 
+// keptBatchBytes is the most memory that a stream keeps for reading its next batch. No account pays for it.
+const keptBatchBytes = 32 << 10
+
 // ServerOptions returns the options that a gRPC server needs for this gateway.
 func ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
@@ -117,8 +120,11 @@ func (s *server) Exchange(rpc api.Millrace_ExchangeServer) error {
 // read returns io.EOF once the client has closed its side and has all its answers.
 func (c *session) read(ctx context.Context, rpc grpc.ServerStream) error {
 	submit := func(item []byte) error { return c.submit(ctx, item) }
+	var batch exchange.Raw
 	for {
-		var batch exchange.Raw
+		if cap(batch) > keptBatchBytes {
+			batch = nil
+		}
 		err := rpc.RecvMsg(&batch)
 		if err == nil {
 			c.account.Hold(len(batch))

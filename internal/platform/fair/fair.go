@@ -173,7 +173,11 @@ func (f *flow) insert(at int, task *Task) {
 func (f *flow) pop() *Task {
 	task := f.tasks[0]
 	f.tasks[0] = nil
-	f.tasks = f.tasks[1:]
+	if len(f.tasks) == 1 {
+		f.tasks = f.tasks[:0] // This keeps the memory for the next task.
+	} else {
+		f.tasks = f.tasks[1:]
+	}
 	f.bytes -= task.Bytes
 	return task
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ type WriteSetSource interface {
 	Record(on bool)
 	// TakeIndexDelta returns the index delta since it or Record was last called.
 	TakeIndexDelta() []byte
-	// WriteSetApplied says that the store has been given a leader's rows.
+	// WriteSetApplied says that the store has been given a leader's rows. It must not keep indexDelta.
 	WriteSetApplied(indexDelta []byte)
 }
 
@@ -51,21 +52,21 @@ type WriteSetSource interface {
 type writeSet struct {
 	group, after, index uint64
 	// term is that of the last entry.
-	term             uint64
-	indexDelta, rows []byte
+	term uint64
+	// packed has the index delta and the rows; see writeset_packing.go. It is nil if there are no entries.
+	packed []byte
 }
 
 func (ws *writeSet) encode(frame []byte) []byte {
-	for _, field := range [...]uint64{ws.group, ws.after, ws.index, ws.term, uint64(len(ws.indexDelta))} {
+	for _, field := range [...]uint64{ws.group, ws.after, ws.index, ws.term} {
 		frame = binary.AppendUvarint(frame, field)
 	}
-	return append(append(frame, ws.indexDelta...), ws.rows...)
+	return append(frame, ws.packed...)
 }
 
-// decode reports whether the payload is well formed. The index delta and the rows share its memory.
+// decode reports whether the payload is well formed.
 func (ws *writeSet) decode(payload []byte) bool {
-	var indexDelta uint64
-	for _, field := range [...]*uint64{&ws.group, &ws.after, &ws.index, &ws.term, &indexDelta} {
+	for _, field := range [...]*uint64{&ws.group, &ws.after, &ws.index, &ws.term} {
 		value, n := binary.Uvarint(payload)
 		if n <= 0 {
 			return false
@@ -73,11 +74,7 @@ func (ws *writeSet) decode(payload []byte) bool {
 		*field = value
 		payload = payload[n:]
 	}
-	if indexDelta > uint64(len(payload)) {
-		return false
-	}
-	ws.indexDelta = payload[:indexDelta]
-	ws.rows = payload[indexDelta:]
+	ws.packed = bytes.Clone(payload)
 	return true
 }
 
@@ -146,12 +143,12 @@ func (w *writeSetRecorder) flush() {
 func (w *writeSetRecorder) take() *writeSet {
 	a := w.applier
 	ws := &writeSet{group: a.replica.ID, after: a.applied.Index, index: a.applied.Index}
-	indexDelta := w.source.TakeIndexDelta()
-	if rows, ok := a.store.TakeWriteSet(); ok && !a.host.load.bursting() {
+	p := borrowPacker()
+	defer p.release()
+	if p.fill(w.source.TakeIndexDelta(), a.store) && !a.host.load.bursting() {
 		ws.after = w.sentTo
 		ws.term = a.applied.Term
-		ws.rows = rows
-		ws.indexDelta = indexDelta
+		ws.packed = p.pack()
 	}
 	w.sentTo = a.applied.Index
 	return ws
@@ -187,7 +184,13 @@ func (a *applier) audit(ws *writeSet) {
 		if a.applied.Index != ws.index {
 			panic(fmt.Sprintf("replica: group %d audits the write set up to entry %d at entry %d", a.replica.ID, ws.index, a.applied.Index))
 		}
-		if differs := a.store.CheckWriteSet(ws.rows); differs != nil {
+		p := borrowPacker()
+		defer p.release()
+		_, rows, err := p.unpack(ws.packed)
+		if err != nil {
+			return // The commands have been run here, so only the check is lost.
+		}
+		if differs := bytes.Clone(a.store.CheckWriteSet(rows)); differs != nil {
 			a.postToControl(func(r *Replica) { r.comparer.suspectRow(differs) })
 		}
 	})
@@ -199,11 +202,18 @@ func (a *applier) applyWriteSet(ws *writeSet, done func()) {
 		if a.applied.Index != ws.after {
 			panic(fmt.Sprintf("replica: group %d is at entry %d, and is handed the write set for the entries after %d", a.replica.ID, a.applied.Index, ws.after))
 		}
+		p := borrowPacker()
+		defer p.release()
+		indexDelta, rows, err := p.unpack(ws.packed)
+		if err != nil {
+			a.fail(err)
+			return
+		}
 		var differs []byte
 		a.scheduler.run(handedAt, func() {
-			differs = a.store.ApplyWriteSet(ws.rows)
+			differs = bytes.Clone(a.store.ApplyWriteSet(rows))
 			if differs == nil {
-				a.machine.(WriteSetSource).WriteSetApplied(ws.indexDelta)
+				a.machine.(WriteSetSource).WriteSetApplied(indexDelta)
 			}
 		})
 		if differs != nil {

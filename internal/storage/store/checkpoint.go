@@ -30,7 +30,7 @@ const manyTombstones = 1 << 15
 //  3. Store.Finish, on the store's goroutine, retires the frozen layer and advances Durable. Only
 //     now may the log be released up to that position.
 //
-// At most one checkpoint is outstanding, and the frozen layer never changes.
+// At most one checkpoint is outstanding, and the rows of the frozen layer never change.
 type Checkpoint struct {
 	disk *disk
 	rows *layer
@@ -53,17 +53,14 @@ func (s *Store) Freeze(at Position) *Checkpoint {
 	}
 	s.checkpoint = &Checkpoint{disk: s.disk, rows: s.active, at: at}
 	s.frozen = s.active
+	s.frozen.frozen = true
 	s.active = new(layer)
 	s.recent = new(layer)
 	s.digester = nil // Its layer no longer changes.
 	for number, t := range &s.frozen.tables {
 		s.lastRows[number] = 0
-		if t == nil {
-			continue
-		}
-		s.lastRows[number] = t.rows
-		if t.order != nil {
-			t.order.insertWaiting() // Nothing may change once another goroutine reads it.
+		if t != nil {
+			s.lastRows[number] = t.rows
 		}
 	}
 	clear(s.frozenGaps)

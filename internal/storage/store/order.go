@@ -11,10 +11,6 @@ import (
 // pageRows is small enough that an insert moves at most a kilobyte and a half.
 const pageRows = 64
 
-// maxWaiting bounds the rows that wait to be inserted in an order. Freeze and Scan insert them all at
-// once, which takes a millisecond for this many.
-const maxWaiting = 4096
-
 // An order lists rows of a table by key. It is a B-tree of two levels, which
 // is enough for what fits between two checkpoints. Unlike the libraries' trees
 // it holds no pointer per row, and it has a cursor, which merging needs.
@@ -82,28 +78,30 @@ func pageOf(entries []entry) page { return page{entries[len(entries)-1], entries
 func (o *order) add(id rowID) {
 	o.table.cell(id)[flagsAt] |= unlisted
 	o.waiting = append(o.waiting, id)
-	if len(o.waiting) == maxWaiting {
-		o.insertOldest(maxWaiting / 8)
-	}
 }
 
-// insertWaiting inserts the waiting rows in their places.
-func (o *order) insertWaiting() { o.insertOldest(len(o.waiting)) }
-
-func (o *order) insertOldest(rows int) {
-	for _, id := range o.waiting[:rows] {
+// insertWaiting inserts the waiting rows in their places. It leaves the cells of a frozen layer as they
+// are, because other goroutines read them.
+func (o *order) insertWaiting() {
+	for _, id := range o.waiting {
 		// The cell may have been reused for a row of another table.
 		if c := o.table.cell(id); c[flagsAt]&unlisted != 0 && o.table.layer.tables[c.key()[0]] == o.table {
-			c[flagsAt] &^= unlisted
+			if !o.table.layer.frozen {
+				c[flagsAt] &^= unlisted
+			}
 			o.insert(id, c.key())
 		}
 	}
-	o.waiting = slices.Delete(o.waiting, 0, rows)
+	o.waiting = o.waiting[:0]
 }
 
+// insert does nothing if the row is listed already. A cell that was reused waits more than once.
 func (o *order) insert(id rowID, key []byte) {
 	e := entry{headOf(key), id}
 	at, place := o.locate(key)
+	if at < len(o.pages) && o.pages[at].entries[place].row == id {
+		return
+	}
 	if at == len(o.pages) {
 		// A queue grows at its end, so full pages are not split there.
 		if at == 0 || len(o.pages[at-1].entries) == pageRows-1 {

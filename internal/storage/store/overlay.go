@@ -14,6 +14,8 @@ type layer struct {
 	tables [tableCount]*table
 	arena  arena
 	rows   int
+	// frozen says that the rows no longer change. Only the tables' orders do, which stay with the store's goroutine.
+	frozen bool
 }
 
 // slotBytes is a row's share of its table's slots.

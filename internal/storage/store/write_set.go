@@ -149,13 +149,14 @@ func (row rowWrite) after(before rowWrite) rowWrite {
 	return row
 }
 
-// TakeWriteSet returns the writes since it or Record was last called. It returns false if they are
+// TakeWriteSet appends to dst the writes since it or Record was last called. It returns false if they are
 // too large to be worth sending.
-func (s *Store) TakeWriteSet() (writeSet []byte, ok bool) {
+func (s *Store) TakeWriteSet(dst []byte) (writeSet []byte, ok bool) {
 	r := s.recorder
 	ok = len(r.data) <= maxRecorded && r.size <= r.calls*maxBytesPerWrite
+	writeSet = dst
 	if ok {
-		writeSet = make([]byte, 0, r.size)
+		writeSet = slices.Grow(writeSet, r.size)
 		for data := r.data; len(data) > 0; {
 			row, size := decodeWrite(data)
 			if row.action != actionNone {
