@@ -179,6 +179,8 @@ const (
 	State_ACTIVE     State = 0
 	State_COMPLETED  State = 1
 	State_TERMINATED State = 2
+	// Only a View has this. Inside the engine a suspended instance is active.
+	State_SUSPENDED State = 3
 )
 
 // Enum value maps for State.
@@ -187,11 +189,13 @@ var (
 		0: "ACTIVE",
 		1: "COMPLETED",
 		2: "TERMINATED",
+		3: "SUSPENDED",
 	}
 	State_value = map[string]int32{
 		"ACTIVE":     0,
 		"COMPLETED":  1,
 		"TERMINATED": 2,
+		"SUSPENDED":  3,
 	}
 )
 
@@ -453,6 +457,8 @@ const (
 	BatchPlan_MIGRATE_PROCESS_INSTANCE BatchPlan_Type = 3
 	BatchPlan_MODIFY_PROCESS_INSTANCE  BatchPlan_Type = 4
 	BatchPlan_DELETE_PROCESS_INSTANCE  BatchPlan_Type = 5
+	BatchPlan_SUSPEND_PROCESS_INSTANCE BatchPlan_Type = 6
+	BatchPlan_RESUME_PROCESS_INSTANCE  BatchPlan_Type = 7
 )
 
 // Enum value maps for BatchPlan_Type.
@@ -464,6 +470,8 @@ var (
 		3: "MIGRATE_PROCESS_INSTANCE",
 		4: "MODIFY_PROCESS_INSTANCE",
 		5: "DELETE_PROCESS_INSTANCE",
+		6: "SUSPEND_PROCESS_INSTANCE",
+		7: "RESUME_PROCESS_INSTANCE",
 	}
 	BatchPlan_Type_value = map[string]int32{
 		"UNSPECIFIED":              0,
@@ -472,6 +480,8 @@ var (
 		"MIGRATE_PROCESS_INSTANCE": 3,
 		"MODIFY_PROCESS_INSTANCE":  4,
 		"DELETE_PROCESS_INSTANCE":  5,
+		"SUSPEND_PROCESS_INSTANCE": 6,
+		"RESUME_PROCESS_INSTANCE":  7,
 	}
 )
 
@@ -499,7 +509,7 @@ func (x BatchPlan_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchPlan_Type.Descriptor instead.
 func (BatchPlan_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{93, 0}
 }
 
 type Batch_State int32
@@ -559,7 +569,7 @@ func (x Batch_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Batch_State.Descriptor instead.
 func (Batch_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{97, 0}
 }
 
 type RequestBatch struct {
@@ -668,6 +678,8 @@ type Request struct {
 	// On a start: the caller knows of no earlier attempt that may have been stored. An overloaded
 	// node then seldom looks for one before it refuses. It never changes what is stored.
 	ProbablyNew bool `protobuf:"varint,90,opt,name=probably_new,json=probablyNew,proto3" json:"probably_new,omitempty"`
+	// Who sent it. The node sets this from the credential, and ignores what a client sends.
+	Actor string `protobuf:"bytes,175,opt,name=actor,proto3" json:"actor,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Start
@@ -712,6 +724,10 @@ type Request struct {
 	//	*Request_GetBatches
 	//	*Request_Erase
 	//	*Request_MoveTimer
+	//	*Request_Suspend
+	//	*Request_SuspendProcess
+	//	*Request_IndexVariable
+	//	*Request_GetAuditLog
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -766,6 +782,13 @@ func (x *Request) GetProbablyNew() bool {
 		return x.ProbablyNew
 	}
 	return false
+}
+
+func (x *Request) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -1153,6 +1176,42 @@ func (x *Request) GetMoveTimer() *MoveTimer {
 	return nil
 }
 
+func (x *Request) GetSuspend() *Suspend {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Suspend); ok {
+			return x.Suspend
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSuspendProcess() *SuspendProcess {
+	if x != nil {
+		if x, ok := x.Op.(*Request_SuspendProcess); ok {
+			return x.SuspendProcess
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetIndexVariable() *IndexVariable {
+	if x != nil {
+		if x, ok := x.Op.(*Request_IndexVariable); ok {
+			return x.IndexVariable
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetAuditLog() *GetAuditLog {
+	if x != nil {
+		if x, ok := x.Op.(*Request_GetAuditLog); ok {
+			return x.GetAuditLog
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -1325,6 +1384,22 @@ type Request_MoveTimer struct {
 	MoveTimer *MoveTimer `protobuf:"bytes,174,opt,name=move_timer,json=moveTimer,proto3,oneof"`
 }
 
+type Request_Suspend struct {
+	Suspend *Suspend `protobuf:"bytes,176,opt,name=suspend,proto3,oneof"`
+}
+
+type Request_SuspendProcess struct {
+	SuspendProcess *SuspendProcess `protobuf:"bytes,177,opt,name=suspend_process,json=suspendProcess,proto3,oneof"`
+}
+
+type Request_IndexVariable struct {
+	IndexVariable *IndexVariable `protobuf:"bytes,178,opt,name=index_variable,json=indexVariable,proto3,oneof"`
+}
+
+type Request_GetAuditLog struct {
+	GetAuditLog *GetAuditLog `protobuf:"bytes,179,opt,name=get_audit_log,json=getAuditLog,proto3,oneof"`
+}
+
 func (*Request_Start) isRequest_Op() {}
 
 func (*Request_Publish) isRequest_Op() {}
@@ -1409,6 +1484,14 @@ func (*Request_Erase) isRequest_Op() {}
 
 func (*Request_MoveTimer) isRequest_Op() {}
 
+func (*Request_Suspend) isRequest_Op() {}
+
+func (*Request_SuspendProcess) isRequest_Op() {}
+
+func (*Request_IndexVariable) isRequest_Op() {}
+
+func (*Request_GetAuditLog) isRequest_Op() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -1439,6 +1522,7 @@ type Response struct {
 	//	*Response_Evaluation
 	//	*Response_Resource
 	//	*Response_Batches
+	//	*Response_AuditLog
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1678,6 +1762,15 @@ func (x *Response) GetBatches() *Batches {
 	return nil
 }
 
+func (x *Response) GetAuditLog() *AuditLog {
+	if x != nil {
+		if x, ok := x.Result.(*Response_AuditLog); ok {
+			return x.AuditLog
+		}
+	}
+	return nil
+}
+
 type isResponse_Result interface {
 	isResponse_Result()
 }
@@ -1755,6 +1848,10 @@ type Response_Batches struct {
 	Batches *Batches `protobuf:"bytes,170,opt,name=batches,proto3,oneof"`
 }
 
+type Response_AuditLog struct {
+	AuditLog *AuditLog `protobuf:"bytes,171,opt,name=audit_log,json=auditLog,proto3,oneof"`
+}
+
 func (*Response_Definition) isResponse_Result() {}
 
 func (*Response_UserTask) isResponse_Result() {}
@@ -1790,6 +1887,8 @@ func (*Response_Evaluation) isResponse_Result() {}
 func (*Response_Resource) isResponse_Result() {}
 
 func (*Response_Batches) isResponse_Result() {}
+
+func (*Response_AuditLog) isResponse_Result() {}
 
 type Start struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4342,8 +4441,12 @@ type Deployment struct {
 	Requirements   []*Requirements `protobuf:"bytes,10,rep,name=requirements,proto3" json:"requirements,omitempty"`
 	Decisions      []*Decision     `protobuf:"bytes,11,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	Forms          []*Form         `protobuf:"bytes,12,rep,name=forms,proto3" json:"forms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For SuspendProcess: those of the definitions that were in the wanted state already.
+	UnchangedDefinitions []uint64 `protobuf:"varint,170,rep,packed,name=unchanged_definitions,json=unchangedDefinitions,proto3" json:"unchanged_definitions,omitempty"`
+	// For SuspendProcess: the batch operation that changes the instances, if one was asked for.
+	BatchKey      uint64 `protobuf:"varint,171,opt,name=batch_key,json=batchKey,proto3" json:"batch_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Deployment) Reset() {
@@ -4416,6 +4519,20 @@ func (x *Deployment) GetForms() []*Form {
 		return x.Forms
 	}
 	return nil
+}
+
+func (x *Deployment) GetUnchangedDefinitions() []uint64 {
+	if x != nil {
+		return x.UnchangedDefinitions
+	}
+	return nil
+}
+
+func (x *Deployment) GetBatchKey() uint64 {
+	if x != nil {
+		return x.BatchKey
+	}
+	return 0
 }
 
 // Requirements is one version of a DMN file: a graph of decisions.
@@ -5601,8 +5718,10 @@ type View struct {
 	// The instance and the call activity that started this one, if one did.
 	ParentInstanceKey        uint64 `protobuf:"varint,30,opt,name=parent_instance_key,json=parentInstanceKey,proto3" json:"parent_instance_key,omitempty"`
 	ParentElementInstanceKey uint64 `protobuf:"varint,31,opt,name=parent_element_instance_key,json=parentElementInstanceKey,proto3" json:"parent_element_instance_key,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Zero unless it is suspended.
+	SuspendedAt   int64 `protobuf:"varint,170,opt,name=suspended_at,json=suspendedAt,proto3" json:"suspended_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
@@ -5705,6 +5824,13 @@ func (x *View) GetParentElementInstanceKey() uint64 {
 	return 0
 }
 
+func (x *View) GetSuspendedAt() int64 {
+	if x != nil {
+		return x.SuspendedAt
+	}
+	return 0
+}
+
 type Found struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
@@ -5799,7 +5925,9 @@ type Item struct {
 	// For a job or a message subscription.
 	Wait *Wait `protobuf:"bytes,22,opt,name=wait,proto3" json:"wait,omitempty"`
 	// For a job, without its variables.
-	Job           *Job `protobuf:"bytes,23,opt,name=job,proto3" json:"job,omitempty"`
+	Job *Job `protobuf:"bytes,23,opt,name=job,proto3" json:"job,omitempty"`
+	// For a definition.
+	Status        *DefinitionStatus `protobuf:"bytes,170,opt,name=status,proto3" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5904,6 +6032,13 @@ func (x *Item) GetJob() *Job {
 	return nil
 }
 
+func (x *Item) GetStatus() *DefinitionStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
 type Counts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of keys.
@@ -5974,7 +6109,9 @@ type DefinitionCount struct {
 	Terminated   uint64                 `protobuf:"varint,4,opt,name=terminated,proto3" json:"terminated,omitempty"`
 	WithIncident uint64                 `protobuf:"varint,5,opt,name=with_incident,json=withIncident,proto3" json:"with_incident,omitempty"`
 	// In the order of ids.
-	Elements      []*ElementCount `protobuf:"bytes,6,rep,name=elements,proto3" json:"elements,omitempty"`
+	Elements []*ElementCount `protobuf:"bytes,6,rep,name=elements,proto3" json:"elements,omitempty"`
+	// These count as active too.
+	Suspended     uint64 `protobuf:"varint,170,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6049,6 +6186,13 @@ func (x *DefinitionCount) GetElements() []*ElementCount {
 		return x.Elements
 	}
 	return nil
+}
+
+func (x *DefinitionCount) GetSuspended() uint64 {
+	if x != nil {
+		return x.Suspended
+	}
+	return 0
 }
 
 type Feed struct {
@@ -6461,7 +6605,9 @@ type Event struct {
 	// Set where the variables went to an element's own scope, not the instance's.
 	Local bool `protobuf:"varint,13,opt,name=local,proto3" json:"local,omitempty"`
 	// On the events of a user task: the task as it is afterwards, without its definition.
-	UserTask      *UserTask `protobuf:"bytes,30,opt,name=user_task,json=userTask,proto3" json:"user_task,omitempty"`
+	UserTask *UserTask `protobuf:"bytes,30,opt,name=user_task,json=userTask,proto3" json:"user_task,omitempty"`
+	// Who sent the request, if the journal records that for its kind.
+	Actor         string `protobuf:"bytes,170,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6599,6 +6745,13 @@ func (x *Event) GetUserTask() *UserTask {
 		return x.UserTask
 	}
 	return nil
+}
+
+func (x *Event) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
 }
 
 type MessageStatus struct {
@@ -7609,6 +7762,424 @@ func (x *MoveTimer) GetDueAt() int64 {
 	return 0
 }
 
+// Suspend suspends an instance, or resumes it.
+type Suspend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InstanceKey   uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	Resume        bool                   `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspend) Reset() {
+	*x = Suspend{}
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspend) ProtoMessage() {}
+
+func (x *Suspend) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspend.ProtoReflect.Descriptor instead.
+func (*Suspend) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
+}
+
+func (x *Suspend) GetInstanceKey() uint64 {
+	if x != nil {
+		return x.InstanceKey
+	}
+	return 0
+}
+
+func (x *Suspend) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
+}
+
+// SuspendProcess suspends process definitions, or resumes them. It is answered by Deployment.
+type SuspendProcess struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Either a process id, with a version or zero for all, or a definition key.
+	ProcessId     string `protobuf:"bytes,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Version       int32  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	DefinitionKey uint64 `protobuf:"varint,3,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
+	Resume        bool   `protobuf:"varint,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	// A batch operation does the same to the definitions' instances.
+	IncludeInstances bool `protobuf:"varint,5,opt,name=include_instances,json=includeInstances,proto3" json:"include_instances,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SuspendProcess) Reset() {
+	*x = SuspendProcess{}
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspendProcess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspendProcess) ProtoMessage() {}
+
+func (x *SuspendProcess) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspendProcess.ProtoReflect.Descriptor instead.
+func (*SuspendProcess) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
+}
+
+func (x *SuspendProcess) GetProcessId() string {
+	if x != nil {
+		return x.ProcessId
+	}
+	return ""
+}
+
+func (x *SuspendProcess) GetVersion() int32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SuspendProcess) GetDefinitionKey() uint64 {
+	if x != nil {
+		return x.DefinitionKey
+	}
+	return 0
+}
+
+func (x *SuspendProcess) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
+}
+
+func (x *SuspendProcess) GetIncludeInstances() bool {
+	if x != nil {
+		return x.IncludeInstances
+	}
+	return false
+}
+
+// IndexVariable has the shards index a variable in all versions of a process, or drops that index. It is
+// answered by Deployment.
+type IndexVariable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId     string                 `protobuf:"bytes,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Variable      string                 `protobuf:"bytes,2,opt,name=variable,proto3" json:"variable,omitempty"`
+	Drop          bool                   `protobuf:"varint,3,opt,name=drop,proto3" json:"drop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexVariable) Reset() {
+	*x = IndexVariable{}
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexVariable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexVariable) ProtoMessage() {}
+
+func (x *IndexVariable) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexVariable.ProtoReflect.Descriptor instead.
+func (*IndexVariable) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
+}
+
+func (x *IndexVariable) GetProcessId() string {
+	if x != nil {
+		return x.ProcessId
+	}
+	return ""
+}
+
+func (x *IndexVariable) GetVariable() string {
+	if x != nil {
+		return x.Variable
+	}
+	return ""
+}
+
+func (x *IndexVariable) GetDrop() bool {
+	if x != nil {
+		return x.Drop
+	}
+	return false
+}
+
+// DefinitionStatus is what operators can change about a process definition.
+type DefinitionStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Suspended bool                   `protobuf:"varint,1,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// Those that its model declares, and those that an operator has.
+	IndexedVariables []string `protobuf:"bytes,2,rep,name=indexed_variables,json=indexedVariables,proto3" json:"indexed_variables,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DefinitionStatus) Reset() {
+	*x = DefinitionStatus{}
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DefinitionStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DefinitionStatus) ProtoMessage() {}
+
+func (x *DefinitionStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DefinitionStatus.ProtoReflect.Descriptor instead.
+func (*DefinitionStatus) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88}
+}
+
+func (x *DefinitionStatus) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+func (x *DefinitionStatus) GetIndexedVariables() []string {
+	if x != nil {
+		return x.IndexedVariables
+	}
+	return nil
+}
+
+// GetAuditLog asks who has changed what is deployed.
+type GetAuditLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero means the newest entries.
+	BeforeVersion uint64 `protobuf:"varint,1,opt,name=before_version,json=beforeVersion,proto3" json:"before_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAuditLog) Reset() {
+	*x = GetAuditLog{}
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAuditLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAuditLog) ProtoMessage() {}
+
+func (x *GetAuditLog) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAuditLog.ProtoReflect.Descriptor instead.
+func (*GetAuditLog) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{89}
+}
+
+func (x *GetAuditLog) GetBeforeVersion() uint64 {
+	if x != nil {
+		return x.BeforeVersion
+	}
+	return 0
+}
+
+type AuditLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest comes first.
+	Entries       []*AuditEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditLog) Reset() {
+	*x = AuditLog{}
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditLog) ProtoMessage() {}
+
+func (x *AuditLog) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditLog.ProtoReflect.Descriptor instead.
+func (*AuditLog) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90}
+}
+
+func (x *AuditLog) GetEntries() []*AuditEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type AuditEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the catalog that the change made.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Time    int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Actor   string `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	// DEPLOY, DELETE, SUSPEND, RESUME, CREATE_INDEX, DROP_INDEX or BACKUP.
+	Action string `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
+	// What it was done to, in words.
+	Subjects      []string `protobuf:"bytes,5,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditEntry) Reset() {
+	*x = AuditEntry{}
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditEntry) ProtoMessage() {}
+
+func (x *AuditEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
+func (*AuditEntry) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{91}
+}
+
+func (x *AuditEntry) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AuditEntry) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *AuditEntry) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
 // Erase deletes an instance that has ended, with its journal and its variables.
 type Erase struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -7619,7 +8190,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7631,7 +8202,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7644,7 +8215,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Erase) GetInstanceKey() uint64 {
@@ -7664,14 +8235,16 @@ type BatchPlan struct {
 	// The target of a migration.
 	DefinitionKey uint64 `protobuf:"varint,3,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
 	// The mappings of a migration, or the moves of a modification.
-	Mappings      []*ElementMapping `protobuf:"bytes,4,rep,name=mappings,proto3" json:"mappings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mappings []*ElementMapping `protobuf:"bytes,4,rep,name=mappings,proto3" json:"mappings,omitempty"`
+	// For a suspension or a resumption: an instance is changed only into the state that its definition has then.
+	FollowsDefinition bool `protobuf:"varint,5,opt,name=follows_definition,json=followsDefinition,proto3" json:"follows_definition,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BatchPlan) Reset() {
 	*x = BatchPlan{}
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7683,7 +8256,7 @@ func (x *BatchPlan) String() string {
 func (*BatchPlan) ProtoMessage() {}
 
 func (x *BatchPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7696,7 +8269,7 @@ func (x *BatchPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPlan.ProtoReflect.Descriptor instead.
 func (*BatchPlan) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *BatchPlan) GetType() BatchPlan_Type {
@@ -7727,6 +8300,13 @@ func (x *BatchPlan) GetMappings() []*ElementMapping {
 	return nil
 }
 
+func (x *BatchPlan) GetFollowsDefinition() bool {
+	if x != nil {
+		return x.FollowsDefinition
+	}
+	return false
+}
+
 // SteerBatch suspends, resumes or cancels a batch operation.
 type SteerBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -7739,7 +8319,7 @@ type SteerBatch struct {
 
 func (x *SteerBatch) Reset() {
 	*x = SteerBatch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7751,7 +8331,7 @@ func (x *SteerBatch) String() string {
 func (*SteerBatch) ProtoMessage() {}
 
 func (x *SteerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7764,7 +8344,7 @@ func (x *SteerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerBatch.ProtoReflect.Descriptor instead.
 func (*SteerBatch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *SteerBatch) GetBatchKey() uint64 {
@@ -7792,7 +8372,7 @@ type GetBatches struct {
 
 func (x *GetBatches) Reset() {
 	*x = GetBatches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	mi := &file_millrace_v1_api_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7804,7 +8384,7 @@ func (x *GetBatches) String() string {
 func (*GetBatches) ProtoMessage() {}
 
 func (x *GetBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	mi := &file_millrace_v1_api_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7817,7 +8397,7 @@ func (x *GetBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatches.ProtoReflect.Descriptor instead.
 func (*GetBatches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *GetBatches) GetBatchKey() uint64 {
@@ -7838,7 +8418,7 @@ type Batches struct {
 
 func (x *Batches) Reset() {
 	*x = Batches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	mi := &file_millrace_v1_api_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7850,7 +8430,7 @@ func (x *Batches) String() string {
 func (*Batches) ProtoMessage() {}
 
 func (x *Batches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	mi := &file_millrace_v1_api_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7863,7 +8443,7 @@ func (x *Batches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batches.ProtoReflect.Descriptor instead.
 func (*Batches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{89}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Batches) GetBatches() []*Batch {
@@ -7896,14 +8476,16 @@ type Batch struct {
 	Completed uint64 `protobuf:"varint,9,opt,name=completed,proto3" json:"completed,omitempty"`
 	Failed    uint64 `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"`
 	// The first few of those that refused.
-	Failures      []*BatchFailure `protobuf:"bytes,11,rep,name=failures,proto3" json:"failures,omitempty"`
+	Failures []*BatchFailure `protobuf:"bytes,11,rep,name=failures,proto3" json:"failures,omitempty"`
+	// Who created it.
+	Actor         string `protobuf:"bytes,12,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	mi := &file_millrace_v1_api_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7915,7 +8497,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	mi := &file_millrace_v1_api_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7928,7 +8510,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Batch) GetKey() uint64 {
@@ -8008,6 +8590,13 @@ func (x *Batch) GetFailures() []*BatchFailure {
 	return nil
 }
 
+func (x *Batch) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
 // BatchOrder records one SteerBatch request.
 type BatchOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -8022,7 +8611,7 @@ type BatchOrder struct {
 
 func (x *BatchOrder) Reset() {
 	*x = BatchOrder{}
-	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	mi := &file_millrace_v1_api_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8034,7 +8623,7 @@ func (x *BatchOrder) String() string {
 func (*BatchOrder) ProtoMessage() {}
 
 func (x *BatchOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	mi := &file_millrace_v1_api_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8047,7 +8636,7 @@ func (x *BatchOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchOrder.ProtoReflect.Descriptor instead.
 func (*BatchOrder) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{91}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *BatchOrder) GetId() uint64 {
@@ -8081,7 +8670,7 @@ type BatchFailure struct {
 
 func (x *BatchFailure) Reset() {
 	*x = BatchFailure{}
-	mi := &file_millrace_v1_api_proto_msgTypes[92]
+	mi := &file_millrace_v1_api_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8093,7 +8682,7 @@ func (x *BatchFailure) String() string {
 func (*BatchFailure) ProtoMessage() {}
 
 func (x *BatchFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[92]
+	mi := &file_millrace_v1_api_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8106,7 +8695,7 @@ func (x *BatchFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchFailure.ProtoReflect.Descriptor instead.
 func (*BatchFailure) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *BatchFailure) GetInstanceKey() uint64 {
@@ -8132,12 +8721,13 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"u\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\x12/\n" +
-	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xa6\x14\n" +
+	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xc0\x16\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12!\n" +
-	"\fprobably_new\x18Z \x01(\bR\vprobablyNew\x12*\n" +
+	"\fprobably_new\x18Z \x01(\bR\vprobablyNew\x12\x15\n" +
+	"\x05actor\x18\xaf\x01 \x01(\tR\x05actor\x12*\n" +
 	"\x05start\x18\x03 \x01(\v2\x12.millrace.v1.StartH\x00R\x05start\x120\n" +
 	"\apublish\x18\x04 \x01(\v2\x14.millrace.v1.PublishH\x00R\apublish\x12=\n" +
 	"\fcomplete_job\x18\x05 \x01(\v2\x18.millrace.v1.CompleteJobH\x00R\vcompleteJob\x12@\n" +
@@ -8190,8 +8780,12 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"getBatches\x12+\n" +
 	"\x05erase\x18\xad\x01 \x01(\v2\x12.millrace.v1.EraseH\x00R\x05erase\x128\n" +
 	"\n" +
-	"move_timer\x18\xae\x01 \x01(\v2\x16.millrace.v1.MoveTimerH\x00R\tmoveTimerB\x04\n" +
-	"\x02op\"\xa9\b\n" +
+	"move_timer\x18\xae\x01 \x01(\v2\x16.millrace.v1.MoveTimerH\x00R\tmoveTimer\x121\n" +
+	"\asuspend\x18\xb0\x01 \x01(\v2\x14.millrace.v1.SuspendH\x00R\asuspend\x12G\n" +
+	"\x0fsuspend_process\x18\xb1\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessH\x00R\x0esuspendProcess\x12D\n" +
+	"\x0eindex_variable\x18\xb2\x01 \x01(\v2\x1a.millrace.v1.IndexVariableH\x00R\rindexVariable\x12?\n" +
+	"\rget_audit_log\x18\xb3\x01 \x01(\v2\x18.millrace.v1.GetAuditLogH\x00R\vgetAuditLogB\x04\n" +
+	"\x02op\"\xe0\b\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.millrace.v1.CodeR\x04code\x12\x16\n" +
@@ -8222,7 +8816,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"evaluation\x18( \x01(\v2\x17.millrace.v1.EvaluationH\x00R\n" +
 	"evaluation\x129\n" +
 	"\bresource\x18) \x01(\v2\x1b.millrace.v1.StoredResourceH\x00R\bresource\x121\n" +
-	"\abatches\x18\xaa\x01 \x01(\v2\x14.millrace.v1.BatchesH\x00R\abatchesB\b\n" +
+	"\abatches\x18\xaa\x01 \x01(\v2\x14.millrace.v1.BatchesH\x00R\abatches\x125\n" +
+	"\taudit_log\x18\xab\x01 \x01(\v2\x15.millrace.v1.AuditLogH\x00R\bauditLogB\b\n" +
 	"\x06result\"\xf3\x01\n" +
 	"\x05Start\x12\x1d\n" +
 	"\n" +
@@ -8410,7 +9005,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x05R\abinding\x12\x1f\n" +
 	"\vversion_tag\x18\x03 \x01(\tR\n" +
-	"versionTag\"\x9f\x02\n" +
+	"versionTag\"\xf3\x02\n" +
 	"\n" +
 	"Deployment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x129\n" +
@@ -8419,7 +9014,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\frequirements\x18\n" +
 	" \x03(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12'\n" +
-	"\x05forms\x18\f \x03(\v2\x11.millrace.v1.FormR\x05forms\"\x83\x01\n" +
+	"\x05forms\x18\f \x03(\v2\x11.millrace.v1.FormR\x05forms\x124\n" +
+	"\x15unchanged_definitions\x18\xaa\x01 \x03(\x04R\x14unchangedDefinitions\x12\x1c\n" +
+	"\tbatch_key\x18\xab\x01 \x01(\x04R\bbatchKey\"\x83\x01\n" +
 	"\fRequirements\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -8550,7 +9147,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tASSIGNING\x10\x04\x12\f\n" +
 	"\bUPDATING\x10\x05\x12\x0e\n" +
 	"\n" +
-	"COMPLETING\x10\x06\"\xa2\x03\n" +
+	"COMPLETING\x10\x06\"\xc6\x03\n" +
 	"\x04View\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12'\n" +
 	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\x12(\n" +
@@ -8565,13 +9162,14 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\bended_at\x18\a \x01(\x03R\aendedAt\x12!\n" +
 	"\fhas_incident\x18\b \x01(\bR\vhasIncident\x12.\n" +
 	"\x13parent_instance_key\x18\x1e \x01(\x04R\x11parentInstanceKey\x12=\n" +
-	"\x1bparent_element_instance_key\x18\x1f \x01(\x04R\x18parentElementInstanceKey\"\xb7\x01\n" +
+	"\x1bparent_element_instance_key\x18\x1f \x01(\x04R\x18parentElementInstanceKey\x12\"\n" +
+	"\fsuspended_at\x18\xaa\x01 \x01(\x03R\vsuspendedAt\"\xb7\x01\n" +
 	"\x05Found\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.millrace.v1.ItemR\x05items\x12&\n" +
 	"\x04next\x18\x02 \x01(\v2\x12.millrace.v1.PlaceR\x04next\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x14\n" +
 	"\x05exact\x18\x04 \x01(\bR\x05exact\x121\n" +
-	"\bcoverage\x18\x05 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xcd\x03\n" +
+	"\bcoverage\x18\x05 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\x85\x04\n" +
 	"\x04Item\x12(\n" +
 	"\x05place\x18\x01 \x01(\v2\x12.millrace.v1.PlaceR\x05place\x12-\n" +
 	"\binstance\x18\x02 \x01(\v2\x11.millrace.v1.ViewR\binstance\x126\n" +
@@ -8582,11 +9180,12 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\frequirements\x18\x14 \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x121\n" +
 	"\bdecision\x18\x15 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\x12%\n" +
 	"\x04wait\x18\x16 \x01(\v2\x11.millrace.v1.WaitR\x04wait\x12\"\n" +
-	"\x03job\x18\x17 \x01(\v2\x10.millrace.v1.JobR\x03job\"\xa9\x01\n" +
+	"\x03job\x18\x17 \x01(\v2\x10.millrace.v1.JobR\x03job\x126\n" +
+	"\x06status\x18\xaa\x01 \x01(\v2\x1d.millrace.v1.DefinitionStatusR\x06status\"\xa9\x01\n" +
 	"\x06Counts\x12>\n" +
 	"\vdefinitions\x18\x01 \x03(\v2\x1c.millrace.v1.DefinitionCountR\vdefinitions\x12,\n" +
 	"\x05hours\x18\x02 \x03(\v2\x16.millrace.v1.HourCountR\x05hours\x121\n" +
-	"\bcoverage\x18\x03 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xfc\x01\n" +
+	"\bcoverage\x18\x03 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\x9b\x02\n" +
 	"\x0fDefinitionCount\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -8597,7 +9196,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"terminated\x18\x04 \x01(\x04R\n" +
 	"terminated\x12#\n" +
 	"\rwith_incident\x18\x05 \x01(\x04R\fwithIncident\x125\n" +
-	"\belements\x18\x06 \x03(\v2\x19.millrace.v1.ElementCountR\belements\"\xbe\x01\n" +
+	"\belements\x18\x06 \x03(\v2\x19.millrace.v1.ElementCountR\belements\x12\x1d\n" +
+	"\tsuspended\x18\xaa\x01 \x01(\x04R\tsuspended\"\xbe\x01\n" +
 	"\x04Feed\x12+\n" +
 	"\x05steps\x18\x01 \x03(\v2\x15.millrace.v1.FeedStepR\x05steps\x12+\n" +
 	"\x04next\x18\x02 \x01(\v2\x17.millrace.v1.FeedCursorR\x04next\x12+\n" +
@@ -8632,7 +9232,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	" \x01(\tR\ferrorMessage\"^\n" +
 	"\aJournal\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.millrace.v1.EventR\x06events\x12'\n" +
-	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\xd7\x03\n" +
+	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\xee\x03\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x12\n" +
@@ -8651,7 +9251,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\rerror_message\x18\f \x01(\tR\ferrorMessage\x12A\n" +
 	"\x0elistener_event\x182 \x01(\x0e2\x1a.millrace.v1.ListenerEventR\rlistenerEvent\x12\x14\n" +
 	"\x05local\x18\r \x01(\bR\x05local\x122\n" +
-	"\tuser_task\x18\x1e \x01(\v2\x15.millrace.v1.UserTaskR\buserTask\"\xe1\x02\n" +
+	"\tuser_task\x18\x1e \x01(\v2\x15.millrace.v1.UserTaskR\buserTask\x12\x15\n" +
+	"\x05actor\x18\xaa\x01 \x01(\tR\x05actor\"\xe1\x02\n" +
 	"\rMessageStatus\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -8744,23 +9345,55 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12\x1d\n" +
 	"\n" +
 	"element_id\x18\x02 \x01(\tR\telementId\x12\x15\n" +
-	"\x06due_at\x18\x03 \x01(\x03R\x05dueAt\"*\n" +
+	"\x06due_at\x18\x03 \x01(\x03R\x05dueAt\"D\n" +
+	"\aSuspend\x12!\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12\x16\n" +
+	"\x06resume\x18\x02 \x01(\bR\x06resume\"\xb5\x01\n" +
+	"\x0eSuspendProcess\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x05R\aversion\x12%\n" +
+	"\x0edefinition_key\x18\x03 \x01(\x04R\rdefinitionKey\x12\x16\n" +
+	"\x06resume\x18\x04 \x01(\bR\x06resume\x12+\n" +
+	"\x11include_instances\x18\x05 \x01(\bR\x10includeInstances\"^\n" +
+	"\rIndexVariable\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x1a\n" +
+	"\bvariable\x18\x02 \x01(\tR\bvariable\x12\x12\n" +
+	"\x04drop\x18\x03 \x01(\bR\x04drop\"]\n" +
+	"\x10DefinitionStatus\x12\x1c\n" +
+	"\tsuspended\x18\x01 \x01(\bR\tsuspended\x12+\n" +
+	"\x11indexed_variables\x18\x02 \x03(\tR\x10indexedVariables\"4\n" +
+	"\vGetAuditLog\x12%\n" +
+	"\x0ebefore_version\x18\x01 \x01(\x04R\rbeforeVersion\"=\n" +
+	"\bAuditLog\x121\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.millrace.v1.AuditEntryR\aentries\"\x84\x01\n" +
+	"\n" +
+	"AuditEntry\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
+	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x16\n" +
+	"\x06action\x18\x04 \x01(\tR\x06action\x12\x1a\n" +
+	"\bsubjects\x18\x05 \x03(\tR\bsubjects\"*\n" +
 	"\x05Erase\x12!\n" +
-	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\"\xf9\x02\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\"\xe3\x03\n" +
 	"\tBatchPlan\x12/\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1b.millrace.v1.BatchPlan.TypeR\x04type\x126\n" +
 	"\n" +
 	"conditions\x18\x02 \x03(\v2\x16.millrace.v1.ConditionR\n" +
 	"conditions\x12%\n" +
 	"\x0edefinition_key\x18\x03 \x01(\x04R\rdefinitionKey\x127\n" +
-	"\bmappings\x18\x04 \x03(\v2\x1b.millrace.v1.ElementMappingR\bmappings\"\xa2\x01\n" +
+	"\bmappings\x18\x04 \x03(\v2\x1b.millrace.v1.ElementMappingR\bmappings\x12-\n" +
+	"\x12follows_definition\x18\x05 \x01(\bR\x11followsDefinition\"\xdd\x01\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CANCEL_PROCESS_INSTANCE\x10\x01\x12\x14\n" +
 	"\x10RESOLVE_INCIDENT\x10\x02\x12\x1c\n" +
 	"\x18MIGRATE_PROCESS_INSTANCE\x10\x03\x12\x1b\n" +
 	"\x17MODIFY_PROCESS_INSTANCE\x10\x04\x12\x1b\n" +
-	"\x17DELETE_PROCESS_INSTANCE\x10\x05\"Y\n" +
+	"\x17DELETE_PROCESS_INSTANCE\x10\x05\x12\x1c\n" +
+	"\x18SUSPEND_PROCESS_INSTANCE\x10\x06\x12\x1b\n" +
+	"\x17RESUME_PROCESS_INSTANCE\x10\a\"Y\n" +
 	"\n" +
 	"SteerBatch\x12\x1b\n" +
 	"\tbatch_key\x18\x01 \x01(\x04R\bbatchKey\x12.\n" +
@@ -8770,7 +9403,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tbatch_key\x18\x01 \x01(\x04R\bbatchKey\"j\n" +
 	"\aBatches\x12,\n" +
 	"\abatches\x18\x01 \x03(\v2\x12.millrace.v1.BatchR\abatches\x121\n" +
-	"\bcoverage\x18\x02 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xe5\x03\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xfb\x03\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
 	"\x04plan\x18\x02 \x01(\v2\x16.millrace.v1.BatchPlanR\x04plan\x12 \n" +
@@ -8784,7 +9417,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tcompleted\x18\t \x01(\x04R\tcompleted\x12\x16\n" +
 	"\x06failed\x18\n" +
 	" \x01(\x04R\x06failed\x125\n" +
-	"\bfailures\x18\v \x03(\v2\x19.millrace.v1.BatchFailureR\bfailures\"X\n" +
+	"\bfailures\x18\v \x03(\v2\x19.millrace.v1.BatchFailureR\bfailures\x12\x14\n" +
+	"\x05actor\x18\f \x01(\tR\x05actor\"X\n" +
 	"\x05State\x12\v\n" +
 	"\aCREATED\x10\x00\x12\n" +
 	"\n" +
@@ -8823,13 +9457,14 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tASSIGNING\x10\x04\x12\f\n" +
 	"\bUPDATING\x10\x05\x12\x0e\n" +
 	"\n" +
-	"COMPLETING\x10\x06*2\n" +
+	"COMPLETING\x10\x06*A\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\x0e\n" +
 	"\n" +
-	"TERMINATED\x10\x022Q\n" +
+	"TERMINATED\x10\x02\x12\r\n" +
+	"\tSUSPENDED\x10\x032Q\n" +
 	"\bMillrace\x12E\n" +
 	"\bExchange\x12\x19.millrace.v1.RequestBatch\x1a\x1a.millrace.v1.ResponseBatch(\x010\x01B5Z3github.com/millrace-io/millrace/internal/schema/apib\x06proto3"
 
@@ -8846,7 +9481,7 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                 // 0: millrace.v1.Code
 	(ListenerEvent)(0),        // 1: millrace.v1.ListenerEvent
@@ -8942,26 +9577,33 @@ var file_millrace_v1_api_proto_goTypes = []any{
 	(*Activity)(nil),          // 91: millrace.v1.Activity
 	(*Shard)(nil),             // 92: millrace.v1.Shard
 	(*MoveTimer)(nil),         // 93: millrace.v1.MoveTimer
-	(*Erase)(nil),             // 94: millrace.v1.Erase
-	(*BatchPlan)(nil),         // 95: millrace.v1.BatchPlan
-	(*SteerBatch)(nil),        // 96: millrace.v1.SteerBatch
-	(*GetBatches)(nil),        // 97: millrace.v1.GetBatches
-	(*Batches)(nil),           // 98: millrace.v1.Batches
-	(*Batch)(nil),             // 99: millrace.v1.Batch
-	(*BatchOrder)(nil),        // 100: millrace.v1.BatchOrder
-	(*BatchFailure)(nil),      // 101: millrace.v1.BatchFailure
-	(*Search)(nil),            // 102: millrace.v1.Search
-	(*Count)(nil),             // 103: millrace.v1.Count
-	(*GetDefinition)(nil),     // 104: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 105: millrace.v1.ReadFeed
-	(*Place)(nil),             // 106: millrace.v1.Place
-	(*Coverage)(nil),          // 107: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 108: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 109: millrace.v1.Variable
-	(*HourCount)(nil),         // 110: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 111: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 112: millrace.v1.FeedCursor
-	(*Condition)(nil),         // 113: millrace.v1.Condition
+	(*Suspend)(nil),           // 94: millrace.v1.Suspend
+	(*SuspendProcess)(nil),    // 95: millrace.v1.SuspendProcess
+	(*IndexVariable)(nil),     // 96: millrace.v1.IndexVariable
+	(*DefinitionStatus)(nil),  // 97: millrace.v1.DefinitionStatus
+	(*GetAuditLog)(nil),       // 98: millrace.v1.GetAuditLog
+	(*AuditLog)(nil),          // 99: millrace.v1.AuditLog
+	(*AuditEntry)(nil),        // 100: millrace.v1.AuditEntry
+	(*Erase)(nil),             // 101: millrace.v1.Erase
+	(*BatchPlan)(nil),         // 102: millrace.v1.BatchPlan
+	(*SteerBatch)(nil),        // 103: millrace.v1.SteerBatch
+	(*GetBatches)(nil),        // 104: millrace.v1.GetBatches
+	(*Batches)(nil),           // 105: millrace.v1.Batches
+	(*Batch)(nil),             // 106: millrace.v1.Batch
+	(*BatchOrder)(nil),        // 107: millrace.v1.BatchOrder
+	(*BatchFailure)(nil),      // 108: millrace.v1.BatchFailure
+	(*Search)(nil),            // 109: millrace.v1.Search
+	(*Count)(nil),             // 110: millrace.v1.Count
+	(*GetDefinition)(nil),     // 111: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),          // 112: millrace.v1.ReadFeed
+	(*Place)(nil),             // 113: millrace.v1.Place
+	(*Coverage)(nil),          // 114: millrace.v1.Coverage
+	(*ElementInstance)(nil),   // 115: millrace.v1.ElementInstance
+	(*Variable)(nil),          // 116: millrace.v1.Variable
+	(*HourCount)(nil),         // 117: millrace.v1.HourCount
+	(*ElementCount)(nil),      // 118: millrace.v1.ElementCount
+	(*FeedCursor)(nil),        // 119: millrace.v1.FeedCursor
+	(*Condition)(nil),         // 120: millrace.v1.Condition
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
 	11,  // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
@@ -8971,10 +9613,10 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	20,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
 	19,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
 	44,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	102, // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	103, // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	104, // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	105, // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	109, // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	110, // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	111, // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	112, // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
 	16,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
 	17,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
 	18,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
@@ -9003,123 +9645,130 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	86,  // 36: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
 	62,  // 37: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
 	60,  // 38: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	95,  // 39: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
-	96,  // 40: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
-	97,  // 41: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
-	94,  // 42: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
+	102, // 39: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
+	103, // 40: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
+	104, // 41: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
+	101, // 42: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
 	93,  // 43: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
-	0,   // 44: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	54,  // 45: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	70,  // 46: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	67,  // 47: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	71,  // 48: millrace.v1.Response.view:type_name -> millrace.v1.View
-	72,  // 49: millrace.v1.Response.found:type_name -> millrace.v1.Found
-	74,  // 50: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
-	76,  // 51: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
-	56,  // 52: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	78,  // 53: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	80,  // 54: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	82,  // 55: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	84,  // 56: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	85,  // 57: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	87,  // 58: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	53,  // 59: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
-	63,  // 60: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	61,  // 61: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	98,  // 62: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
-	14,  // 63: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	21,  // 64: millrace.v1.CompleteJob.verdict:type_name -> millrace.v1.TaskVerdict
-	23,  // 65: millrace.v1.CompleteJob.ad_hoc:type_name -> millrace.v1.AdHocInstruction
-	38,  // 66: millrace.v1.TaskVerdict.corrections:type_name -> millrace.v1.UpdateUserTask
-	23,  // 67: millrace.v1.ActivateAdHoc.instruction:type_name -> millrace.v1.AdHocInstruction
-	24,  // 68: millrace.v1.AdHocInstruction.activate:type_name -> millrace.v1.AdHocActivation
-	31,  // 69: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	33,  // 70: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	32,  // 71: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	35,  // 72: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	39,  // 73: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	39,  // 74: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	43,  // 75: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	14,  // 76: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	55,  // 77: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
-	54,  // 78: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	57,  // 79: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	58,  // 80: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	59,  // 81: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	3,   // 82: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
-	59,  // 83: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	58,  // 84: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	64,  // 85: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	58,  // 86: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	65,  // 87: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	66,  // 88: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	65,  // 89: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	68,  // 90: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	54,  // 91: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	4,   // 92: millrace.v1.Job.kind:type_name -> millrace.v1.Job.Kind
-	1,   // 93: millrace.v1.Job.listener_event:type_name -> millrace.v1.ListenerEvent
-	69,  // 94: millrace.v1.Job.task_change:type_name -> millrace.v1.TaskChange
-	70,  // 95: millrace.v1.TaskChange.task:type_name -> millrace.v1.UserTask
-	5,   // 96: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	54,  // 97: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	69,  // 98: millrace.v1.UserTask.change:type_name -> millrace.v1.TaskChange
-	2,   // 99: millrace.v1.View.state:type_name -> millrace.v1.State
-	54,  // 100: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	73,  // 101: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	106, // 102: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	107, // 103: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	106, // 104: millrace.v1.Item.place:type_name -> millrace.v1.Place
-	71,  // 105: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	108, // 106: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	109, // 107: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
-	70,  // 108: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
-	57,  // 109: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
-	58,  // 110: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
-	79,  // 111: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
-	68,  // 112: millrace.v1.Item.job:type_name -> millrace.v1.Job
-	75,  // 113: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	110, // 114: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	107, // 115: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	54,  // 116: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	111, // 117: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	77,  // 118: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	112, // 119: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	112, // 120: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	54,  // 121: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	81,  // 122: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	71,  // 123: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	79,  // 124: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	111, // 125: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
-	81,  // 126: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	1,   // 127: millrace.v1.Event.listener_event:type_name -> millrace.v1.ListenerEvent
-	70,  // 128: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	6,   // 129: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	83,  // 130: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	90,  // 131: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	92,  // 132: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	89,  // 133: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	88,  // 134: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
-	92,  // 135: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	92,  // 136: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	91,  // 137: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
-	7,   // 138: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
-	113, // 139: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
-	35,  // 140: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
-	8,   // 141: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
-	99,  // 142: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
-	107, // 143: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
-	95,  // 144: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
-	100, // 145: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
-	8,   // 146: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
-	101, // 147: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
-	8,   // 148: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
-	9,   // 149: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	10,  // 150: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	150, // [150:151] is the sub-list for method output_type
-	149, // [149:150] is the sub-list for method input_type
-	149, // [149:149] is the sub-list for extension type_name
-	149, // [149:149] is the sub-list for extension extendee
-	0,   // [0:149] is the sub-list for field type_name
+	94,  // 44: millrace.v1.Request.suspend:type_name -> millrace.v1.Suspend
+	95,  // 45: millrace.v1.Request.suspend_process:type_name -> millrace.v1.SuspendProcess
+	96,  // 46: millrace.v1.Request.index_variable:type_name -> millrace.v1.IndexVariable
+	98,  // 47: millrace.v1.Request.get_audit_log:type_name -> millrace.v1.GetAuditLog
+	0,   // 48: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	54,  // 49: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	70,  // 50: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	67,  // 51: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	71,  // 52: millrace.v1.Response.view:type_name -> millrace.v1.View
+	72,  // 53: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	74,  // 54: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	76,  // 55: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	56,  // 56: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	78,  // 57: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	80,  // 58: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	82,  // 59: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	84,  // 60: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	85,  // 61: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	87,  // 62: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	53,  // 63: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
+	63,  // 64: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	61,  // 65: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	105, // 66: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
+	99,  // 67: millrace.v1.Response.audit_log:type_name -> millrace.v1.AuditLog
+	14,  // 68: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	21,  // 69: millrace.v1.CompleteJob.verdict:type_name -> millrace.v1.TaskVerdict
+	23,  // 70: millrace.v1.CompleteJob.ad_hoc:type_name -> millrace.v1.AdHocInstruction
+	38,  // 71: millrace.v1.TaskVerdict.corrections:type_name -> millrace.v1.UpdateUserTask
+	23,  // 72: millrace.v1.ActivateAdHoc.instruction:type_name -> millrace.v1.AdHocInstruction
+	24,  // 73: millrace.v1.AdHocInstruction.activate:type_name -> millrace.v1.AdHocActivation
+	31,  // 74: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	33,  // 75: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	32,  // 76: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	35,  // 77: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	39,  // 78: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	39,  // 79: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	43,  // 80: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	14,  // 81: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	55,  // 82: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
+	54,  // 83: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	57,  // 84: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	58,  // 85: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	59,  // 86: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	3,   // 87: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
+	59,  // 88: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	58,  // 89: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	64,  // 90: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	58,  // 91: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	65,  // 92: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	66,  // 93: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	65,  // 94: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	68,  // 95: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	54,  // 96: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	4,   // 97: millrace.v1.Job.kind:type_name -> millrace.v1.Job.Kind
+	1,   // 98: millrace.v1.Job.listener_event:type_name -> millrace.v1.ListenerEvent
+	69,  // 99: millrace.v1.Job.task_change:type_name -> millrace.v1.TaskChange
+	70,  // 100: millrace.v1.TaskChange.task:type_name -> millrace.v1.UserTask
+	5,   // 101: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	54,  // 102: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	69,  // 103: millrace.v1.UserTask.change:type_name -> millrace.v1.TaskChange
+	2,   // 104: millrace.v1.View.state:type_name -> millrace.v1.State
+	54,  // 105: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	73,  // 106: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	113, // 107: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	114, // 108: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	113, // 109: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	71,  // 110: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	115, // 111: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	116, // 112: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	70,  // 113: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	57,  // 114: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
+	58,  // 115: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
+	79,  // 116: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
+	68,  // 117: millrace.v1.Item.job:type_name -> millrace.v1.Job
+	97,  // 118: millrace.v1.Item.status:type_name -> millrace.v1.DefinitionStatus
+	75,  // 119: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	117, // 120: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	114, // 121: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	54,  // 122: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	118, // 123: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	77,  // 124: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	119, // 125: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	119, // 126: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	54,  // 127: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	81,  // 128: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	71,  // 129: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	79,  // 130: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	118, // 131: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
+	81,  // 132: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	1,   // 133: millrace.v1.Event.listener_event:type_name -> millrace.v1.ListenerEvent
+	70,  // 134: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	6,   // 135: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	83,  // 136: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	90,  // 137: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	92,  // 138: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	89,  // 139: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	88,  // 140: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
+	92,  // 141: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	92,  // 142: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	91,  // 143: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
+	100, // 144: millrace.v1.AuditLog.entries:type_name -> millrace.v1.AuditEntry
+	7,   // 145: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
+	120, // 146: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
+	35,  // 147: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
+	8,   // 148: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
+	106, // 149: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
+	114, // 150: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
+	102, // 151: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
+	107, // 152: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
+	8,   // 153: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
+	108, // 154: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
+	8,   // 155: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
+	9,   // 156: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	10,  // 157: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	157, // [157:158] is the sub-list for method output_type
+	156, // [156:157] is the sub-list for method input_type
+	156, // [156:156] is the sub-list for extension type_name
+	156, // [156:156] is the sub-list for extension extendee
+	0,   // [0:156] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -9171,6 +9820,10 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_GetBatches)(nil),
 		(*Request_Erase)(nil),
 		(*Request_MoveTimer)(nil),
+		(*Request_Suspend)(nil),
+		(*Request_SuspendProcess)(nil),
+		(*Request_IndexVariable)(nil),
+		(*Request_GetAuditLog)(nil),
 	}
 	file_millrace_v1_api_proto_msgTypes[3].OneofWrappers = []any{
 		(*Response_Definition)(nil),
@@ -9191,6 +9844,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Response_Evaluation)(nil),
 		(*Response_Resource)(nil),
 		(*Response_Batches)(nil),
+		(*Response_AuditLog)(nil),
 	}
 	file_millrace_v1_api_proto_msgTypes[12].OneofWrappers = []any{}
 	file_millrace_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
@@ -9201,7 +9855,7 @@ func file_millrace_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   93,
+			NumMessages:   100,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
