@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Renews cmd/millrace/default.pgo, the CPU profile that guides the compiler.
 #
-# Run it from the repository's root, on four cores or more, after the hot paths have changed or moved.
+# Run it from the repository's root, on Linux with four cores or more, after the hot paths have changed or moved.
 # Its arguments go to `millrace bench shipments`. The rate should keep the nodes' cores well over half busy.
 set -euo pipefail
 
@@ -16,7 +16,7 @@ until grep -q offered "$work/log"; do
 	sleep 1
 done
 fetches=()
-for address in $(sed -n 's/.*through \[\(.*\)\]/\1/p' "$work/log"); do
+for address in $(ps -o args= --ppid $bench | sed 's/.* --listen \([^ ]*\).*/\1/'); do
 	curl -fsS "http://$address/debug/pprof/profile?seconds=40" -o "$work/node-${#fetches[@]}.pprof" &
 	fetches+=($!)
 done

@@ -16,7 +16,7 @@ import (
 // packages makes the program slower, and nothing else would show it.
 func TestTheCompilersProfileNamesPackagesThatExist(t *testing.T) {
 	const top = "../../.."
-	functions, moved := 0, 0
+	var functions, moved int
 	for _, text := range profileStrings(t, filepath.Join(top, "cmd/millrace/default.pgo")) {
 		name, ours := strings.CutPrefix(text, module)
 		if !ours || strings.HasSuffix(name, ".go") {
