@@ -146,13 +146,30 @@ func requireBalanced(t *testing.T, m *Map) {
 	}
 }
 
-func TestTheSmallestNodeDecidesHowManyShardsEachLeads(t *testing.T) {
-	for cores, want := range map[uint32]int{0: 1, 7: 1, 8: 2, 256: maxShardsPerNode} {
-		nodes := founders(5, 256, layouts["no zones"])
-		nodes[3].Cores = cores
+func TestANodeLeadsAShardForEachCoreOfItsCellsSmallestNode(t *testing.T) {
+	for _, c := range []struct {
+		cores []uint32
+		leads []int
+	}{
+		{[]uint32{0, 0, 0}, []int{1, 1, 1}},
+		{[]uint32{256, 256, 256}, []int{maxWeight, maxWeight, maxWeight}},
+		{[]uint32{8, 8, 2, 8, 8}, []int{2, 2, 2, 2, 2}},
+		{[]uint32{8, 1, 8, 1, 1, 8}, []int{8, 1, 8, 1, 1, 8}},
+		{[]uint32{16, 4, 4, 1, 1, 1}, []int{4, 4, 4, 1, 1, 1}},
+	} {
+		nodes := founders(len(c.cores), 0, layouts["no zones"])
+		for i, node := range nodes {
+			node.Cores = c.cores[i]
+		}
 		m := new(Map).With(Found(1, nodes))
-		require.Len(t, m.Shards, 5*want)
+		leads := make([]int, len(nodes))
+		for _, shard := range m.Shards {
+			leads[shard.Replicas[0]-1]++
+			require.InDelta(t, size(m.Shards[0]), size(shard), 1)
+		}
+		require.Equal(t, c.leads, leads, "cores %v", c.cores)
 		requireSlotsCovered(t, m)
+		require.True(t, m.Settled())
 	}
 }
 
