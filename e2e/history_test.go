@@ -28,7 +28,17 @@ func useHistoryRoutes(d endpoint) {
 		ref := fmt.Sprint("A-", n)
 		start := object{"processDefinitionId": "audit", "tags": []string{"audit", ref}, "variables": object{"ref": ref, "urgency": urgency}}
 		key := answer[rest.Started](d, post(start, "/v2/process-instances")).ProcessInstanceKey
-		d.must(post(object{"name": "audit-paid", "correlationKey": ref, "timeToLive": 60_000}, "/v2/messages/publication"))
+		d.waitOf(key, "MESSAGE")
+		payment := object{"name": "audit-paid", "correlationKey": ref}
+		var paid response
+		await(t, "the subscription has arrived", func() bool {
+			paid = d.send(post(payment, "/v2/messages/correlation"))
+			return paid.status != 404
+		})
+		require.Contains(t, paid.body, fmt.Sprintf(`"processInstanceKey":"%d"`, key))
+		if n == 0 {
+			require.Equal(t, 404, d.send(post(payment, "/v2/messages/correlation")).status)
+		}
 		task := d.waitOf(key, "USER_TASK").Key
 		if n == 0 {
 			first = key

@@ -21,9 +21,10 @@ A member that we have no value for is of the type `rest.Null`, so that our own O
 All the new reads use the index and the journals as they are, so writes cost the same. The price is that a job's type and a
 message's name are tested on each candidate instance. An index on them was only weighed on paper.
 
-**Message correlation is not served,** although it looks like a publication followed by a read of its status. Its 404 must mean that the message
+**Message correlation** looks like a publication followed by a read of its status, but is a little more. Its 404 must mean that the message
 has reached nobody and never will. But a message can still reach a wait that opened in time on another shard, after its
-mailbox has reported it as expired. That needs a new kind of message in the shard.
+mailbox has reported it as expired. So the mailbox refuses the message, and stores nothing, unless it has a subscription or can start an instance.
+A stored message that nobody is seen to take gets 504, where Camunda would say 404.
 
 **A request's variables are still limited to 1 MiB,** where Camunda takes more. The contract states that limit, and the bounds
 on a log entry are derived from it.

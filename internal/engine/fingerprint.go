@@ -23,6 +23,9 @@ func fingerprint(req *api.Request) uint64 {
 		}
 	case *api.Request_Publish:
 		f = f.number(2).number(uint64(op.Publish.TimeToLive)).variables(op.Publish.Variables)
+		if op.Publish.NeedsReceiver {
+			f = f.number(1)
+		}
 	case *api.Request_Broadcast:
 		f = f.number(3).variables(op.Broadcast.Variables)
 	case *api.Request_SendMessage:

@@ -160,6 +160,9 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 	if op.CorrelationKey == "" && !cmd.Referred && mb.refer(cmd, op, b) {
 		return Result{Receipt: &record.Receipt{Referred: true}}
 	}
+	if op.NeedsReceiver && !mb.hasReceiver(b, cmd.Definitions) {
+		return refuse(api.Code_NOT_FOUND, "no instance waits for a message of this name and correlation key, and it can start none: publish it to have it kept")
+	}
 	if consumer := b.congestedConsumer(); consumer != nil {
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
 			"%d messages of this name and correlation key are already waiting to be taken by process %q; nothing was stored, try again later", maxDelayedAcks, consumer.ProcessId)
@@ -174,6 +177,13 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 	mb.sweeps.at(msg.ExpiresAt+mb.meta.Settings.DedupWindow, sweepMessage, rows.NumberValue(key))
 	mb.enqueue(b, &record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id, ExpiresAt: msg.ExpiresAt}, msg)
 	return mb.publicationResult(cmd, b, key)
+}
+
+// hasReceiver reports whether a mailbox has a subscription, or one of some definitions is free to start.
+func (mb *mailboxTable) hasReceiver(b *mailbox, starts []uint64) bool {
+	subscribed := func(consumer *record.Consumer) bool { return consumer.First != nil }
+	free := func(definition uint64) bool { return b.consumer(mb.models.process(definition).ID).Started == 0 }
+	return slices.ContainsFunc(b.Consumers, subscribed) || slices.ContainsFunc(starts, free)
 }
 
 // renewIfExpired gives a new time to live to a repeated message that expired without being taken.

@@ -204,6 +204,10 @@ func (s *script) request(verb string, l line) *api.Request {
 		return start(l.words[0], l.take("business", ""), l.variables())
 	case "publish":
 		return publish(l.words[0], strings.Join(l.words[1:], ""), l.duration(l.take("ttl", "0s")).Milliseconds(), l.variables())
+	case "correlate":
+		req := publish(l.words[0], strings.Join(l.words[1:], ""), 0, l.variables())
+		req.GetPublish().NeedsReceiver = true
+		return req
 	case "broadcast":
 		return broadcast(l.words[0], l.variables())
 	case "send":

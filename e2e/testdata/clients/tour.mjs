@@ -78,8 +78,8 @@ const ofTagged = { processInstanceKey: tagged.processInstanceKey };
 const [listener] = (await client.activateJobs({ type: "pick-inspector", timeout: 60_000, maxJobsToActivate: 1 })).jobs;
 assert.deepEqual([listener.kind, listener.userTask.assignee, [...listener.tags]], ["TASK_LISTENER", null, ["urgent"]]);
 await client.completeJob({ jobKey: listener.jobKey, result: { type: "userTask", corrections: { assignee: "ada" } } });
-await client.publishMessage({ name: "release", correlationKey: "NL", timeToLive: 60_000 });
-await client.pinClock({ timestamp: Date.now() + 90_000 }); // This waits for the message.
+assert.equal((await client.correlateMessage({ name: "release", correlationKey: "NL" })).processInstanceKey, tagged.processInstanceKey);
+await assert.rejects(client.correlateMessage({ name: "release", correlationKey: "NL" }), { status: 404 });
 assert.deepEqual((await search("searchUserTasks", ofTagged)).map((task) => [task.state, task.assignee]), [["CANCELED", "ada"]]);
 assert.match((await search("searchDecisionInstances", ofTagged))[0].result, /green/);
 assert.equal((await search("searchCorrelatedMessageSubscriptions", ofTagged))[0].elementId, "released");

@@ -91,8 +91,7 @@ tagged = client.create_process_instance(data=start).process_instance_key
 assert (listener.kind, listener.user_task.assignee, listener.tags) == ("TASK_LISTENER", None, ["urgent"])
 correction = sdk.JobCompletionRequest.from_dict({"result": {"type": "userTask", "corrections": {"assignee": "ada"}}})
 client.complete_job(listener.job_key, data=correction)
-client.publish_message(data=sdk.MessagePublicationRequest(name="release", correlation_key="NL", time_to_live=60_000))
-client.pin_clock(data=sdk.ClockPinRequest(timestamp=int(time.time() * 1000) + 90_000))  # This waits for the message.
+assert client.correlate_message(data=sdk.MessageCorrelationRequest(name="release", correlation_key="NL")).process_instance_key == tagged
 [task] = search(client.search_user_tasks, sdk.UserTaskSearchQuery, processInstanceKey=tagged)
 assert (task.state, task.assignee) == ("CANCELED", "ada")
 assert "green" in search(client.search_decision_instances, sdk.DecisionInstanceSearchQuery, processInstanceKey=tagged)[0].result

@@ -35,6 +35,12 @@ func composed[Body, Reply any](method, path, summary string, answer func(*call, 
 	return r
 }
 
+// writing returns a composed route that writes too.
+func (r route) writing() route {
+	r.role = api.RoleWrite
+	return r
+}
+
 // ask returns nil if the call has a problem, whether from this read or from before.
 func (c *call) ask(req *api.Request) *api.Response {
 	if c.problem != nil {

@@ -23,6 +23,7 @@ var routes = []route{
 	{"POST", "/v2/process-instances/{key}/modification", api.RoleWrite, "Modify an instance", withBody(modify), noContent},
 	{"POST", "/v2/process-instances/{key}/migration", api.RoleWrite, "Migrate an instance", withBody(migrate), noContent},
 	{"POST", "/v2/messages/publication", api.RoleWrite, "Publish a message", withBody(publish), replyOf(publishedOf)},
+	composed("POST", "/v2/messages/correlation", "Publish a message and await its receiver", correlate).writing(),
 	{"POST", "/v2/signals/broadcast", api.RoleWrite, "Broadcast a signal", withBody(broadcast), replyOf(broadcastOf)},
 	{"POST", activationPath, api.RoleWrite, "Activate jobs", withBody(activateJobs), replyOf(jobsOf)},
 	{"POST", "/v2/jobs/{key}/completion", api.RoleWrite, "Complete a job", withBody(completeJob), noContent},

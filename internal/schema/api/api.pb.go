@@ -2096,8 +2096,10 @@ type Publish struct {
 	CorrelationKey string                 `protobuf:"bytes,2,opt,name=correlation_key,json=correlationKey,proto3" json:"correlation_key,omitempty"`
 	TimeToLive     int64                  `protobuf:"varint,3,opt,name=time_to_live,json=timeToLive,proto3" json:"time_to_live,omitempty"`
 	Variables      []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The message is refused with NOT_FOUND unless its mailbox knows of a wait for it, or it can start an instance.
+	NeedsReceiver bool `protobuf:"varint,5,opt,name=needs_receiver,json=needsReceiver,proto3" json:"needs_receiver,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publish) Reset() {
@@ -2156,6 +2158,13 @@ func (x *Publish) GetVariables() []byte {
 		return x.Variables
 	}
 	return nil
+}
+
+func (x *Publish) GetNeedsReceiver() bool {
+	if x != nil {
+		return x.NeedsReceiver
+	}
+	return false
 }
 
 type Broadcast struct {
@@ -9070,13 +9079,14 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x0fterminate_after\x18\t \x03(\tR\x0eterminateAfter\"J\n" +
 	"\x05Await\x12\x18\n" +
 	"\atimeout\x18\x01 \x01(\x03R\atimeout\x12'\n" +
-	"\x0ffetch_variables\x18\x02 \x03(\tR\x0efetchVariables\"\x86\x01\n" +
+	"\x0ffetch_variables\x18\x02 \x03(\tR\x0efetchVariables\"\xad\x01\n" +
 	"\aPublish\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12 \n" +
 	"\ftime_to_live\x18\x03 \x01(\x03R\n" +
 	"timeToLive\x12\x1c\n" +
-	"\tvariables\x18\x04 \x01(\fR\tvariables\"=\n" +
+	"\tvariables\x18\x04 \x01(\fR\tvariables\x12%\n" +
+	"\x0eneeds_receiver\x18\x05 \x01(\bR\rneedsReceiver\"=\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\"b\n" +
