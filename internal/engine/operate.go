@@ -31,6 +31,8 @@ type Health struct {
 	replica.LogWrites
 	Relayed uint64
 	replica.Scrubbed
+	// Pings and Reports count how often other nodes have asked this one who leads a group, and how it is.
+	Pings, Reports uint64
 }
 
 // Health reports how the node is.
@@ -41,7 +43,11 @@ func (e *Engine) Health(done func(Health)) {
 			return
 		}
 		replicas := e.host.Status()
-		done(Health{e.surveyor.whyNotReady(replicas), replicas, e.log.Bytes(), e.host.LogWrites(), e.mesh.Relayed(), e.host.Scrubbed()})
+		done(Health{
+			Trouble: e.surveyor.whyNotReady(replicas), Replicas: replicas, LogBytes: e.log.Bytes(), LogWrites: e.host.LogWrites(),
+			Relayed: e.mesh.Relayed(), Scrubbed: e.host.Scrubbed(),
+			Pings: e.router.PingsReceived(), Reports: e.surveyor.reportsSent,
+		})
 	})
 }
 

@@ -32,7 +32,8 @@ type surveyor struct {
 	dispatcher *dispatch.Dispatcher
 	version    string
 
-	surveyID uint64
+	reportsSent uint64
+	surveyID    uint64
 	// reports is nil between surveys.
 	reports  map[uint64]*wire.Report
 	expected int
@@ -98,6 +99,7 @@ func (s *surveyor) whyNotReady(replicas []replica.Status) string {
 
 func (s *surveyor) receiveReport(from uint64, report *wire.Report) {
 	if !report.Answer {
+		s.reportsSent++
 		s.mesh.Send(from, mesh.Report, mesh.Batched, s.report(report.Survey))
 	} else if report.Survey == s.surveyID && s.reports != nil {
 		s.reports[from] = report

@@ -57,6 +57,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("frames_sent_total", "Frames sent to other nodes.", float64(frames))
 	s.counter("frame_bytes_sent_total", "Bytes sent to other nodes.", float64(bytes))
 	s.counter("frames_relayed_total", "Frames passed on for other nodes, inside its own.", float64(h.Relayed))
+	s.counter("leader_pings_total", "Questions from other nodes about who leads a group.", float64(h.Pings))
+	s.counter("survey_reports_total", "Reports sent to nodes that describe the cluster.", float64(h.Reports))
 	s.gauge("peers", "Nodes that this one is connected to.", float64(peers))
 	s.queues(c.engine.Counters.Queues(h.Replicas))
 	s.tally(c.engine.Counters.Tally())

@@ -6418,7 +6418,9 @@ type Cluster struct {
 	// The id of the catalog's group, which changes when it moves.
 	CatalogGroup uint64 `protobuf:"varint,8,opt,name=catalog_group,json=catalogGroup,proto3" json:"catalog_group,omitempty"`
 	// The job types that have waiting jobs or workers. The one with the oldest job comes first.
-	Queues        []*JobQueue `protobuf:"bytes,170,rep,name=queues,proto3" json:"queues,omitempty"`
+	Queues []*JobQueue `protobuf:"bytes,170,rep,name=queues,proto3" json:"queues,omitempty"`
+	// How old the nodes' reports may be, in milliseconds. It is zero in a small cluster.
+	MaxReportAge  int64 `protobuf:"varint,9,opt,name=max_report_age,json=maxReportAge,proto3" json:"max_report_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6521,6 +6523,13 @@ func (x *Cluster) GetQueues() []*JobQueue {
 		return x.Queues
 	}
 	return nil
+}
+
+func (x *Cluster) GetMaxReportAge() int64 {
+	if x != nil {
+		return x.MaxReportAge
+	}
+	return 0
 }
 
 // JobQueue describes the jobs of one type that no worker holds.
@@ -8096,7 +8105,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\x04R\x04keys\"3\n" +
 	"\x05Drain\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\xee\x02\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x94\x03\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\x04R\x04self\x12'\n" +
@@ -8107,7 +8116,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05moves\x18\x06 \x03(\v2\x11.millrace.v1.MoveR\x05moves\x12\x18\n" +
 	"\asettled\x18\a \x01(\bR\asettled\x12#\n" +
 	"\rcatalog_group\x18\b \x01(\x04R\fcatalogGroup\x12.\n" +
-	"\x06queues\x18\xaa\x01 \x03(\v2\x15.millrace.v1.JobQueueR\x06queues\"\xa1\x01\n" +
+	"\x06queues\x18\xaa\x01 \x03(\v2\x15.millrace.v1.JobQueueR\x06queues\x12$\n" +
+	"\x0emax_report_age\x18\t \x01(\x03R\fmaxReportAge\"\xa1\x01\n" +
 	"\bJobQueue\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\x04R\awaiting\x12\x1a\n" +

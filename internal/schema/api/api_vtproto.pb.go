@@ -6077,6 +6077,11 @@ func (m *Cluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.MaxReportAge != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxReportAge))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.CatalogGroup != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogGroup))
 		i--
@@ -9765,6 +9770,9 @@ func (m *Cluster) SizeVT() (n int) {
 	}
 	if m.CatalogGroup != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CatalogGroup))
+	}
+	if m.MaxReportAge != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxReportAge))
 	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
@@ -24376,6 +24384,25 @@ func (m *Cluster) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CatalogGroup |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxReportAge", wireType)
+			}
+			m.MaxReportAge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxReportAge |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -433,7 +433,7 @@ type Reply struct {
 	Status   Reply_Status           `protobuf:"varint,2,opt,name=status,proto3,enum=millrace.wire.v1.Reply_Status" json:"status,omitempty"`
 	Response *api.Response          `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
 	Origin   uint64                 `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"`
-	// These answer a PING.
+	// These answer a PING. A NOT_LEADER has the last two if its sender knows who was elected in its term.
 	Group  uint64 `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
 	Leader uint64 `protobuf:"varint,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term   uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
@@ -1196,6 +1196,9 @@ type Gossip struct {
 	Echo  uint64 `protobuf:"fixed64,7,opt,name=echo,proto3" json:"echo,omitempty"`
 	// The group that holds the catalog, according to the sender's cache.
 	Catalog uint64 `protobuf:"varint,8,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	// Asks for an answer once the receiver has this version. Such gossip says nothing else: its sender
+	// offers no changes, and asks for none.
+	Awaited uint64 `protobuf:"varint,9,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// Only in the answer to a hello: the lone run of the node that said it, and whether the
 	// sender's catalog has ever listed that run.
 	LoneRun       uint64 `protobuf:"fixed64,90,opt,name=lone_run,json=loneRun,proto3" json:"lone_run,omitempty"`
@@ -1286,6 +1289,13 @@ func (x *Gossip) GetEcho() uint64 {
 func (x *Gossip) GetCatalog() uint64 {
 	if x != nil {
 		return x.Catalog
+	}
+	return 0
+}
+
+func (x *Gossip) GetAwaited() uint64 {
+	if x != nil {
+		return x.Awaited
 	}
 	return 0
 }
@@ -1809,7 +1819,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\fR\x02to\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xae\x02\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xc8\x02\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1819,7 +1829,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05nonce\x18\x06 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\a \x01(\x06R\x04echo\x12\x18\n" +
-	"\acatalog\x18\b \x01(\x04R\acatalog\x12\x19\n" +
+	"\acatalog\x18\b \x01(\x04R\acatalog\x12\x18\n" +
+	"\aawaited\x18\t \x01(\x04R\aawaited\x12\x19\n" +
 	"\blone_run\x18Z \x01(\x06R\aloneRun\x12&\n" +
 	"\x0flone_run_listed\x18[ \x01(\bR\rloneRunListed\"\xe4\x01\n" +
 	"\bGreeting\x123\n" +

@@ -812,6 +812,11 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd1
 	}
+	if m.Awaited != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Awaited))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Catalog != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Catalog))
 		i--
@@ -1563,6 +1568,9 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.Catalog != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Catalog))
+	}
+	if m.Awaited != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Awaited))
 	}
 	if m.LoneRun != 0 {
 		n += 10
@@ -3769,6 +3777,25 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Catalog |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			m.Awaited = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Awaited |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

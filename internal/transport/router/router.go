@@ -115,6 +115,8 @@ type Router struct {
 	// pingID is the id of all pings, and of no attempt. It also identifies this run of the node to leaders.
 	pingID  uint64
 	ticking bool
+
+	pingsReceived uint64
 }
 
 // A route is what the router knows of where a group's leader is.

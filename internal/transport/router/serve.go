@@ -9,6 +9,9 @@ import (
 
 // ReceiveCall serves or forwards another node's call.
 func (r *Router) ReceiveCall(from uint64, call *wire.Call) {
+	if call.Kind == wire.Call_PING {
+		r.pingsReceived++
+	}
 	if call.Forward && r.forward(from, call) {
 		return
 	}
@@ -44,3 +47,6 @@ func (r *Router) forward(from uint64, call *wire.Call) bool {
 	r.Transport.Send(leader, mesh.Call, mesh.Batched, call)
 	return true
 }
+
+// PingsReceived counts the pings that other nodes have sent to this one.
+func (r *Router) PingsReceived() uint64 { return r.pingsReceived }
