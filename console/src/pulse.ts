@@ -23,12 +23,15 @@ export interface Pulse {
 /** keptSamples make about two minutes. */
 const keptSamples = 60;
 
-function sampleBetween(earlier: Cluster, later: Cluster): Sample {
+function sampleBetween(earlier: Cluster, later: Cluster, previous: Sample | undefined): Sample {
   const reported = new Map(earlier.nodes.map((node) => [node.id, node.activity]));
   const sample: Sample = { nodes: new Map(), lateness: Math.max(0, ...later.shards.map((shard) => shard.timerLateness)) };
   for (const { id, activity: after } of later.nodes) {
     const before = reported.get(id);
     if (before && after && after.uptime > before.uptime) sample.nodes.set(id, { before, after });
+    // A large cluster gives the same report several times, and then the node's last rate stands.
+    const last = previous?.nodes.get(id);
+    if (last && after?.uptime === last.after.uptime) sample.nodes.set(id, last);
   }
   return sample;
 }
@@ -48,7 +51,9 @@ export function usePulse() {
   const last = useRef<Pulse | undefined>(undefined);
   async function survey() {
     const cluster = await get<Cluster>("api/v1/cluster");
-    const samples = last.current ? [...last.current.samples, sampleBetween(last.current.cluster, cluster)] : [];
+    const samples = last.current
+      ? [...last.current.samples, sampleBetween(last.current.cluster, cluster, last.current.samples.at(-1))]
+      : [];
     return (last.current = { cluster, samples: samples.slice(-keptSamples) });
   }
   return useRead(survey, [], often);

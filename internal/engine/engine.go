@@ -34,6 +34,7 @@ import (
 	"github.com/millrace-io/millrace/internal/raft/wal"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shardhost"
 	"github.com/millrace-io/millrace/internal/storage/folder"
 	"github.com/millrace-io/millrace/internal/storage/store"
@@ -363,6 +364,8 @@ func (e *Engine) makeParts() {
 	calls := newCaller(&e.core)
 	backups := &backups{core: &e.core, fs: e.BackupFS, dir: e.BackupDir, archive: e.host.Archive}
 	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures, dispatcher: e.dispatcher, version: e.Version}
+	e.surveyor.reports = map[uint64]*wire.Report{}
+	e.surveyor.askedAt = map[uint64]time.Duration{}
 	e.frontend = &frontend{
 		core: &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,
 		localReads:  newLocalReads(e.runtime, e.background),

@@ -10,8 +10,8 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
-// rolloutRetryInterval is how soon a shard that lacks a deployment's start events is asked again.
-const rolloutRetryInterval = 25 * time.Millisecond
+// A shard that lacks a deployment's start events is asked again after a pause, which doubles each time.
+const firstRolloutPause, maxRolloutPause = 25 * time.Millisecond, 400 * time.Millisecond
 
 // A rolloutWait holds back the reply to a deployment or a deletion until the shards concerned have
 // logged its message and signal start events; shard/start_events.go explains why.
@@ -49,14 +49,14 @@ func (w *rolloutWait) askOwners(slots keys.Range) {
 	for slots.First <= slots.Last {
 		last := min(slots.Last, w.core.catalog.Map().Owner(slots.First).LastSlot)
 		w.pending++
-		w.ask(keys.Range{First: slots.First, Last: last})
+		w.ask(keys.Range{First: slots.First, Last: last}, firstRolloutPause)
 		slots.First = last + 1
 	}
 }
 
 // ask logs an empty update, whose receipt says how far the shard is. The commit also prompts the
 // leader to look at its node's cache of the catalog.
-func (w *rolloutWait) ask(slots keys.Range) {
+func (w *rolloutWait) ask(slots keys.Range, pause time.Duration) {
 	req := &router.Request{To: router.Slot(slots.First), Body: marshal(&record.Command{StartEvents: new(record.StartEvents)}), Deadline: w.deadline}
 	req.Done = func(reply *wire.Reply) {
 		progress := reply.GetReceipt().GetStartEvents()
@@ -65,7 +65,7 @@ func (w *rolloutWait) ask(slots keys.Range) {
 			w.behind = append(w.behind, req.Group())
 			w.finishOne()
 		case progress.GetCatalogVersion() < w.version:
-			w.core.loop.After(rolloutRetryInterval, func() { w.ask(slots) })
+			w.core.loop.After(pause, func() { w.ask(slots, min(2*pause, maxRolloutPause)) })
 		default:
 			// The shard may have split, and then it speaks only for the first of these slots.
 			w.askOwners(keys.Range{First: progress.LastSlot + 1, Last: slots.Last})

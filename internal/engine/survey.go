@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,12 +17,25 @@ import (
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
-// surveyTimeout is how long a node has to report before it counts as unreachable.
-const surveyTimeout = 600 * time.Millisecond
+const (
+	// surveyTimeout is how long a node has to report before it counts as unreachable.
+	surveyTimeout = 600 * time.Millisecond
+	// In a cluster of up to alwaysAskedUpTo nodes, each survey asks every node. Each further node adds
+	// reportLifePerNode to the time for which a report is used.
+	alwaysAskedUpTo, reportLifePerNode = 24, 10 * time.Millisecond
+	// troubleSpeedup is how much sooner a node is asked again if it, or one of its shards, was in trouble.
+	troubleSpeedup = 8
+)
 
 // A surveyor describes the cluster. No node keeps track of all the others, so a node that is asked asks
-// them for reports. Callers that arrive during a survey share the next one, so that no answer is older
-// than its question.
+// them for reports. Callers that arrive during a survey share the next one.
+//
+// The problem: consoles poll, and stock clients ask for the topology as a check of health. If each of those
+// calls reached every node, then every node would work for all of the cluster's clients.
+//
+// So a report is used for a time that is in proportion to the size of the cluster. However often the
+// nodes are asked, each then requests and sends about a hundred reports a second at most. Members,
+// placements and moves come from the catalog, and are always the latest that the node has.
 type surveyor struct {
 	*core
 	mesh       *mesh.Mesh
@@ -32,40 +46,87 @@ type surveyor struct {
 	dispatcher *dispatch.Dispatcher
 	version    string
 
-	reportsSent uint64
-	surveyID    uint64
-	// reports is nil between surveys.
-	reports  map[uint64]*wire.Report
-	expected int
+	// reports has the answer of each node to the last survey that asked it, and askedAt when that began.
+	reports map[uint64]*wire.Report
+	askedAt map[uint64]time.Duration
+	// awaited has the nodes that the survey under way has yet to hear from. It is nil between surveys.
+	awaited  map[uint64]bool
+	surveyID uint64
 	// current has the callers of the survey under way, and next those of the following one.
 	current, next []func(*api.Response)
+
+	// answer describes the catalog version described, and can be given again until renewAt.
+	answer    *api.Cluster
+	described *catalog.Map
+	renewAt   time.Duration
 	// atRest caches whether the catalog version judged needs no moves, since finding out takes a whole plan.
 	judged *catalog.Map
 	atRest bool
+
+	reportsSent uint64
 }
 
 func (s *surveyor) survey(done func(*api.Response)) {
+	if s.described == s.catalog.Map() && s.runtime.Now() < s.renewAt {
+		done(&api.Response{Result: &api.Response_Cluster{Cluster: s.answer}})
+		return
+	}
 	s.next = append(s.next, done)
-	if s.reports == nil {
+	if s.awaited == nil {
 		s.beginSurvey()
 	}
 }
 
+// reportLife returns for how long a healthy node's report is used.
+func reportLife(m *catalog.Map) time.Duration {
+	return time.Duration(max(0, m.NodeCount()-alwaysAskedUpTo)) * reportLifePerNode
+}
+
+// expiries returns when each member is to be asked again.
+func (s *surveyor) expiries(m *catalog.Map) map[uint64]time.Duration {
+	leaderless := map[uint64]bool{}
+	leaders := s.leaders(m)
+	for _, p := range m.Groups() {
+		for _, node := range p.Replicas {
+			leaderless[node] = leaderless[node] || leaders[p.Id] == 0
+		}
+	}
+	expiries := map[uint64]time.Duration{}
+	for _, member := range m.Members {
+		life := reportLife(m)
+		if report := s.reports[member.Id]; !member.Gone && (report == nil || report.Trouble != "" || leaderless[member.Id]) {
+			life /= troubleSpeedup
+		}
+		if askedAt, asked := s.askedAt[member.Id]; asked {
+			expiries[member.Id] = askedAt + life
+		}
+	}
+	return expiries
+}
+
+// beginSurvey asks the nodes whose reports have expired.
 func (s *surveyor) beginSurvey() {
 	id := s.rand.Uint64()
+	now := s.runtime.Now()
+	m := s.catalog.Map()
 	s.surveyID = id
-	s.reports = map[uint64]*wire.Report{}
-	s.expected = 1
+	s.awaited = map[uint64]bool{s.self: true}
 	s.current = s.next
 	s.next = nil
-	for _, member := range s.catalog.Map().Members {
+	expiries := s.expiries(m)
+	for _, member := range m.Members {
+		if now < expiries[member.Id] && !member.Gone && member.Id != s.self {
+			continue
+		}
+		s.askedAt[member.Id] = now
+		delete(s.reports, member.Id)
 		if member.Id != s.self && !member.Gone && !s.mesh.Suspect(member.Id) {
-			s.expected++
+			s.awaited[member.Id] = true
 			s.mesh.Send(member.Id, mesh.Report, mesh.Batched, &wire.Report{Survey: id})
 		}
 	}
 	s.loop.After(surveyTimeout, func() {
-		if s.surveyID == id && s.reports != nil {
+		if s.surveyID == id && s.awaited != nil {
 			s.endSurvey()
 		}
 	})
@@ -101,31 +162,53 @@ func (s *surveyor) receiveReport(from uint64, report *wire.Report) {
 	if !report.Answer {
 		s.reportsSent++
 		s.mesh.Send(from, mesh.Report, mesh.Batched, s.report(report.Survey))
-	} else if report.Survey == s.surveyID && s.reports != nil {
+	} else if report.Survey == s.surveyID && s.awaited[from] {
 		s.reports[from] = report
-		if len(s.reports) == s.expected {
+		delete(s.awaited, from)
+		if len(s.awaited) == 0 {
 			s.endSurvey()
 		}
 	}
 }
 
 func (s *surveyor) endSurvey() {
-	cluster := s.describeCluster(s.catalog.Map())
-	addActivity(cluster, s.reports)
-	for _, done := range s.current {
-		done(&api.Response{Result: &api.Response_Cluster{Cluster: cluster}})
+	m := s.catalog.Map()
+	s.answer = s.describeCluster(m)
+	addActivity(s.answer, s.reports)
+	s.described = m
+	s.renewAt = math.MaxInt64
+	expiries := s.expiries(m)
+	for _, member := range m.Members {
+		s.renewAt = min(s.renewAt, expiries[member.Id])
 	}
-	s.reports = nil
+	for _, done := range s.current {
+		done(&api.Response{Result: &api.Response_Cluster{Cluster: s.answer}})
+	}
+	s.awaited = nil
 	s.current = nil
 	if len(s.next) > 0 {
 		s.beginSurvey()
 	}
 }
 
-func (s *surveyor) describeCluster(m *catalog.Map) *api.Cluster {
-	cluster := &api.Cluster{Id: clusterName(m), Self: s.self, ClusterVersion: m.ClusterVersion, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: s.settledIn(m)}
+// leaders returns, for each group, the node that reports leading it in the highest term.
+func (s *surveyor) leaders(m *catalog.Map) map[uint64]uint64 {
 	leaders := map[uint64]uint64{}
 	terms := map[uint64]uint64{}
+	for _, member := range m.Members {
+		for _, lead := range s.reports[member.Id].GetLeads() {
+			if lead.Term > terms[lead.Group] {
+				leaders[lead.Group] = member.Id
+				terms[lead.Group] = lead.Term
+			}
+		}
+	}
+	return leaders
+}
+
+func (s *surveyor) describeCluster(m *catalog.Map) *api.Cluster {
+	cluster := &api.Cluster{Id: clusterName(m), Self: s.self, ClusterVersion: m.ClusterVersion, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: s.settledIn(m)}
+	cluster.MaxReportAge = reportLife(m).Milliseconds()
 	holders := catalog.NodesOf(m.Groups()...)
 	for _, member := range m.Members {
 		if _, holds := slices.BinarySearch(holders, member.Id); member.Gone && member.Draining && !holds {
@@ -142,14 +225,8 @@ func (s *surveyor) describeCluster(m *catalog.Map) *api.Cluster {
 			Id: member.Id, Address: member.HttpAddress, GrpcAddress: member.GrpcAddress, PeerAddress: member.PeerAddress, Version: report.GetVersion(),
 			ClusterVersion: member.ClusterVersion, Machine: member.Machine, Zone: member.Zone, State: state, Detail: report.GetTrouble(), Draining: member.Draining, Gone: member.Gone,
 		})
-		for _, lead := range report.GetLeads() {
-			if lead.Term > terms[lead.Group] {
-				leaders[lead.Group] = member.Id
-				terms[lead.Group] = lead.Term
-			}
-		}
 	}
-	describeShards(cluster, m, leaders)
+	describeShards(cluster, m, s.leaders(m))
 	return cluster
 }
 

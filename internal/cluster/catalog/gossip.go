@@ -39,18 +39,22 @@ type GossipConfig struct {
 //
 //  1. A node tells its neighbours its version every gossipEvery, and at once when that rises.
 //  2. A node that hears of a lower version replies with a page of the missing changes. One that
-//     hears of a higher version replies with its own, and is then sent the changes.
+//     hears of a higher version replies with its own, and is then sent the changes. Several neighbours
+//     offer each version, but it asks only the first, unless that one fails.
 //  3. A node that has saved changes tells their sender, which then sends the next page, if any.
 //
 // Any message may be lost, since the next exchange repairs that. Announce adds a wait until all
-// nodes have a version, and Refresh a wait until this node has the latest.
+// nodes have a version, and Refresh a wait until this node has the latest; see version_wait.go.
 type Gossip struct {
 	GossipConfig
 	// versions has the latest version that each node has said it has on disk.
 	versions map[uint64]uint64
 	// sources are the nodes that have sent changes. They are told when those are saved.
 	sources []uint64
-	waits   []*versionWait
+	pull    pull
+	// awaitedBy has the version that each of some nodes waits for this one to have.
+	awaitedBy map[uint64]uint64
+	waits     []*versionWait
 
 	// refreshing says that a query to the catalog is in flight. next has the callers of Refresh
 	// that came after it was sent, and so need another.
@@ -60,17 +64,17 @@ type Gossip struct {
 	verification verification
 }
 
-// A versionWait lasts until some nodes have a version.
-type versionWait struct {
-	version  uint64
-	nodes    []uint64
-	deadline time.Duration
-	done     func(lacking []uint64)
+// A pull is this node's asking another for changes.
+type pull struct {
+	// version is what the other node has. It is zero between pulls.
+	version uint64
+	// alternative is the last other node that has offered changes meanwhile, or zero.
+	alternative uint64
 }
 
 // NewGossip starts the gossip.
 func NewGossip(config GossipConfig) *Gossip {
-	g := &Gossip{GossipConfig: config, versions: map[uint64]uint64{}}
+	g := &Gossip{GossipConfig: config, versions: map[uint64]uint64{}, awaitedBy: map[uint64]uint64{}}
 	mesh.Handle(g.Mesh, mesh.Gossip, g.receive)
 	g.Cache.Watch(g.saved)
 	loop.Every(g.Loop, gossipEvery, g.tick)
@@ -117,6 +121,10 @@ func (g *Gossip) receive(from uint64, gossip *wire.Gossip) {
 	g.versions[from] = gossip.Version
 	g.handleNonce(from, gossip)
 	switch mine := g.Cache.Map().Version(); {
+	case gossip.Confirms:
+	case gossip.Awaited != 0:
+		g.awaitedBy[from] = gossip.Awaited
+		g.confirmAwaited()
 	case len(gossip.Changes) > 0:
 		if gossip.After+uint64(len(gossip.Changes)) > mine && !slices.Contains(g.sources, from) {
 			g.sources = append(g.sources, from)
@@ -127,10 +135,33 @@ func (g *Gossip) receive(from uint64, gossip *wire.Gossip) {
 		if page := g.Cache.changesAfter(gossip.Version); len(page.Changes) > 0 {
 			g.Mesh.Send(from, mesh.Gossip, mesh.Immediate, page)
 		}
-	case gossip.Version > mine || gossip.WantReply:
+	case gossip.WantReply:
 		g.sendVersion(from, mesh.Immediate, false)
+	case gossip.Version > mine:
+		g.pullFrom(from, gossip.Version)
 	}
-	g.checkWaits()
+	g.noteVersion(from, gossip.Version)
+}
+
+// pullFrom asks a node for the changes up to its version, unless they are on their way already.
+func (g *Gossip) pullFrom(node, version uint64) {
+	if version <= g.Cache.accepted.version {
+		return
+	}
+	if version <= g.pull.version {
+		g.pull.alternative = node
+		return
+	}
+	g.pull = pull{version: version}
+	g.sendVersion(node, mesh.Immediate, false)
+	g.Loop.After(askEvery, func() {
+		if last := g.pull; last.version == version {
+			g.pull = pull{}
+			if last.alternative != 0 {
+				g.pullFrom(last.alternative, version)
+			}
+		}
+	})
 }
 
 func (g *Gossip) saved() {
@@ -138,50 +169,8 @@ func (g *Gossip) saved() {
 		g.sendVersion(node, mesh.Immediate, false)
 	}
 	g.sources = nil
-	g.checkWaits()
-}
-
-// await calls done once the nodes have a version, or with those that lack it at the deadline.
-func (g *Gossip) await(version uint64, nodes []uint64, timeout time.Duration, done func(lacking []uint64)) {
-	w := &versionWait{version, nodes, g.Runtime.Now() + timeout, done}
-	g.waits = append(g.waits, w)
-	var ask func()
-	ask = func() {
-		g.checkWaits()
-		if !slices.Contains(g.waits, w) {
-			return
-		}
-		asked := w.nodes
-		if m := g.Cache.Map(); m.Version() < version {
-			asked = append(m.Neighbours(g.Self), m.Catalog.Replicas...)
-		}
-		for _, node := range asked {
-			g.sendVersion(node, mesh.Immediate, true)
-		}
-		g.Loop.After(askEvery, ask)
-	}
-	ask()
-}
-
-// checkWaits ends the waits that are satisfied or have timed out.
-func (g *Gossip) checkWaits() {
-	g.versions[g.Self] = g.Cache.Map().Version()
-	var ended []*versionWait
-	g.waits = slices.DeleteFunc(g.waits, func(w *versionWait) bool {
-		// Gossip that arrives after the deadline does not count, even if this node was paused.
-		// Settle relies on that.
-		if g.Runtime.Now() < w.deadline {
-			w.nodes = slices.DeleteFunc(w.nodes, func(node uint64) bool { return g.versions[node] >= w.version })
-			if len(w.nodes) > 0 {
-				return false
-			}
-		}
-		ended = append(ended, w)
-		return true
-	})
-	for _, w := range ended {
-		w.done(w.nodes)
-	}
+	g.confirmAwaited()
+	g.noteVersion(g.Self, g.Cache.Map().Version())
 }
 
 // Announce spreads a version to every node. It calls done with the nodes that were not reached in

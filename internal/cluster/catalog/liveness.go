@@ -34,7 +34,7 @@ func (g *Gossip) CallRoll(nodes []uint64, done func(silent []uint64)) {
 		delete(g.versions, node)
 	}
 	// Every member has the first version, so any gossip at all counts as an answer.
-	g.await(1, slices.Clone(nodes), rollCallTimeout, done)
+	g.await(1, nodes, rollCallTimeout, done)
 }
 
 // liveness is what one leader of the catalog has found out about which nodes are alive.

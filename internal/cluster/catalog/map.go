@@ -42,7 +42,9 @@ type Map struct {
 	Catalog *record.Placement
 
 	groupIndex
-	ring []uint64
+	// ring has the ids of the members that take part in gossip, and byAddress the id at each peer address.
+	ring      []uint64
+	byAddress map[string]uint64
 	// definitions are in order of key, from 1, and each process's in order of version.
 	definitions []*Definition
 	versions    map[string][]*Definition
@@ -72,7 +74,10 @@ func (m *Map) Version() uint64 { return uint64(len(m.Changes)) }
 func (m *Map) With(changes ...*record.Change) *Map {
 	next := *m
 	next.Changes = append(slices.Clip(m.Changes), changes...)
-	next.Members = slices.Clone(m.Members)
+	changesMembers := slices.ContainsFunc(changes, func(c *record.Change) bool { return len(c.Members) > 0 })
+	if changesMembers {
+		next.Members = slices.Clone(m.Members)
+	}
 	next.definitions = slices.Clip(m.definitions)
 	next.versions = map[string][]*Definition{}
 	maps.Copy(next.versions, m.versions)
@@ -93,7 +98,10 @@ func (m *Map) With(changes ...*record.Change) *Map {
 			next.startEventsVersion = version
 		}
 	}
-	next.formRing()
+	if changesMembers {
+		next.formRing()
+		next.indexAddresses()
+	}
 	next.indexStarts()
 	return &next
 }
@@ -136,14 +144,17 @@ func (m *Map) Member(id uint64) *record.Member {
 }
 
 // MemberAt returns the node with a peer address, or nil.
-func (m *Map) MemberAt(address string) *record.Member {
-	for _, member := range m.Members {
-		if member.PeerAddress == address {
-			return member
-		}
+func (m *Map) MemberAt(address string) *record.Member { return m.Member(m.byAddress[address]) }
+
+func (m *Map) indexAddresses() {
+	m.byAddress = make(map[string]uint64, len(m.Members))
+	for _, member := range slices.Backward(m.Members) {
+		m.byAddress[member.PeerAddress] = member.Id
 	}
-	return nil
 }
+
+// NodeCount returns the number of members, not counting those that are gone.
+func (m *Map) NodeCount() int { return len(m.ring) }
 
 // Owner returns the shard that owns a slot.
 func (m *Map) Owner(slot uint32) *record.Placement {

@@ -25,6 +25,7 @@ type Cluster struct {
 	Moves           []Move   `json:"moves"`
 	Settled         bool     `json:"settled" doc:"No move is under way, and none is needed."`
 	ClusterVersion  uint32   `json:"clusterVersion,omitempty" doc:"The newest cluster version that all nodes know. The shards switch to it."`
+	MaxReportAge    int64    `json:"maxReportAge,omitempty" doc:"Milliseconds by which the nodes' states and activities, the leaders and the queues may be out of date. Left out for up to 24 nodes, where they are current."`
 
 	Queues []JobQueue `json:"queues,omitempty" doc:"The job types that have waiting jobs or workers, the one with the oldest job first."`
 }
@@ -106,7 +107,8 @@ func clusterOf(resp *api.Response) Cluster {
 			return Node{n.Id, n.Address, n.GrpcAddress, n.PeerAddress, n.State, n.Detail, n.Machine, n.Zone, n.Draining, n.Gone, n.ClusterVersion, n.Version, activityOf(n.Activity)}
 		}),
 		CatalogGroup: c.GetCatalogGroup(), Settled: c.GetSettled(), ClusterVersion: c.GetClusterVersion(), Queues: list(c.GetQueues(), jobQueueOf),
-		Moves: list(c.GetMoves(), func(m *api.Move) Move { return Move{shardOf(m.From), list(m.To, shardOf), m.Catalog} }),
+		MaxReportAge: c.GetMaxReportAge(),
+		Moves:        list(c.GetMoves(), func(m *api.Move) Move { return Move{shardOf(m.From), list(m.To, shardOf), m.Catalog} }),
 	}
 }
 

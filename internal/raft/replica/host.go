@@ -196,6 +196,8 @@ func (h *Host) Serve(call *wire.Call, reply Reply) {
 		r.node.serve(call, reply)
 	} else if r != nil && r.node != nil && r.node.leading && r.breaker.stopped() && (call.Kind == wire.Call_PING || call.Kind == wire.Call_OVERRIDE) {
 		r.node.serve(call, reply) // The operator must be able to find a leader that serves nobody else.
+	} else if r != nil && r.node != nil {
+		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER, Leader: r.node.leader, Term: r.node.term})
 	} else {
 		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
 	}

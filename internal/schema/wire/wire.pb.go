@@ -1196,9 +1196,10 @@ type Gossip struct {
 	Echo  uint64 `protobuf:"fixed64,7,opt,name=echo,proto3" json:"echo,omitempty"`
 	// The group that holds the catalog, according to the sender's cache.
 	Catalog uint64 `protobuf:"varint,8,opt,name=catalog,proto3" json:"catalog,omitempty"`
-	// Asks for an answer once the receiver has this version. Such gossip says nothing else: its sender
-	// offers no changes, and asks for none.
-	Awaited uint64 `protobuf:"varint,9,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// Asks for a confirmation once the receiver has this version. Neither the request nor the confirmation
+	// offers changes or asks for any.
+	Awaited  uint64 `protobuf:"varint,9,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Confirms bool   `protobuf:"varint,10,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	// Only in the answer to a hello: the lone run of the node that said it, and whether the
 	// sender's catalog has ever listed that run.
 	LoneRun       uint64 `protobuf:"fixed64,90,opt,name=lone_run,json=loneRun,proto3" json:"lone_run,omitempty"`
@@ -1298,6 +1299,13 @@ func (x *Gossip) GetAwaited() uint64 {
 		return x.Awaited
 	}
 	return 0
+}
+
+func (x *Gossip) GetConfirms() bool {
+	if x != nil {
+		return x.Confirms
+	}
+	return false
 }
 
 func (x *Gossip) GetLoneRun() uint64 {
@@ -1819,7 +1827,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\fR\x02to\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xc8\x02\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xe4\x02\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1830,7 +1838,9 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05nonce\x18\x06 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\a \x01(\x06R\x04echo\x12\x18\n" +
 	"\acatalog\x18\b \x01(\x04R\acatalog\x12\x18\n" +
-	"\aawaited\x18\t \x01(\x04R\aawaited\x12\x19\n" +
+	"\aawaited\x18\t \x01(\x04R\aawaited\x12\x1a\n" +
+	"\bconfirms\x18\n" +
+	" \x01(\bR\bconfirms\x12\x19\n" +
 	"\blone_run\x18Z \x01(\x06R\aloneRun\x12&\n" +
 	"\x0flone_run_listed\x18[ \x01(\bR\rloneRunListed\"\xe4\x01\n" +
 	"\bGreeting\x123\n" +

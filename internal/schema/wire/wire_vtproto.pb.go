@@ -812,6 +812,16 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd1
 	}
+	if m.Confirms {
+		i--
+		if m.Confirms {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Awaited != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Awaited))
 		i--
@@ -1571,6 +1581,9 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.Awaited != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Awaited))
+	}
+	if m.Confirms {
+		n += 2
 	}
 	if m.LoneRun != 0 {
 		n += 10
@@ -3800,6 +3813,26 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confirms", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Confirms = bool(v != 0)
 		case 90:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LoneRun", wireType)

@@ -29,6 +29,8 @@ func Shard(id uint64) Address { return Address{shard: id} }
 type ShardMap interface {
 	Owner(slot uint32) *record.Placement
 	CatalogGroup() uint64
+	// NodeCount returns how many nodes may be making calls.
+	NodeCount() int
 	// Placement is nil for a group that has ended or is not known yet, and Ended says which.
 	Placement(group uint64) *record.Placement
 	Ended(group uint64) bool

@@ -2,39 +2,120 @@ package router
 
 import (
 	"slices"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
+
+// Finding leaders.
+//
+// The problem: any node may need the leader of any group, and when a leader fails, all of them ask the
+// same two replicas at once. The pings that a replica gets in a second must not grow with the cluster.
+//
+// A write is never sent on a guess. A guessed node that is dead would put it in doubt, where it could
+// have been refused. And a write must name a term whose leader was elected before it was sent; see step
+// 5 in the package's comment. So a route comes only from a node that has seen the election:
+//
+//  1. For a group that it has never used, a node pings one replica, the likeliest leader. A replica
+//     that does not lead forwards the ping.
+//  2. A replica that refuses a call names the leader that it knows. If that is of a later term, the call
+//     goes there without a ping.
+//  3. Otherwise, or if the one ping fails, the node pings all replicas, and repeats that at an interval
+//     that is in proportion to the size of the cluster.
+//  4. A replica holds a ping for that interval, and passes it to the next leader as soon as there is one
+//     (serve.go). So a long interval does not delay the end of an outage.
+const (
+	// firstPingTimeout is how long the one ping for a new group has, before all replicas are asked.
+	firstPingTimeout = 4 * tick
+	// directSearch is how long a search for a leader asks only the group's replicas.
+	directSearch = 4 * tick
+	// pingsPerTick is how many pings a replica is to get in a tick, if all nodes look for its leader.
+	pingsPerTick = 32
+)
+
+// A search is a route's looking for its leader. It lasts while calls are parked.
+type search struct {
+	// active says that the route is in Router.searching.
+	active bool
+	began  time.Duration
+	// The first tick after quietUntil sends the next pings.
+	quietUntil time.Duration
+	// rounds counts the times that all replicas were pinged.
+	rounds int
+}
 
 func (rt *route) forgetLeader() {
 	rt.leader = 0
 	rt.via = 0
 }
 
+func (rt *route) learnLeader(reply *wire.Reply, via uint64) {
+	rt.leader = reply.Leader
+	rt.term = reply.Term
+	rt.via = via
+}
+
+// pingInterval returns how often a search repeats its pings.
+func (r *Router) pingInterval() time.Duration {
+	return tick * time.Duration(1+(r.ShardMap().NodeCount()-1)/pingsPerTick)
+}
+
+// holdTime returns how long a replica holds a ping. In a small cluster pings are repeated at every tick, so
+// none is held.
+func (r *Router) holdTime() time.Duration {
+	if interval := r.pingInterval(); interval > tick {
+		return interval + tick
+	}
+	return 0
+}
+
 // park holds a request until a ping finds the leader. The first pings go out at once. Later ones go out
-// only once a tick, however often a leader is found and lost again.
+// only at a tick, however often a leader is found and lost again.
 func (r *Router) park(route *route, req *Request) {
 	route.forgetLeader()
 	route.parked = append(route.parked, req)
-	if !route.searching {
-		r.searching = append(r.searching, route)
-		route.searching = true
-		route.pings = 0
+	if route.search.active {
+		return
+	}
+	now := r.Runtime.Now()
+	r.searching = append(r.searching, route)
+	route.search = search{active: true, began: now}
+	if likeliest := r.likeliestLeader(route.group); route.term == 0 && likeliest != 0 && !r.Transport.Suspect(likeliest) {
+		route.search.quietUntil = now + firstPingTimeout - tick
+		r.pingAll(route, []uint64{likeliest})
+	} else {
 		r.ping(route)
 	}
+}
+
+// likeliestLeader returns the leader that this node's own replica follows, or else the preferred one. It
+// returns zero for a group that is not known.
+func (r *Router) likeliestLeader(group uint64) uint64 {
+	leader := r.Replicas.Leader(group)
+	if replicas := r.ShardMap().Placement(group).GetReplicas(); leader == 0 && len(replicas) > 0 {
+		return replicas[0]
+	}
+	return leader
 }
 
 // ping asks a group's replicas who leads. A node can be cut off from all of them and still reach others,
 // so a search that goes on also asks one neighbour at a time to forward the ping.
 func (r *Router) ping(route *route) {
-	r.pingAll(route, r.ShardMap().Placement(route.group).GetReplicas())
-	route.pings++
-	if route.pings > directPings {
+	now := r.Runtime.Now()
+	route.search.quietUntil = now + r.pingInterval() - tick
+	route.search.rounds++
+	r.pingReplicas(route)
+	if now-route.search.began >= directSearch {
 		r.pingSuccessors(route)
 		if others := r.Neighbours(); len(others) > 0 {
-			r.pingAll(route, others[route.pings%len(others):][:1])
+			r.pingAll(route, others[route.search.rounds%len(others):][:1])
 		}
 	}
+}
+
+func (r *Router) pingReplicas(route *route) {
+	route.pingsHeldUntil = r.Runtime.Now() + r.holdTime()
+	r.pingAll(route, r.ShardMap().Placement(route.group).GetReplicas())
 }
 
 func (r *Router) pingAll(route *route, nodes []uint64) {
@@ -49,17 +130,40 @@ func (r *Router) pingAll(route *route, nodes []uint64) {
 // through another node, but not the reverse.
 func (r *Router) receivePingReply(from uint64, reply *wire.Reply) {
 	route := r.routes[reply.Group]
-	if route != nil && reply.Status == wire.Reply_MOVED {
+	if route == nil {
+		return
+	}
+	if reply.Status == wire.Reply_MOVED {
 		r.markMoved(from, route)
 	}
-	if route == nil || route.moved || reply.Status != wire.Reply_DONE {
+	if reply.Status == wire.Reply_DONE || route.search.rounds == 0 {
+		// Either the one ping has failed, or the leader has been found. If it is lost again before the search
+		// has ended, the next tick asks again.
+		route.search.quietUntil = 0
+	}
+	if route.moved || reply.Status != wire.Reply_DONE {
 		return
 	}
 	if from == reply.Leader || route.via == 0 {
-		route.leader = reply.Leader
-		route.term = reply.Term
-		route.via = from
+		route.learnLeader(reply, from)
 	}
+	r.sendParked(route)
+}
+
+// leaderRefused takes in the NOT_LEADER or IN_DOUBT that an attempt got. Terms only rise here, so two
+// replicas cannot send a call back and forth.
+func (r *Router) leaderRefused(req *Request, reply *wire.Reply) {
+	route := req.route
+	switch {
+	case reply.Leader != 0 && reply.Term > route.term && !req.forwarded && !route.moved:
+		route.learnLeader(reply, reply.Leader)
+		r.sendParked(route)
+	case route.via == req.via && route.term == req.term:
+		route.forgetLeader()
+	}
+}
+
+func (r *Router) sendParked(route *route) {
 	parked := route.parked
 	route.parked = nil
 	for _, req := range parked {
@@ -81,11 +185,11 @@ func (r *Router) reviewRoutes() {
 			}
 			return now >= req.Deadline
 		})
-		route.searching = len(route.parked) > 0
-		if route.searching {
+		route.search.active = len(route.parked) > 0
+		if route.search.active && now > route.search.quietUntil {
 			r.ping(route)
 		}
-		return !route.searching
+		return !route.search.active
 	})
 	for _, req := range expired {
 		req.Done(nil)

@@ -36,8 +36,6 @@ const (
 	// resendAfter covers a frame that was lost between two healthy nodes.
 	resendAfter = 2500 * time.Millisecond
 	tick        = 50 * time.Millisecond
-	// directPings is how many times a search for a leader asks only the group's replicas.
-	directPings = 4
 	// earlyRetriesPerTick is how many attempts are repeated early over links that lose frames. A leader whose
 	// link flaps needs many tries, but a full queue also loses frames, and must not be sent more of them.
 	earlyRetriesPerTick = 16
@@ -107,6 +105,8 @@ type Router struct {
 	routes map[uint64]*route
 	// searching has the routes that have calls parked, or had at the last tick.
 	searching []*route
+	// held has other nodes' pings, for the few groups that they are looking for here.
+	held []*heldPings
 
 	// attempts holds the attempts in flight, from firstID on, and nil for those that have ended. Ids begin at
 	// a random number, so that a reply to an earlier run of this node matches none.
@@ -127,9 +127,9 @@ type route struct {
 	// It is zero while the leader is unknown.
 	via    uint64
 	parked []*Request
-	// searching says that the route is in Router.searching, and pings counts the pings of that search.
-	searching bool
-	pings     int
+	search search
+	// pingsHeldUntil is how long the replicas hold the last pings that all of them were sent.
+	pingsHeldUntil time.Duration
 	// moved says that the group is known to have ended.
 	moved bool
 }
@@ -236,10 +236,10 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 		// The refusal speaks for one copy of the frame. If the frame was forwarded, or the node has restarted,
 		// another copy may have been logged.
 		req.InDoubt = req.InDoubt || req.forwarded || r.Transport.LostSince(req.via, req.sentAt)
-		if route := req.route; reply.Status == wire.Reply_MOVED {
-			r.markMoved(from, route)
-		} else if route.via == req.via && route.term == req.term {
-			route.forgetLeader()
+		if reply.Status == wire.Reply_MOVED {
+			r.markMoved(from, req.route)
+		} else {
+			r.leaderRefused(req, reply)
 		}
 		r.Send(req)
 	case wire.Reply_DONE:
@@ -262,7 +262,8 @@ func (r *Router) tick() {
 	r.ticking = false
 	r.reviewAttempts()
 	r.reviewRoutes()
-	if len(r.attempts) > 0 || len(r.searching) > 0 {
+	r.reviewHeldPings()
+	if len(r.attempts) > 0 || len(r.searching) > 0 || len(r.held) > 0 {
 		r.keepTicking()
 	}
 }

@@ -35,6 +35,7 @@ type rig struct {
 	suspects map[uint64]bool
 	lossAt   map[uint64]time.Duration
 
+	nodeCount int
 	// localLeader is whom the local replicas take for the leader.
 	localLeader uint64
 
@@ -55,7 +56,7 @@ type message struct {
 
 func newRig(t *testing.T) *rig {
 	r := &rig{
-		t: t, clock: new(looptest.Manual), suspects: map[uint64]bool{}, lossAt: map[uint64]time.Duration{},
+		t: t, nodeCount: 9, clock: new(looptest.Manual), suspects: map[uint64]bool{}, lossAt: map[uint64]time.Duration{},
 		groups: map[uint64]*record.Placement{shard: {Id: shard, LastSlot: keys.Slots - 1, Replicas: []uint64{2, 3, 4}}},
 	}
 	r.router = New(Config{
@@ -80,6 +81,7 @@ func (r *rig) Serve(call *wire.Call, reply replica.Reply) {
 func (r *rig) Suspect(node uint64) bool                    { return r.suspects[node] }
 func (r *rig) LostSince(node uint64, t time.Duration) bool { return r.lossAt[node] > t }
 func (r *rig) Leader(uint64) uint64                        { return r.localLeader }
+func (r *rig) NodeCount() int                              { return r.nodeCount }
 func (r *rig) CatalogGroup() uint64                        { return shard }
 func (r *rig) Placement(group uint64) *record.Placement    { return r.groups[group] }
 func (r *rig) Ended(group uint64) bool                     { return r.ended && group == shard }
@@ -190,6 +192,8 @@ func (r *rig) sendToLeader(kind wire.Call_Kind) (*tracked, message) {
 func TestARequestIsParkedUntilALeaderAnswersAPing(t *testing.T) {
 	r := newRig(t)
 	req := r.request(Slot(0), wire.Call_WRITE)
+	r.answer(r.takePing(2, shard), wire.Reply_NOT_LEADER)
+	r.clock.Advance(tick)
 	r.answer(r.takePing(3, shard), wire.Reply_NOT_LEADER)
 	r.requireNoAttempt()
 
@@ -370,7 +374,7 @@ func TestANodeThatIsCutOffCallsThroughANeighbour(t *testing.T) {
 	r := newRig(t)
 	r.suspects = map[uint64]bool{2: true, 3: true, 4: true}
 	req := r.request(Slot(0), wire.Call_WRITE)
-	r.clock.Advance((directPings - 1) * tick)
+	r.clock.Advance(directSearch - tick)
 	require.Empty(t, r.sent)
 	r.clock.Advance(tick)
 	r.answerPing(neighbour, shard, 2, 1)
@@ -391,6 +395,7 @@ func TestANodeThatIsCutOffCallsThroughANeighbour(t *testing.T) {
 func TestAForwardedPingDoesNotReplaceADirectRoute(t *testing.T) {
 	r := newRig(t)
 	r.request(Slot(0), wire.Call_WRITE)
+	r.clock.Advance(firstPingTimeout)
 	r.answerPing(2, shard, 2, 1)
 	r.takeAttempt(2)
 	r.answerPing(3, shard, 2, 1) // Node 3 has forwarded its ping to the leader.
@@ -472,7 +477,7 @@ func TestASuccessorsLeaderShowsThatASilentGroupHasEnded(t *testing.T) {
 	r := newRig(t)
 	r.beginSplit()
 	r.request(Slot(0), wire.Call_WRITE)
-	r.clock.Advance(directPings * tick)
+	r.clock.Advance(directSearch)
 	r.answerPing(5, lowerHalf, 5, 1)
 	r.clock.Advance(2 * tick)
 	require.EqualValues(t, lowerHalf, r.takeAttempt(5).call.Group)
