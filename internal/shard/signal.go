@@ -25,7 +25,8 @@ import (
 //  2. broadcast gives the signal a key, and sends one envelope to each shard in the directory.
 //  3. Each of those logs the signal and begins a fan-out to its own subscriptions (signalFanouts).
 //     From then on the signal cannot be lost or overtaken there, so the shard confirms the envelope.
-//  4. The broadcast is acknowledged when all have confirmed.
+//  4. The broadcast is acknowledged when all have confirmed. The leader need not wait until it has
+//     logged their confirmations; see IsLoggedEverywhere.
 //  5. Each shard sends a FanoutResult when it has finished. After the last of these, and the dedup
 //     window, a sweep deletes the broadcast.
 //

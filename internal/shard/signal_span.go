@@ -69,6 +69,28 @@ func (sd *signalDirectory) onSignalConfirmed(m *record.Envelope, receipt *record
 	sd.saveBroadcast(m.Signal.Key, b)
 }
 
+// IsLoggedEverywhere reports whether some confirmations that are not in the log yet would end the
+// barrier of a broadcast. It is for use between commits.
+//
+// If so, the broadcast can be acknowledged at once. The signal is committed here and on every shard
+// that is owed it, and that is all that an acknowledgement promises. Should the confirmations be lost, the
+// next leader sends the envelopes again, and their receivers recognize them.
+//
+// A receipt with any content changes the broadcast or the directory, and so has to be logged first.
+func (s *Shard) IsLoggedEverywhere(signal uint64, confirmations []*record.Confirmation) bool {
+	b := s.directory.broadcastRow(signal)
+	if b == nil || b.Contested || len(confirmations) < int(b.Unlogged) || s.fanouts.open().hasBarrier(signal) {
+		return false
+	}
+	confirmed := 0
+	for _, c := range confirmations {
+		if row := s.rows.Get(c.OutboxKey); row != nil && serialOf(row) == c.Serial && c.Receipt.SizeVT() == 0 {
+			confirmed++
+		}
+	}
+	return confirmed == int(b.Unlogged)
+}
+
 // countLogged counts one envelope of a broadcast as logged. The last one ends the broadcast's
 // barrier.
 func (sd *signalDirectory) countLogged(key uint64, b *record.Broadcast) {

@@ -3,6 +3,7 @@ package shardhost
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -55,6 +56,8 @@ type outboxSender struct {
 	// These gather for the next command of confirmations.
 	confirmations []*record.Confirmation
 	confirming    []inFlightEnvelope
+	// signalConfirmations has those of each signal's envelopes, from their receipts until they are logged.
+	signalConfirmations map[uint64][]*record.Confirmation
 }
 
 // A destination is the state of the traffic to one other shard.
@@ -129,12 +132,15 @@ type inFlightEnvelope struct {
 	topic       topic
 	slot        uint32
 	serial      uint64
+	// signal is the key of the signal that the envelope carries, or zero.
+	signal uint64
 	// atBarrier equals weight if the envelope may wait at a barrier, and is zero otherwise.
 	weight, atBarrier int
 }
 
 func newOutboxSender(l *leaderState) *outboxSender {
 	s := &outboxSender{leaderState: l, destinations: map[uint32]*destination{}, inFlight: map[uint64]struct{}{}}
+	s.signalConfirmations = map[uint64][]*record.Confirmation{}
 	s.findBacklogs(keys.Range{Last: keys.Slots - 1})
 	return s
 }
@@ -195,6 +201,7 @@ func (s *outboxSender) send(envelopes []*record.Envelope) {
 func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 	cmd := &record.Command{Envelope: envelope}
 	sent := inFlightEnvelope{destination: dest, topic: topicOf(envelope), slot: envelope.Slot, serial: envelope.Serial, weight: 1 + envelope.SizeVT()/1024}
+	sent.signal = envelope.Signal.GetKey()
 	if envelope.BarrierInstance != 0 && dest.atBarrier+sent.weight > maxAtBarrier {
 		cmd.SkipBarrierWait = true
 	} else if envelope.BarrierInstance != 0 {
@@ -259,21 +266,61 @@ func (s *outboxSender) confirm(sent inFlightEnvelope, envelope *record.Envelope,
 		receipt.Crowded = true
 	}
 	s.confirming = append(s.confirming, sent)
-	s.confirmations = append(s.confirmations, shard.Confirmation(envelope, receipt))
+	confirmation := shard.Confirmation(envelope, receipt)
+	s.confirmations = append(s.confirmations, confirmation)
+	if sent.signal != 0 {
+		s.signalConfirmations[sent.signal] = append(s.signalConfirmations[sent.signal], confirmation)
+	}
+}
+
+// signalsIn returns the keys of the signals that some envelopes carry.
+func signalsIn(batch []inFlightEnvelope) (signals []uint64) {
+	for _, sent := range batch {
+		if sent.signal != 0 {
+			signals = append(signals, sent.signal)
+		}
+	}
+	slices.Sort(signals)
+	return slices.Compact(signals)
+}
+
+// acknowledgeEarly answers the broadcasts whose last receipts have come, one commit before their barriers end.
+func (s *outboxSender) acknowledgeEarly(signals []uint64) {
+	for _, signal := range signals {
+		if s.barriers.holds(signal) && s.shard.IsLoggedEverywhere(signal, s.signalConfirmations[signal]) {
+			s.barriers.release(signal)
+		}
+	}
+}
+
+// forgetSettled removes the confirmations of some signals that have been logged, or have failed to be.
+func (s *outboxSender) forgetSettled(signals []uint64) {
+	for _, signal := range signals {
+		s.signalConfirmations[signal] = slices.DeleteFunc(s.signalConfirmations[signal], func(c *record.Confirmation) bool {
+			_, inFlight := s.inFlight[c.Serial]
+			return !inFlight
+		})
+		if len(s.signalConfirmations[signal]) == 0 {
+			delete(s.signalConfirmations, signal)
+		}
+	}
 }
 
 func (s *outboxSender) logConfirmations() {
 	batch := s.confirming
+	signals := signalsIn(batch)
 	s.propose(&record.Command{Confirmations: s.confirmations}, func(ok bool) {
 		for _, sent := range batch {
 			s.settle(sent, ok)
 		}
+		s.forgetSettled(signals)
 		if ok {
 			for _, sent := range batch {
 				s.catchUp(sent.destination)
 			}
 		}
 	})
+	s.acknowledgeEarly(signals)
 	s.confirming = nil
 	s.confirmations = s.confirmations[:0]
 }
