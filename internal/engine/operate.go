@@ -31,8 +31,9 @@ type Health struct {
 	replica.LogWrites
 	Relayed uint64
 	replica.Scrubbed
-	// Pings and Reports count how often other nodes have asked this one who leads a group, and how it is.
-	Pings, Reports uint64
+	// These count how often other nodes have asked this one who leads a group, asked it for a report, and
+	// told it of jobs.
+	Pings, Reports, JobHints uint64
 }
 
 // Health reports how the node is.
@@ -46,7 +47,7 @@ func (e *Engine) Health(done func(Health)) {
 		done(Health{
 			Trouble: e.surveyor.whyNotReady(replicas), Replicas: replicas, LogBytes: e.log.Bytes(), LogWrites: e.host.LogWrites(),
 			Relayed: e.mesh.Relayed(), Scrubbed: e.host.Scrubbed(),
-			Pings: e.router.PingsReceived(), Reports: e.surveyor.reportsSent,
+			Pings: e.router.PingsReceived(), Reports: e.surveyor.reportsSent, JobHints: e.dispatcher.HintsReceived(),
 		})
 	})
 }

@@ -59,6 +59,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("frames_relayed_total", "Frames passed on for other nodes, inside its own.", float64(h.Relayed))
 	s.counter("leader_pings_total", "Questions from other nodes about who leads a group.", float64(h.Pings))
 	s.counter("survey_reports_total", "Reports sent to nodes that describe the cluster.", float64(h.Reports))
+	s.counter("job_hints_total", "Hints from other nodes that a shard has jobs for this node's workers.", float64(h.JobHints))
 	s.gauge("peers", "Nodes that this one is connected to.", float64(peers))
 	s.queues(c.engine.Counters.Queues(h.Replicas))
 	s.tally(c.engine.Counters.Tally())

@@ -23,6 +23,8 @@ type groupIndex struct {
 	groups map[uint64]*record.Placement
 	// origins has the move that created each group, except for the cluster's first groups.
 	origins map[uint64]*record.Move
+	// movesFrom has Moves by the group that each is to replace.
+	movesFrom map[uint64]*record.Move
 }
 
 // MoveID returns the id of a move, or zero for nil.
@@ -48,14 +50,7 @@ func (m *Map) HoldsCatalog(group uint64) bool {
 func (m *Map) Ended(group uint64) bool { return group <= m.LastGroup && m.groups[group] == nil }
 
 // MoveOf returns the move under way that is to replace a group, or nil.
-func (m *Map) MoveOf(group uint64) *record.Move {
-	for _, move := range m.Moves {
-		if move.From == group {
-			return move
-		}
-	}
-	return nil
-}
+func (m *Map) MoveOf(group uint64) *record.Move { return m.movesFrom[group] }
 
 // Move returns the move under way that has an id, or nil.
 func (m *Map) Move(id uint64) *record.Move {
@@ -107,6 +102,7 @@ func (m *Map) found(c *record.Change) {
 	m.Catalog = c.Catalog
 	m.Salt = keys.Salt(cmp.Or(c.Restored.GetSalt(), c.Cluster))
 	m.groupIndex = groupIndex{LastGroup: uint64(len(c.Shards)), groups: map[uint64]*record.Placement{}, origins: map[uint64]*record.Move{}}
+	m.movesFrom = map[uint64]*record.Move{}
 	for _, p := range m.Groups() {
 		m.groups[p.Id] = p
 	}
@@ -120,6 +116,7 @@ func (m *Map) unshare() {
 	m.Shards = slices.Clone(m.Shards)
 	m.groups = maps.Clone(m.groups)
 	m.origins = maps.Clone(m.origins)
+	m.movesFrom = maps.Clone(m.movesFrom)
 }
 
 func (m *Map) applyMoves(c *record.Change) {
@@ -147,6 +144,7 @@ func (m *Map) beginMove(move *record.Move) {
 		return
 	}
 	m.Moves = append(m.Moves, move)
+	m.movesFrom[move.From] = move
 	for _, p := range move.To {
 		m.groups[p.Id] = p
 		m.origins[p.Id] = move
@@ -155,6 +153,10 @@ func (m *Map) beginMove(move *record.Move) {
 
 func (m *Map) removeMove(id uint64) *record.Move {
 	move := m.Move(id)
+	if move == nil {
+		return nil
+	}
+	delete(m.movesFrom, move.From)
 	m.Moves = slices.DeleteFunc(m.Moves, func(other *record.Move) bool { return other == move })
 	return move
 }

@@ -8,7 +8,7 @@
 //  3. A node that has a hint and a waiting poll fetches jobs from that shard, until the shard has no more.
 //
 // The invariant is that a job is leased only for a worker that is waiting at that moment. Hints may be
-// lost or stale. That costs time only, because they are repeated every tick.
+// lost or stale. That costs time only, because they are repeated.
 package dispatch
 
 import (
@@ -59,6 +59,8 @@ type Dispatcher struct {
 	ticking bool
 	gossip  gossipBatch
 	workers workerList
+
+	hintsReceived uint64
 }
 
 // A typeState is all that this node knows about one job type.
@@ -101,6 +103,9 @@ type source struct {
 type supply struct {
 	shard uint64
 	since time.Duration
+	// repeats counts the hints that ticks have sent for it, and hintedAt is when the last was.
+	repeats  int
+	hintedAt time.Duration
 }
 
 // New returns a dispatcher with no workers.
@@ -169,7 +174,7 @@ func (d *Dispatcher) Supply(shard uint64, jobType string, available bool) {
 	if !available {
 		return
 	}
-	t.supplies = append(t.supplies, supply{shard, d.Runtime.Now()})
+	t.supplies = append(t.supplies, supply{shard: shard, since: d.Runtime.Now()})
 	// Workers that were idle here a moment ago will be back in a moment.
 	if !t.polled || d.Runtime.Now()-t.idleAt > 5*tick {
 		d.hintNext(t, shard)
@@ -269,9 +274,9 @@ func (d *Dispatcher) tick() {
 	for _, t := range d.all {
 		d.expire(t)
 		t.demand = slices.DeleteFunc(t.demand, func(w nodeDemand) bool { return now >= w.until })
-		for _, s := range t.supplies {
-			if now-s.since > tick/2 {
-				d.hintNext(t, s.shard)
+		for i := range t.supplies {
+			if s := &t.supplies[i]; now-s.since > tick/2 {
+				d.repeatHint(t, s)
 				d.addSource(t, s.shard)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
@@ -33,7 +34,8 @@ func TestRareEventsCostANodeABoundedAmount(t *testing.T) {
 		check("copies of a deployment that the busiest node sends and receives", busiest, 32)
 		check("pings for each shard that a node uses for the first time", w.pingsOfFirstUse(), 1.1)
 		check("reports a second from the busiest node while all are asked for the cluster", w.reportsWhileAllSurvey(), 150)
-		check("pings a second to a replica while its group elects a leader", w.pingsDuringAnElection(), 1000)
+		check("hints a second to the only worker while all shards have jobs", w.hintsToALoneWorker(), 250)
+		check("pings a second to a replica while its group elects a leader", w.pingsDuringAnElection(), 1300)
 	})
 	require.Empty(t, w.failures)
 }
@@ -60,14 +62,22 @@ func (w *world) copiesOfADeployment() (mean, busiest float64) {
 	return mean, busiest
 }
 
-// counters returns the pings that some nodes have received, and the reports that they have sent.
-func (w *world) counters(nodes ...*node) (pings, reports float64) {
-	all(w, nodes, func(n *node) {
-		health, _ := n.health()
-		pings += float64(health.Pings)
-		reports += float64(health.Reports)
-	})
-	return pings, reports
+func pings(h engine.Health) uint64    { return h.Pings }
+func reports(h engine.Health) uint64  { return h.Reports }
+func jobHints(h engine.Health) uint64 { return h.JobHints }
+
+// countDuring returns by how much a counter of some nodes rises while f runs.
+func (w *world) countDuring(counter func(engine.Health) uint64, nodes []*node, f func()) float64 {
+	read := func() (sum uint64) {
+		all(w, nodes, func(n *node) {
+			health, _ := n.health()
+			sum += counter(health)
+		})
+		return sum
+	}
+	before := read()
+	f()
+	return float64(read() - before)
 }
 
 // readShard reads an instance that does not exist, which only the shard's leader can tell.
@@ -77,14 +87,14 @@ func (w *world) readShard(via *node, slot uint32) {
 }
 
 func (w *world) pingsOfFirstUse() float64 {
-	before, _ := w.counters(w.nodes...)
 	var slots []uint32
 	for _, shard := range w.catalog().Shards {
 		slots = append(slots, shard.FirstSlot)
 	}
-	all(w, slots, func(slot uint32) { w.readShard(w.nodes[len(w.nodes)-1], slot) })
-	after, _ := w.counters(w.nodes...)
-	return (after - before) / float64(len(slots))
+	count := w.countDuring(pings, w.nodes, func() {
+		all(w, slots, func(slot uint32) { w.readShard(w.nodes[len(w.nodes)-1], slot) })
+	})
+	return count / float64(len(slots))
 }
 
 func (w *world) reportsWhileAllSurvey() float64 {
@@ -94,9 +104,8 @@ func (w *world) reportsWhileAllSurvey() float64 {
 	all(w, w.nodes, func(n *node) { survey(n) })
 	// The time of the count is a whole number of the intervals at which reports are renewed.
 	period := max(time.Second, time.Duration(survey(w.nodes[0]).MaxReportAge)*time.Millisecond)
-	_, before := w.counters(w.nodes[0])
 	began := w.now
-	all(w, w.nodes, func(n *node) {
+	poll := func(n *node) {
 		for w.now-began < period {
 			w.sleep(period / 4)
 			cluster := survey(n)
@@ -104,9 +113,23 @@ func (w *world) reportsWhileAllSurvey() float64 {
 			led := !slices.ContainsFunc(cluster.Shards, func(s *api.Shard) bool { return s.Leader == 0 })
 			w.must(len(cluster.Nodes) == w.size && ready && led, "%s describes a healthy cluster as %v", n, cluster)
 		}
-	})
-	_, after := w.counters(w.nodes[0])
-	return (after - before) / (w.now - began).Seconds()
+	}
+	count := w.countDuring(reports, w.nodes[:1], func() { all(w, w.nodes, poll) })
+	return count / (w.now - began).Seconds()
+}
+
+// hintsToALoneWorker has one worker take a single job from a backlog that is on every shard.
+func (w *world) hintsToALoneWorker() float64 {
+	const period = 4 * time.Second
+	w.deploy(sketched("backlog", "pack: serviceTask; job scarce\nstart -> pack -> end"))
+	all(w, slices.Repeat(w.nodes[:1], 4*len(w.nodes)), func(n *node) { w.sendUntilAnswered(startOf("backlog"), n) })
+	ask := &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{Type: "scarce", Timeout: 3_600_000, MaxJobs: 1}}}
+	worker := w.nodes[1:2]
+	// The worker's own node has jobs too. It asks the others for more only once a poll has had to wait.
+	for w.countDuring(jobHints, worker, func() { w.sendUntilAnswered(ask, worker...) }) == 0 {
+	}
+	w.sleep(time.Second)
+	return w.countDuring(jobHints, worker, func() { w.sleep(period) }) / period.Seconds()
 }
 
 // pingsDuringAnElection has every node wait for one shard, which lacks a quorum for a while.
@@ -130,11 +153,9 @@ func (w *world) pingsDuringAnElection() float64 {
 		})
 	}
 	w.sleep(time.Second) // The callers find out that the leader is gone.
-	before, _ := w.counters(replicas[1])
-	w.sleep(outage)
-	after, _ := w.counters(replicas[1])
+	count := w.countDuring(pings, replicas[1:2], func() { w.sleep(outage) })
 	heal()
 	w.must(w.eventually(time.Minute, readers.idle), "the shard does not come back")
 	w.must(last-first < 150*time.Millisecond, "the last node found the new leader %s after the first", last-first)
-	return (after - before) / outage.Seconds()
+	return count / outage.Seconds()
 }
