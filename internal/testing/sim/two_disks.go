@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -42,12 +43,22 @@ func (w *world) spoilTwoDisks() {
 	sound := w.loseNoticeably(second, older[1])
 
 	if !w.eventually(10*time.Second, func() bool { return first.ready() && second.ready() }) {
+		// If the second node has recovered and gone on, then its former disk is an older copy by now. Putting
+		// that back while the first is still empty would lose two disks for good, and the shard must then wait.
+		w.eventually(time.Minute, func() bool { return second.awaitsRecovery() || first.ready() })
 		w.putBack(second, sound)
 	}
 	for _, n := range pair {
 		n.diskFaulty = false
 		n.keepsMark = false
 	}
+}
+
+// awaitsRecovery reports whether a running node has no replicas yet, or has one that waits for other nodes.
+func (n *node) awaitsRecovery() bool {
+	health, ok := n.health()
+	waits := func(r replica.Status) bool { return r.Wait.Reason != "" }
+	return ok && (len(health.Replicas) == 0 || slices.ContainsFunc(health.Replicas, waits))
 }
 
 // loseNoticeably restarts a node with an empty or an older disk, and returns the one that it had.
