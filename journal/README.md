@@ -38,6 +38,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [message-deadlines](2027-01-01-message-deadlines.md) | When a published message may be acknowledged |
 | [message-lag](2027-01-01-message-lag.md) | Why dating message waits back by the lag between shards was removed, and four smaller fixes to deadlines and waits |
 | [signal-detour](signal-detour.md) | The fallback broadcast, and the acknowledgement barrier |
+| [two-commit-signals](2027-01-01-two-commit-signals.md) | Acknowledging a signal before its confirmations are logged |
 | [calls](calls.md) | Child instances and timer start events |
 | [runaway-calls](2027-01-01-runaway-calls.md) | Letting a cancellation overtake a tree of calls |
 | [start-events](2027-01-01-start-events.md) | Letting shards decide what a message or a signal starts |
@@ -64,6 +65,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [splits](splits.md), [rebalancing](rebalancing.md) | Splitting and moving shards while they serve, and deciding which to move |
 | [join-beside-a-dead-node](2027-01-01-join-beside-a-dead-node.md) | Replacing a dead node quickly, and keeping readiness steady |
 | [lone-founder](2027-01-01-lone-founder.md) | Detecting a founding node that has served from an older disk |
+| [work-per-node](2027-01-01-work-per-node.md) | Keeping deployments, surveys, pings and job hints from growing with the cluster |
 | [mesh](mesh.md) | Direct links compared with two ways of relaying |
 
 ## Load

@@ -25,6 +25,8 @@ const (
 	alwaysAskedUpTo, reportLifePerNode = 24, 10 * time.Millisecond
 	// troubleSpeedup is how much sooner a node is asked again if it, or one of its shards, was in trouble.
 	troubleSpeedup = 8
+	// judgement stands among the awaited nodes for the outcome of judge. No node has this id.
+	judgement = 0
 )
 
 // A surveyor describes the cluster. No node keeps track of all the others, so a node that is asked asks
@@ -59,7 +61,7 @@ type surveyor struct {
 	answer    *api.Cluster
 	described *catalog.Map
 	renewAt   time.Duration
-	// atRest caches whether the catalog version judged needs no moves, since finding out takes a whole plan.
+	// atRest says whether the catalog version judged needs no moves.
 	judged *catalog.Map
 	atRest bool
 
@@ -113,6 +115,9 @@ func (s *surveyor) beginSurvey() {
 	s.awaited = map[uint64]bool{s.self: true}
 	s.current = s.next
 	s.next = nil
+	if s.judged != m {
+		s.judge(m)
+	}
 	expiries := s.expiries(m)
 	for _, member := range m.Members {
 		if now < expiries[member.Id] && !member.Gone && member.Id != s.self {
@@ -164,10 +169,15 @@ func (s *surveyor) receiveReport(from uint64, report *wire.Report) {
 		s.mesh.Send(from, mesh.Report, mesh.Batched, s.report(report.Survey))
 	} else if report.Survey == s.surveyID && s.awaited[from] {
 		s.reports[from] = report
-		delete(s.awaited, from)
-		if len(s.awaited) == 0 {
-			s.endSurvey()
-		}
+		s.markHeard(from)
+	}
+}
+
+// markHeard ends the survey if it has waited for nothing but this node.
+func (s *surveyor) markHeard(node uint64) {
+	delete(s.awaited, node)
+	if s.awaited != nil && len(s.awaited) == 0 {
+		s.endSurvey()
 	}
 }
 
@@ -175,7 +185,10 @@ func (s *surveyor) endSurvey() {
 	m := s.catalog.Map()
 	s.answer = s.describeCluster(m)
 	addActivity(s.answer, s.reports)
-	s.described = m
+	s.described = nil
+	if s.judged == m {
+		s.described = m
+	}
 	s.renewAt = math.MaxInt64
 	expiries := s.expiries(m)
 	for _, member := range m.Members {
@@ -207,7 +220,7 @@ func (s *surveyor) leaders(m *catalog.Map) map[uint64]uint64 {
 }
 
 func (s *surveyor) describeCluster(m *catalog.Map) *api.Cluster {
-	cluster := &api.Cluster{Id: clusterName(m), Self: s.self, ClusterVersion: m.ClusterVersion, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: s.settledIn(m)}
+	cluster := &api.Cluster{Id: clusterName(m), Self: s.self, ClusterVersion: m.ClusterVersion, CatalogReplicas: m.Catalog.Replicas, CatalogGroup: m.Catalog.Id, Settled: s.judged == m && s.atRest}
 	cluster.MaxReportAge = reportLife(m).Milliseconds()
 	holders := catalog.NodesOf(m.Groups()...)
 	for _, member := range m.Members {
@@ -230,12 +243,21 @@ func (s *surveyor) describeCluster(m *catalog.Map) *api.Cluster {
 	return cluster
 }
 
-func (s *surveyor) settledIn(m *catalog.Map) bool {
-	if s.judged != m {
-		s.judged = m
-		s.atRest = m.Settled()
-	}
-	return s.atRest
+// judge finds out whether the cluster is settled. That takes a whole plan, which in a large cluster is too
+// long for the control loop. The survey waits for it as it does for a node.
+func (s *surveyor) judge(m *catalog.Map) {
+	id := s.surveyID
+	s.awaited[judgement] = true
+	s.background.Post(func() {
+		atRest := m.Settled()
+		s.loop.Post(func() {
+			s.judged = m
+			s.atRest = atRest
+			if s.surveyID == id {
+				s.markHeard(judgement)
+			}
+		})
+	})
 }
 
 // describeShards lists successors as soon as one leads, whether or not the catalog has heard.
