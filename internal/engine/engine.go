@@ -367,7 +367,8 @@ func (e *Engine) makeParts() {
 	e.surveyor.reports = map[uint64]*wire.Report{}
 	e.surveyor.askedAt = map[uint64]time.Duration{}
 	e.frontend = &frontend{
-		core: &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,
+		logger: e.Logger,
+		core:   &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,
 		localReads:  newLocalReads(e.runtime, e.background),
 		broadcaster: &broadcaster{core: &e.core, calls: calls, fallback: fallbackSender{core: &e.core, shards: map[uint64]*nameShard{}}},
 	}
