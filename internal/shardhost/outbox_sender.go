@@ -321,7 +321,7 @@ func (s *outboxSender) logConfirmations() {
 		}
 	})
 	s.acknowledgeEarly(signals)
-	s.confirming = nil
+	s.confirming = make([]inFlightEnvelope, 0, min(len(batch), window))
 	s.confirmations = s.confirmations[:0]
 }
 

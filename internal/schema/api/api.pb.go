@@ -333,7 +333,7 @@ func (x Job_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Job_Kind.Descriptor instead.
 func (Job_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61, 0}
 }
 
 type UserTask_State int32
@@ -395,7 +395,7 @@ func (x UserTask_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UserTask_State.Descriptor instead.
 func (UserTask_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63, 0}
 }
 
 type MessageStatus_State int32
@@ -444,7 +444,7 @@ func (x MessageStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MessageStatus_State.Descriptor instead.
 func (MessageStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75, 0}
 }
 
 // These are Camunda's names.
@@ -509,7 +509,7 @@ func (x BatchPlan_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchPlan_Type.Descriptor instead.
 func (BatchPlan_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{93, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{95, 0}
 }
 
 type Batch_State int32
@@ -569,7 +569,7 @@ func (x Batch_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Batch_State.Descriptor instead.
 func (Batch_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{97, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{99, 0}
 }
 
 type RequestBatch struct {
@@ -719,6 +719,7 @@ type Request struct {
 	//	*Request_Drain
 	//	*Request_EvaluateDecision
 	//	*Request_GetResource
+	//	*Request_EvaluateExpression
 	//	*Request_CreateBatch
 	//	*Request_SteerBatch
 	//	*Request_GetBatches
@@ -1131,6 +1132,15 @@ func (x *Request) GetGetResource() *GetResource {
 	return nil
 }
 
+func (x *Request) GetEvaluateExpression() *EvaluateExpression {
+	if x != nil {
+		if x, ok := x.Op.(*Request_EvaluateExpression); ok {
+			return x.EvaluateExpression
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCreateBatch() *BatchPlan {
 	if x != nil {
 		if x, ok := x.Op.(*Request_CreateBatch); ok {
@@ -1364,6 +1374,10 @@ type Request_GetResource struct {
 	GetResource *GetResource `protobuf:"bytes,41,opt,name=get_resource,json=getResource,proto3,oneof"`
 }
 
+type Request_EvaluateExpression struct {
+	EvaluateExpression *EvaluateExpression `protobuf:"bytes,42,opt,name=evaluate_expression,json=evaluateExpression,proto3,oneof"`
+}
+
 type Request_CreateBatch struct {
 	CreateBatch *BatchPlan `protobuf:"bytes,170,opt,name=create_batch,json=createBatch,proto3,oneof"`
 }
@@ -1474,6 +1488,8 @@ func (*Request_EvaluateDecision) isRequest_Op() {}
 
 func (*Request_GetResource) isRequest_Op() {}
 
+func (*Request_EvaluateExpression) isRequest_Op() {}
+
 func (*Request_CreateBatch) isRequest_Op() {}
 
 func (*Request_SteerBatch) isRequest_Op() {}
@@ -1521,6 +1537,7 @@ type Response struct {
 	//	*Response_Backup
 	//	*Response_Evaluation
 	//	*Response_Resource
+	//	*Response_ExpressionResult
 	//	*Response_Batches
 	//	*Response_AuditLog
 	Result        isResponse_Result `protobuf_oneof:"result"`
@@ -1753,6 +1770,15 @@ func (x *Response) GetResource() *StoredResource {
 	return nil
 }
 
+func (x *Response) GetExpressionResult() *ExpressionResult {
+	if x != nil {
+		if x, ok := x.Result.(*Response_ExpressionResult); ok {
+			return x.ExpressionResult
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetBatches() *Batches {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Batches); ok {
@@ -1844,6 +1870,10 @@ type Response_Resource struct {
 	Resource *StoredResource `protobuf:"bytes,41,opt,name=resource,proto3,oneof"`
 }
 
+type Response_ExpressionResult struct {
+	ExpressionResult *ExpressionResult `protobuf:"bytes,42,opt,name=expression_result,json=expressionResult,proto3,oneof"`
+}
+
 type Response_Batches struct {
 	Batches *Batches `protobuf:"bytes,170,opt,name=batches,proto3,oneof"`
 }
@@ -1886,6 +1916,8 @@ func (*Response_Evaluation) isResponse_Result() {}
 
 func (*Response_Resource) isResponse_Result() {}
 
+func (*Response_ExpressionResult) isResponse_Result() {}
+
 func (*Response_Batches) isResponse_Result() {}
 
 func (*Response_AuditLog) isResponse_Result() {}
@@ -1902,9 +1934,13 @@ type Start struct {
 	StartBefore []string `protobuf:"bytes,6,rep,name=start_before,json=startBefore,proto3" json:"start_before,omitempty"`
 	// Holds the answer until the instance has completed. If it has not in time, or
 	// was cancelled, the code is UNKNOWN and Response.key names the instance.
-	Await         *Await `protobuf:"bytes,7,opt,name=await,proto3" json:"await,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Await *Await `protobuf:"bytes,7,opt,name=await,proto3" json:"await,omitempty"`
+	// Labels for searches and workers.
+	Tags []string `protobuf:"bytes,8,rep,name=tags,proto3" json:"tags,omitempty"`
+	// The instance is terminated as soon as one of the elements with these ids has ended.
+	TerminateAfter []string `protobuf:"bytes,9,rep,name=terminate_after,json=terminateAfter,proto3" json:"terminate_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Start) Reset() {
@@ -1982,6 +2018,20 @@ func (x *Start) GetStartBefore() []string {
 func (x *Start) GetAwait() *Await {
 	if x != nil {
 		return x.Await
+	}
+	return nil
+}
+
+func (x *Start) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *Start) GetTerminateAfter() []string {
+	if x != nil {
+		return x.TerminateAfter
 	}
 	return nil
 }
@@ -4950,6 +5000,114 @@ func (x *EvaluateDecision) GetVariables() []byte {
 	return nil
 }
 
+// EvaluateExpression is answered by the node that gets it, and stores nothing.
+type EvaluateExpression struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// FEEL after a "=", or else a fixed text, as in a model.
+	Expression    string `protobuf:"bytes,1,opt,name=expression,proto3" json:"expression,omitempty"`
+	Variables     []byte `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvaluateExpression) Reset() {
+	*x = EvaluateExpression{}
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvaluateExpression) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvaluateExpression) ProtoMessage() {}
+
+func (x *EvaluateExpression) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvaluateExpression.ProtoReflect.Descriptor instead.
+func (*EvaluateExpression) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *EvaluateExpression) GetExpression() string {
+	if x != nil {
+		return x.Expression
+	}
+	return ""
+}
+
+func (x *EvaluateExpression) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+type ExpressionResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// JSON.
+	Value []byte `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// The names that the evaluation has read as null, because there is no such variable.
+	MissingVariables []string `protobuf:"bytes,2,rep,name=missing_variables,json=missingVariables,proto3" json:"missing_variables,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ExpressionResult) Reset() {
+	*x = ExpressionResult{}
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpressionResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpressionResult) ProtoMessage() {}
+
+func (x *ExpressionResult) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpressionResult.ProtoReflect.Descriptor instead.
+func (*ExpressionResult) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *ExpressionResult) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *ExpressionResult) GetMissingVariables() []string {
+	if x != nil {
+		return x.MissingVariables
+	}
+	return nil
+}
+
 // Evaluation has the code OK even if a decision failed, as in Camunda.
 type Evaluation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -4966,7 +5124,7 @@ type Evaluation struct {
 
 func (x *Evaluation) Reset() {
 	*x = Evaluation{}
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4978,7 +5136,7 @@ func (x *Evaluation) String() string {
 func (*Evaluation) ProtoMessage() {}
 
 func (x *Evaluation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4991,7 +5149,7 @@ func (x *Evaluation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evaluation.ProtoReflect.Descriptor instead.
 func (*Evaluation) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Evaluation) GetDecision() *Decision {
@@ -5043,7 +5201,7 @@ type EvaluatedDecision struct {
 
 func (x *EvaluatedDecision) Reset() {
 	*x = EvaluatedDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5055,7 +5213,7 @@ func (x *EvaluatedDecision) String() string {
 func (*EvaluatedDecision) ProtoMessage() {}
 
 func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5068,7 +5226,7 @@ func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedDecision.ProtoReflect.Descriptor instead.
 func (*EvaluatedDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *EvaluatedDecision) GetDecision() *Decision {
@@ -5118,7 +5276,7 @@ type EvaluatedValue struct {
 
 func (x *EvaluatedValue) Reset() {
 	*x = EvaluatedValue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5130,7 +5288,7 @@ func (x *EvaluatedValue) String() string {
 func (*EvaluatedValue) ProtoMessage() {}
 
 func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5143,7 +5301,7 @@ func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedValue.ProtoReflect.Descriptor instead.
 func (*EvaluatedValue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EvaluatedValue) GetId() string {
@@ -5179,7 +5337,7 @@ type MatchedRule struct {
 
 func (x *MatchedRule) Reset() {
 	*x = MatchedRule{}
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5191,7 +5349,7 @@ func (x *MatchedRule) String() string {
 func (*MatchedRule) ProtoMessage() {}
 
 func (x *MatchedRule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5204,7 +5362,7 @@ func (x *MatchedRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchedRule.ProtoReflect.Descriptor instead.
 func (*MatchedRule) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *MatchedRule) GetId() string {
@@ -5237,7 +5395,7 @@ type Jobs struct {
 
 func (x *Jobs) Reset() {
 	*x = Jobs{}
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5249,7 +5407,7 @@ func (x *Jobs) String() string {
 func (*Jobs) ProtoMessage() {}
 
 func (x *Jobs) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5262,7 +5420,7 @@ func (x *Jobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jobs.ProtoReflect.Descriptor instead.
 func (*Jobs) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Jobs) GetJobs() []*Job {
@@ -5290,14 +5448,16 @@ type Job struct {
 	Kind          Job_Kind      `protobuf:"varint,13,opt,name=kind,proto3,enum=millrace.v1.Job_Kind" json:"kind,omitempty"`
 	ListenerEvent ListenerEvent `protobuf:"varint,14,opt,name=listener_event,json=listenerEvent,proto3,enum=millrace.v1.ListenerEvent" json:"listener_event,omitempty"`
 	// Set for a task listener.
-	TaskChange    *TaskChange `protobuf:"bytes,15,opt,name=task_change,json=taskChange,proto3" json:"task_change,omitempty"`
+	TaskChange *TaskChange `protobuf:"bytes,15,opt,name=task_change,json=taskChange,proto3" json:"task_change,omitempty"`
+	// Those of its instance.
+	Tags          []string `protobuf:"bytes,16,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5309,7 +5469,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5322,7 +5482,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Job) GetKey() uint64 {
@@ -5430,6 +5590,13 @@ func (x *Job) GetTaskChange() *TaskChange {
 	return nil
 }
 
+func (x *Job) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 // TaskChange is a change of a user task that waits for the task's listeners.
 type TaskChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5444,7 +5611,7 @@ type TaskChange struct {
 
 func (x *TaskChange) Reset() {
 	*x = TaskChange{}
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5456,7 +5623,7 @@ func (x *TaskChange) String() string {
 func (*TaskChange) ProtoMessage() {}
 
 func (x *TaskChange) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5469,7 +5636,7 @@ func (x *TaskChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskChange.ProtoReflect.Descriptor instead.
 func (*TaskChange) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *TaskChange) GetTask() *UserTask {
@@ -5523,14 +5690,16 @@ type UserTask struct {
 	CreatedAt     int64  `protobuf:"varint,17,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	EndedAt       int64  `protobuf:"varint,18,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	// Set while the task waits for its listeners.
-	Change        *TaskChange `protobuf:"bytes,19,opt,name=change,proto3" json:"change,omitempty"`
+	Change *TaskChange `protobuf:"bytes,19,opt,name=change,proto3" json:"change,omitempty"`
+	// Those of its instance.
+	Tags          []string `protobuf:"bytes,20,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UserTask) Reset() {
 	*x = UserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5542,7 +5711,7 @@ func (x *UserTask) String() string {
 func (*UserTask) ProtoMessage() {}
 
 func (x *UserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5555,7 +5724,7 @@ func (x *UserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserTask.ProtoReflect.Descriptor instead.
 func (*UserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *UserTask) GetKey() uint64 {
@@ -5705,6 +5874,13 @@ func (x *UserTask) GetChange() *TaskChange {
 	return nil
 }
 
+func (x *UserTask) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 type View struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	InstanceKey    uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
@@ -5719,14 +5895,15 @@ type View struct {
 	ParentInstanceKey        uint64 `protobuf:"varint,30,opt,name=parent_instance_key,json=parentInstanceKey,proto3" json:"parent_instance_key,omitempty"`
 	ParentElementInstanceKey uint64 `protobuf:"varint,31,opt,name=parent_element_instance_key,json=parentElementInstanceKey,proto3" json:"parent_element_instance_key,omitempty"`
 	// Zero unless it is suspended.
-	SuspendedAt   int64 `protobuf:"varint,170,opt,name=suspended_at,json=suspendedAt,proto3" json:"suspended_at,omitempty"`
+	SuspendedAt   int64    `protobuf:"varint,170,opt,name=suspended_at,json=suspendedAt,proto3" json:"suspended_at,omitempty"`
+	Tags          []string `protobuf:"bytes,32,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5738,7 +5915,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5751,7 +5928,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *View) GetInstanceKey() uint64 {
@@ -5831,22 +6008,31 @@ func (x *View) GetSuspendedAt() int64 {
 	return 0
 }
 
+func (x *View) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 type Found struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	// Where the next page begins. None means that this one is the last.
 	Next *Place `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// How many items meet the conditions; at least so many, unless it is exact.
-	Total         uint64    `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
-	Exact         bool      `protobuf:"varint,4,opt,name=exact,proto3" json:"exact,omitempty"`
-	Coverage      *Coverage `protobuf:"bytes,5,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Total    uint64    `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Exact    bool      `protobuf:"varint,4,opt,name=exact,proto3" json:"exact,omitempty"`
+	Coverage *Coverage `protobuf:"bytes,5,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// Some of the instances whose ended items are left out, because their journals are too long to search.
+	PartialInstances []uint64 `protobuf:"varint,6,rep,packed,name=partial_instances,json=partialInstances,proto3" json:"partial_instances,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5858,7 +6044,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5871,7 +6057,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Found) GetItems() []*Item {
@@ -5909,6 +6095,13 @@ func (x *Found) GetCoverage() *Coverage {
 	return nil
 }
 
+func (x *Found) GetPartialInstances() []uint64 {
+	if x != nil {
+		return x.PartialInstances
+	}
+	return nil
+}
+
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Place *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
@@ -5922,19 +6115,26 @@ type Item struct {
 	// For a DMN file, or for a decision and its file. These have no instance.
 	Requirements *Requirements `protobuf:"bytes,20,opt,name=requirements,proto3" json:"requirements,omitempty"`
 	Decision     *Decision     `protobuf:"bytes,21,opt,name=decision,proto3" json:"decision,omitempty"`
-	// For a job or a message subscription.
+	// For a job, a message subscription or a correlation.
 	Wait *Wait `protobuf:"bytes,22,opt,name=wait,proto3" json:"wait,omitempty"`
 	// For a job, without its variables.
 	Job *Job `protobuf:"bytes,23,opt,name=job,proto3" json:"job,omitempty"`
 	// For a definition.
-	Status        *DefinitionStatus `protobuf:"bytes,170,opt,name=status,proto3" json:"status,omitempty"`
+	Status      *DefinitionStatus `protobuf:"bytes,170,opt,name=status,proto3" json:"status,omitempty"`
+	JobProgress *JobProgress      `protobuf:"bytes,24,opt,name=job_progress,json=jobProgress,proto3" json:"job_progress,omitempty"`
+	// With decision and element.
+	DecisionInstance *DecisionInstance `protobuf:"bytes,25,opt,name=decision_instance,json=decisionInstance,proto3" json:"decision_instance,omitempty"`
+	SequenceFlowId   string            `protobuf:"bytes,26,opt,name=sequence_flow_id,json=sequenceFlowId,proto3" json:"sequence_flow_id,omitempty"`
+	// One of those in States for the kind of search, and when the item reached it if it is final.
+	State         string `protobuf:"bytes,27,opt,name=state,proto3" json:"state,omitempty"`
+	EndedAt       int64  `protobuf:"varint,28,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5946,7 +6146,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5959,7 +6159,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Item) GetPlace() *Place {
@@ -6039,6 +6239,41 @@ func (x *Item) GetStatus() *DefinitionStatus {
 	return nil
 }
 
+func (x *Item) GetJobProgress() *JobProgress {
+	if x != nil {
+		return x.JobProgress
+	}
+	return nil
+}
+
+func (x *Item) GetDecisionInstance() *DecisionInstance {
+	if x != nil {
+		return x.DecisionInstance
+	}
+	return nil
+}
+
+func (x *Item) GetSequenceFlowId() string {
+	if x != nil {
+		return x.SequenceFlowId
+	}
+	return ""
+}
+
+func (x *Item) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Item) GetEndedAt() int64 {
+	if x != nil {
+		return x.EndedAt
+	}
+	return 0
+}
+
 type Counts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of keys.
@@ -6052,7 +6287,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6064,7 +6299,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6077,7 +6312,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Counts) GetDefinitions() []*DefinitionCount {
@@ -6118,7 +6353,7 @@ type DefinitionCount struct {
 
 func (x *DefinitionCount) Reset() {
 	*x = DefinitionCount{}
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6130,7 +6365,7 @@ func (x *DefinitionCount) String() string {
 func (*DefinitionCount) ProtoMessage() {}
 
 func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6143,7 +6378,7 @@ func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DefinitionCount.ProtoReflect.Descriptor instead.
 func (*DefinitionCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *DefinitionCount) GetDefinition() *Definition {
@@ -6210,7 +6445,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6222,7 +6457,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6235,7 +6470,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Feed) GetSteps() []*FeedStep {
@@ -6286,7 +6521,7 @@ type FeedStep struct {
 
 func (x *FeedStep) Reset() {
 	*x = FeedStep{}
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6298,7 +6533,7 @@ func (x *FeedStep) String() string {
 func (*FeedStep) ProtoMessage() {}
 
 func (x *FeedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6311,7 +6546,7 @@ func (x *FeedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStep.ProtoReflect.Descriptor instead.
 func (*FeedStep) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *FeedStep) GetInstanceKey() uint64 {
@@ -6355,7 +6590,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6367,7 +6602,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6380,7 +6615,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Instance) GetSummary() *View {
@@ -6433,7 +6668,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6445,7 +6680,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6458,7 +6693,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Wait) GetKind() string {
@@ -6542,7 +6777,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6554,7 +6789,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6567,7 +6802,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Journal) GetEvents() []*Event {
@@ -6614,7 +6849,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6626,7 +6861,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6639,7 +6874,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -6772,7 +7007,7 @@ type MessageStatus struct {
 
 func (x *MessageStatus) Reset() {
 	*x = MessageStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6784,7 +7019,7 @@ func (x *MessageStatus) String() string {
 func (*MessageStatus) ProtoMessage() {}
 
 func (x *MessageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6797,7 +7032,7 @@ func (x *MessageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageStatus.ProtoReflect.Descriptor instead.
 func (*MessageStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *MessageStatus) GetKey() uint64 {
@@ -6866,7 +7101,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6878,7 +7113,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6891,7 +7126,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Delivery) GetProcessId() string {
@@ -6924,7 +7159,7 @@ type SignalStatus struct {
 
 func (x *SignalStatus) Reset() {
 	*x = SignalStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6936,7 +7171,7 @@ func (x *SignalStatus) String() string {
 func (*SignalStatus) ProtoMessage() {}
 
 func (x *SignalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6949,7 +7184,7 @@ func (x *SignalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalStatus.ProtoReflect.Descriptor instead.
 func (*SignalStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *SignalStatus) GetKey() uint64 {
@@ -7010,7 +7245,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7022,7 +7257,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7035,7 +7270,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Keys) GetKeys() []uint64 {
@@ -7057,7 +7292,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7069,7 +7304,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7082,7 +7317,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Drain) GetNode() uint64 {
@@ -7125,7 +7360,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7137,7 +7372,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7150,7 +7385,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Cluster) GetId() string {
@@ -7249,7 +7484,7 @@ type JobQueue struct {
 
 func (x *JobQueue) Reset() {
 	*x = JobQueue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7261,7 +7496,7 @@ func (x *JobQueue) String() string {
 func (*JobQueue) ProtoMessage() {}
 
 func (x *JobQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7274,7 +7509,7 @@ func (x *JobQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobQueue.ProtoReflect.Descriptor instead.
 func (*JobQueue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *JobQueue) GetType() string {
@@ -7332,7 +7567,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7344,7 +7579,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7357,7 +7592,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Move) GetFrom() *Shard {
@@ -7409,7 +7644,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7421,7 +7656,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7434,7 +7669,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Node) GetId() uint64 {
@@ -7546,7 +7781,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7558,7 +7793,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7571,7 +7806,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Activity) GetUptime() int64 {
@@ -7639,7 +7874,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7651,7 +7886,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7664,7 +7899,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -7722,7 +7957,7 @@ type MoveTimer struct {
 
 func (x *MoveTimer) Reset() {
 	*x = MoveTimer{}
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7734,7 +7969,7 @@ func (x *MoveTimer) String() string {
 func (*MoveTimer) ProtoMessage() {}
 
 func (x *MoveTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7747,7 +7982,7 @@ func (x *MoveTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTimer.ProtoReflect.Descriptor instead.
 func (*MoveTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *MoveTimer) GetInstanceKey() uint64 {
@@ -7782,7 +8017,7 @@ type Suspend struct {
 
 func (x *Suspend) Reset() {
 	*x = Suspend{}
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7794,7 +8029,7 @@ func (x *Suspend) String() string {
 func (*Suspend) ProtoMessage() {}
 
 func (x *Suspend) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7807,7 +8042,7 @@ func (x *Suspend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspend.ProtoReflect.Descriptor instead.
 func (*Suspend) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Suspend) GetInstanceKey() uint64 {
@@ -7840,7 +8075,7 @@ type SuspendProcess struct {
 
 func (x *SuspendProcess) Reset() {
 	*x = SuspendProcess{}
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7852,7 +8087,7 @@ func (x *SuspendProcess) String() string {
 func (*SuspendProcess) ProtoMessage() {}
 
 func (x *SuspendProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7865,7 +8100,7 @@ func (x *SuspendProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendProcess.ProtoReflect.Descriptor instead.
 func (*SuspendProcess) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *SuspendProcess) GetProcessId() string {
@@ -7916,7 +8151,7 @@ type IndexVariable struct {
 
 func (x *IndexVariable) Reset() {
 	*x = IndexVariable{}
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7928,7 +8163,7 @@ func (x *IndexVariable) String() string {
 func (*IndexVariable) ProtoMessage() {}
 
 func (x *IndexVariable) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7941,7 +8176,7 @@ func (x *IndexVariable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexVariable.ProtoReflect.Descriptor instead.
 func (*IndexVariable) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *IndexVariable) GetProcessId() string {
@@ -7977,7 +8212,7 @@ type DefinitionStatus struct {
 
 func (x *DefinitionStatus) Reset() {
 	*x = DefinitionStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7989,7 +8224,7 @@ func (x *DefinitionStatus) String() string {
 func (*DefinitionStatus) ProtoMessage() {}
 
 func (x *DefinitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8002,7 +8237,7 @@ func (x *DefinitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DefinitionStatus.ProtoReflect.Descriptor instead.
 func (*DefinitionStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *DefinitionStatus) GetSuspended() bool {
@@ -8030,7 +8265,7 @@ type GetAuditLog struct {
 
 func (x *GetAuditLog) Reset() {
 	*x = GetAuditLog{}
-	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8042,7 +8277,7 @@ func (x *GetAuditLog) String() string {
 func (*GetAuditLog) ProtoMessage() {}
 
 func (x *GetAuditLog) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8055,7 +8290,7 @@ func (x *GetAuditLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditLog.ProtoReflect.Descriptor instead.
 func (*GetAuditLog) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{89}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *GetAuditLog) GetBeforeVersion() uint64 {
@@ -8075,7 +8310,7 @@ type AuditLog struct {
 
 func (x *AuditLog) Reset() {
 	*x = AuditLog{}
-	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8087,7 +8322,7 @@ func (x *AuditLog) String() string {
 func (*AuditLog) ProtoMessage() {}
 
 func (x *AuditLog) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8100,7 +8335,7 @@ func (x *AuditLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditLog.ProtoReflect.Descriptor instead.
 func (*AuditLog) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *AuditLog) GetEntries() []*AuditEntry {
@@ -8126,7 +8361,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	mi := &file_millrace_v1_api_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8138,7 +8373,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	mi := &file_millrace_v1_api_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8151,7 +8386,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{91}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *AuditEntry) GetVersion() uint64 {
@@ -8199,7 +8434,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_millrace_v1_api_proto_msgTypes[92]
+	mi := &file_millrace_v1_api_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8211,7 +8446,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[92]
+	mi := &file_millrace_v1_api_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8224,7 +8459,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Erase) GetInstanceKey() uint64 {
@@ -8253,7 +8488,7 @@ type BatchPlan struct {
 
 func (x *BatchPlan) Reset() {
 	*x = BatchPlan{}
-	mi := &file_millrace_v1_api_proto_msgTypes[93]
+	mi := &file_millrace_v1_api_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8265,7 +8500,7 @@ func (x *BatchPlan) String() string {
 func (*BatchPlan) ProtoMessage() {}
 
 func (x *BatchPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[93]
+	mi := &file_millrace_v1_api_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8278,7 +8513,7 @@ func (x *BatchPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPlan.ProtoReflect.Descriptor instead.
 func (*BatchPlan) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{93}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *BatchPlan) GetType() BatchPlan_Type {
@@ -8328,7 +8563,7 @@ type SteerBatch struct {
 
 func (x *SteerBatch) Reset() {
 	*x = SteerBatch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[94]
+	mi := &file_millrace_v1_api_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8340,7 +8575,7 @@ func (x *SteerBatch) String() string {
 func (*SteerBatch) ProtoMessage() {}
 
 func (x *SteerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[94]
+	mi := &file_millrace_v1_api_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8353,7 +8588,7 @@ func (x *SteerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerBatch.ProtoReflect.Descriptor instead.
 func (*SteerBatch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{94}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *SteerBatch) GetBatchKey() uint64 {
@@ -8381,7 +8616,7 @@ type GetBatches struct {
 
 func (x *GetBatches) Reset() {
 	*x = GetBatches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[95]
+	mi := &file_millrace_v1_api_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8393,7 +8628,7 @@ func (x *GetBatches) String() string {
 func (*GetBatches) ProtoMessage() {}
 
 func (x *GetBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[95]
+	mi := &file_millrace_v1_api_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8406,7 +8641,7 @@ func (x *GetBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatches.ProtoReflect.Descriptor instead.
 func (*GetBatches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{95}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *GetBatches) GetBatchKey() uint64 {
@@ -8427,7 +8662,7 @@ type Batches struct {
 
 func (x *Batches) Reset() {
 	*x = Batches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[96]
+	mi := &file_millrace_v1_api_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8439,7 +8674,7 @@ func (x *Batches) String() string {
 func (*Batches) ProtoMessage() {}
 
 func (x *Batches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[96]
+	mi := &file_millrace_v1_api_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8452,7 +8687,7 @@ func (x *Batches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batches.ProtoReflect.Descriptor instead.
 func (*Batches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{96}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Batches) GetBatches() []*Batch {
@@ -8494,7 +8729,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[97]
+	mi := &file_millrace_v1_api_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8506,7 +8741,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[97]
+	mi := &file_millrace_v1_api_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8519,7 +8754,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{97}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Batch) GetKey() uint64 {
@@ -8620,7 +8855,7 @@ type BatchOrder struct {
 
 func (x *BatchOrder) Reset() {
 	*x = BatchOrder{}
-	mi := &file_millrace_v1_api_proto_msgTypes[98]
+	mi := &file_millrace_v1_api_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8632,7 +8867,7 @@ func (x *BatchOrder) String() string {
 func (*BatchOrder) ProtoMessage() {}
 
 func (x *BatchOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[98]
+	mi := &file_millrace_v1_api_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8645,7 +8880,7 @@ func (x *BatchOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchOrder.ProtoReflect.Descriptor instead.
 func (*BatchOrder) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{98}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *BatchOrder) GetId() uint64 {
@@ -8679,7 +8914,7 @@ type BatchFailure struct {
 
 func (x *BatchFailure) Reset() {
 	*x = BatchFailure{}
-	mi := &file_millrace_v1_api_proto_msgTypes[99]
+	mi := &file_millrace_v1_api_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8691,7 +8926,7 @@ func (x *BatchFailure) String() string {
 func (*BatchFailure) ProtoMessage() {}
 
 func (x *BatchFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[99]
+	mi := &file_millrace_v1_api_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8704,7 +8939,7 @@ func (x *BatchFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchFailure.ProtoReflect.Descriptor instead.
 func (*BatchFailure) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{99}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *BatchFailure) GetInstanceKey() uint64 {
@@ -8730,7 +8965,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"u\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\x12/\n" +
-	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xc0\x16\n" +
+	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\x94\x17\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -8781,7 +9016,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"get_backup\x18Q \x01(\v2\x16.millrace.v1.GetBackupH\x00R\tgetBackup\x12*\n" +
 	"\x05drain\x18F \x01(\v2\x12.millrace.v1.DrainH\x00R\x05drain\x12L\n" +
 	"\x11evaluate_decision\x18( \x01(\v2\x1d.millrace.v1.EvaluateDecisionH\x00R\x10evaluateDecision\x12=\n" +
-	"\fget_resource\x18) \x01(\v2\x18.millrace.v1.GetResourceH\x00R\vgetResource\x12<\n" +
+	"\fget_resource\x18) \x01(\v2\x18.millrace.v1.GetResourceH\x00R\vgetResource\x12R\n" +
+	"\x13evaluate_expression\x18* \x01(\v2\x1f.millrace.v1.EvaluateExpressionH\x00R\x12evaluateExpression\x12<\n" +
 	"\fcreate_batch\x18\xaa\x01 \x01(\v2\x16.millrace.v1.BatchPlanH\x00R\vcreateBatch\x12;\n" +
 	"\vsteer_batch\x18\xab\x01 \x01(\v2\x17.millrace.v1.SteerBatchH\x00R\n" +
 	"steerBatch\x12;\n" +
@@ -8794,7 +9030,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x0fsuspend_process\x18\xb1\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessH\x00R\x0esuspendProcess\x12D\n" +
 	"\x0eindex_variable\x18\xb2\x01 \x01(\v2\x1a.millrace.v1.IndexVariableH\x00R\rindexVariable\x12?\n" +
 	"\rget_audit_log\x18\xb3\x01 \x01(\v2\x18.millrace.v1.GetAuditLogH\x00R\vgetAuditLogB\x04\n" +
-	"\x02op\"\xe0\b\n" +
+	"\x02op\"\xae\t\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.millrace.v1.CodeR\x04code\x12\x16\n" +
@@ -8824,10 +9060,11 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"evaluation\x18( \x01(\v2\x17.millrace.v1.EvaluationH\x00R\n" +
 	"evaluation\x129\n" +
-	"\bresource\x18) \x01(\v2\x1b.millrace.v1.StoredResourceH\x00R\bresource\x121\n" +
+	"\bresource\x18) \x01(\v2\x1b.millrace.v1.StoredResourceH\x00R\bresource\x12L\n" +
+	"\x11expression_result\x18* \x01(\v2\x1d.millrace.v1.ExpressionResultH\x00R\x10expressionResult\x121\n" +
 	"\abatches\x18\xaa\x01 \x01(\v2\x14.millrace.v1.BatchesH\x00R\abatches\x125\n" +
 	"\taudit_log\x18\xab\x01 \x01(\v2\x15.millrace.v1.AuditLogH\x00R\bauditLogB\b\n" +
-	"\x06result\"\xf3\x01\n" +
+	"\x06result\"\xb0\x02\n" +
 	"\x05Start\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x18\n" +
@@ -8837,7 +9074,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"businessId\x12\x1c\n" +
 	"\tvariables\x18\x05 \x01(\fR\tvariables\x12!\n" +
 	"\fstart_before\x18\x06 \x03(\tR\vstartBefore\x12(\n" +
-	"\x05await\x18\a \x01(\v2\x12.millrace.v1.AwaitR\x05await\"J\n" +
+	"\x05await\x18\a \x01(\v2\x12.millrace.v1.AwaitR\x05await\x12\x12\n" +
+	"\x04tags\x18\b \x03(\tR\x04tags\x12'\n" +
+	"\x0fterminate_after\x18\t \x03(\tR\x0eterminateAfter\"J\n" +
 	"\x05Await\x12\x18\n" +
 	"\atimeout\x18\x01 \x01(\x03R\atimeout\x12'\n" +
 	"\x0ffetch_variables\x18\x02 \x03(\tR\x0efetchVariables\"\x86\x01\n" +
@@ -9065,7 +9304,15 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\vdecision_id\x18\x01 \x01(\tR\n" +
 	"decisionId\x12!\n" +
 	"\fdecision_key\x18\x02 \x01(\x04R\vdecisionKey\x12\x1c\n" +
-	"\tvariables\x18\x03 \x01(\fR\tvariables\"\xec\x01\n" +
+	"\tvariables\x18\x03 \x01(\fR\tvariables\"R\n" +
+	"\x12EvaluateExpression\x12\x1e\n" +
+	"\n" +
+	"expression\x18\x01 \x01(\tR\n" +
+	"expression\x12\x1c\n" +
+	"\tvariables\x18\x02 \x01(\fR\tvariables\"U\n" +
+	"\x10ExpressionResult\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\x12+\n" +
+	"\x11missing_variables\x18\x02 \x03(\tR\x10missingVariables\"\xec\x01\n" +
 	"\n" +
 	"Evaluation\x121\n" +
 	"\bdecision\x18\x01 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\x12\x16\n" +
@@ -9088,7 +9335,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x05R\x05index\x125\n" +
 	"\aoutputs\x18\x03 \x03(\v2\x1b.millrace.v1.EvaluatedValueR\aoutputs\",\n" +
 	"\x04Jobs\x12$\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x10.millrace.v1.JobR\x04jobs\"\x91\x05\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x10.millrace.v1.JobR\x04jobs\"\xa5\x05\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12!\n" +
@@ -9110,7 +9357,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x04kind\x18\r \x01(\x0e2\x15.millrace.v1.Job.KindR\x04kind\x12A\n" +
 	"\x0elistener_event\x18\x0e \x01(\x0e2\x1a.millrace.v1.ListenerEventR\rlistenerEvent\x128\n" +
 	"\vtask_change\x18\x0f \x01(\v2\x17.millrace.v1.TaskChangeR\n" +
-	"taskChange\"[\n" +
+	"taskChange\x12\x12\n" +
+	"\x04tags\x18\x10 \x03(\tR\x04tags\"[\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fBPMN_ELEMENT\x10\x00\x12\x16\n" +
 	"\x12EXECUTION_LISTENER\x10\x01\x12\x11\n" +
@@ -9120,7 +9368,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"TaskChange\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.millrace.v1.UserTaskR\x04task\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12-\n" +
-	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\xfb\x06\n" +
+	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\x8f\a\n" +
 	"\bUserTask\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.millrace.v1.UserTask.StateR\x05state\x12!\n" +
@@ -9147,7 +9395,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\x11 \x01(\x03R\tcreatedAt\x12\x19\n" +
 	"\bended_at\x18\x12 \x01(\x03R\aendedAt\x12/\n" +
-	"\x06change\x18\x13 \x01(\v2\x17.millrace.v1.TaskChangeR\x06change\"l\n" +
+	"\x06change\x18\x13 \x01(\v2\x17.millrace.v1.TaskChangeR\x06change\x12\x12\n" +
+	"\x04tags\x18\x14 \x03(\tR\x04tags\"l\n" +
 	"\x05State\x12\v\n" +
 	"\aCREATED\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\f\n" +
@@ -9156,7 +9405,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tASSIGNING\x10\x04\x12\f\n" +
 	"\bUPDATING\x10\x05\x12\x0e\n" +
 	"\n" +
-	"COMPLETING\x10\x06\"\xc6\x03\n" +
+	"COMPLETING\x10\x06\"\xda\x03\n" +
 	"\x04View\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12'\n" +
 	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\x12(\n" +
@@ -9172,13 +9421,15 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\fhas_incident\x18\b \x01(\bR\vhasIncident\x12.\n" +
 	"\x13parent_instance_key\x18\x1e \x01(\x04R\x11parentInstanceKey\x12=\n" +
 	"\x1bparent_element_instance_key\x18\x1f \x01(\x04R\x18parentElementInstanceKey\x12\"\n" +
-	"\fsuspended_at\x18\xaa\x01 \x01(\x03R\vsuspendedAt\"\xb7\x01\n" +
+	"\fsuspended_at\x18\xaa\x01 \x01(\x03R\vsuspendedAt\x12\x12\n" +
+	"\x04tags\x18  \x03(\tR\x04tags\"\xe4\x01\n" +
 	"\x05Found\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.millrace.v1.ItemR\x05items\x12&\n" +
 	"\x04next\x18\x02 \x01(\v2\x12.millrace.v1.PlaceR\x04next\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x14\n" +
 	"\x05exact\x18\x04 \x01(\bR\x05exact\x121\n" +
-	"\bcoverage\x18\x05 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\x85\x04\n" +
+	"\bcoverage\x18\x05 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\x12+\n" +
+	"\x11partial_instances\x18\x06 \x03(\x04R\x10partialInstances\"\xe9\x05\n" +
 	"\x04Item\x12(\n" +
 	"\x05place\x18\x01 \x01(\v2\x12.millrace.v1.PlaceR\x05place\x12-\n" +
 	"\binstance\x18\x02 \x01(\v2\x11.millrace.v1.ViewR\binstance\x126\n" +
@@ -9190,7 +9441,12 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\bdecision\x18\x15 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\x12%\n" +
 	"\x04wait\x18\x16 \x01(\v2\x11.millrace.v1.WaitR\x04wait\x12\"\n" +
 	"\x03job\x18\x17 \x01(\v2\x10.millrace.v1.JobR\x03job\x126\n" +
-	"\x06status\x18\xaa\x01 \x01(\v2\x1d.millrace.v1.DefinitionStatusR\x06status\"\xa9\x01\n" +
+	"\x06status\x18\xaa\x01 \x01(\v2\x1d.millrace.v1.DefinitionStatusR\x06status\x12;\n" +
+	"\fjob_progress\x18\x18 \x01(\v2\x18.millrace.v1.JobProgressR\vjobProgress\x12J\n" +
+	"\x11decision_instance\x18\x19 \x01(\v2\x1d.millrace.v1.DecisionInstanceR\x10decisionInstance\x12(\n" +
+	"\x10sequence_flow_id\x18\x1a \x01(\tR\x0esequenceFlowId\x12\x14\n" +
+	"\x05state\x18\x1b \x01(\tR\x05state\x12\x19\n" +
+	"\bended_at\x18\x1c \x01(\x03R\aendedAt\"\xa9\x01\n" +
 	"\x06Counts\x12>\n" +
 	"\vdefinitions\x18\x01 \x03(\v2\x1c.millrace.v1.DefinitionCountR\vdefinitions\x12,\n" +
 	"\x05hours\x18\x02 \x03(\v2\x16.millrace.v1.HourCountR\x05hours\x121\n" +
@@ -9491,129 +9747,133 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
 var file_millrace_v1_api_proto_goTypes = []any{
-	(Code)(0),                 // 0: millrace.v1.Code
-	(ListenerEvent)(0),        // 1: millrace.v1.ListenerEvent
-	(State)(0),                // 2: millrace.v1.State
-	(GetResource_Kind)(0),     // 3: millrace.v1.GetResource.Kind
-	(Job_Kind)(0),             // 4: millrace.v1.Job.Kind
-	(UserTask_State)(0),       // 5: millrace.v1.UserTask.State
-	(MessageStatus_State)(0),  // 6: millrace.v1.MessageStatus.State
-	(BatchPlan_Type)(0),       // 7: millrace.v1.BatchPlan.Type
-	(Batch_State)(0),          // 8: millrace.v1.Batch.State
-	(*RequestBatch)(nil),      // 9: millrace.v1.RequestBatch
-	(*ResponseBatch)(nil),     // 10: millrace.v1.ResponseBatch
-	(*Request)(nil),           // 11: millrace.v1.Request
-	(*Response)(nil),          // 12: millrace.v1.Response
-	(*Start)(nil),             // 13: millrace.v1.Start
-	(*Await)(nil),             // 14: millrace.v1.Await
-	(*Publish)(nil),           // 15: millrace.v1.Publish
-	(*Broadcast)(nil),         // 16: millrace.v1.Broadcast
-	(*SendMessage)(nil),       // 17: millrace.v1.SendMessage
-	(*Cancel)(nil),            // 18: millrace.v1.Cancel
-	(*ActivateJobs)(nil),      // 19: millrace.v1.ActivateJobs
-	(*CompleteJob)(nil),       // 20: millrace.v1.CompleteJob
-	(*TaskVerdict)(nil),       // 21: millrace.v1.TaskVerdict
-	(*ActivateAdHoc)(nil),     // 22: millrace.v1.ActivateAdHoc
-	(*AdHocInstruction)(nil),  // 23: millrace.v1.AdHocInstruction
-	(*AdHocActivation)(nil),   // 24: millrace.v1.AdHocActivation
-	(*FailJob)(nil),           // 25: millrace.v1.FailJob
-	(*ThrowError)(nil),        // 26: millrace.v1.ThrowError
-	(*UpdateJob)(nil),         // 27: millrace.v1.UpdateJob
-	(*ResolveIncident)(nil),   // 28: millrace.v1.ResolveIncident
-	(*SetVariables)(nil),      // 29: millrace.v1.SetVariables
-	(*Modify)(nil),            // 30: millrace.v1.Modify
-	(*Activation)(nil),        // 31: millrace.v1.Activation
-	(*ScopedVariables)(nil),   // 32: millrace.v1.ScopedVariables
-	(*Termination)(nil),       // 33: millrace.v1.Termination
-	(*Migrate)(nil),           // 34: millrace.v1.Migrate
-	(*ElementMapping)(nil),    // 35: millrace.v1.ElementMapping
-	(*CompleteUserTask)(nil),  // 36: millrace.v1.CompleteUserTask
-	(*AssignUserTask)(nil),    // 37: millrace.v1.AssignUserTask
-	(*UpdateUserTask)(nil),    // 38: millrace.v1.UpdateUserTask
-	(*Names)(nil),             // 39: millrace.v1.Names
-	(*GetUserTask)(nil),       // 40: millrace.v1.GetUserTask
-	(*DeleteResource)(nil),    // 41: millrace.v1.DeleteResource
-	(*Deploy)(nil),            // 42: millrace.v1.Deploy
-	(*Resource)(nil),          // 43: millrace.v1.Resource
-	(*GetView)(nil),           // 44: millrace.v1.GetView
-	(*GetInstance)(nil),       // 45: millrace.v1.GetInstance
-	(*GetJournal)(nil),        // 46: millrace.v1.GetJournal
-	(*GetMessage)(nil),        // 47: millrace.v1.GetMessage
-	(*GetSignal)(nil),         // 48: millrace.v1.GetSignal
-	(*ListInstances)(nil),     // 49: millrace.v1.ListInstances
-	(*GetCluster)(nil),        // 50: millrace.v1.GetCluster
-	(*BeginBackup)(nil),       // 51: millrace.v1.BeginBackup
-	(*GetBackup)(nil),         // 52: millrace.v1.GetBackup
-	(*Backup)(nil),            // 53: millrace.v1.Backup
-	(*Definition)(nil),        // 54: millrace.v1.Definition
-	(*StartForm)(nil),         // 55: millrace.v1.StartForm
-	(*Deployment)(nil),        // 56: millrace.v1.Deployment
-	(*Requirements)(nil),      // 57: millrace.v1.Requirements
-	(*Decision)(nil),          // 58: millrace.v1.Decision
-	(*Form)(nil),              // 59: millrace.v1.Form
-	(*GetResource)(nil),       // 60: millrace.v1.GetResource
-	(*StoredResource)(nil),    // 61: millrace.v1.StoredResource
-	(*EvaluateDecision)(nil),  // 62: millrace.v1.EvaluateDecision
-	(*Evaluation)(nil),        // 63: millrace.v1.Evaluation
-	(*EvaluatedDecision)(nil), // 64: millrace.v1.EvaluatedDecision
-	(*EvaluatedValue)(nil),    // 65: millrace.v1.EvaluatedValue
-	(*MatchedRule)(nil),       // 66: millrace.v1.MatchedRule
-	(*Jobs)(nil),              // 67: millrace.v1.Jobs
-	(*Job)(nil),               // 68: millrace.v1.Job
-	(*TaskChange)(nil),        // 69: millrace.v1.TaskChange
-	(*UserTask)(nil),          // 70: millrace.v1.UserTask
-	(*View)(nil),              // 71: millrace.v1.View
-	(*Found)(nil),             // 72: millrace.v1.Found
-	(*Item)(nil),              // 73: millrace.v1.Item
-	(*Counts)(nil),            // 74: millrace.v1.Counts
-	(*DefinitionCount)(nil),   // 75: millrace.v1.DefinitionCount
-	(*Feed)(nil),              // 76: millrace.v1.Feed
-	(*FeedStep)(nil),          // 77: millrace.v1.FeedStep
-	(*Instance)(nil),          // 78: millrace.v1.Instance
-	(*Wait)(nil),              // 79: millrace.v1.Wait
-	(*Journal)(nil),           // 80: millrace.v1.Journal
-	(*Event)(nil),             // 81: millrace.v1.Event
-	(*MessageStatus)(nil),     // 82: millrace.v1.MessageStatus
-	(*Delivery)(nil),          // 83: millrace.v1.Delivery
-	(*SignalStatus)(nil),      // 84: millrace.v1.SignalStatus
-	(*Keys)(nil),              // 85: millrace.v1.Keys
-	(*Drain)(nil),             // 86: millrace.v1.Drain
-	(*Cluster)(nil),           // 87: millrace.v1.Cluster
-	(*JobQueue)(nil),          // 88: millrace.v1.JobQueue
-	(*Move)(nil),              // 89: millrace.v1.Move
-	(*Node)(nil),              // 90: millrace.v1.Node
-	(*Activity)(nil),          // 91: millrace.v1.Activity
-	(*Shard)(nil),             // 92: millrace.v1.Shard
-	(*MoveTimer)(nil),         // 93: millrace.v1.MoveTimer
-	(*Suspend)(nil),           // 94: millrace.v1.Suspend
-	(*SuspendProcess)(nil),    // 95: millrace.v1.SuspendProcess
-	(*IndexVariable)(nil),     // 96: millrace.v1.IndexVariable
-	(*DefinitionStatus)(nil),  // 97: millrace.v1.DefinitionStatus
-	(*GetAuditLog)(nil),       // 98: millrace.v1.GetAuditLog
-	(*AuditLog)(nil),          // 99: millrace.v1.AuditLog
-	(*AuditEntry)(nil),        // 100: millrace.v1.AuditEntry
-	(*Erase)(nil),             // 101: millrace.v1.Erase
-	(*BatchPlan)(nil),         // 102: millrace.v1.BatchPlan
-	(*SteerBatch)(nil),        // 103: millrace.v1.SteerBatch
-	(*GetBatches)(nil),        // 104: millrace.v1.GetBatches
-	(*Batches)(nil),           // 105: millrace.v1.Batches
-	(*Batch)(nil),             // 106: millrace.v1.Batch
-	(*BatchOrder)(nil),        // 107: millrace.v1.BatchOrder
-	(*BatchFailure)(nil),      // 108: millrace.v1.BatchFailure
-	(*Search)(nil),            // 109: millrace.v1.Search
-	(*Count)(nil),             // 110: millrace.v1.Count
-	(*GetDefinition)(nil),     // 111: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 112: millrace.v1.ReadFeed
-	(*Place)(nil),             // 113: millrace.v1.Place
-	(*Coverage)(nil),          // 114: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 115: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 116: millrace.v1.Variable
-	(*HourCount)(nil),         // 117: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 118: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 119: millrace.v1.FeedCursor
-	(*Condition)(nil),         // 120: millrace.v1.Condition
+	(Code)(0),                  // 0: millrace.v1.Code
+	(ListenerEvent)(0),         // 1: millrace.v1.ListenerEvent
+	(State)(0),                 // 2: millrace.v1.State
+	(GetResource_Kind)(0),      // 3: millrace.v1.GetResource.Kind
+	(Job_Kind)(0),              // 4: millrace.v1.Job.Kind
+	(UserTask_State)(0),        // 5: millrace.v1.UserTask.State
+	(MessageStatus_State)(0),   // 6: millrace.v1.MessageStatus.State
+	(BatchPlan_Type)(0),        // 7: millrace.v1.BatchPlan.Type
+	(Batch_State)(0),           // 8: millrace.v1.Batch.State
+	(*RequestBatch)(nil),       // 9: millrace.v1.RequestBatch
+	(*ResponseBatch)(nil),      // 10: millrace.v1.ResponseBatch
+	(*Request)(nil),            // 11: millrace.v1.Request
+	(*Response)(nil),           // 12: millrace.v1.Response
+	(*Start)(nil),              // 13: millrace.v1.Start
+	(*Await)(nil),              // 14: millrace.v1.Await
+	(*Publish)(nil),            // 15: millrace.v1.Publish
+	(*Broadcast)(nil),          // 16: millrace.v1.Broadcast
+	(*SendMessage)(nil),        // 17: millrace.v1.SendMessage
+	(*Cancel)(nil),             // 18: millrace.v1.Cancel
+	(*ActivateJobs)(nil),       // 19: millrace.v1.ActivateJobs
+	(*CompleteJob)(nil),        // 20: millrace.v1.CompleteJob
+	(*TaskVerdict)(nil),        // 21: millrace.v1.TaskVerdict
+	(*ActivateAdHoc)(nil),      // 22: millrace.v1.ActivateAdHoc
+	(*AdHocInstruction)(nil),   // 23: millrace.v1.AdHocInstruction
+	(*AdHocActivation)(nil),    // 24: millrace.v1.AdHocActivation
+	(*FailJob)(nil),            // 25: millrace.v1.FailJob
+	(*ThrowError)(nil),         // 26: millrace.v1.ThrowError
+	(*UpdateJob)(nil),          // 27: millrace.v1.UpdateJob
+	(*ResolveIncident)(nil),    // 28: millrace.v1.ResolveIncident
+	(*SetVariables)(nil),       // 29: millrace.v1.SetVariables
+	(*Modify)(nil),             // 30: millrace.v1.Modify
+	(*Activation)(nil),         // 31: millrace.v1.Activation
+	(*ScopedVariables)(nil),    // 32: millrace.v1.ScopedVariables
+	(*Termination)(nil),        // 33: millrace.v1.Termination
+	(*Migrate)(nil),            // 34: millrace.v1.Migrate
+	(*ElementMapping)(nil),     // 35: millrace.v1.ElementMapping
+	(*CompleteUserTask)(nil),   // 36: millrace.v1.CompleteUserTask
+	(*AssignUserTask)(nil),     // 37: millrace.v1.AssignUserTask
+	(*UpdateUserTask)(nil),     // 38: millrace.v1.UpdateUserTask
+	(*Names)(nil),              // 39: millrace.v1.Names
+	(*GetUserTask)(nil),        // 40: millrace.v1.GetUserTask
+	(*DeleteResource)(nil),     // 41: millrace.v1.DeleteResource
+	(*Deploy)(nil),             // 42: millrace.v1.Deploy
+	(*Resource)(nil),           // 43: millrace.v1.Resource
+	(*GetView)(nil),            // 44: millrace.v1.GetView
+	(*GetInstance)(nil),        // 45: millrace.v1.GetInstance
+	(*GetJournal)(nil),         // 46: millrace.v1.GetJournal
+	(*GetMessage)(nil),         // 47: millrace.v1.GetMessage
+	(*GetSignal)(nil),          // 48: millrace.v1.GetSignal
+	(*ListInstances)(nil),      // 49: millrace.v1.ListInstances
+	(*GetCluster)(nil),         // 50: millrace.v1.GetCluster
+	(*BeginBackup)(nil),        // 51: millrace.v1.BeginBackup
+	(*GetBackup)(nil),          // 52: millrace.v1.GetBackup
+	(*Backup)(nil),             // 53: millrace.v1.Backup
+	(*Definition)(nil),         // 54: millrace.v1.Definition
+	(*StartForm)(nil),          // 55: millrace.v1.StartForm
+	(*Deployment)(nil),         // 56: millrace.v1.Deployment
+	(*Requirements)(nil),       // 57: millrace.v1.Requirements
+	(*Decision)(nil),           // 58: millrace.v1.Decision
+	(*Form)(nil),               // 59: millrace.v1.Form
+	(*GetResource)(nil),        // 60: millrace.v1.GetResource
+	(*StoredResource)(nil),     // 61: millrace.v1.StoredResource
+	(*EvaluateDecision)(nil),   // 62: millrace.v1.EvaluateDecision
+	(*EvaluateExpression)(nil), // 63: millrace.v1.EvaluateExpression
+	(*ExpressionResult)(nil),   // 64: millrace.v1.ExpressionResult
+	(*Evaluation)(nil),         // 65: millrace.v1.Evaluation
+	(*EvaluatedDecision)(nil),  // 66: millrace.v1.EvaluatedDecision
+	(*EvaluatedValue)(nil),     // 67: millrace.v1.EvaluatedValue
+	(*MatchedRule)(nil),        // 68: millrace.v1.MatchedRule
+	(*Jobs)(nil),               // 69: millrace.v1.Jobs
+	(*Job)(nil),                // 70: millrace.v1.Job
+	(*TaskChange)(nil),         // 71: millrace.v1.TaskChange
+	(*UserTask)(nil),           // 72: millrace.v1.UserTask
+	(*View)(nil),               // 73: millrace.v1.View
+	(*Found)(nil),              // 74: millrace.v1.Found
+	(*Item)(nil),               // 75: millrace.v1.Item
+	(*Counts)(nil),             // 76: millrace.v1.Counts
+	(*DefinitionCount)(nil),    // 77: millrace.v1.DefinitionCount
+	(*Feed)(nil),               // 78: millrace.v1.Feed
+	(*FeedStep)(nil),           // 79: millrace.v1.FeedStep
+	(*Instance)(nil),           // 80: millrace.v1.Instance
+	(*Wait)(nil),               // 81: millrace.v1.Wait
+	(*Journal)(nil),            // 82: millrace.v1.Journal
+	(*Event)(nil),              // 83: millrace.v1.Event
+	(*MessageStatus)(nil),      // 84: millrace.v1.MessageStatus
+	(*Delivery)(nil),           // 85: millrace.v1.Delivery
+	(*SignalStatus)(nil),       // 86: millrace.v1.SignalStatus
+	(*Keys)(nil),               // 87: millrace.v1.Keys
+	(*Drain)(nil),              // 88: millrace.v1.Drain
+	(*Cluster)(nil),            // 89: millrace.v1.Cluster
+	(*JobQueue)(nil),           // 90: millrace.v1.JobQueue
+	(*Move)(nil),               // 91: millrace.v1.Move
+	(*Node)(nil),               // 92: millrace.v1.Node
+	(*Activity)(nil),           // 93: millrace.v1.Activity
+	(*Shard)(nil),              // 94: millrace.v1.Shard
+	(*MoveTimer)(nil),          // 95: millrace.v1.MoveTimer
+	(*Suspend)(nil),            // 96: millrace.v1.Suspend
+	(*SuspendProcess)(nil),     // 97: millrace.v1.SuspendProcess
+	(*IndexVariable)(nil),      // 98: millrace.v1.IndexVariable
+	(*DefinitionStatus)(nil),   // 99: millrace.v1.DefinitionStatus
+	(*GetAuditLog)(nil),        // 100: millrace.v1.GetAuditLog
+	(*AuditLog)(nil),           // 101: millrace.v1.AuditLog
+	(*AuditEntry)(nil),         // 102: millrace.v1.AuditEntry
+	(*Erase)(nil),              // 103: millrace.v1.Erase
+	(*BatchPlan)(nil),          // 104: millrace.v1.BatchPlan
+	(*SteerBatch)(nil),         // 105: millrace.v1.SteerBatch
+	(*GetBatches)(nil),         // 106: millrace.v1.GetBatches
+	(*Batches)(nil),            // 107: millrace.v1.Batches
+	(*Batch)(nil),              // 108: millrace.v1.Batch
+	(*BatchOrder)(nil),         // 109: millrace.v1.BatchOrder
+	(*BatchFailure)(nil),       // 110: millrace.v1.BatchFailure
+	(*Search)(nil),             // 111: millrace.v1.Search
+	(*Count)(nil),              // 112: millrace.v1.Count
+	(*GetDefinition)(nil),      // 113: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),           // 114: millrace.v1.ReadFeed
+	(*Place)(nil),              // 115: millrace.v1.Place
+	(*Coverage)(nil),           // 116: millrace.v1.Coverage
+	(*ElementInstance)(nil),    // 117: millrace.v1.ElementInstance
+	(*Variable)(nil),           // 118: millrace.v1.Variable
+	(*JobProgress)(nil),        // 119: millrace.v1.JobProgress
+	(*DecisionInstance)(nil),   // 120: millrace.v1.DecisionInstance
+	(*HourCount)(nil),          // 121: millrace.v1.HourCount
+	(*ElementCount)(nil),       // 122: millrace.v1.ElementCount
+	(*FeedCursor)(nil),         // 123: millrace.v1.FeedCursor
+	(*Condition)(nil),          // 124: millrace.v1.Condition
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
 	11,  // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
@@ -9623,10 +9883,10 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	20,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
 	19,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
 	44,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	109, // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	110, // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	111, // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	112, // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	111, // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	112, // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	113, // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	114, // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
 	16,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
 	17,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
 	18,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
@@ -9652,133 +9912,137 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	50,  // 33: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
 	51,  // 34: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
 	52,  // 35: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
-	86,  // 36: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
+	88,  // 36: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
 	62,  // 37: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
 	60,  // 38: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	102, // 39: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
-	103, // 40: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
-	104, // 41: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
-	101, // 42: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
-	93,  // 43: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
-	94,  // 44: millrace.v1.Request.suspend:type_name -> millrace.v1.Suspend
-	95,  // 45: millrace.v1.Request.suspend_process:type_name -> millrace.v1.SuspendProcess
-	96,  // 46: millrace.v1.Request.index_variable:type_name -> millrace.v1.IndexVariable
-	98,  // 47: millrace.v1.Request.get_audit_log:type_name -> millrace.v1.GetAuditLog
-	0,   // 48: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	54,  // 49: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	70,  // 50: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	67,  // 51: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	71,  // 52: millrace.v1.Response.view:type_name -> millrace.v1.View
-	72,  // 53: millrace.v1.Response.found:type_name -> millrace.v1.Found
-	74,  // 54: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
-	76,  // 55: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
-	56,  // 56: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	78,  // 57: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	80,  // 58: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	82,  // 59: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	84,  // 60: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	85,  // 61: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	87,  // 62: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	53,  // 63: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
-	63,  // 64: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	61,  // 65: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	105, // 66: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
-	99,  // 67: millrace.v1.Response.audit_log:type_name -> millrace.v1.AuditLog
-	14,  // 68: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	21,  // 69: millrace.v1.CompleteJob.verdict:type_name -> millrace.v1.TaskVerdict
-	23,  // 70: millrace.v1.CompleteJob.ad_hoc:type_name -> millrace.v1.AdHocInstruction
-	38,  // 71: millrace.v1.TaskVerdict.corrections:type_name -> millrace.v1.UpdateUserTask
-	23,  // 72: millrace.v1.ActivateAdHoc.instruction:type_name -> millrace.v1.AdHocInstruction
-	24,  // 73: millrace.v1.AdHocInstruction.activate:type_name -> millrace.v1.AdHocActivation
-	31,  // 74: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	33,  // 75: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	32,  // 76: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	35,  // 77: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	39,  // 78: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	39,  // 79: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	43,  // 80: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	14,  // 81: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	55,  // 82: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
-	54,  // 83: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	57,  // 84: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	58,  // 85: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	59,  // 86: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	3,   // 87: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
-	59,  // 88: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	58,  // 89: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	64,  // 90: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	58,  // 91: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	65,  // 92: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	66,  // 93: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	65,  // 94: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	68,  // 95: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	54,  // 96: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	4,   // 97: millrace.v1.Job.kind:type_name -> millrace.v1.Job.Kind
-	1,   // 98: millrace.v1.Job.listener_event:type_name -> millrace.v1.ListenerEvent
-	69,  // 99: millrace.v1.Job.task_change:type_name -> millrace.v1.TaskChange
-	70,  // 100: millrace.v1.TaskChange.task:type_name -> millrace.v1.UserTask
-	5,   // 101: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	54,  // 102: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	69,  // 103: millrace.v1.UserTask.change:type_name -> millrace.v1.TaskChange
-	2,   // 104: millrace.v1.View.state:type_name -> millrace.v1.State
-	54,  // 105: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	73,  // 106: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	113, // 107: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	114, // 108: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	113, // 109: millrace.v1.Item.place:type_name -> millrace.v1.Place
-	71,  // 110: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	115, // 111: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	116, // 112: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
-	70,  // 113: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
-	57,  // 114: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
-	58,  // 115: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
-	79,  // 116: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
-	68,  // 117: millrace.v1.Item.job:type_name -> millrace.v1.Job
-	97,  // 118: millrace.v1.Item.status:type_name -> millrace.v1.DefinitionStatus
-	75,  // 119: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	117, // 120: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	114, // 121: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	54,  // 122: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	118, // 123: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	77,  // 124: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	119, // 125: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	119, // 126: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	54,  // 127: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	81,  // 128: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	71,  // 129: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	79,  // 130: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	118, // 131: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
-	81,  // 132: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	1,   // 133: millrace.v1.Event.listener_event:type_name -> millrace.v1.ListenerEvent
-	70,  // 134: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	6,   // 135: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	83,  // 136: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	90,  // 137: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	92,  // 138: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	89,  // 139: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	88,  // 140: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
-	92,  // 141: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	92,  // 142: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	91,  // 143: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
-	100, // 144: millrace.v1.AuditLog.entries:type_name -> millrace.v1.AuditEntry
-	7,   // 145: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
-	120, // 146: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
-	35,  // 147: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
-	8,   // 148: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
-	106, // 149: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
-	114, // 150: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
-	102, // 151: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
-	107, // 152: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
-	8,   // 153: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
-	108, // 154: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
-	8,   // 155: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
-	9,   // 156: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	10,  // 157: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	157, // [157:158] is the sub-list for method output_type
-	156, // [156:157] is the sub-list for method input_type
-	156, // [156:156] is the sub-list for extension type_name
-	156, // [156:156] is the sub-list for extension extendee
-	0,   // [0:156] is the sub-list for field type_name
+	63,  // 39: millrace.v1.Request.evaluate_expression:type_name -> millrace.v1.EvaluateExpression
+	104, // 40: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
+	105, // 41: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
+	106, // 42: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
+	103, // 43: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
+	95,  // 44: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
+	96,  // 45: millrace.v1.Request.suspend:type_name -> millrace.v1.Suspend
+	97,  // 46: millrace.v1.Request.suspend_process:type_name -> millrace.v1.SuspendProcess
+	98,  // 47: millrace.v1.Request.index_variable:type_name -> millrace.v1.IndexVariable
+	100, // 48: millrace.v1.Request.get_audit_log:type_name -> millrace.v1.GetAuditLog
+	0,   // 49: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	54,  // 50: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	72,  // 51: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	69,  // 52: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	73,  // 53: millrace.v1.Response.view:type_name -> millrace.v1.View
+	74,  // 54: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	76,  // 55: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	78,  // 56: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	56,  // 57: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	80,  // 58: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	82,  // 59: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	84,  // 60: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	86,  // 61: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	87,  // 62: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	89,  // 63: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	53,  // 64: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
+	65,  // 65: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	61,  // 66: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	64,  // 67: millrace.v1.Response.expression_result:type_name -> millrace.v1.ExpressionResult
+	107, // 68: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
+	101, // 69: millrace.v1.Response.audit_log:type_name -> millrace.v1.AuditLog
+	14,  // 70: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	21,  // 71: millrace.v1.CompleteJob.verdict:type_name -> millrace.v1.TaskVerdict
+	23,  // 72: millrace.v1.CompleteJob.ad_hoc:type_name -> millrace.v1.AdHocInstruction
+	38,  // 73: millrace.v1.TaskVerdict.corrections:type_name -> millrace.v1.UpdateUserTask
+	23,  // 74: millrace.v1.ActivateAdHoc.instruction:type_name -> millrace.v1.AdHocInstruction
+	24,  // 75: millrace.v1.AdHocInstruction.activate:type_name -> millrace.v1.AdHocActivation
+	31,  // 76: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	33,  // 77: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	32,  // 78: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	35,  // 79: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	39,  // 80: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	39,  // 81: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	43,  // 82: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	14,  // 83: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	55,  // 84: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
+	54,  // 85: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	57,  // 86: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	58,  // 87: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	59,  // 88: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	3,   // 89: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
+	59,  // 90: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	58,  // 91: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	66,  // 92: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	58,  // 93: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	67,  // 94: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	68,  // 95: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	67,  // 96: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	70,  // 97: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	54,  // 98: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	4,   // 99: millrace.v1.Job.kind:type_name -> millrace.v1.Job.Kind
+	1,   // 100: millrace.v1.Job.listener_event:type_name -> millrace.v1.ListenerEvent
+	71,  // 101: millrace.v1.Job.task_change:type_name -> millrace.v1.TaskChange
+	72,  // 102: millrace.v1.TaskChange.task:type_name -> millrace.v1.UserTask
+	5,   // 103: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	54,  // 104: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	71,  // 105: millrace.v1.UserTask.change:type_name -> millrace.v1.TaskChange
+	2,   // 106: millrace.v1.View.state:type_name -> millrace.v1.State
+	54,  // 107: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	75,  // 108: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	115, // 109: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	116, // 110: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	115, // 111: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	73,  // 112: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	117, // 113: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	118, // 114: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	72,  // 115: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	57,  // 116: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
+	58,  // 117: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
+	81,  // 118: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
+	70,  // 119: millrace.v1.Item.job:type_name -> millrace.v1.Job
+	99,  // 120: millrace.v1.Item.status:type_name -> millrace.v1.DefinitionStatus
+	119, // 121: millrace.v1.Item.job_progress:type_name -> millrace.v1.JobProgress
+	120, // 122: millrace.v1.Item.decision_instance:type_name -> millrace.v1.DecisionInstance
+	77,  // 123: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	121, // 124: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	116, // 125: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	54,  // 126: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	122, // 127: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	79,  // 128: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	123, // 129: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	123, // 130: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	54,  // 131: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	83,  // 132: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	73,  // 133: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	81,  // 134: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	122, // 135: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
+	83,  // 136: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	1,   // 137: millrace.v1.Event.listener_event:type_name -> millrace.v1.ListenerEvent
+	72,  // 138: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	6,   // 139: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	85,  // 140: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	92,  // 141: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	94,  // 142: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	91,  // 143: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	90,  // 144: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
+	94,  // 145: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	94,  // 146: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	93,  // 147: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
+	102, // 148: millrace.v1.AuditLog.entries:type_name -> millrace.v1.AuditEntry
+	7,   // 149: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
+	124, // 150: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
+	35,  // 151: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
+	8,   // 152: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
+	108, // 153: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
+	116, // 154: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
+	104, // 155: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
+	109, // 156: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
+	8,   // 157: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
+	110, // 158: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
+	8,   // 159: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
+	9,   // 160: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	10,  // 161: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	161, // [161:162] is the sub-list for method output_type
+	160, // [160:161] is the sub-list for method input_type
+	160, // [160:160] is the sub-list for extension type_name
+	160, // [160:160] is the sub-list for extension extendee
+	0,   // [0:160] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -9825,6 +10089,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_Drain)(nil),
 		(*Request_EvaluateDecision)(nil),
 		(*Request_GetResource)(nil),
+		(*Request_EvaluateExpression)(nil),
 		(*Request_CreateBatch)(nil),
 		(*Request_SteerBatch)(nil),
 		(*Request_GetBatches)(nil),
@@ -9853,6 +10118,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Response_Backup)(nil),
 		(*Response_Evaluation)(nil),
 		(*Response_Resource)(nil),
+		(*Response_ExpressionResult)(nil),
 		(*Response_Batches)(nil),
 		(*Response_AuditLog)(nil),
 	}
@@ -9865,7 +10131,7 @@ func file_millrace_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   100,
+			NumMessages:   102,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
