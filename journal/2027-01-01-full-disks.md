@@ -25,7 +25,8 @@ The reserve now counts the rows that await a checkpoint. A node may hold several
 
 ## Getting the space back
 
-Deleting every cancelled instance at once would break the retention. So only one that is terminated with the disk's incident open is deleted, and the incident says so.
+Deleting every cancelled instance at once would break the retention. At first, one that was terminated with the disk's incident open was deleted at once.
+That was [removed](2027-01-01-edges.md#a-cancellation-that-deleted-the-journal), and the operator now erases the instance after cancelling it.
 
 Deleting rows is not enough. Pebble compacts in response to writes, and 1,000 tombstones are a few KB. The store therefore estimates, at each checkpoint, which ranges have become mostly
 garbage, and asks for their compaction. It decides that by itself, because a follower that applies write sets sees only the deletions. Range tombstones would need no temporary space,
@@ -33,7 +34,7 @@ but would have to travel in write sets and be understood by the overlay.
 
 ## Measured
 
-In the same run as above, the loop stopped with 102 MB free, and no checkpoint failed. Ten seconds after the cancellation 967 MB were free. Other timers were at most 0.3 s late.
+In the same run as above, the loop stopped with 102 MB free, and no checkpoint failed. Ten seconds after the journal was deleted 967 MB were free. Other timers were at most 0.3 s late.
 
 ## What is still open
 

@@ -129,7 +129,7 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		inst.applyCompensation(t)
 	case childRequested:
 		inst.takeOwnKey(t, e)
-		inst.openWait(t, ChildWait, e, now)
+		inst.openWait(t, ChildWait, e, now).CallHasDeadline = e.number != 0
 		return t.element.Call != nil
 	case decisionRequested:
 		inst.openWait(t, DecisionWait, e, now)

@@ -62,7 +62,8 @@ func (r *Runner) enterCall(t *token) *failure {
 		return f
 	}
 	r.emitStaged()
-	r.emitAbout(t, r.withOwnKey(t, &event{kind: childRequested, name: id}))
+	hasDeadline := r.inst.HasDeadline(&Wait{token: t, element: t.element})
+	r.emitAbout(t, r.withOwnKey(t, &event{kind: childRequested, name: id, number: bit(hasDeadline)}))
 	// Copy the variables now. By the end of the step they may have grown far beyond the work that the
 	// step was charged for.
 	variables := t.passedDown()
@@ -85,7 +86,7 @@ func (r *Runner) Call(inst *Instance, w *Wait) (_ Caller, process bpmn.Binding, 
 	if !opened {
 		panic(fmt.Sprintf("instance %d: the latest step has not opened the call %d", inst.Key, w.ID))
 	}
-	return Caller{inst.Key, w.ID, w.token.key, inst.Caller.Depth + 1, inst.HasDeadline(w), inst.Caller.TopCall()}, w.element.Call.Process, variables
+	return Caller{inst.Key, w.ID, w.token.key, inst.Caller.Depth + 1, w.CallHasDeadline, inst.Caller.TopCall()}, w.element.Call.Process, variables
 }
 
 // StartByCall runs an instance without history from its none start event, which it must have.

@@ -62,18 +62,18 @@ func (inst *Instance) HasDeadline(w *Wait) bool {
 // reportMissable runs just before a timer fires. It writes into the journal which of the waits
 // that the timer may take away may be missing a message.
 func (r *Runner) reportMissable(timer *Wait) {
-	if !r.inst.Awaits(MessageWait) {
+	if !r.inst.Awaits(MessageWait) && !r.inst.Awaits(ChildWait) {
 		return
 	}
 	var waits []*Wait
 	if timer.IsDeadline() {
-		waits = slices.DeleteFunc(r.inst.appendMessageWaits(nil, timer.token), timer.spares)
+		waits = slices.DeleteFunc(r.inst.appendMissable(nil, timer.token), timer.spares)
 	}
 	if timer.MayAbort() {
 		r.inst.loadAll()
 		r.work += len(r.inst.waits)
 		for _, w := range r.inst.waits {
-			if w.Kind == MessageWait && w.abortable() {
+			if w.mayMissMessage() && w.abortable() {
 				waits = append(waits, w)
 			}
 		}
@@ -84,22 +84,29 @@ func (r *Runner) reportMissable(timer *Wait) {
 	}
 }
 
+// mayMissMessage reports whether a message, or what a child has made of one, can be on its way to w.
+func (w *Wait) mayMissMessage() bool { return w.Kind == MessageWait || w.Kind == ChildWait }
+
 func (r *Runner) reportIfUnanswered(w *Wait) {
-	if w.Kind == MessageWait && !r.host.Answered(r.inst, w) {
-		r.emit(&event{kind: messageMayHaveBeenMissed, element: w.element, subject: w.ID, name: w.Name, correlationKey: w.CorrelationKey})
+	if w.mayMissMessage() && !r.host.Answered(r.inst, w) {
+		r.reportMissed(w)
 	}
 }
 
-// appendMessageWaits appends the message waits of t and of all the tokens inside it.
-func (inst *Instance) appendMessageWaits(waits []*Wait, t *token) []*Wait {
+func (r *Runner) reportMissed(w *Wait) {
+	r.emit(&event{kind: messageMayHaveBeenMissed, element: w.element, subject: w.ID, name: w.Name, correlationKey: w.CorrelationKey})
+}
+
+// appendMissable appends the waits that may miss a message, of t and of all the tokens inside it.
+func (inst *Instance) appendMissable(waits []*Wait, t *token) []*Wait {
 	inst.loadChildren(t)
 	for w := t.waits; w != nil; w = w.next {
-		if w.Kind == MessageWait {
+		if w.mayMissMessage() {
 			waits = append(waits, w)
 		}
 	}
 	for child := t.newestChild; child != nil; child = child.older {
-		waits = inst.appendMessageWaits(waits, child)
+		waits = inst.appendMissable(waits, child)
 	}
 	return waits
 }

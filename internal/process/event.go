@@ -170,8 +170,8 @@ type event struct {
 	// tokenKey is set by the event that gives the subject its key.
 	tokenKey uint64
 	// number depends on the kind. It is a start's definition key, the 1-based position of the flow
-	// that an exclusive gateway took, 1 for an incident raised while leaving an element, a caller's
-	// wait ID, or withoutPath.
+	// that an exclusive gateway took, 1 for an incident raised while leaving an element, 1 for a call
+	// with a deadline, a caller's wait ID, or withoutPath.
 	number               uint64
 	dueAt                int64
 	retries              int32

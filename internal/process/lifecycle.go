@@ -41,7 +41,11 @@ func (r *Runner) Terminate(inst *Instance, c Cause) []byte {
 func (r *Runner) TimeOut(inst *Instance, c Cause) []byte {
 	r.begin(inst, &c)
 	for w := range inst.Waits() {
-		r.reportIfUnanswered(w)
+		if w.Kind == ParentWait { // Its throw, which a message may have caused, has lost to the timer.
+			r.reportMissed(w)
+		} else {
+			r.reportIfUnanswered(w)
+		}
 	}
 	return r.terminateInstance()
 }

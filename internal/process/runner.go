@@ -58,8 +58,8 @@ type Host interface {
 	Throw(inst *Instance, waitID uint64, thrown Thrown)
 	// Broadcast sends the signal that the instance's latest event has thrown.
 	Broadcast(inst *Instance, name string, variables []byte)
-	// Answered reports whether the mailbox of a MessageWait with a deadline has confirmed that no
-	// acknowledged message is still on its way to that wait.
+	// Answered reports whether it is certain that no acknowledged message is still on its way to a
+	// MessageWait with a deadline, or held up between a ChildWait and its child.
 	Answered(inst *Instance, w *Wait) bool
 	// TaskEnded receives the final state of a user task, which the instance does not keep.
 	TaskEnded(task *api.UserTask)
@@ -97,8 +97,6 @@ type Runner struct {
 	// path.
 	inboxNeedsRoom bool
 	brief          bool
-	// terminatedStopped is what TerminatedStopped reports.
-	terminatedStopped bool
 
 	scope  expressionScope
 	staged []event
@@ -124,7 +122,6 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.inboxNeedsRoom = inst.overfull()
 	r.step = beginStep(r.step, inst.Key, c)
 	r.brief = c.Brief
-	r.terminatedStopped = false
 	r.closings.before = inst.Version
 	inst.closings = &r.closings
 	inst.resumePoint = resumePoint{}

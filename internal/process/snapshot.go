@@ -55,7 +55,7 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.JobKey)
 		b = appendBytes(appendBytes(b, w.Name), w.CorrelationKey)
 		if w.Kind == ChildWait {
-			b = appendNumbers(b, w.Child)
+			b = appendNumbers(b, w.Child, bit(w.CallHasDeadline))
 		}
 	}
 	return b
@@ -266,6 +266,7 @@ func (r *restorer) wait() {
 	}
 	if w.Kind == ChildWait {
 		w.Child = r.uint()
+		w.CallHasDeadline = r.uint() != 0
 	}
 	r.inst.addWait(w)
 }

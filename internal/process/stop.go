@@ -9,7 +9,7 @@ package process
 
 func stoppedForDisk() *failure {
 	return fail(diskNearlyFull, "the disk is nearly full, and this instance's journal has been growing quickly: "+
-		"make room and resolve this, or cancel the instance, which then also deletes its journal")
+		"make room and resolve this, or cancel the instance and erase it")
 }
 
 // isStopped reports whether t, which may be nil, has the incident of a nearly full disk.
@@ -42,6 +42,3 @@ func (inst *Instance) applyResolution(t *token) {
 	}
 	inst.setIncident(t, nil)
 }
-
-// TerminatedStopped reports whether the latest step terminated an element that a nearly full disk had stopped.
-func (r *Runner) TerminatedStopped() bool { return r.terminatedStopped }

@@ -99,7 +99,6 @@ func (r *Runner) terminateTree(t *token) {
 		r.terminateTree(t.newestChild)
 	}
 	r.work += elementWork
-	r.terminatedStopped = r.terminatedStopped || t.isStopped()
 	if t.task != "" && t.element.Kind == bpmn.HumanTask {
 		r.endTask(t, api.UserTask_CANCELED, &event{kind: userTaskCanceled})
 	}

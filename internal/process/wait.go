@@ -40,7 +40,9 @@ type Wait struct {
 	ID   uint64
 	Kind WaitKind
 	// Pending marks a signal wait that the journal does not yet show as open.
-	Pending         bool
+	Pending bool
+	// CallHasDeadline is Caller.HasDeadline as a ChildWait's child was told it. A migration does not change it.
+	CallHasDeadline bool
 	OpenedAt, DueAt int64
 	// Name is a job's type, a message's or a signal's name, a timer's cycle, a called
 	// process's or decision's id, or a thrown code.

@@ -15,7 +15,7 @@ import (
 //
 // The problem: a child starts in a slot drawn from its parent's wait, so that children spread over
 // all shards. Parent and child therefore talk by envelopes, which can be repeated and can overtake
-// each other.
+// each other. Only a call with a deadline stays in its parent's slot; see call_deadline.go.
 //
 // The invariant: a call starts at most one child, and the child's end closes the parent's wait at
 // most once.
@@ -44,10 +44,15 @@ type callTable struct {
 	timingOut bool
 	// returning is the call whose result is being given to its parent.
 	returning *record.Caller
+	// tooLate is the call whose child has just been heard from, while its parent is being timed out.
+	tooLate *record.Caller
 }
 
 // callSlot returns the slot in which a call's child starts.
 func callSlot(salt keys.Salt, c *record.Caller) uint32 {
+	if c.HasDeadline {
+		return keys.Slot(c.Instance)
+	}
 	return keys.SlotOf(salt, string(rows.Key(nil).Number(c.Instance).Number(c.Wait)))
 }
 
@@ -95,7 +100,7 @@ func (ct *callTable) cancel(inst *process.Instance, w *process.Wait) {
 	if c := ct.returning; c.GetInstance() == inst.Key && c.Wait == w.ID {
 		return
 	}
-	caller := process.Caller{Instance: inst.Key, Wait: w.ID, Top: inst.Caller.TopCall()}
+	caller := process.Caller{Instance: inst.Key, Wait: w.ID, HasDeadline: w.CallHasDeadline, Top: inst.Caller.TopCall()}
 	ct.outbox.persist(ct.callEnvelope(&record.Call{
 		Caller: callerRecord(caller), Cancelled: true, TimedOut: ct.timingOut,
 		TopCancelled: caller.Top.Instance == 0 || ct.trees.isCancelled(caller.Top),
@@ -177,7 +182,7 @@ func (ct *callTable) pendingCall(c *record.Caller) *record.Envelope {
 // because the child's shard will forget it, so it is removed from the outbox.
 func (ct *callTable) openCaller(c *record.Caller, child uint64, last bool) *instance {
 	parent := ct.instances.activeAndCaughtUp(c.Instance)
-	if parent == nil || parent.Wait(c.Wait) == nil {
+	if parent == nil || parent.Wait(c.Wait) == nil || ct.timeOutIfDue(parent, c) {
 		return nil
 	}
 	if m := ct.pendingCall(c); m != nil && (last || m.BarrierInstance == 0) {

@@ -21,8 +21,7 @@ import (
 //  2. The leader logs a DiskState whenever its disk becomes nearly full, or has room again.
 //  3. While the disk is nearly full, a step of an instance with a full bucket raises an incident
 //     instead of entering the next element.
-//  4. If the instance is terminated with that incident open, its journal is deleted at once. The
-//     retention would otherwise keep the disk full.
+//  4. An operator makes room and resolves the incident, or cancels the instance and erases it.
 type diskGuard struct{ *state }
 
 const (

@@ -71,7 +71,23 @@ func TestANearlyFullDiskStopsALoopUntilItsIncidentIsResolved(t *testing.T) {
 	}
 }
 
-func TestCancellingAStoppedInstanceDeletesItsJournalAtOnce(t *testing.T) {
+func TestAParentsTimerDoesNotDeleteTheJournalOfAStoppedChild(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("child", "nap: intermediateCatchEvent; duration PT1S\ncopy: scriptTask; script copy =document\nstart -> nap -> copy -> nap")
+	c.deploy("parent", "call: callActivity; call child\nlate: boundaryEvent; on call; duration PT20S\nstart -> call")
+	parent := c.must("r", "k1", start("parent", "", largeDocument))
+	c.reportDisk(true)
+	for range 25 {
+		c.settle()
+		c.now += second
+	}
+	require.True(t, c.hasEvent(parent, "TIMER_FIRED"))
+	instances := c.allInstances()
+	require.Len(t, instances, 2)
+	require.Len(t, append(c.diskIncidents(instances[0]), c.diskIncidents(instances[1])...), 1)
+}
+
+func TestAStoppedInstanceKeepsItsJournalUntilItIsErased(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "copy: scriptTask; script copy =document\nstart -> copy -> copy")
 	key := c.must("r", "k1", start("p", "", largeDocument))
@@ -81,8 +97,12 @@ func TestCancellingAStoppedInstanceDeletesItsJournalAtOnce(t *testing.T) {
 	c.now += hour
 	c.must("cancel", "", cancel(key))
 	c.settle()
+	require.True(t, c.hasEvent(key, "INSTANCE_TERMINATED"))
+
+	c.must("erase", "", &api.Request{Op: &api.Request_Erase{Erase: &api.Erase{InstanceKey: key}}})
+	c.settle()
 	require.Nil(t, c.describe(key))
-	require.Equal(t, 1, c.rowCounts()["annex"], "only the cancellation's request id is left")
+	require.Equal(t, 2, c.rowCounts()["annex"], "only the ids of the two requests are left")
 	c.must("cancel", "", cancel(key))
 	require.Equal(t, key, c.must("r", "k1", start("p", "", largeDocument)))
 	c.mustLeaveNothing()

@@ -258,21 +258,11 @@ func (it *instanceTable) record(i *instance, step []byte) {
 	}
 	i.nears = i.Nears()
 	if i.State != api.State_ACTIVE {
-		it.scheduleDeletion(i)
+		it.sweeps.at(it.meta.Now+it.meta.Settings.Retention, sweepJournal, rows.NumberValue(i.Key))
 		it.mailboxes.reportStartedInstanceEnded(i)
 		if i.Caller.Instance != 0 {
 			it.calls.childEnded(i)
 		}
-	}
-}
-
-// scheduleDeletion has the journal of an instance that has just ended deleted after the retention, or
-// at once if the instance was terminated while a nearly full disk had stopped it.
-func (it *instanceTable) scheduleDeletion(i *instance) {
-	if i.State == api.State_TERMINATED && it.runner.TerminatedStopped() {
-		it.sweeps.soon(sweepJournal, rows.NumberValue(i.Key))
-	} else {
-		it.sweeps.at(it.meta.Now+it.meta.Settings.Retention, sweepJournal, rows.NumberValue(i.Key))
 	}
 }
 

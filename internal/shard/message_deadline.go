@@ -115,6 +115,9 @@ func (mb *mailboxTable) releasePublications(b *mailbox, consumer *record.Consume
 // Answered implements process.Host. It reports whether the mailbox has said that it owes a wait no
 // acknowledged message.
 func (ph *processHost) Answered(inst *process.Instance, w *process.Wait) bool {
+	if w.Kind == process.ChildWait {
+		return ph.calls.answered(inst, w)
+	}
 	if !inst.HasDeadline(w) {
 		return false // A migration gave its call a deadline, of which its mailbox was never told.
 	}

@@ -75,31 +75,25 @@ func TestAMessageThatEndsAChildIsAcknowledgedOnlyOnceItHasBeatenTheParentsTimer(
 	const timer = "late: boundaryEvent; on call; duration PT20S\n"
 	for name, called := range map[string]string{"a child": "child", "a grandchild": "middle"} {
 		t.Run(name, func(t *testing.T) {
-			cutOff := 0
 			for n := range 12 {
 				c := newDayLongCluster(t)
 				c.deploy("child", "paid: receiveTask; message paid k2\nstart -> paid")
 				c.deploy("middle", "call: callActivity; call child\nstart -> call")
 				c.deploy("parent", "call: callActivity; call "+called+"\n"+timer+"start -> call")
-				for earlier := range n { // The parent's key decides where its child is.
+				for earlier := range n { // Each parent has another key.
 					c.must(string(rune('a'+earlier)), "k1", publish("other", "k1", 0, nil))
 				}
 				parent := c.must("r", "k1", start("parent", "", nil))
 				c.settle()
-				if len(c.shards[0].listAll()) > 1 {
-					continue
-				}
-				cutOff++
 				message := c.must("m", "", publish("paid", "k2", hour, nil))
 				c.settleWithout(c.shards[0])
-				require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(message).State)
+				require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(message).State, "no child may take it while the parent cannot hear of that")
 				require.False(t, c.acknowledged("m", publish("paid", "k2", hour, nil)), "the parent's timer can still fire")
 				c.settle()
 				require.True(t, c.acknowledged("m", publish("paid", "k2", hour, nil)))
 				require.True(t, c.hasEvent(parent, "CHILD_COMPLETED"))
 				c.mustLeaveNothing()
 			}
-			require.Positive(t, cutOff)
 		})
 	}
 }

@@ -98,6 +98,7 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	i := mw.instances.get(o.Subscription.Instance)
 	if i != nil {
 		mw.fanouts.deliverOwed(i)
+		mw.calls.timeOutIfDue(i, nil)
 	}
 	if i == nil || i.Wait(o.Subscription.Wait) == nil {
 		mw.answerForClosedWait(answer)

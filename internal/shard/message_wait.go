@@ -17,6 +17,7 @@ import (
 type messageWaits struct {
 	*state
 	instances *instanceTable
+	calls     *callTable
 	fanouts   *signalFanouts
 	outbox    *outbox
 	barriers  *ackBarriers

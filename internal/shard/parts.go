@@ -70,7 +70,7 @@ func (s *Shard) connectParts() {
 		startEvents: &s.startEvents, outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
 	}
 	s.messageWaits = messageWaits{
-		state: &s.state, instances: &s.instances, fanouts: &s.fanouts, outbox: &s.outbox,
+		state: &s.state, instances: &s.instances, calls: &s.calls, fanouts: &s.fanouts, outbox: &s.outbox,
 		barriers: &s.barriers,
 	}
 	s.directory = signalDirectory{

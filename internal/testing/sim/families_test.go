@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,6 +83,7 @@ func runFamilies(t *testing.T, draw func(seed uint64) plan, count uint64) {
 		if seed%2 == 1 {
 			run(fmt.Sprint(seed, "-watching"), seed, &families{watching: true})
 		}
+		run(fmt.Sprint(seed, "-spread"), seed, &families{spread: true, watching: seed%2 == 1})
 	}
 }
 
@@ -90,6 +92,8 @@ type families struct {
 	households, tickerKeys []uint64
 	// watching says that a child waits for a signal as it starts, so that all calls are held.
 	watching bool
+	// spread says that a message ends a household's patience. With a timer, all its children are on its own shard.
+	spread bool
 	// silentFrom is when the last ticker must have stopped.
 	silentFrom record.Time
 }
@@ -100,7 +104,11 @@ func (f *families) run(w *world) {
 	w.awaitReady()
 	var resources []*api.Resource
 	for _, id := range []string{"household", "errand", "chore", "echo", "countdown"} {
-		resources = append(resources, sketched(id, familyModels[id]))
+		sketch := familyModels[id]
+		if f.spread {
+			sketch = strings.Replace(sketch, "duration =patience", "message late unused", 1)
+		}
+		resources = append(resources, sketched(id, sketch))
 	}
 	if f.watching {
 		resources = append(resources, sketched("watch", familyModels["watch"]), sketched("lookout", familyModels["lookout"]))
@@ -183,6 +191,12 @@ func (f *families) tell() {
 	started := f.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "household", Variables: doc}}})
 	f.must(started.Code == api.Code_OK, "a start got %v", started)
 	f.households = append(f.households, started.Key)
+	if f.spread && timeLimit != lasting {
+		f.storyTasks.spawn(func() {
+			f.sleep(timeLimit)
+			f.command(&api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: started.Key, Name: "late"}}})
+		})
+	}
 	if f.chance(0.25) {
 		f.sleep(f.between(0, oneOf(f.rand, 20*time.Millisecond, 300*time.Millisecond)))
 		f.cancelInstance(started.Key)

@@ -85,6 +85,8 @@ func TestALoopIsStoppedWhileTheDisksAreNearlyFull(t *testing.T) {
 
 			w.command(&api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key}}})
 			w.sleep(3 * time.Second)
+			w.must(w.describe(key) != nil, "the cancellation has deleted the loop's journal")
+			w.command(&api.Request{Op: &api.Request_Erase{Erase: &api.Erase{InstanceKey: key}}})
 			w.must(w.describe(key) == nil, "the loop's journal is still kept")
 			for _, n := range w.nodes {
 				n.space.scarce = false
