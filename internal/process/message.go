@@ -41,6 +41,26 @@ func (r *Runner) Correlate(inst *Instance, c Cause, waitID uint64, m Message) []
 // message, without any further input.
 func (w *Wait) Returns() bool { return w.Leads()&bpmn.ToMessage != 0 }
 
+// Reopens reports whether something other than its message may close the wait, and open another message
+// wait in the same step.
+func (w *Wait) Reopens() bool { return w.element.Reopens }
+
+// maxSuccessorSearch bounds what Successor looks at.
+const maxSuccessorSearch = 256
+
+// Successor returns a wait that the latest step has opened for the same name and correlation key as a
+// MessageWait that it has closed, or nil. It is for Host.WaitClosed.
+func (r *Runner) Successor(closed *Wait) *Wait {
+	first, _ := r.inst.waitIndex(r.closings.before + 1)
+	opened := r.inst.waits[first:]
+	for _, w := range opened[:min(len(opened), maxSuccessorSearch)] {
+		if w.Kind == MessageWait && w.Name == closed.Name && w.CorrelationKey == closed.CorrelationKey && w.ProcessID() == closed.ProcessID() {
+			return w
+		}
+	}
+	return nil
+}
+
 // StaysOpen reports whether a wait goes on after its event has happened.
 func (w *Wait) StaysOpen() bool { return w.element.NonInterrupting }
 

@@ -164,6 +164,11 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
 			"%d messages of this name and correlation key are already waiting to be taken by process %q; nothing was stored, try again later", maxDelayedAcks, consumer.ProcessId)
 	}
+	if consumer, wait := mb.outpacedConsumer(b, op.TimeToLive); consumer != nil {
+		return refuse(api.Code_RESOURCE_EXHAUSTED,
+			"process %q needs about %d ms for the earlier messages of this name and correlation key, so this one could expire; "+
+				"nothing was stored, try again later or give it a longer time to live", consumer.ProcessId, wait)
+	}
 
 	key := mb.newKey(cmd.Slot)
 	msg := &record.Message{
@@ -233,6 +238,7 @@ func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.Subscri
 	if answersOffer {
 		mb.endOffer(b, consumer, update)
 	}
+	mb.measurePace(consumer, update)
 	// An answer does not queue a wait that is not in the queue: the wait's closing has overtaken that
 	// answer.
 	if update.Closed {
@@ -240,7 +246,7 @@ func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.Subscri
 	} else if update.Took == 0 || mb.isSubscribed(b, consumer, update.Subscription) {
 		mb.addSubscription(b, consumer, update.Subscription)
 	}
-	if answersOffer && update.Successor != nil {
+	if update.Successor != nil && (answersOffer || update.Subscription.Reopens) {
 		mb.addSubscription(b, consumer, update.Successor)
 	}
 	mb.advance(b, consumer)
@@ -279,7 +285,7 @@ func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 	if consumer.Cursor > b.Last {
 		panic(fmt.Sprintf("shard: the cursor of %q is at %d, but mailbox %q/%q ends at %d", consumer.ProcessId, consumer.Cursor, b.name, b.correlationKey, b.Last))
 	}
-	if consumer.BarrierFrom != 0 && consumer.WithDeadline == 0 && consumer.Returning == 0 {
+	if consumer.BarrierFrom != 0 && consumer.First == nil {
 		mb.releasePublications(b, consumer)
 	}
 	if consumer.OfferedTo != nil {
@@ -390,7 +396,7 @@ func (mb *mailboxTable) findSubscription(b *mailbox, consumer *record.Consumer, 
 func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, received *record.Subscription) {
 	t := &record.Subscription{
 		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, HasBarrier: received.HasBarrier, BarrierPaths: received.BarrierPaths,
-		HasDeadline: received.HasDeadline, Returns: received.Returns, StaysOpen: received.StaysOpen,
+		HasDeadline: received.HasDeadline, Returns: received.Returns, Reopens: received.Reopens, StaysOpen: received.StaysOpen,
 	}
 	// However the two shards' clocks differ, the wait is open by now.
 	t.Leeway = max(received.Leeway, t.OpenedAt-mb.meta.Now)
@@ -416,13 +422,16 @@ func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, r
 // updateSubscription adds to a queued subscription what a migration has given it. It takes nothing
 // away, because an older update can arrive after a newer one.
 func (mb *mailboxTable) updateSubscription(b *mailbox, consumer *record.Consumer, known, received *record.Subscription) {
-	gained := &record.Subscription{HasDeadline: received.HasDeadline && !known.HasDeadline, Returns: received.Returns && !known.Returns}
-	if !gained.HasDeadline && !gained.Returns {
+	gained := &record.Subscription{
+		HasDeadline: received.HasDeadline && !known.HasDeadline, Returns: received.Returns && !known.Returns, Reopens: received.Reopens && !known.Reopens,
+	}
+	if !gained.HasDeadline && !gained.Returns && !gained.Reopens {
 		return
 	}
 	countSubscription(consumer, gained)
 	known.HasDeadline = known.HasDeadline || gained.HasDeadline
 	known.Returns = known.Returns || gained.Returns
+	known.Reopens = known.Reopens || gained.Reopens
 	if known != consumer.First {
 		mb.rows.Put(messageSubscriptionKey(b, consumer, known), mb.encode(known))
 	}

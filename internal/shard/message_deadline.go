@@ -9,21 +9,22 @@ import (
 )
 
 // A publication is normally acknowledged as soon as its mailbox has it, and reaches the waiting
-// instance later. If that instance is on another shard, "later" can be any time, and two promises
-// would break:
+// instance later. If that instance is on another shard, "later" can be any time, and three things
+// could go wrong:
 //
 //   - The wait's deadline could pass, although the message was acknowledged before it.
 //   - An instance that loops on the key could come back to wait only after the message had expired.
+//   - Something else could close the wait and open it again, after the message had expired.
 //
 // The invariant: a consumer with such a wait has no acknowledged message stranded behind an offer.
 // For new messages, the mailbox keeps it by delaying their acknowledgements:
 //
-//  1. A subscription says whether its wait has a deadline, and whether its instance may come straight
-//     back.
-//  2. A publication's acknowledgement is delayed if the consumer has a wait with a deadline, or if
-//     the message has to queue behind an offer while the consumer has a wait that may come back.
+//  1. A subscription says whether its wait has a deadline, whether its instance may come straight
+//     back, and whether it may be reopened. The closing of such a wait names the one that follows it.
+//  2. A publication's acknowledgement is delayed if the consumer has a wait with a deadline or one
+//     that may be reopened, or if the message has to queue behind an offer to a wait that may come back.
 //     Those of all later messages are then delayed too (Consumer.barrier_from).
-//  3. It is acknowledged once the process has taken it, or the consumer has no such wait any more.
+//  3. It is acknowledged once the process has taken it, or the consumer has no wait any more.
 //     Until then it does not expire for that process: for its sender, it has not been published yet.
 //  4. A mailbox refuses further publications while one consumer delays maxDelayedAcks of them.
 //
@@ -46,10 +47,13 @@ func countSubscription(consumer *record.Consumer, t *record.Subscription) {
 	if t.Returns {
 		consumer.Returning++
 	}
+	if t.Reopens {
+		consumer.Reopening++
+	}
 }
 
 func uncountSubscription(consumer *record.Consumer, t *record.Subscription) {
-	if t.HasDeadline && consumer.WithDeadline == 0 || t.Returns && consumer.Returning == 0 {
+	if t.HasDeadline && consumer.WithDeadline == 0 || t.Returns && consumer.Returning == 0 || t.Reopens && consumer.Reopening == 0 {
 		panic(fmt.Sprintf("shard: the wait %v is not counted in its consumer %v", t, consumer))
 	}
 	if t.HasDeadline {
@@ -58,12 +62,15 @@ func uncountSubscription(consumer *record.Consumer, t *record.Subscription) {
 	if t.Returns {
 		consumer.Returning--
 	}
+	if t.Reopens {
+		consumer.Reopening--
+	}
 }
 
 // mustDelayAck reports whether a consumer must delay the acknowledgement of a message that arrives
 // now.
 func mustDelayAck(consumer *record.Consumer) bool {
-	return consumer.WithDeadline > 0 || consumer.Returning > 0 && consumer.OfferedTo != nil
+	return consumer.WithDeadline > 0 || consumer.Reopening > 0 || consumer.Returning > 0 && consumer.OfferedTo != nil
 }
 
 // mayOweAcknowledged reports whether a wait of the consumer may yet be offered a message that has

@@ -40,6 +40,7 @@ func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, buffered *r
 	consumer.OfferedTo = t
 	consumer.OfferedMessage = buffered.Message
 	consumer.OfferedPosition = buffered.Position
+	mb.beginTurn(b, consumer)
 	m := &record.Envelope{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
 		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId,
 		Subscription: t, Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position,
@@ -198,10 +199,15 @@ func (a *offerTaking) waitFor(next *record.FollowingMessage) *process.Wait {
 	return a.opened[0]
 }
 
+// concerns reports whether a wait is one of the taking instance, at the offer's mailbox. a may be nil.
+func (a *offerTaking) concerns(inst *process.Instance, w *process.Wait) bool {
+	return a != nil && inst.Key == a.instance.Key && w.Name == a.offer.Name && w.CorrelationKey == a.offer.CorrelationKey
+}
+
 // defersOpening reports whether the opening of a wait is kept back, because the wait may yet take a
 // message of the run. a may be nil.
 func (a *offerTaking) defersOpening(inst *process.Instance, w *process.Wait) bool {
-	if a == nil || inst.Key != a.instance.Key || w.Name != a.offer.Name || w.CorrelationKey != a.offer.CorrelationKey {
+	if !a.concerns(inst, w) {
 		return false
 	}
 	a.opened = append(a.opened, w)

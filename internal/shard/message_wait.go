@@ -49,6 +49,7 @@ func (mw *messageWaits) updateForOpen(inst *process.Instance, w *process.Wait) *
 	subscription.Leeway = mw.meta.Now - mw.meta.Passed
 	subscription.HasDeadline = inst.HasDeadline(w)
 	subscription.Returns = w.Returns()
+	subscription.Reopens = w.Reopens()
 	subscription.StaysOpen = w.StaysOpen()
 	return update
 }
@@ -80,7 +81,7 @@ func (mw *messageWaits) migrate(inst *process.Instance, cause process.Cause, op 
 		return nil, refusal
 	}
 	for w := range inst.Waits() {
-		if w.Kind != process.MessageWait || w.ID > before || !inst.HasDeadline(w) && !w.Returns() {
+		if w.Kind != process.MessageWait || w.ID > before || !inst.HasDeadline(w) && !w.Returns() && !w.Reopens() {
 			continue
 		}
 		// This replaces the wait's last update in the outbox, and so must also say what the wait took.
@@ -141,7 +142,23 @@ func (mw *messageWaits) close(inst *process.Instance, w *process.Wait) {
 	if copyTook(update.Wait, mw.took(inst.Key, w.ID)) {
 		mw.rows.Delete(tookKey(inst.Key, w.ID))
 	}
+	if w.Reopens() {
+		mw.nameSuccessor(update, inst, w)
+	}
 	mw.outbox.send(update)
+}
+
+// nameSuccessor adds to a wait's closing the wait that has taken its place, if any. The mailbox then never
+// sees the instance absent, and goes on holding the messages that were on their way to the first.
+func (mw *messageWaits) nameSuccessor(closing *record.Envelope, inst *process.Instance, closed *process.Wait) {
+	w := mw.runner.Successor(closed)
+	if w == nil || mw.answering.concerns(inst, w) { // The answer to an offer names its own successor.
+		return
+	}
+	opening := mw.opening(inst, w)
+	closing.Before = opening.Before
+	closing.Wait.Subscription.Reopens = true
+	closing.Wait.Successor = opening.Wait.Subscription
 }
 
 func tookKey(instance, wait uint64) rows.Key { return annex(instance, annexTook).Number(wait) }
@@ -176,6 +193,7 @@ func (mw *messageWaits) answerForClosedWait(answer *record.Envelope) {
 	key := OutboxKey(answer)
 	if pending := rows.Load[record.Envelope](mw.rows, key); pending.GetWait().GetClosed() {
 		answer.Wait = pending.Wait
+		answer.Before = pending.Before
 	} else if pending != nil {
 		// The closing was a local envelope, and so did not replace this older update in the outbox. That
 		// would queue the wait again each time that it is sent.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -116,17 +115,16 @@ func (sf *signalFanouts) backlogOf(name string) *record.SignalBacklog {
 
 // refusal returns why a signal cannot be delivered in time to the shards in its directory, or a Result without a code.
 func (sd *signalDirectory) refusal(name string, directory []*record.InterestUpdate) Result {
-	const advice = "nothing was stored, so try again later"
 	now := sd.microseconds()
 	wait := sd.fanouts.waitFor(name)
 	for _, row := range directory {
 		wait = max(wait, row.BusyUntil-now)
 	}
 	if wait > maxSignalWait {
-		return refuse(api.Code_RESOURCE_EXHAUSTED, "earlier signals named %q need about %d ms more to be delivered; %s", name, wait/millisecond, advice)
+		return refuseSignal("earlier signals named %q need about %d ms more to be delivered", name, wait/millisecond)
 	}
 	if len(directory) > 0 && (now < sd.meta.SignalsRefusedUntil || sd.fanouts.roundTime() > maxSharedWait) {
-		return refuse(api.Code_RESOURCE_EXHAUSTED, "the deliveries of earlier signals are too far behind; %s", advice)
+		return refuseSignal("the deliveries of earlier signals are too far behind")
 	}
 	return Result{}
 }

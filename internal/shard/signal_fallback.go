@@ -130,6 +130,14 @@ func (fb *fallbackBroadcasts) decline(signal *record.Signal, seen *record.SeenSi
 	fb.outbox.send(m)
 }
 
+// refuseSignal is the refusal of a signal for overload. The name's shard has not found the request id, but
+// other shards may have delivered an earlier attempt as a fallback broadcast. So the refusal speaks only for
+// this attempt.
+func refuseSignal(format string, args ...any) Result {
+	refusal := api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, format, args...)
+	return Result{Code: refusal.Code, Detail: refusal.Detail}
+}
+
 // contestedResult answers a broadcast that a shard has declined. A refusal would say that nobody got
 // the signal, and an acknowledgement that everybody did, so it is refused only once it is known to
 // have reached nobody. Until then it gets a barrier that never ends, and the request is repeated.

@@ -45,3 +45,22 @@ func TestASignalOfAVeryBusyNameWaitsForItsShardAndComesOnce(t *testing.T) {
 	}
 	require.Equal(t, []string{"new"}, received())
 }
+
+func TestTheRefusalOfASignalDoesNotDenyItsFallbackBroadcast(t *testing.T) {
+	c := newDayLongCluster(t)
+	listeners := c.listen("s2", 20)
+	c.flood("s2", "r", c.exchange)
+	cmd := c.command("in doubt", "", broadcast("s2", nil))
+	require.Equal(t, api.Code_OK, c.commit(c.shards[0], fallback(cmd, c.shards[0]))[0].Code)
+
+	repeat := c.submit(cmd)
+	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, repeat.Code)
+	require.Contains(t, repeat.Detail, "an earlier attempt was not looked for")
+
+	c.workOff()
+	c.now += minute
+	c.settle()
+	status := c.signalStatus(c.must("in doubt", "", broadcast("s2", nil)))
+	require.EqualValues(t, len(listeners), status.Delivered)
+	c.mustLeaveNothing()
+}

@@ -66,6 +66,47 @@ func markGoals(p *Process) {
 		}
 	}
 	markAborts(p, causes)
+	markReopenings(p)
+}
+
+// markReopenings sets Reopens. Like markGoals it may mark too much, and it does not compare names.
+func markReopenings(p *Process) {
+	waitsAgain := func(e *Element) bool { return e.Leads&ToMessage != 0 }
+	// interruptions counts, for each element, the ways in which it can be ended from outside so that a wait follows.
+	interruptions := map[*Element]int{}
+	interrupts := func(event, host *Element) bool { return event != host && !event.NonInterrupting && waitsAgain(event) }
+	for _, e := range p.Elements {
+		for _, event := range slices.Concat(e.Catches, e.Handlers) {
+			if interrupts(event, e) {
+				interruptions[e]++
+			}
+		}
+		if e.Kind == TerminateEnd && waitsAgain(e.Scope) {
+			interruptions[e.Scope]++
+		}
+		if e.Kind == MultiInstance && e.Loop.Until != nil && waitsAgain(e) {
+			interruptions[e]++
+		}
+	}
+	for _, host := range p.Elements {
+		if !awaitsMessage(host) {
+			continue
+		}
+		around := 0
+		for e := host; e != nil; e = e.Scope {
+			around += interruptions[e]
+		}
+		for _, catch := range host.Catches {
+			others := around
+			if interrupts(catch, host) {
+				others--
+			}
+			endsWithHost := catch != host && host.Kind != EventGateway && waitsAgain(host)
+			if catch.Trigger.Kind == Message && (others > 0 || endsWithHost) {
+				catch.Reopens = true
+			}
+		}
+	}
 }
 
 // markAborts sets MayAbort and AbortedByTimer. Like markGoals, it may mark too much.

@@ -134,6 +134,9 @@ type Element struct {
 	// MayAbort marks a timer event that may lead, without further input, to an element that ends other
 	// paths than its own. AbortedByTimer marks the scopes whose paths such an element may end.
 	MayAbort, AbortedByTimer bool
+	// Reopens marks a message catch whose wait something other than its message may close, in a step that
+	// goes on to open a wait for a message.
+	Reopens bool
 
 	// Start is a subprocess's start event.
 	Start *Element

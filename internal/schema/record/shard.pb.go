@@ -994,7 +994,7 @@ type Envelope struct {
 	FanoutResult         *FanoutResult         `protobuf:"bytes,8,opt,name=fanout_result,json=fanoutResult,proto3" json:"fanout_result,omitempty"`
 	StartedInstanceEnded *StartedInstanceEnded `protobuf:"bytes,9,opt,name=started_instance_ended,json=startedInstanceEnded,proto3" json:"started_instance_ended,omitempty"`
 	BroadcastRequest     *BroadcastRequest     `protobuf:"bytes,10,opt,name=broadcast_request,json=broadcastRequest,proto3" json:"broadcast_request,omitempty"`
-	// With the opening of a wait: those of the instance's earlier waits at the same
+	// With the opening of a wait, or a closing that names its successor: those of the instance's earlier waits at the same
 	// mailbox, if they are still under way. They are applied first.
 	Before []*SubscriptionUpdate `protobuf:"bytes,11,rep,name=before,proto3" json:"before,omitempty"`
 	// The variables of each of Offer.following. They too are left out of the outbox row.
@@ -2220,7 +2220,9 @@ type Subscription struct {
 	// After taking a message, the instance may at once open another wait for one.
 	Returns bool `protobuf:"varint,8,opt,name=returns,proto3" json:"returns,omitempty"`
 	// It is a non-interrupting event, which takes any number of messages.
-	StaysOpen     bool `protobuf:"varint,9,opt,name=stays_open,json=staysOpen,proto3" json:"stays_open,omitempty"`
+	StaysOpen bool `protobuf:"varint,9,opt,name=stays_open,json=staysOpen,proto3" json:"stays_open,omitempty"`
+	// Something other than a message may close the wait, and open another message wait at once.
+	Reopens       bool `protobuf:"varint,10,opt,name=reopens,proto3" json:"reopens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2318,6 +2320,13 @@ func (x *Subscription) GetStaysOpen() bool {
 	return false
 }
 
+func (x *Subscription) GetReopens() bool {
+	if x != nil {
+		return x.Reopens
+	}
+	return false
+}
+
 // SubscriptionUpdate tells a mailbox how a wait stands now.
 type SubscriptionUpdate struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2332,7 +2341,8 @@ type SubscriptionUpdate struct {
 	TookFollowing []uint64 `protobuf:"fixed64,7,rep,packed,name=took_following,json=tookFollowing,proto3" json:"took_following,omitempty"`
 	// The position in the mailbox of the last of them.
 	TookThrough uint64 `protobuf:"varint,8,opt,name=took_through,json=tookThrough,proto3" json:"took_through,omitempty"`
-	// The wait with which the instance came back to this mailbox when it accepted that offer.
+	// The wait with which the instance came back to this mailbox when it accepted that offer, or when
+	// something else closed a wait that has Subscription.reopens.
 	Successor *Subscription `protobuf:"bytes,9,opt,name=successor,proto3" json:"successor,omitempty"`
 	// Only in the row that a wait which stays open keeps of its last answer: that offer's nothing_owed.
 	NothingOwed   bool `protobuf:"varint,10,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
@@ -3657,6 +3667,13 @@ type Consumer struct {
 	BarrierFrom uint64 `protobuf:"varint,15,opt,name=barrier_from,json=barrierFrom,proto3" json:"barrier_from,omitempty"`
 	// How many of Offer.following the last accepted offer delivered.
 	LastFollowing uint32 `protobuf:"varint,16,opt,name=last_following,json=lastFollowing,proto3" json:"last_following,omitempty"`
+	// How many of its waits have Subscription.reopens.
+	Reopening uint64 `protobuf:"varint,17,opt,name=reopening,proto3" json:"reopening,omitempty"`
+	// The instance that had the latest offer, and when. Both are zero while the mailbox has had only one message.
+	LastTaker     uint64 `protobuf:"fixed64,18,opt,name=last_taker,json=lastTaker,proto3" json:"last_taker,omitempty"`
+	LastOfferedAt int64  `protobuf:"varint,19,opt,name=last_offered_at,json=lastOfferedAt,proto3" json:"last_offered_at,omitempty"`
+	// How long that instance needs from one offer to its next wait, if it does other work in between. Otherwise zero.
+	Pace          int64 `protobuf:"varint,20,opt,name=pace,proto3" json:"pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3799,6 +3816,34 @@ func (x *Consumer) GetBarrierFrom() uint64 {
 func (x *Consumer) GetLastFollowing() uint32 {
 	if x != nil {
 		return x.LastFollowing
+	}
+	return 0
+}
+
+func (x *Consumer) GetReopening() uint64 {
+	if x != nil {
+		return x.Reopening
+	}
+	return 0
+}
+
+func (x *Consumer) GetLastTaker() uint64 {
+	if x != nil {
+		return x.LastTaker
+	}
+	return 0
+}
+
+func (x *Consumer) GetLastOfferedAt() int64 {
+	if x != nil {
+		return x.LastOfferedAt
+	}
+	return 0
+}
+
+func (x *Consumer) GetPace() int64 {
+	if x != nil {
+		return x.Pace
 	}
 	return 0
 }
@@ -4982,7 +5027,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04pace\x18\x03 \x01(\x03R\x04pace\"F\n" +
 	"\vPastSignals\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
-	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\x95\x02\n" +
+	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xaf\x02\n" +
 	"\fSubscription\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x1b\n" +
@@ -4994,7 +5039,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fhas_deadline\x18\a \x01(\bR\vhasDeadline\x12\x18\n" +
 	"\areturns\x18\b \x01(\bR\areturns\x12\x1d\n" +
 	"\n" +
-	"stays_open\x18\t \x01(\bR\tstaysOpen\"\x8f\x03\n" +
+	"stays_open\x18\t \x01(\bR\tstaysOpen\x12\x18\n" +
+	"\areopens\x18\n" +
+	" \x01(\bR\areopens\"\x8f\x03\n" +
 	"\x12SubscriptionUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5132,7 +5179,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12#\n" +
 	"\rlatest_expiry\x18\x06 \x01(\x03R\flatestExpiry\x12\x18\n" +
-	"\arenewal\x18\a \x01(\bR\arenewal\"\xe8\x04\n" +
+	"\arenewal\x18\a \x01(\bR\arenewal\"\xe1\x05\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -5152,7 +5199,12 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rwith_deadline\x18\r \x01(\x04R\fwithDeadline\x12\x1c\n" +
 	"\treturning\x18\x0e \x01(\x04R\treturning\x12!\n" +
 	"\fbarrier_from\x18\x0f \x01(\x04R\vbarrierFrom\x12%\n" +
-	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\"2\n" +
+	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\x12\x1c\n" +
+	"\treopening\x18\x11 \x01(\x04R\treopening\x12\x1d\n" +
+	"\n" +
+	"last_taker\x18\x12 \x01(\x06R\tlastTaker\x12&\n" +
+	"\x0flast_offered_at\x18\x13 \x01(\x03R\rlastOfferedAt\x12\x12\n" +
+	"\x04pace\x18\x14 \x01(\x03R\x04pace\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"\xb7\x03\n" +

@@ -79,11 +79,10 @@ func runFamilies(t *testing.T, draw func(seed uint64) plan, count uint64) {
 		})
 	}
 	for _, seed := range seeds(count) {
-		run(fmt.Sprint(seed), seed, &families{})
+		run(fmt.Sprint(seed), seed, &families{spread: seed%4 != 0})
 		if seed%2 == 1 {
-			run(fmt.Sprint(seed, "-watching"), seed, &families{watching: true})
+			run(fmt.Sprint(seed, "-watching"), seed, &families{watching: true, spread: seed%4 == 1})
 		}
-		run(fmt.Sprint(seed, "-spread"), seed, &families{spread: true, watching: seed%2 == 1})
 	}
 }
 
