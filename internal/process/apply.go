@@ -113,7 +113,7 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		return inst.applyCompletion(t, e)
 	case elementTerminated:
 		return inst.removeToken(t)
-	case scriptEvaluated, jobCompleted, childCompleted, decisionEvaluated:
+	case scriptEvaluated, jobCompleted, childCompleted, decisionEvaluated, pathResumed:
 		inst.applyResult(t, e.destination, e.variables)
 	case incidentRaised:
 		inst.applyIncident(t, e, now)

@@ -75,8 +75,9 @@ const (
 	decisionRequested
 	decisionEvaluated
 	decisionFailed
-	pathSkipped
+	pathDeferred
 	messageMayHaveBeenMissed
+	pathResumed
 )
 
 var eventKinds = [...]struct {
@@ -150,7 +151,8 @@ var eventKinds = [...]struct {
 	decisionRequested:      {name: "DECISION_REQUESTED"},
 	decisionEvaluated:      {name: "DECISION_EVALUATED"},
 	decisionFailed:         {name: "DECISION_FAILED"},
-	pathSkipped:            {name: "PATH_SKIPPED"},
+	pathDeferred:           {name: "PATH_DEFERRED"},
+	pathResumed:            {name: "PATH_RESUMED"},
 
 	messageMayHaveBeenMissed: {name: "MESSAGE_MAY_HAVE_BEEN_MISSED", named: true},
 }

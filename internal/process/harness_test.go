@@ -39,6 +39,12 @@ func (quietHost) Answered(*Instance, *Wait) bool      { return true }
 func (quietHost) MustStop(*Instance) bool             { return false }
 func (quietHost) TaskEnded(*api.UserTask)             {}
 
+// It keeps no deferred paths. The shard's tests run those.
+func (quietHost) PathHolder(*Instance, uint64, int) uint64     { return 0 }
+func (quietHost) SetPathHolder(*Instance, uint64, int, uint64) {}
+func (quietHost) DeferPath(*Instance, uint64, []byte)          {}
+func (quietHost) TakePath(*Instance, uint64) ([]byte, bool)    { return nil, false }
+
 // An input runs one step, on an instance or to make one.
 type input func(*Runner, *Instance, Cause) (*Instance, []byte, *Refusal)
 

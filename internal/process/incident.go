@@ -7,7 +7,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// The types of incident. All but the last three are Camunda's.
+// The types of incident. All but the last four are Camunda's.
 const (
 	extractValueError       = "EXTRACT_VALUE_ERROR"
 	ioMappingError          = "IO_MAPPING_ERROR"
@@ -19,6 +19,7 @@ const (
 	decisionEvaluationError = "DECISION_EVALUATION_ERROR"
 	variablesTooLarge       = "VARIABLES_TOO_LARGE"
 	tooManyTokens           = "TOO_MANY_TOKENS"
+	pathsDeferred           = "PATHS_DEFERRED"
 	diskNearlyFull          = "DISK_NEARLY_FULL"
 )
 
@@ -90,9 +91,12 @@ func (r *Runner) ResolveIncident(inst *Instance, c Cause, req *api.ResolveIncide
 		return nil, refuse(api.Code_INVALID_STATE, "job %d has no retries left: update its retries, then resolve the incident", t.job.key)
 	}
 	leaving := t.incident.leaving
+	holdsPaths := t.holdsPaths()
 	r.begin(inst, &c)
 	r.emitAbout(t, &event{kind: incidentResolved, key: req.IncidentKey})
 	switch {
+	case holdsPaths:
+		r.resuming = t.id
 	case t.job.key != 0:
 		r.retryJob(t)
 	case leaving:

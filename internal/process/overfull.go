@@ -1,18 +1,39 @@
 package process
 
-import "github.com/millrace-io/millrace/internal/model/bpmn"
+import (
+	"fmt"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+)
 
 // A non-interrupting event begins a new path each time that it happens, and an instance cannot
 // refuse a signal, a published message or a child's escalation. Yet its memory must be bounded,
-// and whatever was acknowledged must be in its journal. So it gives way in two stages:
+// and whatever was acknowledged must be in its journal and have its path. So it gives way in two stages:
 //
 //  1. Beyond maxLoad, the path begins and stops at once with an incident. Resolving that runs it.
 //  2. Beyond overfullLoad, the event is written to the journal with its request id and variables,
-//     followed by PATH_SKIPPED, and changes nothing in memory.
+//     followed by PATH_DEFERRED. Its path joins a queue that the host keeps on disk.
 //
-// The wait stays open in both, so the instance catches as usual once it has room. A message that
+// In memory, one token with an incident stands for all the deferred paths of one event in one scope. It
+// is their holder. Like the paths themselves it keeps the scope from completing, and is terminated
+// with it. Resolving its incident runs the paths in order, as far as there is room. The holder
+// becomes the last of them.
+//
+// The wait stays open in both stages, so the instance catches as usual once it has room. A message that
 // was sent to the instance's key needs no second stage: it waits in the inbox, which refuses
 // messages when it is full.
+
+// DeferredPaths is the part of a Host that stores deferred paths. It is never used on replay, because
+// the event that resumes a path has its variables.
+type DeferredPaths interface {
+	// PathHolder returns the token that SetPathHolder was last given for an element in a scope, or zero.
+	PathHolder(inst *Instance, scope uint64, element int) (holder uint64)
+	SetPathHolder(inst *Instance, scope uint64, element int, holder uint64)
+	// DeferPath adds a path to the end of a holder's queue. The instance's version has grown since the last call.
+	DeferPath(inst *Instance, holder uint64, variables []byte)
+	// TakePath removes the first path of a holder's queue, which must have one.
+	TakePath(inst *Instance, holder uint64) (variables []byte, more bool)
+}
 
 // overfullLoad leaves room for 5,000 paths with an incident.
 const overfullLoad = maxLoad + maxLoad/10
@@ -24,23 +45,89 @@ func (inst *Instance) tooFullFor(catch *bpmn.Element) bool {
 	return catch.NonInterrupting && inst.overfull()
 }
 
-// withoutPath is the number of an event that recordWithoutPath has written.
+// withoutPath is the number of an event that deferPath has written.
 const withoutPath = 1
 
-// recordWithoutPath emits e, by which a catch of t's happens, and does not move on from there.
-func (r *Runner) recordWithoutPath(t *token, catch *bpmn.Element, e *event) {
+// deferPath emits e, by which a catch of t's happens, and queues the path that follows from there.
+func (r *Runner) deferPath(t *token, catch *bpmn.Element, e *event, doc []byte) {
 	e.element = catch
 	e.number = withoutPath
 	e.destination = nowhere
 	r.emit(e)
-	r.emit(&event{kind: pathSkipped, element: catch, subject: t.id})
+	r.emit(&event{kind: pathDeferred, element: catch, subject: t.id})
+	if catch == r.loan.catch {
+		doc = r.loan.doc
+	}
+	r.host.DeferPath(r.inst, r.holderFor(t.scopeFor(catch), catch).id, doc)
 }
 
-// changesNothing reports whether e is one of the two events that recordWithoutPath writes.
+// changesNothing reports whether e is one of the two events that deferPath writes for each path.
 func (e *event) changesNothing() bool {
 	switch e.kind {
 	case messageReceived, signalReceived, escalationCaught:
 		return e.number == withoutPath
 	}
-	return e.kind == pathSkipped
+	return e.kind == pathDeferred
+}
+
+// holderFor returns the holder of a catch's deferred paths in a scope, which it makes if there is none.
+func (r *Runner) holderFor(scope *token, catch *bpmn.Element) *token {
+	first := catch
+	if catch.Kind == bpmn.StartEvent {
+		first = catch.Scope
+	}
+	// The token that the host knows may have ended, or a migration may have given the index another meaning.
+	holder := r.inst.token(r.host.PathHolder(r.inst, scope.id, first.Index))
+	if holder.holdsPaths() && holder.element == first && holder.parent == scope {
+		return holder
+	}
+	holder = r.activate(scope, first)
+	r.raise(holder, pathsWaitForRoom())
+	r.host.SetPathHolder(r.inst, scope.id, first.Index, holder.id)
+	return holder
+}
+
+// holdsPaths reports whether t, which may be nil, is the holder of deferred paths.
+func (t *token) holdsPaths() bool {
+	return t != nil && t.incident != nil && t.incident.kind == pathsDeferred
+}
+
+func pathsWaitForRoom() *failure {
+	return fail(pathsDeferred, "this event has happened while the instance had far more than %d active elements and waits, so its paths are queued: "+
+		"resolve this once some have ended, and again for as long as it comes back", maxLoad)
+}
+
+// resumePath begins the next path of the holder whose incident this step has resolved. It begins only one,
+// so that each path runs before the next one overwrites its variables.
+func (r *Runner) resumePath() {
+	holder := r.inst.token(r.resuming)
+	if holder == nil || r.inst.admit(eventLoad) != nil {
+		r.stopResuming()
+		return
+	}
+	if holder.incident != nil || holder.parent == nil {
+		panic(fmt.Sprintf("instance %d: token %d cannot resume paths", r.inst.Key, holder.id))
+	}
+	doc, more := r.host.TakePath(r.inst, holder.id)
+	path := holder
+	if more {
+		path = r.activate(holder.parent, holder.element)
+	} else {
+		r.resuming = 0
+	}
+	if path.element.Kind == bpmn.EventSubProcess {
+		path = r.activate(path, path.element.Start)
+	}
+	r.deliver(path, &event{kind: pathResumed, variables: doc})
+}
+
+// stopResuming gives the holder its incident again, unless one of its paths has terminated it.
+func (r *Runner) stopResuming() {
+	if r.resuming == 0 {
+		return
+	}
+	if holder := r.inst.token(r.resuming); holder != nil {
+		r.raise(holder, pathsWaitForRoom())
+	}
+	r.resuming = 0
 }

@@ -48,7 +48,6 @@ func typesOf(events []*api.Event) (types []string) {
 
 func TestAnOverfullInstanceRecordsWhatItCannotRefuse(t *testing.T) {
 	h := overfilled(t)
-	load := h.live.load()
 	doc := []byte(`{"n":1}`)
 	call := h.waitAt("call").ID
 	escalate := func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
@@ -59,10 +58,11 @@ func TestAnOverfullInstanceRecordsWhatItCannotRefuse(t *testing.T) {
 		"MESSAGE_RECEIVED":  end(h.waitAt("note"), doc),
 		"ESCALATION_CAUGHT": escalate,
 	} {
+		load := h.live.load()
 		events := h.must(in)
-		require.Equal(t, []string{eventType, "PATH_SKIPPED"}, typesOf(events))
+		require.Equal(t, []string{eventType, "PATH_DEFERRED", "ELEMENT_ACTIVATED", "INCIDENT_RAISED"}, typesOf(events))
 		require.Equal(t, doc, events[0].Variables)
-		require.Equal(t, load, h.live.load())
+		require.Equal(t, load+1, h.live.load(), "only the holder is added")
 	}
 	require.True(t, h.live.Summary().HasIncident, "an operator must be able to find the instance")
 }
@@ -80,5 +80,5 @@ func TestAnOverfullInstanceCatchesAgainOnceItHasRoom(t *testing.T) {
 
 	events = h.must(end(h.waitAt("news"), nil))
 	require.Equal(t, 1, count(events, "SIGNAL_RECEIVED"))
-	require.Zero(t, count(events, "PATH_SKIPPED"))
+	require.Zero(t, count(events, "PATH_DEFERRED"))
 }

@@ -65,6 +65,7 @@ type Host interface {
 	TaskEnded(task *api.UserTask)
 	// MustStop reports whether the instance is filling a nearly full disk; see stop.go.
 	MustStop(inst *Instance) bool
+	DeferredPaths
 }
 
 // A Refusal says why a request was not run. The instance is unchanged.
@@ -97,6 +98,8 @@ type Runner struct {
 	// path.
 	inboxNeedsRoom bool
 	brief          bool
+	// resuming is the ID of the token whose deferred paths the step is running, or zero.
+	resuming uint64
 
 	scope  expressionScope
 	staged []event
@@ -122,6 +125,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.inboxNeedsRoom = inst.overfull()
 	r.step = beginStep(r.step, inst.Key, c)
 	r.brief = c.Brief
+	r.resuming = 0
 	r.closings.before = inst.Version
 	inst.closings = &r.closings
 	inst.resumePoint = resumePoint{}
@@ -162,9 +166,10 @@ func (r *Runner) run() {
 	r.earlierWork = r.earlierWork + forgiven
 	r.work = r.work - forgiven
 	mustStop := r.host.MustStop(inst)
-	for len(inst.arrivals) > 0 || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() {
+	for len(inst.arrivals) > 0 || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() || r.resuming != 0 {
 		switch {
 		case r.work >= stepWork || r.brief:
+			r.stopResuming()
 			r.pause()
 			return
 		case len(inst.arrivals) > 0 && mustStop:
@@ -172,6 +177,8 @@ func (r *Runner) run() {
 		case len(inst.arrivals) > 0:
 			r.noteResumePoint()
 			r.arrive(inst.arrivals[0])
+		case r.resuming != 0:
+			r.resumePath()
 		default:
 			r.drainInbox()
 		}

@@ -65,6 +65,8 @@ const (
 // The kinds of row in an instance's annex, with the rest of each key and, after the arrow, the value.
 const (
 	annexChunk        = 'c' // last version → first version, steps
+	annexDeferredPath = 'd' // holder, version → variables; see deferred_paths.go
+	annexPathHolder   = 'f' // scope, element → holder
 	annexGrowth       = 'g' // → its bucket; see diskGuard
 	annexSnapshot     = 's' // → its core
 	annexPage         = 'p' // a process.PageKey; see pageRows
