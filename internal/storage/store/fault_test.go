@@ -305,6 +305,15 @@ func TestDamageIsNeverAWrongAnswer(t *testing.T) {
 		for at := 0; at < len(fileBytes(t, start, name)); at += 3 {
 			try(fmt.Sprint(name, " byte ", at), func(fs *vfs.MemFS) { fileBytes(t, fs, name)[at] ^= 1 << (at % 8) })
 		}
+		// A disk can also lose a write, or put it in the wrong place. These sectors are small, as the files are.
+		const sector = 128
+		for at := sector; at+sector <= len(fileBytes(t, start, name)); at += sector {
+			try(fmt.Sprint(name, " lost sector ", at), func(fs *vfs.MemFS) { clear(fileBytes(t, fs, name)[at:][:sector]) })
+			try(fmt.Sprint(name, " misdirected sector ", at), func(fs *vfs.MemFS) {
+				data := fileBytes(t, fs, name)
+				copy(data[at-sector:], data[at:][:sector])
+			})
+		}
 	}
 	require.NotZero(t, atOpen)
 	require.NotZero(t, atRead)
