@@ -64,7 +64,7 @@ acknowledgement is held. For all other messages they are unchanged. Its messages
 
 ## What is left
 
-[A later entry](2027-01-01-message-lag.md) takes these up. The two loop cases are still open, and the race with a parent's timer is partly mended. It also reverses one choice above: catches whose name is an expression are now counted.
+[A later entry](2027-01-01-message-lag.md) takes these up, and [another](2027-01-01-message-takers.md) settles them. The first also reverses one choice above: catches whose name is an expression are now counted.
 
 - A loop with a job between its waits sets its own pace, and nothing slows its senders. Refusing them would need an estimate of that pace.
 - Messages that were acknowledged before the mailbox heard of a loop's first wait can expire during an outage, all but the first.

@@ -1,7 +1,7 @@
 # Dating message waits back by the lag between shards
 
 Date: 2027-01-01
-Status: rejected. The design was built and removed, and the problem is still open. [Four smaller fixes](#four-fixes-that-stay) that came with it are current.
+Status: rejected. The design was built and removed, and [a later entry](2027-01-01-message-takers.md) takes the problem up. [Four smaller fixes](#four-fixes-that-stay) that came with it are current.
 
 ## The problem
 
@@ -33,7 +33,7 @@ Each instance recorded how long its last message had been on its way, and subtra
 
 ## What two reviews found
 
-Two independent reviews each found a case in which a message was delivered after its status had read `EXPIRED`. The engine never does that without the design.
+Two independent reviews each found a case in which a message was delivered after its status had read `EXPIRED`. Without the design, the engine does that only for a wait that really opened in time, and of which the key's shard hears late.
 In both cases the first message was published at minute 0 and reached the instance at minute 10.
 
 1. **Another input decided when the wait opened.** The next wait opened at minute 60, after another message or after a join with a timer of one hour, and would have opened then without lag too.
@@ -50,7 +50,7 @@ The complete design, with its tests and the repair of the first case, is in comm
 
 Without the design, a loop can miss a message, and the message's status says truthfully that it expired. With the design, a sender could read `EXPIRED`, act on that, and have the message delivered afterwards, which is worse.
 Repairing the first case did not prevent the second, and the loosened checks could not show that there was no third. The design also needed a new reading of P2, and still lost messages
-when an instance had an unrelated input. The contract and both rules on expiry are again exactly as they were, and [the guarantees](../docs/guarantees.md) list the loop cases as open.
+when an instance had an unrelated input. The contract and both rules on expiry are again exactly as they were.
 
 ## What a next attempt must handle
 
@@ -68,7 +68,7 @@ when an instance had an unrelated input. The contract and both rules on expiry a
 - **A timer that leads to a terminate end event** can be set long after the wait has opened, when the mailbox has already been told that there is no deadline. So the model decides: if any timer can lead to a
   terminate end event or a throw, the waits in the scopes that such elements end have a deadline. Too wide a guess delays acknowledgements, and can write a needless `MESSAGE_MAY_HAVE_BEEN_MISSED` in an outage.
 - **A child's result** is now covered by the acknowledgement barrier that signal waits already had. Writing the miss into a journal was weighed and dropped: when the late result arrives both instances
-  may have ended, and when the timer fires the parent cannot know what its child has taken. For that reason a message that was acknowledged before the child waited is still not covered.
+  may have ended, and when the timer fires the parent cannot know what its child has taken. For that reason a message that was acknowledged before the child waited was not covered until [such children stayed with their parents](2027-01-01-message-takers.md#a-deadline-on-a-call).
 - **A wait whose message name is an expression** now counts as waiting for every name. One such model ends the spreading of starts by messages without a key. That costs throughput, where the old rule lost a delivery.
 - **A subscription that predates a deployment** did not hold back its request, so its mailbox could acknowledge a message without knowing that it now leads to a signal wait. Making every request wait for the mailbox
   would tax all models with calls. Instead the deployment that adds a barrier path waits until no outbox has such a subscription. Paths are added at most twice in a cluster's life.

@@ -37,6 +37,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [message-deadlines](2027-01-01-message-deadlines.md) | When a published message may be acknowledged |
 | [message-lag](2027-01-01-message-lag.md) | Why dating message waits back by the lag between shards was removed, and four smaller fixes to deadlines and waits |
 | [signal-detour](signal-detour.md) | The fallback broadcast, and the acknowledgement barrier |
+| [message-takers](2027-01-01-message-takers.md) | Messages for a child under a deadline, for a wait that is reopened, and for a loop that works between its waits |
 | [calls](calls.md) | Child instances and timer start events |
 | [runaway-calls](2027-01-01-runaway-calls.md) | Letting a cancellation overtake a tree of calls |
 | [start-events](2027-01-01-start-events.md) | Letting shards decide what a message or a signal starts |

@@ -9,7 +9,7 @@ The options here were weighed on paper, and only the chosen ones were built.
 
 On its parent's shard a call would be one commit. But a multi-instance of 10,000 calls would then load one
 shard, and a tree of calls could never be split. So a child goes to a slot drawn from its parent's key and
-wait, and the two exchange [mail](mail.md).
+wait, and the two exchange [mail](mail.md). A call with a deadline has since become [the exception](2027-01-01-message-takers.md#a-deadline-on-a-call).
 
 Each side has one place in its outbox, where later news replaces earlier. A cancellation therefore replaces a
 call that was never delivered, and a child that ends at once sends one mail, not two. The child's shard keeps a
