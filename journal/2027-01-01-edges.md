@@ -38,7 +38,7 @@ A test that is named beside "time only" shows the usual course of that edge. The
 |---|---|---|---|
 | A cycle leaves out the turns that pass in an outage | P5 | **Mended** | `TestEveryTurnOfACycleFiresAfterAnOutage`; [the decision](2027-01-01-cycle-catch-up.md) |
 | A cycle leaves out the turns before its shard hears of the deployment (not listed before) | P5 | **Mended** | `TestTurnsThatPassBeforeTheShardHearsOfADeploymentFireLate` |
-| A cycle's turn finds its instance full | P5 | **Open:** it is recorded, but its path is not run | `TIMER_SKIPPED` records the turn with its due time. `TestEscalationsAndCyclesCannotOverfillAnInstance` |
+| A cycle's turn finds its instance full | P5 | **Mended** | It was recorded as skipped. Now it fires, and its path is [queued on disk](#paths-that-find-no-room). `TestEscalationsAndCyclesCannotOverfillAnInstance` |
 | A version that is replaced at once may never fire | P5 | Keeps the promise | Its timers are cancelled, and a cancelled timer never fires. Script `timer_starts` |
 | A message that was buffered before a deletion can still start the definition | P1 | Keeps the promise | It was acknowledged while the definition was deployed, so the start is owed. Dropping it would be the loss. |
 | A child runs on until it hears that its call is over; a parent that ends early may never show the child's key | P1, P4 | Time only | The cancellation stays in the outbox until it is confirmed, and the child's journal names the parent. Scripts `call_cancelled`, `call_interrupted` |

@@ -48,7 +48,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 	case callReceived:
 		inst.Caller = Caller{Instance: e.key, Wait: e.number, Element: e.tokenKey, Depth: uint32(e.retries), HasDeadline: e.dueAt != 0, Top: parseCallID(e.text)}
 		return inst.startedBy(e)
-	case signalWaitConfirmed, timerSkipped, waitClosed, childStarted, throwReturned:
+	case signalWaitConfirmed, timerFiredWithoutPath, waitClosed, childStarted, throwReturned:
 		return inst.applyToWait(inst.Wait(e.subject), e)
 	case messageMayHaveBeenMissed:
 		return inst.Wait(e.subject) != nil

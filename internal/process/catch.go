@@ -50,7 +50,8 @@ func (r *Runner) react(t *token, catch *bpmn.Element, e *event, doc []byte, free
 	r.work += elementWork
 	// A timer is exempt from this limit. Either it fires only once, or fireCycle has checked for room.
 	if e.kind != timerFired && r.inst.tooFullFor(catch) {
-		r.deferPath(t, catch, e, doc)
+		r.recordWithoutPath(catch, e)
+		r.deferPath(t, catch, doc)
 		return
 	}
 	if catch.Kind == bpmn.StartEvent {

@@ -54,7 +54,7 @@ const (
 	escalationThrown
 	escalationCaught
 	compensationThrown
-	timerSkipped
+	timerFiredWithoutPath
 	instanceModified
 	instanceEmptied
 	instanceMigrated
@@ -130,7 +130,7 @@ var eventKinds = [...]struct {
 	escalationThrown:       {name: "ESCALATION_THROWN", named: true},
 	escalationCaught:       {name: "ESCALATION_CAUGHT", named: true},
 	compensationThrown:     {name: "COMPENSATION_THROWN"},
-	timerSkipped:           {name: "TIMER_SKIPPED"},
+	timerFiredWithoutPath:  {name: "TIMER_FIRED"},
 	instanceModified:       {name: "INSTANCE_MODIFIED", request: true},
 	instanceEmptied:        {name: "INSTANCE_TERMINATED"},
 	instanceMigrated:       {name: "INSTANCE_MIGRATED", request: true},

@@ -105,11 +105,14 @@ type harness struct {
 	reader         journalReader
 	// passedDown has the variables that each call was opened with.
 	passedDown map[uint64]string
+	// holders has the holders of deferred paths, by scope and element.
+	holders map[[2]uint64]uint64
 }
 
 func newHarness(t testing.TB, model *bpmn.Process) *harness {
 	h := &harness{t: t, model: model, now: epoch, businessID: "parcel-1", open: map[uint64]Wait{}, passedDown: map[uint64]string{}}
 	h.reader = journalReader{variables: map[string]json.RawMessage{}, inbox: map[string][][]byte{}}
+	h.holders = map[[2]uint64]uint64{}
 	h.runner = NewRunner(h)
 	h.replayed = h.blank()
 	return h
@@ -139,6 +142,14 @@ func (h *harness) WaitOpened(inst *Instance, w *Wait) {
 	}
 	require.Zero(h.t, h.open[w.ID].ID)
 	h.open[w.ID] = exported(w)
+}
+
+func (h *harness) PathHolder(_ *Instance, scope uint64, element int) uint64 {
+	return h.holders[[2]uint64{scope, uint64(element)}]
+}
+
+func (h *harness) SetPathHolder(_ *Instance, scope uint64, element int, holder uint64) {
+	h.holders[[2]uint64{scope, uint64(element)}] = holder
 }
 
 func (h *harness) WaitClosed(_ *Instance, w *Wait) {
@@ -245,7 +256,7 @@ func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
 	}
 	// An event subprocess is activated before its start event happens.
 	cause := events[bit(events[0].Type == "ELEMENT_ACTIVATED")]
-	unrequested := slices.Contains([]string{"TIMER_FIRED", "TIMER_SKIPPED", "JOB_RETRIED", "EXECUTION_RESUMED", "SIGNAL_WAIT_OPENED",
+	unrequested := slices.Contains([]string{"TIMER_FIRED", "JOB_RETRIED", "EXECUTION_RESUMED", "SIGNAL_WAIT_OPENED",
 		"CHILD_STARTED", "CHILD_COMPLETED", "THROW_RETURNED", "ERROR_CAUGHT", "ESCALATION_CAUGHT"}, cause.Type)
 	require.Equal(h.t, int(bit(!unrequested)), shown, "events that show the request id")
 	last := events[len(events)-1]

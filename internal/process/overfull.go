@@ -12,7 +12,8 @@ import (
 //
 //  1. Beyond maxLoad, the path begins and stops at once with an incident. Resolving that runs it.
 //  2. Beyond overfullLoad, the event is written to the journal with its request id and variables,
-//     followed by PATH_DEFERRED. Its path joins a queue that the host keeps on disk.
+//     followed by PATH_DEFERRED. Its path joins a queue that the host keeps on disk. The occurrences of
+//     a cycle do so from maxLoad on.
 //
 // In memory, one token with an incident stands for all the deferred paths of one event in one scope. It
 // is their holder. Like the paths themselves it keeps the scope from completing, and is terminated
@@ -45,15 +46,19 @@ func (inst *Instance) tooFullFor(catch *bpmn.Element) bool {
 	return catch.NonInterrupting && inst.overfull()
 }
 
-// withoutPath is the number of an event that deferPath has written.
+// withoutPath is the number of an event that recordWithoutPath has written.
 const withoutPath = 1
 
-// deferPath emits e, by which a catch of t's happens, and queues the path that follows from there.
-func (r *Runner) deferPath(t *token, catch *bpmn.Element, e *event, doc []byte) {
+// recordWithoutPath emits e, by which a catch happens, and does not move on from there.
+func (r *Runner) recordWithoutPath(catch *bpmn.Element, e *event) {
 	e.element = catch
 	e.number = withoutPath
 	e.destination = nowhere
 	r.emit(e)
+}
+
+// deferPath queues the path that follows from a catch of t's, which has just happened.
+func (r *Runner) deferPath(t *token, catch *bpmn.Element, doc []byte) {
 	r.emit(&event{kind: pathDeferred, element: catch, subject: t.id})
 	if catch == r.loan.catch {
 		doc = r.loan.doc
@@ -61,7 +66,7 @@ func (r *Runner) deferPath(t *token, catch *bpmn.Element, e *event, doc []byte) 
 	r.host.DeferPath(r.inst, r.holderFor(t.scopeFor(catch), catch).id, doc)
 }
 
-// changesNothing reports whether e is one of the two events that deferPath writes for each path.
+// changesNothing reports whether e only records that a catch has happened, or that its path was deferred.
 func (e *event) changesNothing() bool {
 	switch e.kind {
 	case messageReceived, signalReceived, escalationCaught:
@@ -93,7 +98,7 @@ func (t *token) holdsPaths() bool {
 }
 
 func pathsWaitForRoom() *failure {
-	return fail(pathsDeferred, "this event has happened while the instance had far more than %d active elements and waits, so its paths are queued: "+
+	return fail(pathsDeferred, "this event has happened while the instance was at its limit of %d active elements and waits, so its paths are queued: "+
 		"resolve this once some have ended, and again for as long as it comes back", maxLoad)
 }
 

@@ -139,7 +139,7 @@ func TestRandomModelsReachEverything(t *testing.T) {
 
 const randomModels = 500
 
-var outOfReach = []string{"ACTIVATION_DEFERRED", "TIMER_SKIPPED"}
+var outOfReach = []string{"ACTIVATION_DEFERRED"}
 
 func FuzzRandomModels(f *testing.F) {
 	for seed := range uint64(randomModels) {

@@ -59,12 +59,13 @@ func (r *Runner) awaitCycle(e *event, trigger *bpmn.Trigger, since int64) *failu
 }
 
 // fireCycle fires a repeating timer and schedules its next occurrence. An occurrence that finds the
-// instance full is skipped: no client was promised it, and each would leave one more incident.
+// instance full has its path deferred at once, because each would otherwise leave one more incident.
 func (r *Runner) fireCycle(w *Wait) {
 	if r.inst.admit(eventLoad) == nil {
 		r.trigger(w, &event{kind: timerFired, dueAt: w.DueAt}, nil, 0)
 	} else {
-		r.emit(&event{kind: timerSkipped, element: w.element, subject: w.ID, dueAt: w.DueAt})
+		r.emit(&event{kind: timerFiredWithoutPath, element: w.element, subject: w.ID, dueAt: w.DueAt})
+		r.deferPath(w.token, w.element, nil)
 	}
 	r.work += cycleWork
 	c, _ := cycle.Parse(w.Name) // Cycle.String wrote this text, so it parses.

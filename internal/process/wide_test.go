@@ -126,7 +126,7 @@ warned -> wait`, 1)
 	for range 3 {
 		events = h.quickly(end(h.live.token(3).waits, nil))
 	}
-	require.Equal(t, []int{1, 1}, []int{count(events, "TIMER_SKIPPED"), count(events, "TIMER_SCHEDULED")})
+	require.Equal(t, []string{"TIMER_FIRED", "PATH_DEFERRED", "TIMER_SCHEDULED"}, typesOf(events))
 	require.InDelta(t, maxLoad, h.live.load(), 10)
 	h.checkState()
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -74,13 +75,9 @@ func TestDeferredPathsRunInOrderOnceThereIsRoom(t *testing.T) {
 			require.Equal(t, breadth+1, c.home(key).instances.get(key).Breadth(), "one token stands for them all")
 
 			version := c.version(key)
-			holder := c.journal(key, version-2*paths)[0]
-			for _, e := range c.journal(key, holder.Version) {
-				if e.Type == "INCIDENT_RAISED" {
-					holder = e
-				}
-			}
-			c.must("too early", "", resolve(holder.Key))
+			recent := c.journal(key, version-2*paths)
+			incident := recent[slices.IndexFunc(recent, func(e *api.Event) bool { return e.Name == "PATHS_DEFERRED" })]
+			c.must("too early", "", resolve(incident.Key))
 			require.Equal(t, version+2, c.version(key), "without room, the incident only comes back")
 
 			c.must("disperse", "", send(key, "disperse", nil))
@@ -96,4 +93,15 @@ func TestDeferredPathsRunInOrderOnceThereIsRoom(t *testing.T) {
 			c.mustLeaveNothing()
 		})
 	}
+}
+
+func TestEveryOccurrenceOfACycleHasItsPathThoughTheInstanceWasFull(t *testing.T) {
+	t.Parallel()
+	c := newDayLongCluster(t)
+	key := c.overfill("tick: boundaryEvent; on host; cycle R3/PT1M; non-interrupting\nnote: scriptTask; script seen =append(seen, 1)\ntick -> note")
+	c.now += hour
+	c.settle()
+	c.must("disperse", "", send(key, "disperse", nil))
+	require.Equal(t, 1, c.resolveAll(key))
+	require.Contains(t, string(c.describe(key).Variables), `"seen":[1,1,1]`)
 }
