@@ -59,6 +59,10 @@ In a test on three shards with a simulated clock, messages lived for 5 s and wer
 The losses at the higher rates are what was accepted before the pace was known. That takes two turns, because a mailbox with only one message stores nothing for this, which spares the main job.
 Refusing during those turns would refuse messages for every instance that does not come back.
 
+The first version took any subscription that reached an empty queue for the loop's return. The simulation's rule `only-starts-shed` caught it refusing messages for a loop that comes straight back,
+after a late copy of an old opening. A turn now ends only with a later wait than the one that left (`TestALoopThatComesStraightBackHasNoPace`). That rule allows a refusal only behind 16 other messages, and
+this one can come behind fewer. No workload of `verify` publishes to a loop that works between its waits, so one that does will need that figure looked at.
+
 ## What is left
 
 Messages that were acknowledged before the key's shard heard of an instance's first wait can still expire before its later waits. Two sentences of P2 contradict each other there, as

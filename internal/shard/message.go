@@ -237,6 +237,7 @@ func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.Subscri
 	answersOffer := sameWait(consumer.OfferedTo, update.Subscription) && (update.Closed || update.Took == consumer.OfferedMessage)
 	if answersOffer {
 		mb.endOffer(b, consumer, update)
+		noteDeparture(consumer, update)
 	}
 	mb.measurePace(consumer, update)
 	// An answer does not queue a wait that is not in the queue: the wait's closing has overtaken that

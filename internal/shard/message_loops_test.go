@@ -144,3 +144,23 @@ func TestALoopRefusesOnlyWhatItWouldReachTooLate(t *testing.T) {
 	require.Equal(t, api.Code_OK, code("short", 2*second), "the loop has gone")
 	c.mustLeaveNothing()
 }
+
+// A late copy of a wait's opening once passed for the return of a loop.
+func TestALoopThatComesStraightBackHasNoPace(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", loopingModel)
+	instance := c.must("r", "k1", start("p", "", nil))
+	opening := c.shards[0].outbox()[0]
+	for _, id := range []string{"first", "second"} {
+		c.must(id, "", publish("tick", "k2", second, nil))
+		c.settle()
+	}
+	c.must("stop", "", cancel(instance))
+	c.settle()
+	c.now += 5 * second
+	c.deliver(opening)
+	for n := range 3 {
+		c.must(fmt.Sprint(n), "", publish("tick", "k2", second, nil))
+	}
+	c.mustLeaveNothing()
+}

@@ -14,7 +14,7 @@ import "github.com/millrace-io/millrace/internal/schema/record"
 // The steps:
 //
 //  1. A consumer notes the time and the instance of each offer.
-//  2. When that instance subscribes again after an absence, the time since then is one turn of its loop.
+//  2. When that instance has taken the message, has left, and subscribes again, the time since then is one turn of its loop.
 //     That includes the way between the two shards, so a longer way refuses more and expires no more.
 //  3. The pace is forgotten once the loop has had no offer for paceLife, because it may have ended.
 //
@@ -29,6 +29,7 @@ const (
 // beginTurn notes the offer that a consumer has just made. Most mailboxes get only one message, and store
 // nothing for this.
 func (mb *mailboxTable) beginTurn(b *mailbox, consumer *record.Consumer) {
+	consumer.LeftWait = 0
 	if b.Last == 1 {
 		return
 	}
@@ -39,16 +40,25 @@ func (mb *mailboxTable) beginTurn(b *mailbox, consumer *record.Consumer) {
 	consumer.LastOfferedAt = mb.meta.Now
 }
 
-// measurePace looks at an update before its wait is queued. The pace rises at once, and falls slowly.
+// noteDeparture looks at the answer to an offer, to see whether the instance has left for other work.
+func noteDeparture(consumer *record.Consumer, answer *record.SubscriptionUpdate) {
+	switch {
+	case answer.Took == 0 || consumer.LastTaker == 0:
+	case answer.Closed && answer.Successor == nil:
+		consumer.LeftWait = answer.Subscription.Wait
+	default:
+		consumer.Pace = 0
+	}
+}
+
+// measurePace looks at an update to see whether that instance is back. The pace rises at once, and falls slowly.
 func (mb *mailboxTable) measurePace(consumer *record.Consumer, update *record.SubscriptionUpdate) {
-	if update.Subscription.Instance != consumer.LastTaker {
+	t := update.Subscription
+	if consumer.LeftWait == 0 || t.Instance != consumer.LastTaker || t.Wait <= consumer.LeftWait {
 		return
 	}
-	turn := mb.meta.Now - consumer.LastOfferedAt
-	switch {
-	case update.Successor != nil && update.Took != 0: // It has come straight back.
-		consumer.Pace = 0
-	case opens(update) && consumer.First == nil && turn <= paceLife:
+	consumer.LeftWait = 0
+	if turn := mb.meta.Now - consumer.LastOfferedAt; turn <= paceLife {
 		consumer.Pace = max(turn, (3*consumer.Pace+turn)/4)
 	}
 }

@@ -3673,7 +3673,9 @@ type Consumer struct {
 	LastTaker     uint64 `protobuf:"fixed64,18,opt,name=last_taker,json=lastTaker,proto3" json:"last_taker,omitempty"`
 	LastOfferedAt int64  `protobuf:"varint,19,opt,name=last_offered_at,json=lastOfferedAt,proto3" json:"last_offered_at,omitempty"`
 	// How long that instance needs from one offer to its next wait, if it does other work in between. Otherwise zero.
-	Pace          int64 `protobuf:"varint,20,opt,name=pace,proto3" json:"pace,omitempty"`
+	Pace int64 `protobuf:"varint,20,opt,name=pace,proto3" json:"pace,omitempty"`
+	// The wait that took that offer, from then until the instance is back. Zero if it did not leave.
+	LeftWait      uint64 `protobuf:"varint,21,opt,name=left_wait,json=leftWait,proto3" json:"left_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3844,6 +3846,13 @@ func (x *Consumer) GetLastOfferedAt() int64 {
 func (x *Consumer) GetPace() int64 {
 	if x != nil {
 		return x.Pace
+	}
+	return 0
+}
+
+func (x *Consumer) GetLeftWait() uint64 {
+	if x != nil {
+		return x.LeftWait
 	}
 	return 0
 }
@@ -5179,7 +5188,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12#\n" +
 	"\rlatest_expiry\x18\x06 \x01(\x03R\flatestExpiry\x12\x18\n" +
-	"\arenewal\x18\a \x01(\bR\arenewal\"\xe1\x05\n" +
+	"\arenewal\x18\a \x01(\bR\arenewal\"\xfe\x05\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -5204,7 +5213,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"last_taker\x18\x12 \x01(\x06R\tlastTaker\x12&\n" +
 	"\x0flast_offered_at\x18\x13 \x01(\x03R\rlastOfferedAt\x12\x12\n" +
-	"\x04pace\x18\x14 \x01(\x03R\x04pace\"2\n" +
+	"\x04pace\x18\x14 \x01(\x03R\x04pace\x12\x1b\n" +
+	"\tleft_wait\x18\x15 \x01(\x04R\bleftWait\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"\xb7\x03\n" +

@@ -3229,6 +3229,13 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeftWait != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftWait))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Pace != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pace))
 		i--
@@ -5551,6 +5558,9 @@ func (m *Consumer) SizeVT() (n int) {
 	}
 	if m.Pace != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Pace))
+	}
+	if m.LeftWait != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeftWait))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14314,6 +14324,25 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Pace |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftWait", wireType)
+			}
+			m.LeftWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftWait |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
