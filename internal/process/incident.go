@@ -99,6 +99,8 @@ func (r *Runner) ResolveIncident(inst *Instance, c Cause, req *api.ResolveIncide
 		r.resuming = t.id
 	case t.job.key != 0:
 		r.retryJob(t)
+	case t.listeners.stage.changesTask():
+		r.continueTaskChange(t)
 	case leaving:
 		r.depart(t)
 	case t.finished:

@@ -69,7 +69,7 @@ func (r *Runner) deferPath(t *token, catch *bpmn.Element, doc []byte) {
 // changesNothing reports whether e only records that a catch has happened, or that its path was deferred.
 func (e *event) changesNothing() bool {
 	switch e.kind {
-	case messageReceived, signalReceived, escalationCaught:
+	case messageReceived, signalReceived, escalationCaught, conditionMet:
 		return e.number == withoutPath
 	}
 	return e.kind == pathDeferred
