@@ -92,6 +92,9 @@ const (
 	conditionFailed
 	conditionDeferred
 	conditionResumed
+	instanceSuspended
+	instanceResumed
+	instanceStartedSuspended
 	pathResumed
 )
 
@@ -186,6 +189,10 @@ var eventKinds = [...]struct {
 	conditionFailed:     {name: "CONDITION_FAILED"},
 	conditionDeferred:   {name: "CONDITION_CHECK_DEFERRED"},
 	conditionResumed:    {name: "CONDITION_CHECK_RESUMED"},
+
+	instanceSuspended:        {name: "INSTANCE_SUSPENDED", request: true},
+	instanceResumed:          {name: "INSTANCE_RESUMED", request: true},
+	instanceStartedSuspended: {name: "INSTANCE_SUSPENDED"},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be
