@@ -34,6 +34,7 @@ import (
 	"github.com/millrace-io/millrace/internal/raft/wal"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shardhost"
 	"github.com/millrace-io/millrace/internal/storage/folder"
 	"github.com/millrace-io/millrace/internal/storage/store"
@@ -107,6 +108,9 @@ type Sizes struct {
 
 // slowReplicaFactor is how many times LogSpare is kept for a replica that is slow but in touch.
 const slowReplicaFactor = 16
+
+// coresPerCheckpointLoop leaves room to catch up, since checkpoints are about a tenth of a node's work.
+const coresPerCheckpointLoop = 2
 
 // DefaultSizes suit a memory budget of 2 GiB.
 var DefaultSizes = Sizes{
@@ -324,7 +328,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		PollMembers:     e.pollMembers,
 		Established:     func(move uint64) { e.membership.finishMove(move) },
 		Abandoned:       func(move uint64) { e.membership.abandonMove(move) },
-		CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
+		CheckpointEvery: e.Sizes.CheckpointEvery, CheckpointLoops: 1 + int(e.Self.Cores)/coresPerCheckpointLoop, TrustDisks: e.TrustDisks,
 		WriteSetEvery: e.Sizes.WriteSetEvery, ScrubEvery: e.Sizes.ScrubEvery, CompareEvery: e.Sizes.CompareEvery, AuditOneIn: e.Sizes.AuditOneIn,
 		FenceAfter: e.FenceAfter,
 	})
@@ -363,6 +367,8 @@ func (e *Engine) makeParts() {
 	calls := newCaller(&e.core)
 	backups := &backups{core: &e.core, fs: e.BackupFS, dir: e.BackupDir, archive: e.host.Archive}
 	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures, dispatcher: e.dispatcher, version: e.Version}
+	e.surveyor.reports = map[uint64]*wire.Report{}
+	e.surveyor.askedAt = map[uint64]time.Duration{}
 	e.frontend = &frontend{
 		logger: e.Logger,
 		core:   &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,

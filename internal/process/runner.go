@@ -103,6 +103,8 @@ type Runner struct {
 	brief          bool
 	// resuming is the ID of the token whose deferred paths the step is running, or zero.
 	resuming uint64
+	// mustTerminate is set once an element has ended after which the start asked for a termination.
+	mustTerminate bool
 
 	scope  expressionScope
 	staged []event
@@ -129,6 +131,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.step = beginStep(r.step, inst.Key, c)
 	r.brief = c.Brief
 	r.resuming = 0
+	r.mustTerminate = false
 	r.closings.before = inst.Version
 	inst.closings = &r.closings
 	r.conditions.begin(inst)
@@ -142,6 +145,9 @@ func (r *Runner) emit(e *event) {
 	r.step = e.append(r.step, position{inst.Key, inst.Version + 1, r.now})
 	r.work += eventWork + (len(r.step)-before)/bytesPerWork
 	r.tally[e.kind]++
+	if inst.options != nil && inst.options.terminatesAfter(e) {
+		r.mustTerminate = true
+	}
 	if !inst.apply(e, r.now) {
 		panic(fmt.Sprintf("instance %d: %s of %q does not fit version %d", inst.Key, eventKinds[e.kind].name, e.element.ID, inst.Version))
 	}
@@ -175,7 +181,7 @@ func (r *Runner) run() {
 	r.work = r.work - forgiven
 	r.suspendIfNew()
 	mustStop := r.host.MustStop(inst)
-	for len(inst.arrivals) > 0 || r.conditions.outstanding() || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() || r.resuming != 0 {
+	for !r.mustTerminate && (len(inst.arrivals) > 0 || r.conditions.outstanding() || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() || r.resuming != 0) {
 		switch {
 		case len(r.conditions.changes) > 0:
 			r.findAffectedConditions()
@@ -197,7 +203,10 @@ func (r *Runner) run() {
 			r.drainInbox()
 		}
 	}
-	if inst.root.children == 0 {
+	if r.mustTerminate {
+		r.empty(&inst.root, nil)
+		r.emitAbout(&inst.root, &event{kind: instanceEmptied})
+	} else if inst.root.children == 0 {
 		inst.checkDrained()
 		r.emitAbout(&inst.root, &event{kind: instanceCompleted})
 	}

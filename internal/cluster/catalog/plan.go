@@ -9,7 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// Load is measured in slots led, as a share of the mean. Shards never merge, so every split is
+// Load is measured in slots led, as a share of what is fair for a node of its weight. Shards never merge, so every split is
 // permanent, and the cluster tolerates some imbalance to avoid making tiny shards.
 const (
 	// Slots pass from one node to another if the first is above highShare or the second is below
@@ -20,6 +20,8 @@ const (
 	closeEnough = 4.0 / 3
 	// maxMoves bounds the moves under way in the whole cluster, and with them the catalog's work.
 	maxMoves = 64
+	// maxMovesOfNode keeps the copying from taking all of a large node's disk and network.
+	maxMovesOfNode = 4
 )
 
 // A planner computes the next moves from one version of the catalog. See Map.Plan.
@@ -29,13 +31,14 @@ type planner struct {
 	placer *placer
 	// replicaSets has, for each node, the nodes on which the shards that it leads belong.
 	replicaSets map[uint64]replicaSet
-	// leads has the shards that each node will lead once the moves under way are over, and load has
+	// leads has the shards that each node will lead once the moves under way are over, and slots has
 	// the number of their slots.
 	leads map[uint64][]*record.Placement
-	load  map[uint64]float64
-	mean  float64
-	// A node leads perNode shards, and takes part in at most that many moves at once.
-	perNode int
+	slots map[uint64]float64
+	// weight has the weight of each active node's cell, and slotsPerWeight is a fair size for a shard.
+	weight         map[uint64]int
+	slotsPerWeight float64
+	// busy counts the moves that each node takes part in.
 	busy    map[uint64]int
 	planned []*record.Move
 	lastID  uint64
@@ -104,8 +107,8 @@ func (m *Map) Settled() bool {
 
 func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planner {
 	p := &planner{
-		Map: m, placer: newPlacer(active), leads: map[uint64][]*record.Placement{}, load: map[uint64]float64{}, busy: map[uint64]int{},
-		mean: keys.Slots / float64(len(active)), perNode: shardsPerNode(active), Conditions: conditions, lastID: m.LastGroup,
+		Map: m, placer: newPlacer(active), leads: map[uint64][]*record.Placement{}, slots: map[uint64]float64{}, busy: map[uint64]int{},
+		weight: map[uint64]int{}, Conditions: conditions, lastID: m.LastGroup,
 	}
 	for _, shard := range m.Shards {
 		p.count(shard)
@@ -114,16 +117,28 @@ func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planne
 		p.account(move)
 	}
 	cells, _ := cellsOf(active)
+	for _, c := range cells {
+		for _, node := range c {
+			p.weight[node.Id] = c.weight()
+		}
+	}
+	p.slotsPerWeight = keys.Slots / float64(totalWeight(cells))
 	p.replicaSets = p.placer.replicaSets(cells, func(leader uint64) []*record.Member { return m.activeOf(NodesOf(p.leads[leader]...)) })
 	return p
 }
+
+// fair returns how many slots an active node should lead.
+func (p *planner) fair(node uint64) float64 { return float64(p.weight[node]) * p.slotsPerWeight }
+
+// load returns the slots that an active node will lead, as a share of what is fair.
+func (p *planner) load(node uint64) float64 { return p.slots[node] / p.fair(node) }
 
 func size(shard *record.Placement) float64 { return float64(shard.LastSlot - shard.FirstSlot + 1) }
 
 func (p *planner) count(shard *record.Placement) {
 	leader := shard.Replicas[0]
 	p.leads[leader] = append(p.leads[leader], shard)
-	p.load[leader] = p.load[leader] + size(shard)
+	p.slots[leader] += size(shard)
 }
 
 // account counts a move as done, and its nodes as busy. A move that waits for a lost quorum makes
@@ -140,7 +155,7 @@ func (p *planner) account(move *record.Move) {
 	}
 	leader := from.Replicas[0]
 	p.leads[leader] = slices.DeleteFunc(p.leads[leader], func(shard *record.Placement) bool { return shard == from })
-	p.load[leader] -= size(from)
+	p.slots[leader] -= size(from)
 	for _, successor := range move.To {
 		p.count(successor)
 	}
@@ -152,14 +167,18 @@ func (p *planner) lacksQuorum(group *record.Placement) bool {
 	return 2*len(present) <= len(group.Replicas)
 }
 
-func (p *planner) free(nodes []uint64) bool {
-	return !slices.ContainsFunc(nodes, func(id uint64) bool { return p.busy[id] >= p.perNode })
+// free reports whether all of some nodes can take part in one more move.
+func (p *planner) free(nodes ...uint64) bool {
+	return !slices.ContainsFunc(nodes, func(id uint64) bool { return p.busy[id] >= movesAtOnce(p.Member(id)) })
 }
+
+// movesAtOnce returns how many moves a node may take part in.
+func movesAtOnce(node *record.Member) int { return min(weightOf(node), maxMovesOfNode) }
 
 // movable reports whether a move may begin from a group now.
 func (p *planner) movable(group *record.Placement) bool {
 	from := func(move *record.Move) bool { return move.From == group.Id }
-	return len(p.Moves)+len(p.planned) < maxMoves && p.free(group.Replicas) &&
+	return len(p.Moves)+len(p.planned) < maxMoves && p.free(group.Replicas...) &&
 		(group == p.Catalog || group == p.Owner(group.FirstSlot)) &&
 		!slices.ContainsFunc(p.Moves, from) && !slices.ContainsFunc(p.planned, from) && !p.lacksQuorum(group) && !p.backingOff(group.Id)
 }
@@ -167,7 +186,7 @@ func (p *planner) movable(group *record.Placement) bool {
 // try plans a move, unless one of its nodes is busy, or is to get a replica and is silent.
 func (p *planner) try(from *record.Placement, to ...*record.Placement) bool {
 	targets := NodesOf(to...)
-	if !p.movable(from) || !p.free(targets) || slices.ContainsFunc(targets, p.silent) {
+	if !p.movable(from) || !p.free(targets...) || slices.ContainsFunc(targets, p.silent) {
 		return false
 	}
 	first := to[0].FirstSlot
@@ -186,15 +205,15 @@ func (p *planner) try(from *record.Placement, to ...*record.Placement) bool {
 	return true
 }
 
-// parts returns how many shards a number of slots should be divided into.
-func (p *planner) parts(slots float64) uint32 {
-	return uint32(min(max(1, slots*float64(p.perNode)/p.mean+0.25), float64(p.perNode), slots))
+// parts returns how many shards a number of slots should be divided into, for a node to lead.
+func (p *planner) parts(slots float64, leader uint64) uint32 {
+	return uint32(min(max(1, slots/p.slotsPerWeight+0.25), float64(p.weight[leader]), slots))
 }
 
 // divide returns the shards that a range of slots should form, for a node to lead.
 func (p *planner) divide(first, last uint32, leader uint64) (shards []*record.Placement) {
 	slots := last - first + 1
-	n := p.parts(float64(slots))
+	n := p.parts(float64(slots), leader)
 	for i := range n {
 		shards = append(shards, &record.Placement{FirstSlot: first + i*slots/n, LastSlot: first + (i+1)*slots/n - 1, Replicas: p.replicaSets[leader].ids()})
 	}
@@ -229,7 +248,7 @@ func (p *planner) repair(shard *record.Placement) {
 	leader := shard.Replicas[0]
 	if p.replicaSets[leader] == nil {
 		leader = p.lightest(p.placer.nodes)
-		if p.load[leader]+size(shard) > highShare*p.mean && len(left) > 0 {
+		if p.slots[leader]+size(shard) > highShare*p.fair(leader) && len(left) > 0 {
 			leader = p.lightest(left)
 		}
 	}
@@ -237,27 +256,29 @@ func (p *planner) repair(shard *record.Placement) {
 }
 
 func (p *planner) lightest(nodes []*record.Member) uint64 {
-	return nodes[leastBy(nodes, func(node *record.Member) int { return int(p.load[node.Id]) })].Id
+	return slices.MinFunc(nodes, func(a, b *record.Member) int { return cmp.Compare(p.load(a.Id), p.load(b.Id)) }).Id
 }
 
 // balance passes slots from the nodes that lead most to those that lead least. It waits for those
 // if they are busy, since a second choice would only have to pass the slots on.
 func (p *planner) balance() {
 	nodes := replicaSet(p.placer.nodes).ids()
-	slices.SortStableFunc(nodes, func(a, b uint64) int { return cmp.Compare(p.load[a], p.load[b]) })
-	step := smallestPiece * p.mean
-	light := max(p.load[nodes[0]]+step/2, p.mean-step)
-	heavy := min(p.load[nodes[len(nodes)-1]]-step/2, p.mean+step)
-	recipients := slices.DeleteFunc(slices.Clone(nodes), func(id uint64) bool { return p.load[id] > light })
+	slices.SortStableFunc(nodes, func(a, b uint64) int { return cmp.Compare(p.load(a), p.load(b)) })
+	const step = smallestPiece
+	light := max(p.load(nodes[0])+step/2, 1-step)
+	heavy := min(p.load(nodes[len(nodes)-1])-step/2, 1+step)
+	recipients := slices.DeleteFunc(slices.Clone(nodes), func(id uint64) bool { return p.load(id) > light })
 	for _, donor := range slices.Backward(nodes) {
 		for _, recipient := range recipients {
-			has := p.load[donor]
-			lacks := p.load[recipient]
-			if has < heavy || p.busy[donor] >= p.perNode {
+			has := p.load(donor)
+			lacks := p.load(recipient)
+			if has < heavy || !p.free(donor) {
 				break
 			}
-			if p.busy[recipient] < p.perNode && lacks <= light && has-lacks > 1.5*step && (has > highShare*p.mean || lacks < lowShare*p.mean) {
-				p.transfer(donor, recipient, max(step, min(has-p.mean, p.mean-lacks)))
+			if p.free(recipient) && lacks <= light && has-lacks > 1.5*step && (has > highShare || lacks < lowShare) {
+				surplus := p.slots[donor] - p.fair(donor)
+				deficit := p.fair(recipient) - p.slots[recipient]
+				p.transfer(donor, recipient, max(step*min(p.fair(donor), p.fair(recipient)), min(surplus, deficit)))
 			}
 		}
 	}
@@ -278,7 +299,7 @@ func (p *planner) transfer(donor, recipient uint64, slots float64) {
 		}
 	})]
 	// A whole shard that takes the recipient above its share would have to be split after all.
-	fits := p.load[recipient]+size(shard) <= max(p.load[recipient]+slots+1, highShare*p.mean)
+	fits := p.slots[recipient]+size(shard) <= max(p.slots[recipient]+slots+1, highShare*p.fair(recipient))
 	if size(shard) <= slots*closeEnough && fits {
 		p.give(shard, recipient)
 		return
@@ -294,7 +315,7 @@ func (p *planner) realign(shard *record.Placement) {
 		return
 	}
 	misplaced := !slices.Equal(NodesOf(shard), slices.Sorted(slices.Values(p.replicaSets[leader].ids())))
-	if misplaced || len(p.leads[leader]) < p.perNode && p.parts(size(shard)) > 1 {
+	if misplaced || len(p.leads[leader]) < p.weight[leader] && p.parts(size(shard), leader) > 1 {
 		p.give(shard, leader)
 	}
 }
