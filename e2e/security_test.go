@@ -62,6 +62,7 @@ func TestTheCommandsAndTheClientLogIn(t *testing.T) {
 	}
 	require.NotContains(t, d.run("instances"), "order")
 	d.run("bench", "shipments", "--rate", "20", "--duration", "1s", "--residents", "10")
+	require.Regexp(t, `\ncompleted +[1-9]`, d.run("bench", "shipments", "--protocol", "zeebe", "--rate", "20", "--duration", "1s", "--residents", "10"))
 }
 
 func TestAClientOutlivesItsOAuthTokens(t *testing.T) {

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"runtime"
 	"strings"
 	"time"
 
@@ -18,6 +19,10 @@ import (
 
 // maxCalls bounds the calls of one connection. A client queues the rest by itself.
 const maxCalls = 2048
+
+// workersPerThread is how many goroutines are kept for calls. A new one must grow its stack several times,
+// which is a tenth of a call's cost. A call that finds them all waiting gets a new one all the same.
+const workersPerThread = 128
 
 var refusalCodes = map[api.Code]codes.Code{
 	api.Code_UNAUTHENTICATED: codes.Unauthenticated, api.Code_PERMISSION_DENIED: codes.PermissionDenied, api.Code_UNAVAILABLE: codes.Unavailable,
@@ -40,6 +45,7 @@ func (r Rules) GRPC(roles map[string]api.Role) []grpc.ServerOption {
 			return r.admit(ctx, strings.Join(call.Header["authorization"], ","), roles[call.FullMethodName])
 		}),
 		grpc.ChainStreamInterceptor(r.watch),
+		grpc.NumStreamWorkers(uint32(workersPerThread * runtime.GOMAXPROCS(0))),
 		grpc.MaxConcurrentStreams(maxCalls), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.ConnectionTimeout(r.Timeout / 3),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeoutFactor * r.Timeout}),
 	}
