@@ -95,6 +95,7 @@ const (
 	instanceSuspended
 	instanceResumed
 	instanceStartedSuspended
+	startOptionsSet
 )
 
 var eventKinds = [...]struct {
@@ -191,6 +192,7 @@ var eventKinds = [...]struct {
 	instanceSuspended:        {name: "INSTANCE_SUSPENDED", request: true},
 	instanceResumed:          {name: "INSTANCE_RESUMED", request: true},
 	instanceStartedSuspended: {name: "INSTANCE_SUSPENDED"},
+	startOptionsSet:          {name: "START_OPTIONS_SET"},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be
@@ -209,7 +211,7 @@ type event struct {
 	tokenKey uint64
 	// number depends on the kind. It is a start's definition key, the 1-based position of the flow
 	// that an exclusive gateway took, 1 for an incident raised while leaving an element, a caller's
-	// wait ID, a listener's stage, withoutPath or unrequested.
+	// wait ID, a listener's stage, the key of a decision's DMN file, withoutPath or unrequested.
 	number               uint64
 	dueAt                int64
 	retries              int32

@@ -20,6 +20,7 @@ const (
 	Task                    // the index of an element with an open user task
 	Timer                   // the hour in which a timer is due
 	Value                   // a hash of the name and the value of an indexed variable
+	Irregular               // none: the instance has had an incident or a migration
 )
 
 // A Term is something that is true of an instance, perhaps several times. It has a

@@ -17,7 +17,7 @@ import (
 )
 
 // Format is the version of the rows.
-const Format = 2
+const Format = 3
 
 const table = store.Local | store.Ordered | 1
 
