@@ -107,6 +107,9 @@ spec:
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            # The pod has no limit on its CPU, so the node is told how many cores it can count on.
+            - name: MILLRACE_CORES
+              valueFrom: {resourceFieldRef: {resource: requests.cpu}}
             - name: MACHINE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             # This is empty, unless Kubernetes copies each machine's zone label to its pods.

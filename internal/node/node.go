@@ -68,7 +68,7 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	c.fitToMachine()
+	c.fitTo(machine.Own())
 	shares := divide(c.Memory)
 	tuneRuntime(c.Cores, shares.heap)
 	unlock, err := lockFolder(c.Data)
@@ -154,11 +154,14 @@ func failure(ctx context.Context) error {
 // A fatalError is a reason to stop that came from the engine, and not from a signal.
 type fatalError struct{ error }
 
-// fitToMachine fills in the cores and the memory budget, where no flag has set them.
-func (c *Config) fitToMachine() {
-	own := machine.Own()
-	c.Cores = cmp.Or(c.Cores, own.Cores)
-	c.Memory = cmp.Or(c.Memory, memory.Default(memory.Bytes(own.Part(c.Cores).Memory), c.Cores))
+// leastMemoryPerCore keeps a small container without a limit on its CPU from dividing its caches among the
+// shards of all its host's cores.
+const leastMemoryPerCore = memory.Standard / 4
+
+// fitTo fills in the cores and the memory budget, where no flag has set them.
+func (c *Config) fitTo(own machine.Share) {
+	c.Memory = cmp.Or(c.Memory, memory.Default(memory.Bytes(own.Memory), cmp.Or(c.Cores, own.Cores)))
+	c.Cores = cmp.Or(c.Cores, min(own.Cores, max(1, int(c.Memory/leastMemoryPerCore))))
 }
 
 func (c *Config) check() error {

@@ -27,11 +27,6 @@ type Share struct {
 // same fraction of the memory as of the cores.
 func Own() Share { return own(os.DirFS("/"), runtime.NumCPU()) }
 
-// Part returns the part of s that goes with some of its cores.
-func (s Share) Part(cores int) Share {
-	return Share{Cores: cores, Memory: s.Memory / int64(s.Cores) * int64(min(cores, s.Cores))}
-}
-
 // own reads the file system root, for a process that may run on so many cores.
 func own(root fs.FS, allowedCores int) Share {
 	system := files{root}
@@ -52,7 +47,8 @@ func own(root fs.FS, allowedCores int) Share {
 		whole.lowerTo(Share{Memory: system.number(group, "memory.max")})
 		whole.lowerTo(Share{Memory: system.number(group, "memory.limit_in_bytes")})
 	}
-	return whole.Part(min(allowedCores, whole.Cores))
+	cores := min(allowedCores, whole.Cores)
+	return Share{Cores: cores, Memory: whole.Memory / int64(whole.Cores) * int64(cores)}
 }
 
 // lowerTo applies a limit, in which a figure that is not positive means none.
