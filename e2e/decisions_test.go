@@ -66,14 +66,31 @@ func useFormRoutes(d endpoint) {
 		own: userTask; with userTask; with formDefinition formId claim bindingType deployment
 		latest: userTask; with userTask; with formDefinition formId claim
 		bare: userTask; with userTask
+		missing: userTask; with userTask; with formDefinition formId appeal
+		start -> missing
 		start -> own
 		start -> latest
 		start -> bare`)}))
 	key := answer[rest.Deployment](d, deploymentOf(file{"claim.form", []byte(second)})).Deployments[0].Form.FormKey
 	require.Equal(d.t, rest.Form{FormID: "claim", Version: 2, FormKey: key, Schema: second, TenantID: "<default>"}, read[rest.Form](d, "/v2/forms/%d", key))
 
-	tasks := d.instance(answer[rest.Started](d, post(object{"processDefinitionId": "claim"}, "/v2/process-instances")).ProcessInstanceKey).Waits
-	require.Equal(d.t, first, read[rest.Form](d, "/v2/user-tasks/%d/form", tasks[0].Key).Schema)
-	require.Equal(d.t, second, read[rest.Form](d, "/v2/user-tasks/%d/form", tasks[1].Key).Schema)
-	require.Contains(d.t, d.send(get("/v2/user-tasks/%d/form", tasks[2].Key)).body, "names no deployed form")
+	instance := answer[rest.Started](d, post(object{"processDefinitionId": "claim"}, "/v2/process-instances")).ProcessInstanceKey
+	incident := d.waitOf(instance, "INCIDENT")
+	require.Equal(d.t, "FORM_NOT_FOUND", read[rest.Incident](d, "/v2/incidents/%d", incident.Key).ErrorType)
+	d.must(deploymentOf(file{"appeal.form", []byte(`{"id": "appeal"}`)}))
+	d.must(post(nil, "/v2/incidents/%d/resolution", incident.Key))
+	tasks := map[string]rest.UserTask{}
+	await(d.t, "all tasks are created", func() bool {
+		for _, task := range search[rest.UserTaskPage](d, "user-tasks", object{"processInstanceKey": instance}).Items {
+			tasks[task.ElementID] = task
+		}
+		return len(tasks) == 4
+	})
+
+	// An open task keeps its form.
+	d.must(deploymentOf(file{"claim.form", []byte(`{"id": "claim"}`)}))
+	require.EqualValues(d.t, key, tasks["latest"].FormKey)
+	require.Equal(d.t, first, read[rest.Form](d, "/v2/user-tasks/%d/form", tasks["own"].UserTaskKey).Schema)
+	require.Equal(d.t, second, read[rest.Form](d, "/v2/user-tasks/%d/form", tasks["latest"].UserTaskKey).Schema)
+	require.Contains(d.t, d.send(get("/v2/user-tasks/%d/form", tasks["bare"].UserTaskKey)).body, "names no deployed form")
 }

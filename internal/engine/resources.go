@@ -131,10 +131,7 @@ func (f *frontend) getTaskForm(key uint64, done func(*api.Response)) {
 		case task.FormId == "":
 			done(api.Failure(api.Code_NOT_FOUND, "user task %d names no deployed form: link one in its model", key))
 		default:
-			binding := &record.Binding{
-				Kind: record.Binding_FORM, Id: task.FormId, Type: record.Binding_Type(task.FormBinding), Tag: task.FormVersionTag, From: task.Definition.GetKey(),
-			}
-			find := func(m *catalog.Map) *catalog.Resource { return m.BoundResource(binding) }
+			find := func(m *catalog.Map) *catalog.Resource { return m.Resource(task.FormKey) }
 			f.readResource(resourceQuery{fmt.Sprintf("the task's version of form %q", task.FormId), find, f.describeResource}, done)
 		}
 	})

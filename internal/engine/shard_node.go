@@ -76,10 +76,15 @@ func (m *boundEnvelope) lookUp() {
 // starts are refused is sent again without them, for the instances that wait for it.
 func (m *boundEnvelope) deliver(definitions ...uint64) {
 	kind := wire.Call_WRITE
-	if len(definitions) > 0 && m.binding.Kind != record.Binding_DECISION {
+	more := &record.Command{Definitions: definitions}
+	switch {
+	case len(definitions) == 0 || m.binding.Kind == record.Binding_DECISION:
+	case m.binding.Kind == record.Binding_FORM: // A shard needs only the key, and does not log the file.
+		more = &record.Command{FormKey: definitions[0]}
+	default:
 		kind = wire.Call_START
 	}
-	m.send(kind, &record.Command{Definitions: definitions}, func(response *api.Response, receipt *record.Receipt) {
+	m.send(kind, more, func(response *api.Response, receipt *record.Receipt) {
 		switch code := response.Code; {
 		case code == api.Code_OK:
 			m.done(receipt, shardhost.Logged)

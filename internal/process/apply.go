@@ -153,7 +153,10 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 	case decisionRequested:
 		inst.openWait(t, DecisionWait, e, now)
 		return t.element.Decision != nil
-	case callFailed, decisionFailed:
+	case formRequested:
+		inst.openWait(t, FormWait, e, now)
+		return t.element.UserTask != nil
+	case callFailed, decisionFailed, userTaskNotCreated:
 		inst.finish(t)
 		t.finished = false // Resolving its incident enters it again.
 	case thrownToParent:

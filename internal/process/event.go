@@ -96,6 +96,8 @@ const (
 	instanceResumed
 	instanceStartedSuspended
 	startOptionsSet
+	formRequested
+	userTaskNotCreated
 	pathResumed
 )
 
@@ -167,6 +169,8 @@ var eventKinds = [...]struct {
 	userTaskUpdated:        {name: "USER_TASK_UPDATED", request: true},
 	userTaskCompleted:      {name: "USER_TASK_COMPLETED", request: true},
 	userTaskCanceled:       {name: "USER_TASK_CANCELED"},
+	formRequested:          {name: "FORM_REQUESTED"},
+	userTaskNotCreated:     {name: "USER_TASK_NOT_CREATED"},
 	decisionRequested:      {name: "DECISION_REQUESTED"},
 	decisionEvaluated:      {name: "DECISION_EVALUATED"},
 	decisionFailed:         {name: "DECISION_FAILED"},

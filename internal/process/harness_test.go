@@ -79,6 +79,8 @@ func end(w *Wait, doc []byte) input {
 			return inst, r.ChildStarted(inst, c, w.ID, testChild), nil
 		case w.Kind == ChildWait:
 			return inst, r.ChildCompleted(inst, c, w.ID, doc), nil
+		case w.Kind == FormWait: // Now and then the form is missing.
+			return inst, r.BindForm(inst, c, w.ID, w.ID%4), nil
 		case w.Kind == ParentWait:
 			return inst, r.ThrowReturned(inst, c, w.ID, ""), nil
 		case inst.Wait(w.ID).Pending:
@@ -262,7 +264,8 @@ func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
 	// An event subprocess is activated before its start event happens.
 	cause := events[bit(events[0].Type == "ELEMENT_ACTIVATED")]
 	unrequested := slices.Contains([]string{"TIMER_FIRED", "JOB_RETRIED", "EXECUTION_RESUMED", "SIGNAL_WAIT_OPENED",
-		"CHILD_STARTED", "CHILD_COMPLETED", "THROW_RETURNED", "ERROR_CAUGHT", "ESCALATION_CAUGHT"}, cause.Type)
+		"CHILD_STARTED", "CHILD_COMPLETED", "THROW_RETURNED", "ERROR_CAUGHT", "ESCALATION_CAUGHT",
+		"USER_TASK_CREATED", "USER_TASK_CREATING", "USER_TASK_NOT_CREATED"}, cause.Type)
 	require.Equal(h.t, int(bit(!unrequested)), shown, "events that show the request id")
 	actors := ""
 	for _, e := range events {

@@ -17,6 +17,7 @@ const (
 	calledElementError      = "CALLED_ELEMENT_ERROR"
 	calledDecisionError     = "CALLED_DECISION_ERROR"
 	decisionEvaluationError = "DECISION_EVALUATION_ERROR"
+	formNotFound            = "FORM_NOT_FOUND"
 	variablesTooLarge       = "VARIABLES_TOO_LARGE"
 	tooManyTokens           = "TOO_MANY_TOKENS"
 	pathsDeferred           = "PATHS_DEFERRED"

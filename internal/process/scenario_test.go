@@ -32,6 +32,7 @@ func shipment(t testing.TB) *bpmn.Process {
 //	target [process=]           a sketch of the model to migrate to
 //	start [message=] [before=] [anonymous] [tags=] [until=] [depth=]    with a depth, it is a child
 //	assign task= [to=] [claim] | amend task= [groups=] [due=] [priority=] | task task=
+//	bind at= form=              the key of a user task's form arrives, or 0
 //	call at=                    what a call activity passes down
 //	rethrow at= error= [escalation]    a child's throw arrives
 //	modify [activate=] [ancestor=] [in=] [terminate=]
@@ -81,7 +82,7 @@ func (s *scenario) run(t *testing.T, d *datadriven.TestData) string {
 	case "task":
 		u := s.live.UserTask(arg[uint64](s, "task"))
 		return showLine(u.State.String(), "assignee=", u.Assignee, "users=", strings.Join(u.CandidateUsers, "|"), "groups=", strings.Join(u.CandidateGroups, "|"),
-			"due=", u.DueDate, "followUp=", u.FollowUpDate, "priority=", u.Priority, "form=", u.FormId+u.ExternalFormReference, "headers=", string(u.CustomHeaders))
+			"due=", u.DueDate, "followUp=", u.FollowUpDate, "priority=", u.Priority, "form=", u.FormId+u.ExternalFormReference, "formKey=", u.FormKey, "headers=", string(u.CustomHeaders))
 	case "flows":
 		records, err := s.live.History(api.Search_SEQUENCE_FLOWS, [][]byte{s.journal})
 		require.NoError(t, err)
@@ -164,6 +165,11 @@ func (s *scenario) input(doc []byte) input {
 		return request((*Runner).AssignUserTask, &api.AssignUserTask{UserTaskKey: arg[uint64](s, "task"), Assignee: arg[string](s, "to"), OnlyIfUnassigned: s.d.HasArg("claim")})
 	case "amend":
 		return request((*Runner).UpdateUserTask, s.amendment())
+	case "bind":
+		waitID := s.waitsAt()[0].ID
+		return func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
+			return inst, r.BindForm(inst, c, waitID, arg[uint64](s, "form")), nil
+		}
 	case "rethrow":
 		waitID := s.waitsAt()[0].ID
 		thrown := Thrown{Escalation: s.d.HasArg("escalation"), Code: arg[string](s, "error"), Variables: doc}

@@ -33,8 +33,6 @@ func describeTask(encoded string, instance uint64, element *bpmn.Element, key ui
 	if element.UserTask != nil {
 		task.Name = element.UserTask.Name
 		task.CustomHeaders = element.UserTask.Headers
-		task.FormBinding = int32(element.UserTask.Form.Type)
-		task.FormVersionTag = element.UserTask.Form.Tag
 	}
 	return task
 }
@@ -55,6 +53,9 @@ func (inst *Instance) applyToTask(t *token, e *event, now int64) {
 	case userTaskCorrected:
 		return
 	case userTaskCreated, userTaskCreating:
+		if w := t.waitFor(FormWait); w != nil {
+			inst.closeWait(w)
+		}
 		if t.waitFor(UserTaskWait) == nil {
 			inst.takeOwnKey(t, e)
 			inst.openWait(t, UserTaskWait, e, now)
@@ -80,6 +81,24 @@ func (r *Runner) enterUserTask(t *token) *failure {
 		return f
 	}
 	r.emitStaged()
+	if form := formOf(t.element, task); form != "" {
+		r.emitAbout(t, &event{kind: formRequested, name: form})
+	} else {
+		r.createTask(t, task)
+	}
+	r.drainInbox()
+	return nil
+}
+
+// formOf returns the id of the deployed form that an encoded task names, if any.
+func formOf(e *bpmn.Element, task string) string {
+	if e.UserTask.Form.ID == (bpmn.Text{}) {
+		return ""
+	}
+	return decodeTask(task).FormId
+}
+
+func (r *Runner) createTask(t *token, task string) {
 	if t.hasTaskListeners(creatingTask) || t.hasTaskListeners(assigningTask) && decodeTask(task).Assignee != "" {
 		r.proposeCreation(t, decodeTask(task))
 	} else {
@@ -87,8 +106,6 @@ func (r *Runner) enterUserTask(t *token) *failure {
 		e.key = max(t.key, e.tokenKey)
 		r.emitAbout(t, e)
 	}
-	r.drainInbox()
-	return nil
 }
 
 // UserTask returns an open user task without its definition, or nil.

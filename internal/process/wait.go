@@ -29,9 +29,11 @@ const (
 	DecisionWait
 	// A ConditionWait belongs to a conditional event. The instance's own steps end it.
 	ConditionWait
+	// A FormWait lasts until the version of a user task's form is known.
+	FormWait
 )
 
-var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL", "USER_TASK", "CHILD", "PARENT", "DECISION", "CONDITION"}
+var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL", "USER_TASK", "CHILD", "PARENT", "DECISION", "CONDITION", "FORM"}
 
 func (k WaitKind) String() string { return waitKindNames[k] }
 
@@ -48,7 +50,7 @@ type Wait struct {
 	CallHasDeadline bool
 	OpenedAt, DueAt int64
 	// Name is a job's type, a message's or a signal's name, a timer's cycle, a called
-	// process's or decision's id, or a thrown code.
+	// process's, a decision's or a form's id, or a thrown code.
 	Name           string
 	CorrelationKey string
 	JobKey         uint64

@@ -237,7 +237,9 @@ func (c *cluster) unschedule(processID string) {
 // bound is an envelope as a node sends it, with what its binding names.
 func (c *cluster) bound(m *record.Envelope) *record.Command {
 	cmd := &record.Command{Envelope: m}
-	if key := c.definitions[m.Binding.GetId()]; key != 0 && m.BroadcastRequest == nil {
+	if key := c.definitions[m.Binding.GetId()]; m.Binding.GetKind() == record.Binding_FORM {
+		cmd.FormKey = key
+	} else if key != 0 && m.BroadcastRequest == nil {
 		cmd.Definitions = []uint64{key}
 	}
 	return cmd

@@ -66,6 +66,8 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 		result = ib.directory.onBroadcastRequest(m.Slot, m.BroadcastRequest, cmd)
 	case m.FanoutResult != nil:
 		ib.directory.onFanoutResult(m.FanoutResult)
+	case m.Decide != nil && m.Binding.GetKind() == record.Binding_FORM:
+		result.Provisional = ib.decisions.bindForm(m.Decide, cmd.GetFormKey())
 	case m.Decide != nil:
 		result.Provisional = ib.decisions.decide(m.Decide, definitions)
 	case m.Call != nil:

@@ -52,6 +52,8 @@ func (ph *processHost) WaitOpened(inst *process.Instance, w *process.Wait) {
 		ph.signalWaits.open(inst, w)
 	case process.DecisionWait:
 		ph.decisions.open(inst, w)
+	case process.FormWait:
+		ph.decisions.askForForm(inst, w)
 	case process.ChildWait:
 		ph.calls.open(inst, w)
 	}

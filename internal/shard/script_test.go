@@ -65,6 +65,10 @@ func (s *script) run(_ *testing.T, d *datadriven.TestData) string {
 		s.deploy(d.CmdArgs[0].Key, d.Input)
 		return ""
 	}
+	if d.Cmd == "form" {
+		s.definitions[d.CmdArgs[0].Key] = 1 << 40
+		return ""
+	}
 	if d.Cmd == "decisions" {
 		s.deployDecisions(d.Input)
 		return ""

@@ -47,6 +47,7 @@ await client.resolveIncident({ incidentKey: incident.incidentKey });
 await client.completeJob({ jobKey: (await activate()).jobKey, variables: { weight: 3 } });
 assert.equal((await search("searchVariables", { processInstanceKey, name: "weight" }))[0].value, "3");
 
+await client.pinClock({ timestamp: Date.now() + 30_000 }); // This waits until the form is looked up.
 const [{ userTaskKey, assignee }] = await search("searchUserTasks", { processInstanceKey, state: "CREATED" });
 assert.equal(assignee, null);
 await client.assignUserTask({ userTaskKey, assignee: "ada" });

@@ -56,6 +56,7 @@ client.complete_job(job.job_key, data=sdk.JobCompletionRequest.from_dict({"varia
 [weight] = search(client.search_variables, sdk.VariableSearchQuery, processInstanceKey=key, name="weight")
 assert weight.value == "3"
 
+client.pin_clock(data=sdk.ClockPinRequest(timestamp=int(time.time() * 1000) + 30_000))  # This waits until the form is looked up.
 [task] = search(client.search_user_tasks, sdk.UserTaskSearchQuery, processInstanceKey=key, state="CREATED")
 assert task.assignee is None
 client.assign_user_task(task.user_task_key, data=sdk.UserTaskAssignmentRequest(assignee="ada"))

@@ -154,7 +154,7 @@ type Instance struct {
 
 // A Wait is something that must happen before an instance can move on.
 type Wait struct {
-	Kind               string `json:"kind" doc:"JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT, DECISION, CONDITION or INCIDENT."`
+	Kind               string `json:"kind" doc:"JOB, TIMER, MESSAGE, SIGNAL, USER_TASK, CHILD, PARENT, DECISION, CONDITION, FORM or INCIDENT."`
 	ElementID          string `json:"elementId"`
 	ElementInstanceKey Key    `json:"elementInstanceKey,omitzero"`
 	Since              Time   `json:"since,omitempty"`

@@ -31,7 +31,7 @@ type UserTask struct {
 	CreationDate           Time            `json:"creationDate"`
 	CompletionDate         NullableTime    `json:"completionDate"`
 	Tags                   []string        `json:"tags" doc:"Those of its instance."`
-	FormKey                Null            `json:"formKey" doc:"Always null. A task has a deployed form if it has a formId."`
+	FormKey                NullableKey     `json:"formKey" doc:"The version of its deployed form."`
 	RootProcessInstanceKey Null            `json:"rootProcessInstanceKey"`
 	ProcessName            Null            `json:"processName"`
 	BusinessID             Null            `json:"businessId"`
@@ -45,7 +45,7 @@ func userTaskOf(u *api.UserTask) UserTask {
 		Definition: definitionOf(u.GetDefinition()), ElementID: u.GetElementId(), ElementInstanceKey: Key(u.GetElementInstanceKey()),
 		Assignee: NullableText(u.GetAssignee()), CandidateUsers: append([]string{}, u.GetCandidateUsers()...), CandidateGroups: append([]string{}, u.GetCandidateGroups()...),
 		DueDate: NullableText(u.GetDueDate()), FollowUpDate: NullableText(u.GetFollowUpDate()), Priority: u.GetPriority(),
-		FormID: u.GetFormId(), ExternalFormReference: NullableText(u.GetExternalFormReference()), CustomHeaders: object(u.GetCustomHeaders()),
+		FormID: u.GetFormId(), FormKey: NullableKey(u.GetFormKey()), ExternalFormReference: NullableText(u.GetExternalFormReference()), CustomHeaders: object(u.GetCustomHeaders()),
 		CreationDate: timeOf(u.GetCreatedAt()), CompletionDate: nullableTime(u.GetEndedAt()), Tags: tagsOf(u.GetTags()),
 	}
 }

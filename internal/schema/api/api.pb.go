@@ -5690,10 +5690,8 @@ type UserTask struct {
 	// The id of a deployed form, or a reference that only the client understands.
 	FormId                string `protobuf:"bytes,14,opt,name=form_id,json=formId,proto3" json:"form_id,omitempty"`
 	ExternalFormReference string `protobuf:"bytes,15,opt,name=external_form_reference,json=externalFormReference,proto3" json:"external_form_reference,omitempty"`
-	// Which version of the form: 0 for the latest, 1 for the one deployed with the
-	// process, and 2 for the latest with the tag.
-	FormBinding    int32  `protobuf:"varint,40,opt,name=form_binding,json=formBinding,proto3" json:"form_binding,omitempty"`
-	FormVersionTag string `protobuf:"bytes,41,opt,name=form_version_tag,json=formVersionTag,proto3" json:"form_version_tag,omitempty"`
+	// The version that form_id meant when the task was created.
+	FormKey uint64 `protobuf:"varint,42,opt,name=form_key,json=formKey,proto3" json:"form_key,omitempty"`
 	// A JSON object of strings.
 	CustomHeaders []byte `protobuf:"bytes,16,opt,name=custom_headers,json=customHeaders,proto3" json:"custom_headers,omitempty"`
 	CreatedAt     int64  `protobuf:"varint,17,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
@@ -5841,18 +5839,11 @@ func (x *UserTask) GetExternalFormReference() string {
 	return ""
 }
 
-func (x *UserTask) GetFormBinding() int32 {
+func (x *UserTask) GetFormKey() uint64 {
 	if x != nil {
-		return x.FormBinding
+		return x.FormKey
 	}
 	return 0
-}
-
-func (x *UserTask) GetFormVersionTag() string {
-	if x != nil {
-		return x.FormVersionTag
-	}
-	return ""
 }
 
 func (x *UserTask) GetCustomHeaders() []byte {
@@ -9378,7 +9369,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"TaskChange\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.millrace.v1.UserTaskR\x04task\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12-\n" +
-	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\x8f\a\n" +
+	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\xdd\x06\n" +
 	"\bUserTask\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.millrace.v1.UserTask.StateR\x05state\x12!\n" +
@@ -9398,9 +9389,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x0efollow_up_date\x18\f \x01(\tR\ffollowUpDate\x12\x1a\n" +
 	"\bpriority\x18\r \x01(\x05R\bpriority\x12\x17\n" +
 	"\aform_id\x18\x0e \x01(\tR\x06formId\x126\n" +
-	"\x17external_form_reference\x18\x0f \x01(\tR\x15externalFormReference\x12!\n" +
-	"\fform_binding\x18( \x01(\x05R\vformBinding\x12(\n" +
-	"\x10form_version_tag\x18) \x01(\tR\x0eformVersionTag\x12%\n" +
+	"\x17external_form_reference\x18\x0f \x01(\tR\x15externalFormReference\x12\x19\n" +
+	"\bform_key\x18* \x01(\x04R\aformKey\x12%\n" +
 	"\x0ecustom_headers\x18\x10 \x01(\fR\rcustomHeaders\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x11 \x01(\x03R\tcreatedAt\x12\x19\n" +

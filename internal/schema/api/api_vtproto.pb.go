@@ -5357,21 +5357,12 @@ func (m *UserTask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.FormVersionTag) > 0 {
-		i -= len(m.FormVersionTag)
-		copy(dAtA[i:], m.FormVersionTag)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormVersionTag)))
+	if m.FormKey != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormKey))
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0xca
-	}
-	if m.FormBinding != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormBinding))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
+		dAtA[i] = 0xd0
 	}
 	if len(m.Tags) > 0 {
 		for iNdEx := len(m.Tags) - 1; iNdEx >= 0; iNdEx-- {
@@ -10816,12 +10807,8 @@ func (m *UserTask) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.FormBinding != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormBinding))
-	}
-	l = len(m.FormVersionTag)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.FormKey != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormKey))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -24234,11 +24221,11 @@ func (m *UserTask) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tags = append(m.Tags, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 40:
+		case 42:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormBinding", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FormKey", wireType)
 			}
-			m.FormBinding = 0
+			m.FormKey = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -24248,43 +24235,11 @@ func (m *UserTask) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FormBinding |= int32(b&0x7F) << shift
+				m.FormKey |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 41:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormVersionTag", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FormVersionTag = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

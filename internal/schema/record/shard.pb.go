@@ -153,16 +153,18 @@ type Command struct {
 	// A message without a correlation key comes from the slot of its id; see Receipt.referred.
 	Referred bool `protobuf:"varint,34,opt,name=referred,proto3" json:"referred,omitempty"`
 	// The envelope's sender has no room to wait for a barrier to end; see Receipt.ask_again.
-	SkipBarrierWait bool            `protobuf:"varint,35,opt,name=skip_barrier_wait,json=skipBarrierWait,proto3" json:"skip_barrier_wait,omitempty"`
-	Envelope        *Envelope       `protobuf:"bytes,5,opt,name=envelope,proto3" json:"envelope,omitempty"`
-	Confirmations   []*Confirmation `protobuf:"bytes,6,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
-	Work            *Work           `protobuf:"bytes,7,opt,name=work,proto3" json:"work,omitempty"`
-	Model           *Model          `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
-	Settings        *Settings       `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
-	Schedules       []*Schedule     `protobuf:"bytes,31,rep,name=schedules,proto3" json:"schedules,omitempty"`
-	StartEvents     *StartEvents    `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
-	SetAside        *SetAside       `protobuf:"bytes,140,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
-	Disk            *DiskState      `protobuf:"bytes,155,opt,name=disk,proto3" json:"disk,omitempty"`
+	SkipBarrierWait bool `protobuf:"varint,35,opt,name=skip_barrier_wait,json=skipBarrierWait,proto3" json:"skip_barrier_wait,omitempty"`
+	// The form that the binding of an envelope names, if it is deployed.
+	FormKey       uint64          `protobuf:"varint,190,opt,name=form_key,json=formKey,proto3" json:"form_key,omitempty"`
+	Envelope      *Envelope       `protobuf:"bytes,5,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	Confirmations []*Confirmation `protobuf:"bytes,6,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	Work          *Work           `protobuf:"bytes,7,opt,name=work,proto3" json:"work,omitempty"`
+	Model         *Model          `protobuf:"bytes,8,opt,name=model,proto3" json:"model,omitempty"`
+	Settings      *Settings       `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
+	Schedules     []*Schedule     `protobuf:"bytes,31,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	StartEvents   *StartEvents    `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
+	SetAside      *SetAside       `protobuf:"bytes,140,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	Disk          *DiskState      `protobuf:"bytes,155,opt,name=disk,proto3" json:"disk,omitempty"`
 	// Creates the shard's part of a batch operation unless it exists, and adds the orders that it lacks.
 	Batch      *api.Batch  `protobuf:"bytes,170,opt,name=batch,proto3" json:"batch,omitempty"`
 	BatchSlice *BatchSlice `protobuf:"bytes,171,opt,name=batch_slice,json=batchSlice,proto3" json:"batch_slice,omitempty"`
@@ -263,6 +265,13 @@ func (x *Command) GetSkipBarrierWait() bool {
 		return x.SkipBarrierWait
 	}
 	return false
+}
+
+func (x *Command) GetFormKey() uint64 {
+	if x != nil {
+		return x.FormKey
+	}
+	return 0
 }
 
 func (x *Command) GetEnvelope() *Envelope {
@@ -1406,7 +1415,7 @@ func (x *Binding) GetFrom() uint64 {
 	return 0
 }
 
-// Decide goes from a business rule task's wait to its own shard, with a binding.
+// Decide goes from the wait of a business rule task, or that for a user task's form, to its own shard, with a binding.
 type Decide struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Instance      uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
@@ -4993,7 +5002,7 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\x1a\x17millrace/v1/views.proto\"\xd0\a\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\x1a\x17millrace/v1/views.proto\"\xec\a\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
@@ -5003,7 +5012,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rbarrier_paths\x18  \x01(\rR\fbarrierPaths\x12'\n" +
 	"\x0fpostpone_starts\x18! \x01(\bR\x0epostponeStarts\x12\x1a\n" +
 	"\breferred\x18\" \x01(\bR\breferred\x12*\n" +
-	"\x11skip_barrier_wait\x18# \x01(\bR\x0fskipBarrierWait\x128\n" +
+	"\x11skip_barrier_wait\x18# \x01(\bR\x0fskipBarrierWait\x12\x1a\n" +
+	"\bform_key\x18\xbe\x01 \x01(\x04R\aformKey\x128\n" +
 	"\benvelope\x18\x05 \x01(\v2\x1c.millrace.record.v1.EnvelopeR\benvelope\x12F\n" +
 	"\rconfirmations\x18\x06 \x03(\v2 .millrace.record.v1.ConfirmationR\rconfirmations\x12,\n" +
 	"\x04work\x18\a \x01(\v2\x18.millrace.record.v1.WorkR\x04work\x12/\n" +

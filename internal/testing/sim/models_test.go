@@ -54,7 +54,7 @@ func runRandomModels(t *testing.T, draw func(seed uint64) plan, count uint64) {
 		require.Subset(t, slices.Collect(maps.Keys(seen)), strings.Fields(`INSTANCE_COMPLETED INSTANCE_MODIFIED INSTANCE_MIGRATED WAIT_CLOSED
 			JOIN_OPENED FLOWS_DISCARDED MULTI_INSTANCE_COMPLETED MULTI_INSTANCE_TERMINATED COMPLETION_CONDITION_MET ERROR_CAUGHT ESCALATION_CAUGHT
 			COMPENSATION_THROWN TIMER_FIRED SIGNAL_RECEIVED MESSAGE_RECEIVED MESSAGE_CONSUMED CHILD_COMPLETED USER_TASK_CANCELED
-			USER_TASK_COMPLETING USER_TASK_CORRECTED AD_HOC_PATH_BEGUN CONDITION_MET`))
+			USER_TASK_COMPLETING USER_TASK_CORRECTED AD_HOC_PATH_BEGUN CONDITION_MET FORM_REQUESTED USER_TASK_NOT_CREATED`))
 	}
 }
 
@@ -75,6 +75,8 @@ type version struct {
 
 func (p *randomClients) perform(w *world) {
 	p.world = w
+	// Of the forms that the models may name, only this one exists.
+	p.tell(0, &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: []*api.Resource{{Name: "j.form", Content: []byte(`{"id": "j"}`)}}}}})
 	p.deploy("child", bpmntest.Random{Shape: p.rand.Uint64()})
 	for n := range 4 {
 		shape := p.rand.Uint64()

@@ -148,7 +148,7 @@ func (s *scope) eventSubProcesses() {
 
 func (d dice) task() string {
 	return d.pick("serviceTask; job j", "serviceTask; job j", "serviceTask; job =b", "receiveTask; message x k", "scriptTask; script a =b",
-		"task", "userTask; with userTask", "userTask; with userTask; with assignmentDefinition assignee ada")
+		"task", "userTask; with userTask", "userTask; with userTask; with assignmentDefinition assignee ada; with formDefinition formId =b")
 }
 
 // adHoc returns the kind of an ad-hoc subprocess, with the properties that say how it is steered.
