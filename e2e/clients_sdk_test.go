@@ -4,6 +4,8 @@ package e2e
 
 import (
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,10 +40,23 @@ func TestStockClientsPassTheGuidesTests(t *testing.T) {
 // Both clients are generated from Camunda's OpenAPI document, and reject a reply that does not match it.
 func TestStockClientsAcceptEveryKindOfReply(t *testing.T) {
 	t.Parallel()
-	for language, command := range map[string][]string{
-		"python":     {installedPath(t, "python-sdk/bin/python"), "tour.py"},
-		"typescript": {"node", installedPath(t, "typescript-sdk/tour.mjs")},
-	} {
-		t.Run(language, func(t *testing.T) { runAgainstDev(t, "testdata/clients", command...) })
-	}
+	t.Run("python", func(t *testing.T) {
+		runAgainstDev(t, "testdata/clients", installedPath(t, "python-sdk/bin/python"), "tour.py")
+	})
+	t.Run("typescript", func(t *testing.T) {
+		t.Parallel()
+		d, _, _ := launchDev(t)
+		command := program(t, []string{"CAMUNDA_REST_ADDRESS=http://" + watched(d, hasCamundasReply).address}, "node", installedPath(t, "typescript-sdk/tour.mjs"))
+		command.Dir = "testdata/clients"
+		require.NoError(t, command.Run())
+	})
+}
+
+// newerThanTheClient matches the operations that Camunda's 8.9 document does not have.
+var newerThanTheClient = regexp.MustCompile(`^GET /v2/forms/|^POST /v2/process-.*/(suspension|resumption)$`)
+
+// hasCamundasReply reports whether an operation answers with a body that Camunda's document describes.
+func hasCamundasReply(pattern string, operation any) bool {
+	_, hasBody := operation.(map[string]any)["responses"].(map[string]any)["200"]
+	return hasBody && strings.Contains(pattern, " /v2/") && !newerThanTheClient.MatchString(pattern)
 }

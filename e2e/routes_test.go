@@ -17,21 +17,24 @@ import (
 )
 
 // watched returns an endpoint that passes on what a node's OpenAPI document lists, and
-// fails the test at its end if any of that was never asked for.
-func watched(d endpoint) endpoint {
+// fails the test at its end if an operation that is due was never asked for.
+func watched(d endpoint, due func(pattern string, operation any) bool) endpoint {
 	var mux http.ServeMux
 	var unused sync.Map
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: d.address})
 	for path, methods := range read[struct{ Paths map[string]object }](d, "/openapi.json").Paths {
-		for method := range methods {
+		for method, operation := range methods {
 			pattern := strings.ToUpper(method) + " " + path
-			unused.Store(pattern, true)
+			if due(pattern, operation) {
+				unused.Store(pattern, true)
+			}
 			mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 				unused.Delete(pattern)
 				proxy.ServeHTTP(w, r)
 			})
 		}
 	}
+	mux.Handle("PUT /v2/clock", proxy) // Only `millrace dev` serves this, and no document lists it.
 	server := httptest.NewServer(&mux)
 	d.t.Cleanup(func() {
 		server.Close()
@@ -44,7 +47,7 @@ func watched(d endpoint) endpoint {
 
 func TestEveryRouteWorks(t *testing.T) {
 	t.Parallel()
-	d := watched(found(t, 3, "--backup-dir", t.TempDir()).endpoint(2))
+	d := watched(found(t, 3, "--backup-dir", t.TempDir()).endpoint(2), func(string, any) bool { return true })
 	definition := answer[rest.Deployment](d, deployment(orderModel)).Deployments[0].ProcessDefinition
 	require.EqualValues(t, 1, definition.ProcessDefinitionVersion, "an unchanged file got a new version")
 	o := order{ref: "o-1", hold: "PT1H"}

@@ -11,8 +11,8 @@ members even when they are null, and we left empty members out.
 ## Checking against the document
 
 We do not keep a copy of the document. The tests install two clients that are generated from it, and have
-each get every kind of reply. One follows 8.9 and the other 8.10, so replies have the members of both. Replies that
-are errors, and a task or an element of every type, are not covered in this way.
+each get every kind of reply. One follows 8.9 and the other 8.10, so replies have the members of both. A proxy
+checks that the TypeScript client has asked for every operation that answers with a body. A few refusals are checked too. An element of every type is not.
 
 A member that we have no value for is of the type `rest.Null`, so that our own OpenAPI document says so.
 

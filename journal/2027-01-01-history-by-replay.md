@@ -24,3 +24,14 @@ The price is that a search without a state reads the journal of every candidate,
 
 Shards return items in one order. For any other, the node that was asked gathers all the matches and sorts them, up to 5,000. Beyond that it refuses, because a sorted
 part would look like the true first page. The cursor holds the last item's values, so paging does not shift when other items come and go.
+
+## What a shipment costs
+
+The machine was too busy for timing, so Cachegrind counted the instructions of `BenchmarkShipment` in `internal/shard`, as the difference between 20 and 220 batches.
+Each figure is one run, on the commits just before and after a change. They cover a replica's applying of the log, and not the gateway, Raft or the view.
+
+| change | instructions for a shipment, before | after |
+|---|---|---|
+| listeners, ad-hoc subprocesses and conditional events | 191,700 | 194,100 |
+| what has ended, tags and runtime instructions | 198,900 | 198,800 |
+| correlation and forms | 197,400 | 196,400 |

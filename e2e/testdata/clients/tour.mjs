@@ -1,5 +1,6 @@
 // Gets each kind of reply with Camunda's generated TypeScript client, which checks it against the OpenAPI document.
 import assert from "node:assert/strict";
+import { readdirSync } from "node:fs";
 
 import { createCamundaClient } from "@camunda8/orchestration-cluster-api";
 
@@ -20,6 +21,8 @@ const [{ decisionDefinitionKey }] = await search("searchDecisionDefinitions", { 
 const [{ decisionRequirementsKey }] = await search("searchDecisionRequirements", {});
 assert.equal((await client.getDecisionDefinition({ decisionDefinitionKey }, atOnce)).decisionRequirementsKey, decisionRequirementsKey);
 assert.equal((await client.getDecisionRequirements({ decisionRequirementsKey }, atOnce)).resourceName, "customs-check.dmn");
+assert.match(await client.getDecisionDefinitionXml({ decisionDefinitionKey }, atOnce), /customs-check/);
+assert.match(await client.getDecisionRequirementsXml({ decisionRequirementsKey }, atOnce), /customs-check/);
 const inputs = { country: "NL", items: [{ price: 2, quantity: 3 }] };
 assert.match((await client.evaluateDecision({ decisionDefinitionId: "customs-check", variables: inputs })).output, /green/);
 
@@ -42,6 +45,7 @@ assert.deepEqual([incident.jobKey, element.incidentKey], [jobKey, incident.incid
 assert.equal((await client.getProcessDefinitionStatistics({ processDefinitionKey }, atOnce)).items[0].incidents, 1);
 assert.equal((await client.getIncident({ incidentKey: incident.incidentKey }, atOnce)).errorMessage, "no scales");
 assert.ok((await client.getElementInstance({ elementInstanceKey: element.elementInstanceKey }, atOnce)).hasIncident);
+assert.equal((await client.searchProcessInstanceIncidents({ processInstanceKey }, atOnce)).items.length, 1);
 await client.updateJob({ jobKey, changeset: { retries: 1 } });
 await client.resolveIncident({ incidentKey: incident.incidentKey });
 await client.completeJob({ jobKey: (await activate()).jobKey, variables: { weight: 3 } });
@@ -90,4 +94,30 @@ assert.ok((await client.broadcastSignal({ signalName: "unheard" })).signalKey);
 const { batchOperationKey } = await client.resolveProcessInstanceIncidents({ processInstanceKey });
 assert.deepEqual((await client.getBatchOperation({ batchOperationKey }, atOnce)).errors, []);
 assert.equal((await search("searchBatchOperations", {})).length, 1);
+const ofNone = { processDefinitionId: "none" };
+const migrationPlan = { targetProcessDefinitionKey: processDefinitionKey, mappingInstructions: [{ sourceElementId: "weigh", targetElementId: "weigh" }] };
+for (const [method, more] of Object.entries({
+  cancelProcessInstancesBatchOperation: {},
+  deleteProcessInstancesBatchOperation: {},
+  resolveIncidentsBatchOperation: {},
+  migrateProcessInstancesBatchOperation: { migrationPlan },
+  modifyProcessInstancesBatchOperation: { moveInstructions: [{ sourceElementId: "weigh", targetElementId: "review" }] },
+})) {
+  const begun = await client[method]({ filter: ofNone, ...more });
+  assert.equal((await client.getBatchOperation({ batchOperationKey: begun.batchOperationKey }, atOnce)).batchOperationType, begun.batchOperationType);
+}
 assert.equal((await client.deleteResource({ resourceKey: processDefinitionKey })).resourceKey, processDefinitionKey);
+
+// The client has the schema of a refusal too, but neither applies nor exports it.
+const dist = new URL(".", import.meta.resolve("@camunda8/orchestration-cluster-api"));
+const { zProblemDetail } = await import(new URL(readdirSync(dist).find((name) => /^zod.*\.js$/.test(name)), dist));
+for (const [path, body, status] of [
+  ["process-instances", { processDefinitionId: "tour-history", tags: ["1st"] }, 400],
+  ["process-instances", { processDefinitionId: "none" }, 404],
+  [`process-instances/${processInstanceKey}/cancellation`, {}, 404],
+]) {
+  const refusal = await fetch(`${process.env.CAMUNDA_REST_ADDRESS}/v2/${path}`, {
+    method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body),
+  });
+  assert.equal(zProblemDetail.parse(await refusal.json()).status, status, path);
+}
