@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/security/auth"
+	"github.com/millrace-io/millrace/internal/security/auth/authtest"
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
 
@@ -22,7 +24,7 @@ func TestTheConsoleInABrowser(t *testing.T) {
 	t.Parallel()
 	configs := map[string]localcluster.Config{
 		"walk.spec.ts": {Nodes: 3}, "faults.spec.ts": {Nodes: 3}, "moves.spec.ts": {Nodes: 4}, "roles.spec.ts": {Nodes: 3, Secure: true},
-		"operate.spec.ts": {Nodes: 3},
+		"operate.spec.ts": {Nodes: 3}, "mend.spec.ts": {Nodes: 1}, "sign-in.spec.ts": withSignIn(t),
 	}
 	specs, err := filepath.Glob("../console/test/*.spec.ts")
 	require.NoError(t, err)
@@ -40,6 +42,18 @@ func TestTheConsoleInABrowser(t *testing.T) {
 			t.Logf("%s", output)
 		})
 	}
+}
+
+// withSignIn returns a cluster whose console is at its first node, and whose people sign in at a provider.
+func withSignIn(t *testing.T) localcluster.Config {
+	provider := authtest.Start(t, time.Hour)
+	var consoleURL string
+	return localcluster.Config{Nodes: 3, Secure: true, Prepare: func(n *localcluster.Node) error {
+		consoleURL = cmp.Or(consoleURL, "https://"+n.HTTP)
+		n.Flags = append(n.Flags, "--oidc-issuer", provider.URL, "--oidc-audience", authtest.Audience,
+			"--oidc-client-id", authtest.ConsoleClient, "--console-url", consoleURL)
+		return nil
+	}}
 }
 
 // forBrowser describes the cluster as console/test/cluster.ts reads it.

@@ -45,6 +45,7 @@ func useOperatorRoutes(d endpoint) {
 	becomes("ACTIVE")
 	d.must(post(index, "/api/v1/variable-indexes/deletion"))
 
+	require.Empty(d.t, read[rest.Identity](d, "/api/v1/caller").Name)
 	var actions []string
 	for _, entry := range read[rest.AuditLog](d, "/api/v1/audit-log").Entries[:4] {
 		actions = append(actions, entry.Action)

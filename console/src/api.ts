@@ -27,7 +27,34 @@ export function parseJSON(text: string) {
   );
 }
 
+/** session announces "ended" when the user has to sign in, which only a node with an OIDC client asks for. */
+export const session = Object.assign(new EventTarget(), { offered: false });
+
+let renewal: Promise<boolean> | undefined;
+
+/** renew asks for a new token. Calls that fail together share one request, because a refresh token may be good only once. */
+function renew() {
+  renewal ??= fetch("sign-in/renewal", { method: "POST", signal: AbortSignal.timeout(timeout) })
+    .then(
+      (reply) => reply.ok,
+      () => false,
+    )
+    .finally(() => (renewal = undefined));
+  return renewal;
+}
+
 async function call(method: string, path: string, body?: object, requestId?: string): Promise<string> {
+  try {
+    return await attempt(method, path, body, requestId);
+  } catch (error) {
+    if (!session.offered || (error as Problem).status !== 401) throw error;
+    if (await renew()) return attempt(method, path, body, requestId);
+    session.dispatchEvent(new Event("ended"));
+    throw error;
+  }
+}
+
+async function attempt(method: string, path: string, body?: object, requestId?: string): Promise<string> {
   const headers = new Headers(requestId ? { "Idempotency-Key": requestId } : {});
   const isForm = body instanceof FormData;
   if (body && !isForm) headers.set("Content-Type", "application/json");
@@ -46,6 +73,7 @@ async function call(method: string, path: string, body?: object, requestId?: str
   } catch {
     throw new Problem(0, `the node at ${location.host} does not answer`);
   }
+  session.offered ||= reply.headers.has("Millrace-Sign-In");
   if (reply.ok) return text;
   const isProblem = reply.headers.get("Content-Type") === "application/problem+json";
   throw new Problem(reply.status, isProblem ? JSON.parse(text).detail : `the reply was ${reply.status} ${reply.statusText}`);
@@ -59,6 +87,24 @@ export const get = async <Reply>(path: string): Promise<Reply> => parseJSON(awai
 export const ask = async <Reply>(path: string, body: object): Promise<Reply> => parseJSON(await call("POST", path, body));
 
 export const search = <Item>(what: string, query: object) => ask<Found<Item>>(`v2/${what}/search`, query);
+
+/** searchUpTo follows a search's pages until it has a number of items. more says that it stopped before the last. */
+export async function searchUpTo<Item>(path: string, filter: object, most: number) {
+  // A page may be empty although more follow, so the number of requests needs a bound of its own.
+  const mostRequests = 10;
+  const all = { items: [] as Item[], missingShards: [] as number[], more: true };
+  for (let after: string | undefined, requests = 0; all.more && all.items.length < most && requests < mostRequests; requests++) {
+    const { items, page, missingShards } = await ask<Found<Item>>(path, {
+      filter,
+      page: { limit: most - all.items.length, after },
+    });
+    all.items.push(...items);
+    all.missingShards = [...new Set([...all.missingShards, ...missingShards])];
+    all.more = page.hasMore;
+    after = page.endCursor;
+  }
+  return all;
+}
 
 export async function write<Reply>(method: string, path: string, body: object, requestId: string): Promise<Reply> {
   return parseJSON((await call(method, path, body, requestId)) || "null");

@@ -10,18 +10,23 @@ import { ProcessPage } from "./pages/process";
 import { ProcessesPage } from "./pages/processes";
 import { QueuesPage } from "./pages/queues";
 import { MessagePage, SendPage, SignalPage } from "./pages/send";
+import { TaskPage } from "./pages/task";
+import { TasksPage } from "./pages/tasks";
 import { TimersPage } from "./pages/timers";
 import { Page } from "./parts/layout";
 import { Empty } from "./parts/states";
 import { go, isKey, link, usePlace, type Place } from "./place";
 import { usePulse, verdict, type Pulse } from "./pulse";
 import { search } from "./api";
+import type { Caller } from "./replies";
+import { Account, SessionEnded, SignedOut, useCaller, useSessionEnded } from "./session";
 
 const sections = {
   "": "Cluster",
   processes: "Processes",
   instances: "Instances",
   incidents: "Incidents",
+  tasks: "Tasks",
   batches: "Batches",
   queues: "Queues",
   timers: "Timers",
@@ -29,6 +34,13 @@ const sections = {
 };
 
 function App() {
+  const caller = useCaller();
+  const ended = useSessionEnded();
+  if (ended && !caller) return <SignedOut />;
+  return <Console caller={caller} ended={ended} />;
+}
+
+function Console({ caller, ended }: { caller?: Caller; ended: boolean }) {
   const place = usePlace();
   const pulse = usePulse();
   const section = ["signals", "messages"].includes(place.section) ? "send" : place.section;
@@ -48,7 +60,9 @@ function App() {
         </nav>
         <Finder />
         <Health pulse={pulse} />
+        <Account caller={caller} />
       </header>
+      {ended && <SessionEnded />}
       <Screen key={`${place.section}/${place.key}`} place={place} pulse={pulse} />
     </>
   );
@@ -68,6 +82,10 @@ function Screen({ place: { section, key, query }, pulse }: { place: Place; pulse
       return <InstancePage instanceKey={key} version={query.version} />;
     case "incidents":
       return <IncidentsPage query={query} />;
+    case "tasks":
+      return <TasksPage query={query} />;
+    case "tasks/KEY":
+      return <TaskPage taskKey={key} />;
     case "batches":
       return <BatchesPage />;
     case "batches/KEY":

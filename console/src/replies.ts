@@ -77,6 +77,8 @@ export interface Definition {
   name: string;
   version: number;
   resourceName: string;
+  state: "ACTIVE" | "SUSPENDED";
+  indexedVariables: string[];
 }
 
 export interface OfDefinition {
@@ -94,6 +96,7 @@ export interface DefinitionCounts extends OfDefinition {
   completed: number;
   terminated: number;
   withIncident: number;
+  suspended: number;
   elements: ElementCounts[];
 }
 
@@ -113,7 +116,7 @@ export interface OfInstance extends OfDefinition {
 }
 
 export interface View extends OfInstance {
-  state: "ACTIVE" | "COMPLETED" | "TERMINATED";
+  state: "ACTIVE" | "SUSPENDED" | "COMPLETED" | "TERMINATED";
   journalVersion: number;
   startDate: Time;
   endDate?: Time;
@@ -152,6 +155,7 @@ export interface JournalEvent extends Subject {
   time: Time;
   elementId?: string;
   requestId?: string;
+  actor?: string;
   variables?: Variables;
 }
 
@@ -196,6 +200,8 @@ export type BatchType =
   | "CANCEL_PROCESS_INSTANCE"
   | "MIGRATE_PROCESS_INSTANCE"
   | "MODIFY_PROCESS_INSTANCE"
+  | "SUSPEND_PROCESS_INSTANCE"
+  | "RESUME_PROCESS_INSTANCE"
   | "DELETE_PROCESS_INSTANCE";
 
 export interface BatchPreview extends Gathered {
@@ -212,5 +218,48 @@ export interface BatchOperation extends Gathered {
   operationsTotalCount: number;
   operationsCompletedCount: number;
   operationsFailedCount: number;
+  actorId?: string;
   failures: { processInstanceKey?: Key; errorMessage: string }[];
+}
+
+export interface Variable {
+  name: string;
+  /** value is JSON text. */
+  value: string;
+  /** scopeKey is "0" for an element that has no key. */
+  scopeKey: Key;
+}
+
+export interface ElementInstance {
+  elementInstanceKey: Key;
+  elementId: string;
+}
+
+export interface UserTask extends OfDefinition {
+  userTaskKey: Key;
+  processInstanceKey: Key;
+  state: "CREATED" | "COMPLETED" | "CANCELED";
+  name: string;
+  elementId: string;
+  assignee?: string;
+  candidateUsers: string[];
+  candidateGroups: string[];
+  dueDate?: Time;
+  priority: number;
+  formId?: string;
+  externalFormReference?: string;
+  creationDate: Time;
+}
+
+export interface AuditEntry {
+  version: number;
+  time: Time;
+  actor?: string;
+  action: string;
+  subjects: string[];
+}
+
+export interface Caller {
+  /** name is null on a node that asks for no credentials. */
+  name?: string;
 }

@@ -27,9 +27,11 @@ class Programs {
 
   call = (path: string, data: object) => this.post(path, { data });
 
-  deploy = (file: string) =>
+  deploy = (file: string, edit = (text: string) => text) =>
     this.post("/v2/deployments", {
-      multipart: { resources: { name: basename(file), mimeType: "text/xml", buffer: readFileSync(file) } },
+      multipart: {
+        resources: { name: basename(file), mimeType: "text/xml", buffer: Buffer.from(edit(readFileSync(file, "utf8"))) },
+      },
     });
 
   async start(processDefinitionId: string, businessId: string, variables: object): Promise<string> {
@@ -54,7 +56,11 @@ export const test = base.extend<{ programs: Programs }>({
     const faults: string[] = [];
     page.on("pageerror", (error) => faults.push(String(error.stack)));
     page.on("console", (line) => /Content Security Policy/.test(line.text()) && faults.push(line.text()));
-    page.on("request", (request) => request.url().startsWith(baseURL!) || faults.push(`called ${request.url()}`));
+    // A sign-in takes the whole page to the provider, which is not a call.
+    page.on(
+      "request",
+      (request) => request.url().startsWith(baseURL!) || request.isNavigationRequest() || faults.push(`called ${request.url()}`),
+    );
     await use(page);
     expect(faults).toEqual([]);
   },

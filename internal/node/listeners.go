@@ -47,11 +47,11 @@ func (c *Config) listen() (l *listeners, err error) {
 }
 
 // open begins to serve e. It calls stop if a server fails.
-func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules serve.Rules, stop func(error)) {
+func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules clientRules, stop func(error)) {
 	backend := gateway.Watched(gateway.OneDeploymentAtATime(e), func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
 	rules.Identify = meter.countRejections(rules.Identify)
-	l.routes = routes(e, backend, meter)
-	l.serve(backend, e.Runtime.BatchInterval, tracer.Handler(l.routes), rules, stop)
+	l.routes = routes(e, backend, meter, rules.signIn)
+	l.serve(backend, e.Runtime.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)
 	l.endWaits = append(l.endWaits, e.EndPolls)
 }
 

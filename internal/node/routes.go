@@ -13,16 +13,23 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/security/auth"
 	"github.com/millrace-io/millrace/internal/shardhost"
 )
 
 // routes returns the REST API, which any node answers alike, and adds the routes that concern this node
-// alone.
-func routes(e *engine.Engine, backend api.Backend, meter *metrics) *rest.Mux {
+// alone. signIn may be nil.
+func routes(e *engine.Engine, backend api.Backend, meter *metrics, signIn *auth.SignIn) *rest.Mux {
 	mux := rest.New(backend)
 	rest.HandleSelf(mux, self{func() *engine.Engine { return e }})
 	mux.Handle("GET", "/metrics", api.RoleRead, meter.handler().ServeHTTP)
-	console.Mount(func(pattern string, serve http.HandlerFunc) { mux.Handle("GET", pattern, api.RoleRead, serve) })
+	consoleRole := api.RoleRead
+	if signIn != nil {
+		// The console offers the sign-in, so its files must load without one. They hold no data.
+		consoleRole = api.RoleAnyone
+		signIn.Mount(func(method, path string, serve http.HandlerFunc) { mux.Handle(method, path, api.RoleAnyone, serve) })
+	}
+	console.Mount(func(pattern string, serve http.HandlerFunc) { mux.Handle("GET", pattern, consoleRole, serve) })
 	mux.Handle("GET", "/debug/pprof/", api.RoleAdmin, pprof.Index)
 	mux.Handle("GET", "/debug/pprof/profile", api.RoleAdmin, pprof.Profile)
 	mux.Handle("GET", "/debug/pprof/trace", api.RoleAdmin, pprof.Trace)

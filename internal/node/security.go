@@ -73,8 +73,17 @@ func (c *Config) hosts() serve.Hosts {
 	return append(serve.Hosts{hostname, advertised}, c.AllowedHosts...)
 }
 
-func (c *Config) clientRules(ctx context.Context) (rules serve.Rules, err error) {
-	rules = serve.Rules{Timeout: serve.DefaultTimeout, Hosts: c.hosts(), Logger: c.Logger}
+// clientRules are what the servers enforce, and the sign-in if people can use one.
+type clientRules struct {
+	serve.Rules
+	signIn *auth.SignIn
+}
+
+func (c *Config) clientRules(ctx context.Context) (rules clientRules, err error) {
+	if c.Auth.ClientID != "" && c.Auth.Issuer == "" {
+		return rules, errors.New("--oidc-client-id needs --oidc-issuer")
+	}
+	rules.Rules = serve.Rules{Timeout: serve.DefaultTimeout, Hosts: c.hosts(), Logger: c.Logger}
 	if dir := cmp.Or(c.PublicCerts, c.Certs); dir != "" {
 		rules.TLS, err = certs.ForClients(ctx, dir, c.Logger)
 		if err != nil {
@@ -87,6 +96,10 @@ func (c *Config) clientRules(ctx context.Context) (rules serve.Rules, err error)
 			return rules, err
 		}
 		rules.Identify = guard.Identify
+		rules.signIn = guard.SignIn
+		if guard.SignIn != nil {
+			rules.Session = guard.SignIn.Authorization
+		}
 	}
 	return rules, nil
 }

@@ -31,6 +31,16 @@ export const actions: Record<BatchType, Action> = {
     effect: "will be migrated. Those whose active elements are not all mapped are left as they are.",
   },
   MODIFY_PROCESS_INSTANCE: { verb: "Move to another element", route: "modification", effect: "will be moved." },
+  SUSPEND_PROCESS_INSTANCE: {
+    verb: "Suspend instances",
+    route: "suspension",
+    effect: "will stand still until they are resumed.",
+  },
+  RESUME_PROCESS_INSTANCE: {
+    verb: "Resume instances",
+    route: "resumption",
+    effect: "will go on. Their overdue timers fire at once.",
+  },
   DELETE_PROCESS_INSTANCE: {
     verb: "Erase ended instances",
     route: "deletion",
@@ -69,7 +79,7 @@ function BatchForm({ type, filter }: { type: BatchType; filter: object }) {
     go(`batches/${batchOperationKey}`);
   }
   return (
-    <Form verb={verb} dangerous={type !== "RESOLVE_INCIDENT"} submit={begin}>
+    <Form verb={verb} dangerous={type !== "RESOLVE_INCIDENT" && type !== "RESUME_PROCESS_INSTANCE"} submit={begin}>
       {type === "MIGRATE_PROCESS_INSTANCE" && (
         <Field
           label="Target definition key"
@@ -108,8 +118,8 @@ function BatchForm({ type, filter }: { type: BatchType; filter: object }) {
   );
 }
 
-export const RetryAll = ({ filter }: { filter: object }) => (
-  <Dialog button="Retry all matching" title="Retry the incidents of all matching instances">
+export const RetryAll = ({ filter, label = "Retry all matching" }: { filter: object; label?: string }) => (
+  <Dialog button={label} title="Retry the incidents of all matching instances">
     {() => <BatchForm type="RESOLVE_INCIDENT" filter={filter} />}
   </Dialog>
 );

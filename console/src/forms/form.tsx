@@ -67,12 +67,14 @@ export class Entries {
 interface FormProps {
   verb: string;
   dangerous?: boolean;
+  /** cancel gives a form that is not in a dialog a way out. */
+  cancel?: () => void;
   submit: (entries: Entries, requestId: string) => Promise<unknown>;
   children: Children;
 }
 
 /** A Form sends one write, and shows how that failed. */
-export function Form({ verb, dangerous, submit, children }: FormProps) {
+export function Form({ verb, dangerous, cancel, submit, children }: FormProps) {
   const writer = useWriter();
   const send = (event: Event) => {
     event.preventDefault();
@@ -83,9 +85,16 @@ export function Form({ verb, dangerous, submit, children }: FormProps) {
     <form class="form" onSubmit={send}>
       {children}
       <WriteFailure error={writer.error} />
-      <button class={dangerous ? "danger" : "primary"} aria-busy={writer.busy}>
-        {verb}
-      </button>
+      <div class="row">
+        {cancel && (
+          <button type="button" onClick={cancel}>
+            Cancel
+          </button>
+        )}
+        <button class={dangerous ? "danger" : "primary"} aria-busy={writer.busy}>
+          {verb}
+        </button>
+      </div>
     </form>
   );
 }
@@ -111,5 +120,30 @@ export function Dialog(props: { button: string; title: string; primary?: boolean
         </dialog>
       )}
     </>
+  );
+}
+
+/** An Action is a button that sends one write at once. */
+export function Action({
+  label,
+  primary,
+  send,
+}: {
+  label: string;
+  primary?: boolean;
+  send: (requestId: string) => Promise<unknown>;
+}) {
+  const writer = useWriter();
+  return (
+    <div class="retry">
+      <button
+        class={primary ? "primary" : undefined}
+        onClick={() => writer.busy || writer.send(label, send)}
+        aria-busy={writer.busy}
+      >
+        {label}
+      </button>
+      <WriteFailure error={writer.error} />
+    </div>
   );
 }

@@ -1,12 +1,15 @@
 import { write } from "../api";
 import { go } from "../place";
 import type { Instance } from "../replies";
-import { Choice, Dialog, Field, Form, VariablesField, type Entries } from "./form";
+import { Action, Choice, Dialog, Field, Form, VariablesField, type Entries } from "./form";
+import { MigrateForm, ModifyForm } from "./repair";
 
-/** InstanceActions are what can be done to an active instance. */
-export function InstanceActions({ of: { processInstanceKey: key, businessId, waits } }: { of: Instance }) {
+/** InstanceActions are what can be done to an instance that has not ended. */
+export function InstanceActions({ of }: { of: Instance }) {
+  const { processInstanceKey: key, businessId, waits } = of;
+  const [verb, route] = of.state === "SUSPENDED" ? ["Resume", "resumption"] : ["Suspend", "suspension"];
   const awaited = waits.find((wait) => wait.kind === "MESSAGE")?.name;
-  const timers = [...new Set(waits.filter((wait) => wait.kind === "TIMER").map((wait) => wait.elementId))];
+  const timers = [...new Set(waits.filter((wait) => wait.kind === "TIMER" && wait.elementId).map((wait) => wait.elementId))];
   function moveTimer(entries: Entries, requestId: string) {
     const due = entries.text("due");
     return write(
@@ -18,6 +21,11 @@ export function InstanceActions({ of: { processInstanceKey: key, businessId, wai
   }
   return (
     <>
+      <Action
+        label={verb}
+        primary={of.state === "SUSPENDED"}
+        send={(id) => write("POST", `v2/process-instances/${key}/${route}`, {}, id)}
+      />
       {timers.length > 0 && (
         <Dialog button="Move timer" title="Move a timer, or fire it now">
           {(close) => (
@@ -61,6 +69,12 @@ export function InstanceActions({ of: { processInstanceKey: key, businessId, wai
             <VariablesField required />
           </Form>
         )}
+      </Dialog>
+      <Dialog button="Modify" title="Move this instance to another element">
+        {(close) => <ModifyForm of={of} close={close} />}
+      </Dialog>
+      <Dialog button="Migrate" title="Migrate this instance to another version">
+        {(close) => <MigrateForm of={of} close={close} />}
       </Dialog>
       <Dialog button="Cancel instance" title={`Cancel ${businessId ?? key}?`}>
         {(close) => (

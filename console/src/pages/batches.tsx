@@ -23,6 +23,7 @@ const columns: Column<BatchOperation>[] = [
   { name: "Operation", cell: (b) => <a href={link(`batches/${b.batchOperationKey}`)}>{actions[b.batchOperationType].verb}</a> },
   { name: "State", cell: state },
   { name: "Began", cell: (b) => <When time={b.startDate} /> },
+  { name: "By", cell: (b) => b.actorId ?? <Nothing /> },
   { name: "Changed", numeric: true, cell: (b) => count(b.operationsCompletedCount) },
   { name: "Failed", numeric: true, cell: (b) => count(b.operationsFailedCount) },
   { name: "Of", numeric: true, cell: (b) => count(b.operationsTotalCount) },
@@ -81,7 +82,7 @@ export function BatchPage({ batchKey }: { batchKey: Key }) {
     <Page
       title={batch ? actions[batch.batchOperationType].verb : "Batch operation"}
       beside={batch && state(batch)}
-      lead={batch && `key ${batchKey} · began ${moment(batch.startDate)}`}
+      lead={batch && `key ${batchKey} · began ${moment(batch.startDate)}${batch.actorId ? ` · by ${batch.actorId}` : ""}`}
       aside={orders}
     >
       <WriteFailure error={writer.error} />

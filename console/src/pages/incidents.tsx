@@ -1,14 +1,16 @@
+import { get, search } from "../api";
 import { words } from "../format";
 import { RetryAll } from "../forms/batch";
 import { Field } from "../forms/form";
 import { Retry } from "../forms/retry";
+import { seldom, useRead } from "../hooks";
 import { Filters, sharedFilter } from "../parts/filters";
-import { Page, Table, type Column } from "../parts/layout";
+import { Card, Page, Table, type Column } from "../parts/layout";
 import { Results } from "../parts/results";
 import { Empty } from "../parts/states";
-import { InstanceLink, ProcessLink, When } from "../parts/values";
-import type { Query } from "../place";
-import type { Incident } from "../replies";
+import { Count, InstanceLink, ProcessLink, When } from "../parts/values";
+import { link, type Query } from "../place";
+import type { Counts, DefinitionCounts, Incident } from "../replies";
 
 const cause = (incident: Incident) => (
   <div class="cause">
@@ -26,12 +28,60 @@ const columns: Column<Incident>[] = [
   { name: "Action", numeric: true, cell: (incident) => <Retry label="Retry" incidents={[incident]} /> },
 ];
 
+/** A Group is the incidents at one element of one definition. The shards count those without reading them. */
+type Group = DefinitionCounts & { elementId: string; incidents: number };
+
+const mostGroups = 10;
+
+const groupFilter = ({ processDefinitionKey, elementId }: Group) => ({ processDefinitionKey, elementId, state: "ACTIVE" });
+
+function Example({ of }: { of: Group }) {
+  const found = useRead(() => search<Incident>("incidents", { filter: groupFilter(of), page: { limit: 1 } }), []).value?.items[0];
+  return found ? cause(found) : null;
+}
+
+const groupColumns: Column<Group>[] = [
+  {
+    name: "Incidents",
+    numeric: true,
+    cell: (g) => (
+      <Count
+        of={g.incidents}
+        alarming
+        href={link("incidents", {
+          process: g.processDefinitionId,
+          version: String(g.processDefinitionVersion),
+          element: g.elementId,
+        })}
+      />
+    ),
+  },
+  { name: "Process", cell: (g) => <ProcessLink to={g} /> },
+  { name: "Element", cell: (g) => <code>{g.elementId}</code> },
+  { name: "Cause of the oldest", cell: (g) => <Example of={g} /> },
+  { name: "Action", numeric: true, cell: (g) => <RetryAll label="Retry all" filter={{ ...groupFilter(g), state: undefined }} /> },
+];
+
+function Groups() {
+  const counts = useRead(() => get<Counts>("api/v1/counts"), [], seldom).value?.definitions ?? [];
+  const groups = counts
+    .flatMap((definition) => definition.elements.map(({ elementId, incidents }) => ({ ...definition, elementId, incidents })))
+    .filter((group) => group.incidents > 0)
+    .sort((a, b) => b.incidents - a.incidents);
+  if (groups.length === 0) return null;
+  return (
+    <Card title="Where they are">
+      <Table rows={groups.slice(0, mostGroups)} id={(g) => `${g.processDefinitionKey}/${g.elementId}`} columns={groupColumns} />
+    </Card>
+  );
+}
+
 export function IncidentsPage({ query }: { query: Query }) {
   const filter = { ...sharedFilter(query), state: "ACTIVE", errorMessage: query.message && { $like: `*${query.message}*` } };
   const retryAll = (incidents: Incident[]) => (
     <>
       {incidents.length > 1 && <Retry label={`Retry these ${incidents.length}`} incidents={incidents} />}
-      {incidents.length > 0 && <RetryAll filter={filter} />}
+      {incidents.length > 0 && <RetryAll filter={{ ...filter, state: undefined, hasIncident: true }} />}
     </>
   );
   const none =
@@ -42,6 +92,7 @@ export function IncidentsPage({ query }: { query: Query }) {
     );
   return (
     <Page title="Incidents" lead="Fix the cause, then retry. If it fails again, a new incident is raised.">
+      {Object.keys(query).length === 0 && <Groups />}
       <Filters section="incidents" query={query}>
         <Field label="Error contains" name="message" defaultValue={query.message} />
       </Filters>

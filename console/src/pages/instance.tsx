@@ -9,10 +9,11 @@ import { nameOf, useModel, type Model } from "../model";
 import { Diagram, marksOf } from "../parts/diagram";
 import { Card, Page } from "../parts/layout";
 import { Empty, Loaded, Notice } from "../parts/states";
-import { InstanceLink, Json, Pill, ProcessLink, State, When } from "../parts/values";
-import { bookmark } from "../place";
+import { InstanceLink, Pill, ProcessLink, State, When } from "../parts/values";
+import { bookmark, link } from "../place";
 import type { Incident, Instance, Journal, JournalEvent, Key, Wait } from "../replies";
 import { Events, eventsPerPage, Stepper } from "./journal";
+import { VariableCards } from "./variables";
 
 /** present is the version that follows an instance as it goes on. */
 const present = Infinity;
@@ -25,7 +26,7 @@ export function InstancePage({ instanceKey, version }: { instanceKey: Key; versi
       title={now?.businessId ?? `Instance ${instanceKey}`}
       beside={now && <State of={now} />}
       lead={now && <Origin of={now} />}
-      aside={now && (now.state === "ACTIVE" ? <InstanceActions of={now} /> : <Erase of={now} />)}
+      aside={now && (now.endDate ? <Erase of={now} /> : <InstanceActions of={now} />)}
     >
       <Loaded reading={reading}>
         {(now) => <History key={version} now={now} asked={Number.parseInt(version ?? "") || present} />}
@@ -63,6 +64,12 @@ function History({ now, asked }: { now: Instance; asked: number }) {
   const model = useModel(shown);
   return (
     <>
+      {now.state === "SUSPENDED" && (
+        <Notice tone="warn">
+          This instance is suspended. Its jobs are not handed out and its timers do not fire. Whatever arrives is recorded, and it
+          goes on from there once it is resumed.
+        </Notice>
+      )}
       {now.hasIncident && <Incidents of={now} model={model.value} />}
       <Loaded reading={model}>
         {(model) => <Diagram key={model.xml} model={model} marks={instanceMarks(shown, events, isPast)} />}
@@ -132,24 +139,11 @@ function Incidents({ of, model }: { of: Instance; model?: Model }) {
 
 function Standing({ of, model, isPast }: { of: Instance; model?: Model; isPast: boolean }) {
   const asOf = isPast && <Pill tone="warn">As of version {of.journalVersion}</Pill>;
-  const variables = Object.entries(of.variables).sort(([a], [b]) => a.localeCompare(b));
   return (
     <>
-      <Card title="Variables" aside={asOf}>
-        {variables.length === 0 && <Empty title="No variables" />}
-        <dl>
-          {variables.map(([name, value]) => (
-            <div key={name}>
-              <dt>{name}</dt>
-              <dd>
-                <Json value={value} />
-              </dd>
-            </div>
-          ))}
-        </dl>
-      </Card>
+      <VariableCards of={of} model={model} asOf={asOf} />
       <Card title="Waits for" aside={asOf}>
-        {of.waits.length === 0 && <Empty title={of.state === "ACTIVE" ? "Nothing at this moment" : "Nothing: it has ended"} />}
+        {of.waits.length === 0 && <Empty title={of.endDate ? "Nothing: it has ended" : "Nothing at this moment"} />}
         <dl>
           {of.waits.slice(0, mostListed).map((wait) => (
             <div>
@@ -157,9 +151,9 @@ function Standing({ of, model, isPast }: { of: Instance; model?: Model; isPast: 
                 <Pill tone={wait.kind === "INCIDENT" ? "bad" : "live"}>{words(wait.kind)}</Pill>
               </dt>
               <dd>
-                <Awaited wait={wait} />
+                <Awaited wait={wait} model={model} />
                 <small>
-                  at {nameOf(model, wait.elementId)}
+                  {wait.elementId ? `at ${nameOf(model, wait.elementId)}` : "between elements"}
                   {wait.since && [", opened ", <When time={wait.since} />]}
                 </small>
               </dd>
@@ -172,7 +166,9 @@ function Standing({ of, model, isPast }: { of: Instance; model?: Model; isPast: 
   );
 }
 
-function Awaited({ wait }: { wait: Wait }) {
+function Awaited({ wait, model }: { wait: Wait; model?: Model }) {
+  if (!wait.elementId) return <>Its turn to go on</>;
+  if (wait.kind === "USER_TASK") return <a href={link(`tasks/${wait.key}`)}>{nameOf(model, wait.elementId)}</a>;
   if (wait.dueAt)
     return (
       <>

@@ -100,7 +100,7 @@ export function Events({ events, version, last, model, step }: Stepping & { even
 const sectionOfKey: Record<string, string> = { SIGNAL_RECEIVED: "signals", MESSAGE_RECEIVED: "messages" };
 
 function Particulars({
-  of: { type, key, name, correlationKey, dueAt, errorMessage, variables, requestId },
+  of: { type, key, name, correlationKey, dueAt, errorMessage, variables, requestId, actor },
 }: {
   of: JournalEvent;
 }) {
@@ -112,6 +112,7 @@ function Particulars({
       {dueAt && <span>due {moment(dueAt)}</span>}
       {errorMessage && <span>{errorMessage}</span>}
       {variables && Object.keys(variables).length > 0 && <Json value={variables} />}
+      {actor && <strong>by {actor}</strong>}
       {requestId && <span>request {requestId}</span>}
     </div>
   );

@@ -1,18 +1,19 @@
 import { definitions, get } from "../api";
 import { words } from "../format";
+import { IndexVariable, Suspension } from "../forms/process";
 import { Start } from "../forms/start";
-import { often, useRead } from "../hooks";
+import { often, seldom, useRead } from "../hooks";
 import { useModel, type Model } from "../model";
 import { Diagram, marksOf } from "../parts/diagram";
 import { Card, Page, Table, Tile } from "../parts/layout";
-import { atLeast, Loaded, MissingShards } from "../parts/states";
+import { atLeast, Loaded, MissingShards, Notice } from "../parts/states";
 import { Count } from "../parts/values";
 import { go, link, type Query } from "../place";
 import type { Counts, Definition, ElementCounts, Key } from "../replies";
 import { standings } from "./processes";
 
 export function ProcessPage({ definitionKey }: { definitionKey: Key }) {
-  const definition = useRead(() => get<Definition>(`v2/process-definitions/${definitionKey}`), []);
+  const definition = useRead(() => get<Definition>(`v2/process-definitions/${definitionKey}`), [], seldom);
   if (definition.value) return <Process definition={definition.value} />;
   return (
     <Page title="Process">
@@ -34,19 +35,27 @@ function Process({ definition }: { definition: Definition }) {
         <>
           <code>{definition.processDefinitionId}</code> from {definition.resourceName}. Choose a count or an element to see its
           instances.
+          {definition.indexedVariables.length > 0 && ` Indexed variables: ${definition.indexedVariables.join(", ")}.`}
         </>
       }
-      aside={<Start of={definition} />}
+      aside={
+        <>
+          <IndexVariable of={definition} />
+          <Suspension of={definition} />
+          <Start of={definition} />
+        </>
+      }
     >
+      {definition.state === "SUSPENDED" && <Notice tone="warn">This version is suspended, so it cannot be started.</Notice>}
       <MissingShards of={counts.value} />
       <Loaded reading={counts}>
         {() => (
-          <div class="tiles">
-            {standings.map(({ label, member, state }) => (
+          <div class="tiles five">
+            {standings.map(({ label, count, state }) => (
               <Tile
                 label={label}
-                value={atLeast(own?.[member] ?? 0, counts.value)}
-                tone={state === "INCIDENT" && own?.[member] ? "bad" : ""}
+                value={atLeast(own ? count(own) : 0, counts.value)}
+                tone={state === "INCIDENT" && own?.withIncident ? "bad" : ""}
                 href={link("instances", { ...scope, state })}
               />
             ))}

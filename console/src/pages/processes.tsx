@@ -1,20 +1,41 @@
 import { get, latestDefinitions } from "../api";
-import { sum } from "../format";
+import { sum, words } from "../format";
 import { Deploy } from "../forms/deploy";
 import { often, seldom, useRead } from "../hooks";
-import { Page, Table, type Column } from "../parts/layout";
+import { Card, Page, Table, type Column } from "../parts/layout";
 import { Empty, Loaded, MissingShards } from "../parts/states";
-import { Count, Nothing } from "../parts/values";
+import { Count, Nothing, Pill, When } from "../parts/values";
 import { link } from "../place";
-import type { Counts, Definition } from "../replies";
+import type { AuditEntry, Counts, Definition, DefinitionCounts } from "../replies";
 
 /** standings are the counts of a process, each with the state that a search for them asks for. */
-export const standings = [
-  { label: "Active", member: "active", state: "ACTIVE" },
-  { label: "With an incident", member: "withIncident", state: "INCIDENT" },
-  { label: "Completed", member: "completed", state: "COMPLETED" },
-  { label: "Terminated", member: "terminated", state: "TERMINATED" },
-] as const;
+export const standings: { label: string; count: (of: DefinitionCounts) => number; state: string }[] = [
+  { label: "Active", count: (of) => of.active - of.suspended, state: "ACTIVE" },
+  { label: "With an incident", count: (of) => of.withIncident, state: "INCIDENT" },
+  { label: "Suspended", count: (of) => of.suspended, state: "SUSPENDED" },
+  { label: "Completed", count: (of) => of.completed, state: "COMPLETED" },
+  { label: "Terminated", count: (of) => of.terminated, state: "TERMINATED" },
+];
+
+const changeColumns: Column<AuditEntry>[] = [
+  { name: "When", cell: (entry) => <When time={entry.time} /> },
+  { name: "Who", cell: (entry) => entry.actor ?? <Nothing /> },
+  { name: "Action", cell: (entry) => words(entry.action) },
+  { name: "What", cell: (entry) => <div class="cause">{entry.subjects.join(", ")}</div> },
+];
+
+const mostChanges = 10;
+
+function RecentChanges() {
+  const entries = useRead(() => get<{ entries: AuditEntry[] }>("api/v1/audit-log"), [], seldom).value?.entries ?? [];
+  const shown = entries.filter((entry) => entry.action !== "BACKUP").slice(0, mostChanges);
+  if (shown.length === 0) return null;
+  return (
+    <Card title="Recent changes">
+      <Table rows={shown} id={(entry) => entry.version} columns={changeColumns} />
+    </Card>
+  );
+}
 
 export function ProcessesPage() {
   const deployed = useRead(latestDefinitions, [], seldom);
@@ -22,14 +43,21 @@ export function ProcessesPage() {
   const byProcess = counts.value && !counts.error && Map.groupBy(counts.value.definitions, (d) => d.processDefinitionId);
   const columns: Column<Definition>[] = [
     { name: "Process", cell: (d) => <a href={link(`processes/${d.processDefinitionKey}`)}>{d.processDefinitionId}</a> },
-    { name: "Latest version", cell: (d) => `v${d.version}` },
+    {
+      name: "Latest version",
+      cell: (d) => (
+        <>
+          v{d.version} {d.state === "SUSPENDED" && <Pill tone="warn">Suspended</Pill>}
+        </>
+      ),
+    },
     { name: "File", cell: (d) => <span class="muted">{d.resourceName}</span> },
-    ...standings.map(({ label, member, state }) => ({
+    ...standings.map(({ label, count, state }) => ({
       name: label,
       numeric: true,
       cell({ processDefinitionId: process }: Definition) {
         if (!byProcess) return <Nothing />;
-        const total = sum(byProcess.get(process) ?? [], (version) => version[member]);
+        const total = sum(byProcess.get(process) ?? [], count);
         return <Count of={total} href={link("instances", { process, state })} alarming={state === "INCIDENT"} />;
       },
     })),
@@ -54,6 +82,7 @@ export function ProcessesPage() {
           }
         </Loaded>
       </div>
+      <RecentChanges />
     </Page>
   );
 }

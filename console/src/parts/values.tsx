@@ -7,6 +7,7 @@ import type { Tone } from "./layout";
 export const Pill = ({ tone, children }: { tone: Tone; children: Children }) => <span class={`pill ${tone}`}>{children}</span>;
 
 export function State({ of }: { of: View }) {
+  if (of.state === "SUSPENDED") return <Pill tone="warn">{of.hasIncident ? "Suspended, with an incident" : "Suspended"}</Pill>;
   if (of.hasIncident) return <Pill tone="bad">Incident</Pill>;
   return <Pill tone={({ ACTIVE: "live", COMPLETED: "good", TERMINATED: "" } as const)[of.state]}>{words(of.state)}</Pill>;
 }

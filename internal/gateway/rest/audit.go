@@ -25,3 +25,12 @@ func auditLogOf(resp *api.Response) AuditLog {
 		return AuditEntry{e.Version, timeOf(e.Time), NullableText(e.Actor), e.Action, append([]string{}, e.Subjects...)}
 	})}
 }
+
+// An Identity says who sent a request.
+type Identity struct {
+	Name NullableText `json:"name" doc:"What the caller's changes are recorded under. Null if the node asks for no credentials."`
+}
+
+func readIdentity(c *call, _ *noBody) *Identity {
+	return &Identity{NullableText(api.Actor(c.r.Context()))}
+}

@@ -57,8 +57,12 @@ func refuse(w http.ResponseWriter, r *http.Request, p *Problem) {
 	switch p.Status {
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", "1")
-	case http.StatusUnauthorized: // Basic is for browsers, which then ask for the token themselves.
-		w.Header()["Www-Authenticate"] = []string{`Bearer realm="millrace"`, `Basic realm="Millrace: give a token as the password"`}
+	case http.StatusUnauthorized:
+		w.Header().Set("Www-Authenticate", `Bearer realm="millrace"`)
+		if w.Header().Get(api.SignInHeader) == "" {
+			// Basic is for browsers, which then ask for the token themselves.
+			w.Header().Add("Www-Authenticate", `Basic realm="Millrace: give a token as the password"`)
+		}
 	}
 	send(w, p.Status, problemType, p)
 }

@@ -29,6 +29,8 @@ type Rules struct {
 	TLS *tls.Config
 	// Identify authenticates an Authorization header. If it is nil, anybody may do anything.
 	Identify func(ctx context.Context, authorization string) api.Caller
+	// Session returns the Authorization header that a browser's cookies stand for. It is nil if people cannot sign in.
+	Session func(*http.Request) string
 	// Hosts applies to HTTP alone, since a browser cannot make a gRPC call.
 	Hosts Hosts
 	// Memory bounds what requests and replies occupy. If it is nil, nothing does.
@@ -75,7 +77,12 @@ func (r Rules) guard(handler http.Handler) http.HandlerFunc {
 		}
 		ctx, end := context.WithCancelCause(req.Context())
 		defer end(nil)
-		ctx = r.authenticate(ctx, req.Header.Get("Authorization"), end)
+		authorization := req.Header.Get("Authorization")
+		if authorization == "" && r.Session != nil {
+			w.Header().Set(api.SignInHeader, "sign-in")
+			authorization = r.Session(req)
+		}
+		ctx = r.authenticate(ctx, authorization, end)
 		conn := ctx.Value(connKey{}).(net.Conn)
 		account := r.Memory.Open(func() { go conn.Close() })
 		defer account.Close()

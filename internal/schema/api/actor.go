@@ -21,3 +21,7 @@ func Actor(ctx context.Context) string {
 	}
 	return ""
 }
+
+// SignInHeader is on the answers to calls without an Authorization header, if people can sign in to the node.
+// It has the path at which they do so.
+const SignInHeader = "Millrace-Sign-In"

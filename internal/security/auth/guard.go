@@ -23,6 +23,10 @@ type Config struct {
 	// Issuer is the URL of an OIDC provider. Its tokens must be for Audience, and
 	// list their roles under RolesClaim, which may be a path with dots.
 	Issuer, Audience, RolesClaim string
+	// ClientID, if set, lets people sign in to the console at ConsoleURL through that provider. A public
+	// client has no ClientSecret.
+	ClientID, ClientSecret, ConsoleURL string
+	Scopes                             []string
 }
 
 // Guarded reports whether callers need a credential.
@@ -32,6 +36,8 @@ func (c Config) Guarded() bool { return c.Tokens != "" || c.Issuer != "" }
 type Guard struct {
 	tokens   func() map[digest]grant
 	provider *provider
+	// SignIn is nil without a ClientID.
+	SignIn *SignIn
 }
 
 // A grant is what a genuine token allows.
@@ -56,6 +62,9 @@ func NewGuard(ctx context.Context, c Config, logger *slog.Logger) (g *Guard, err
 	}
 	if c.Issuer != "" {
 		g.provider, err = newProvider(c, logger)
+	}
+	if err == nil && g.provider != nil && c.ClientID != "" {
+		g.SignIn, err = newSignIn(g.provider)
 	}
 	return g, err
 }

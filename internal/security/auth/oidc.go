@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -40,11 +41,17 @@ type provider struct {
 	// silent says whether the last request to the issuer failed.
 	silent atomic.Bool
 
-	discovery singleflight.Group
-	verifier  atomic.Pointer[oidc.IDTokenVerifier]
+	discovery  singleflight.Group
+	discovered atomic.Pointer[discovered]
 
 	mu       sync.Mutex
 	verified map[digest]grant
+}
+
+// discovered is what an issuer publishes about itself.
+type discovered struct {
+	verifier *oidc.IDTokenVerifier
+	endpoint oauth2.Endpoint
 }
 
 func newProvider(c Config, logger *slog.Logger) (*provider, error) {
@@ -94,11 +101,11 @@ func (p *provider) verify(ctx context.Context, token string) (grant, error) {
 }
 
 func (p *provider) check(ctx context.Context, token string) (grant, error) {
-	verifier, err := p.discover()
+	found, err := p.discover()
 	if err != nil {
 		return grant{}, errProviderSilent
 	}
-	genuine, err := verifier.Verify(ctx, token)
+	genuine, err := found.verifier.Verify(ctx, token)
 	var claims map[string]any
 	if err == nil {
 		err = genuine.Claims(&claims)
@@ -125,9 +132,9 @@ func nameIn(claims map[string]any) string {
 }
 
 // discover asks the issuer where its keys are, until it has once answered.
-func (p *provider) discover() (*oidc.IDTokenVerifier, error) {
-	if verifier := p.verifier.Load(); verifier != nil {
-		return verifier, nil
+func (p *provider) discover() (*discovered, error) {
+	if known := p.discovered.Load(); known != nil {
+		return known, nil
 	}
 	_, err, _ := p.discovery.Do("", func() (any, error) {
 		found, err := oidc.NewProvider(oidc.ClientContext(context.Background(), p.web), p.Issuer)
@@ -135,10 +142,10 @@ func (p *provider) discover() (*oidc.IDTokenVerifier, error) {
 			p.logger.Error("cannot reach the OIDC provider; check --oidc-issuer", "error", err)
 			return nil, err
 		}
-		p.verifier.Store(found.Verifier(&oidc.Config{ClientID: p.Audience}))
+		p.discovered.Store(&discovered{found.Verifier(&oidc.Config{ClientID: p.Audience}), found.Endpoint()})
 		return nil, nil
 	})
-	return p.verifier.Load(), err
+	return p.discovered.Load(), err
 }
 
 // claimAt prefers a claim of that very name, since some are URLs with dots in them.

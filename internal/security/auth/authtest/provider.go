@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,7 +27,7 @@ const (
 	TokenPath = "/token"
 )
 
-// A Provider publishes a key, and gives tokens by OAuth's client credentials flow.
+// A Provider publishes a key, and gives tokens by OAuth's client credentials flow and its authorization code flow.
 type Provider struct {
 	URL string
 	// Down makes it fail every request.
@@ -35,6 +36,8 @@ type Provider struct {
 	Granted atomic.Int64
 
 	key *rsa.PrivateKey
+	// logins has a login for each code and each refresh token that has not been used.
+	logins sync.Map
 }
 
 // Start runs a provider until the test ends. The tokens that clients fetch last for life.
@@ -47,6 +50,10 @@ func Start(t *testing.T, life time.Duration) *Provider {
 		switch {
 		case p.Down.Load():
 			w.WriteHeader(http.StatusBadGateway)
+		case r.URL.Path == authorizationPath:
+			p.authorize(w, r)
+		case r.URL.Path == TokenPath && r.FormValue("grant_type") != "client_credentials":
+			p.redeem(w, r, life)
 		case r.URL.Path == TokenPath:
 			p.grant(w, r, life)
 		default:

@@ -1,0 +1,109 @@
+import { searchUpTo } from "../api";
+import { useAssignee } from "../assignee";
+import { count, plural } from "../format";
+import { Choice, Field } from "../forms/form";
+import { onRefresh, refresh, useRead } from "../hooks";
+import { Filters, sharedFilter } from "../parts/filters";
+import { Card, Page, Table, type Column } from "../parts/layout";
+import { Empty, Loaded, MissingShards, Notice } from "../parts/states";
+import { Nothing, ProcessLink, When } from "../parts/values";
+import { link, type Query } from "../place";
+import type { UserTask } from "../replies";
+
+/** mostTasks bounds what is read and sorted. The shards give tasks in the order in which their instances started. */
+const mostTasks = 1000;
+
+const dueAt = (task: UserTask) => (task.dueDate ? Date.parse(task.dueDate) : Number.MAX_SAFE_INTEGER);
+
+const byUrgency = (a: UserTask, b: UserTask) => b.priority - a.priority || dueAt(a) - dueAt(b);
+
+export const Due = ({ task }: { task: UserTask }) =>
+  task.dueDate ? (
+    <span class={task.state === "CREATED" && dueAt(task) < Date.now() ? "alarm" : undefined}>
+      <When time={task.dueDate} />
+    </span>
+  ) : (
+    <Nothing />
+  );
+
+export const candidates = (task: UserTask) => [...task.candidateUsers, ...task.candidateGroups].join(", ") || <Nothing />;
+
+const columns: Column<UserTask>[] = [
+  { name: "Task", cell: (task) => <a href={link(`tasks/${task.userTaskKey}`)}>{task.name || task.elementId}</a> },
+  { name: "Priority", numeric: true, cell: (task) => task.priority },
+  { name: "Due", cell: (task) => <Due task={task} /> },
+  { name: "Assignee", cell: (task) => task.assignee ?? <Nothing /> },
+  { name: "Candidates", cell: candidates },
+  { name: "Process", cell: (task) => <ProcessLink to={task} /> },
+  { name: "Created", cell: (task) => <When time={task.creationDate} /> },
+];
+
+function assigneeFilter(assigned?: string, me?: string) {
+  if (assigned === "nobody") return { $exists: false };
+  return assigned === "me" ? me : undefined;
+}
+
+export function TasksPage({ query }: { query: Query }) {
+  const me = useAssignee().name;
+  const filter = {
+    ...sharedFilter(query),
+    state: "CREATED",
+    assignee: assigneeFilter(query.assigned, me),
+    candidateGroup: query.group,
+    priority: query.priority && { $gte: Number(query.priority) },
+  };
+  const reading = useRead(
+    () => searchUpTo<UserTask>("v2/user-tasks/search", filter, mostTasks),
+    [JSON.stringify(filter)],
+    onRefresh,
+  );
+  const aside = (
+    <>
+      {reading.value && <span class="muted">{plural(reading.value.items.length, "task")}</span>}
+      <button onClick={refresh}>Refresh</button>
+    </>
+  );
+  return (
+    <Page title="Tasks" lead="The highest priority comes first, and then the earliest due date.">
+      <Filters section="tasks" query={query}>
+        <Choice
+          key={me}
+          label="Assigned to"
+          name="assigned"
+          chosen={query.assigned}
+          options={[["", "Anybody or nobody"], ["nobody", "Nobody"], ...(me ? [["me", `Me (${me})`]] : [])]}
+        />
+        <Field label="Candidate group" name="group" defaultValue={query.group} placeholder="Any" />
+        <Field
+          label="Priority at least"
+          name="priority"
+          defaultValue={query.priority}
+          type="number"
+          min={0}
+          max={100}
+          placeholder="0"
+        />
+      </Filters>
+      <Card title="Open tasks" aside={aside}>
+        <Loaded reading={reading}>
+          {(found) => (
+            <>
+              <MissingShards of={found} />
+              {found.more && (
+                <Notice tone="warn">
+                  These are only the {count(found.items.length)} tasks of the oldest instances, and others may be more urgent.
+                  Narrow the filter, for example by priority.
+                </Notice>
+              )}
+              {found.items.length > 0 ? (
+                <Table rows={found.items.toSorted(byUrgency)} id={(task) => task.userTaskKey} columns={columns} />
+              ) : (
+                <Empty title="No open tasks">A task shows up here when an instance reaches a user task.</Empty>
+              )}
+            </>
+          )}
+        </Loaded>
+      </Card>
+    </Page>
+  );
+}

@@ -1,0 +1,85 @@
+import { expect } from "@playwright/test";
+import { button, card, heading, rows, shape, submit, test, tile } from "./cluster";
+
+const claim = (weight: unknown, priority = 50, due = "2999-01-01T00:00:00Z") => ({ parcel: { weight }, priority, due });
+
+test("an incident that an input mapping feeds is mended in the element's own scope", async ({ page, programs }) => {
+  await programs.deploy("test/review.form");
+  await programs.deploy("test/claim.bpmn");
+  await programs.start("claim", "C-1", claim(-3));
+  await page.goto("/#/incidents");
+  await expect(rows(page, "Where they are")).toContainText(/1\s*claim v1\s*estimate.*weight is -3/);
+  await rows(page, "Results").getByRole("link", { name: "C-1" }).click();
+
+  const local = card(page, "Local to Estimate the damage");
+  await expect(local).toContainText("weight-3");
+  await local.getByRole("button", { name: "Edit weight" }).click();
+  await page.getByLabel("Value of weight").fill("three");
+  await button(page, "Save").click();
+  await expect(local).toContainText("not JSON");
+  await page.getByLabel("Value of weight").fill("3");
+  await button(page, "Save").click();
+  await expect(local).toContainText("weight3");
+  await button(page, "Retry").click();
+  await expect(shape(page, "review")).toHaveClass(/busy/);
+  await expect(card(page, "Variables")).toContainText("amount30");
+});
+
+test("the most urgent task is claimed, filled in and completed", async ({ page, programs }) => {
+  await programs.start("claim", "C-2", claim(5, 80, "2998-01-01T00:00:00Z"));
+  const urgent = await programs.start("claim", "C-3", claim(7, 80, "2020-01-01T00:00:00Z"));
+  await page.goto("/#/tasks");
+  await expect(rows(page, "Open tasks")).toHaveText([/80.*ago/, /80.*in /, /50/]);
+  await rows(page, "Open tasks").first().getByRole("link", { name: "Review the claim" }).click();
+  await expect(heading(page)).toContainText("C-3");
+  await submit(page, "Claim", { "Your name": "ada" }, "Claim it");
+  await expect(card(page, "Details")).toContainText("ada");
+
+  await expect(card(page, "Form")).toContainText("A parcel of 7 kg");
+  await expect(page.getByLabel("Amount")).toHaveValue("70");
+  await button(page, "Complete").click();
+  await expect(card(page, "Form")).toContainText("Field is required");
+  await page.getByLabel("Reason").fill("It was dropped");
+  await page.getByLabel("Approved").check();
+  await button(page, "Complete").click();
+  await expect(rows(page, "Open tasks")).toHaveCount(2);
+  const { variables } = await (await page.request.get(`/api/v1/instances/${urgent}`)).json();
+  expect(variables).toMatchObject({ amount: 70, reason: "It was dropped", approved: true });
+});
+
+test("an instance is suspended, migrated, moved on and resumed", async ({ page, programs }) => {
+  await programs.deploy("test/claim.bpmn", (xml) =>
+    xml.replace(/(id|Ref)="review"(?= name| targetRef| \/>\n +<seq)/g, '$1="assess"'),
+  );
+  await page.goto("/#/instances?businessId=C-2");
+  await rows(page, "Results").getByRole("link", { name: "C-2" }).click();
+  await button(page, "Suspend").click();
+  await expect(heading(page)).toContainText("Suspended");
+
+  await button(page, "Migrate").click();
+  await page.getByRole("dialog").getByLabel("Review the claim").selectOption("assess");
+  await button(page, "Migrate it").click();
+  await expect(shape(page, "assess")).toHaveClass(/busy/);
+
+  await button(page, "Modify").click();
+  await page.getByLabel("Activate").selectOption("pay");
+  await button(page, "Modify it").click();
+  await expect(shape(page, "pay")).toHaveClass(/busy/);
+  await button(page, "Resume").click();
+  await programs.work("pay", 2, "completion");
+  await expect(heading(page)).toContainText("Completed");
+});
+
+test("a process is suspended with its instances, and gets an index", async ({ page }) => {
+  await page.goto("/#/processes/1");
+  await submit(page, "Index a variable", { Variable: "priority" }, "Apply");
+  await expect(heading(page)).toContainText("Indexed variables: priority");
+  await submit(page, "Suspend process", {}, "Suspend");
+  await expect(tile(page, "Changed")).toHaveText("1");
+  await page.goto("/#/processes/1");
+  await expect(tile(page, "Suspended")).toHaveText("1");
+  await submit(page, "Start instance", {}, "Start");
+  await expect(page.getByRole("alert")).toContainText("is suspended");
+  await page.goto("/#/processes");
+  await expect(rows(page, "Recent changes").first()).toContainText(/Suspend\s*process claim version 1/);
+});

@@ -1,0 +1,228 @@
+package auth
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"golang.org/x/oauth2"
+	"golang.org/x/time/rate"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// A SignIn gets a token for a person in a browser, by OAuth's authorization code flow with PKCE.
+//
+// Nodes keep no sessions. The token itself is kept in a cookie that scripts cannot read, and is judged like
+// any other. So any node can serve any step, and a restart signs nobody out.
+type SignIn struct {
+	provider *provider
+	console  *url.URL
+	web      *http.Client
+	// pace limits the requests to the issuer, which anybody can cause.
+	pace *rate.Limiter
+}
+
+// The cookies. That of an attempt has its state, its PKCE verifier and the screen to return to.
+const (
+	tokenCookie   = "millrace-token"
+	refreshCookie = "millrace-refresh"
+	attemptCookie = "millrace-attempt"
+)
+
+const (
+	// maxCookieValue leaves room for the name within the 4,096 bytes that browsers keep.
+	maxCookieValue = 4000
+	// attemptSeconds is how long a person may take at the provider.
+	attemptSeconds = 15 * 60
+	// signInsPerSecond bounds the codes and refresh tokens that one node redeems.
+	signInsPerSecond = 20
+)
+
+func newSignIn(p *provider) (*SignIn, error) {
+	console, err := url.Parse(strings.TrimSuffix(p.ConsoleURL, "/") + "/")
+	if err != nil || console.Scheme != "https" && !(console.Scheme == "http" && IsLoopback(console.Hostname())) {
+		return nil, fmt.Errorf("--console-url is %q: --oidc-client-id needs the https:// URL at which browsers open the console", p.ConsoleURL)
+	}
+	return &SignIn{provider: p, console: console, web: &http.Client{Timeout: providerTimeout}, pace: rate.NewLimiter(signInsPerSecond, signInsPerSecond)}, nil
+}
+
+// Mount calls handle for each of the routes, which need no credential.
+func (s *SignIn) Mount(handle func(method, path string, serve http.HandlerFunc)) {
+	handle("GET", "/sign-in", s.begin)
+	handle("GET", "/sign-in/callback", s.finish)
+	handle("POST", "/sign-in/renewal", s.renew)
+	handle("DELETE", "/sign-in", s.signOut)
+}
+
+// Authorization returns the Authorization header that a request's cookie stands for, or "".
+func (s *SignIn) Authorization(r *http.Request) string {
+	if token := cookieValue(r, tokenCookie); token != "" {
+		return "Bearer " + token
+	}
+	return ""
+}
+
+func cookieValue(r *http.Request, name string) string {
+	if cookie, err := r.Cookie(name); err == nil {
+		return cookie.Value
+	}
+	return ""
+}
+
+// setCookie deletes the cookie if the value is empty. Only the token is sent beyond the routes of the sign-in.
+func (s *SignIn) setCookie(w http.ResponseWriter, name, value string) {
+	cookie := &http.Cookie{Name: name, Value: value, Path: s.console.Path, HttpOnly: true, Secure: s.console.Scheme == "https", SameSite: http.SameSiteLaxMode}
+	if name != tokenCookie {
+		cookie.Path += "sign-in"
+	}
+	if name == attemptCookie {
+		cookie.MaxAge = attemptSeconds
+	}
+	if value == "" {
+		cookie.MaxAge = -1
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	http.SetCookie(w, cookie)
+}
+
+func (s *SignIn) client() (*oauth2.Config, error) {
+	found, err := s.provider.discover()
+	if err != nil {
+		return nil, errProviderSilent
+	}
+	return &oauth2.Config{
+		ClientID: s.provider.ClientID, ClientSecret: s.provider.ClientSecret, Scopes: s.provider.Scopes,
+		Endpoint: found.endpoint, RedirectURL: s.console.JoinPath("sign-in/callback").String(),
+	}, nil
+}
+
+// begin sends the browser to the provider.
+func (s *SignIn) begin(w http.ResponseWriter, r *http.Request) {
+	query := r.URL.Query()
+	if r.Host != s.console.Host && !query.Has("moved") {
+		// The cookie of the attempt must be set on the host that the provider sends the browser back to.
+		query.Set("moved", "true")
+		http.Redirect(w, r, s.console.JoinPath("sign-in").String()+"?"+query.Encode(), http.StatusSeeOther)
+		return
+	}
+	client, err := s.client()
+	if err != nil {
+		failSignIn(w, err)
+		return
+	}
+	state := rand.Text()
+	verifier := oauth2.GenerateVerifier()
+	attempt := url.Values{"state": {state}, "verifier": {verifier}}
+	if screen := query.Get("to"); strings.HasPrefix(screen, "#") && len(screen) <= maxCookieValue/4 {
+		attempt.Set("to", screen)
+	}
+	s.setCookie(w, attemptCookie, attempt.Encode())
+	// Some providers put an audience in the access token only if they are asked to.
+	audience := oauth2.SetAuthURLParam("audience", s.provider.Audience)
+	http.Redirect(w, r, client.AuthCodeURL(state, oauth2.S256ChallengeOption(verifier), audience), http.StatusSeeOther)
+}
+
+// finish trades the code that the provider has sent the browser back with for a token.
+func (s *SignIn) finish(w http.ResponseWriter, r *http.Request) {
+	query := r.URL.Query()
+	attempt, _ := url.ParseQuery(cookieValue(r, attemptCookie))
+	s.setCookie(w, attemptCookie, "")
+	var err error
+	switch state := attempt.Get("state"); {
+	case state == "" || subtle.ConstantTimeCompare([]byte(state), []byte(query.Get("state"))) != 1:
+		err = errors.New("this sign-in was not begun in this browser, or took too long")
+	case query.Has("error"):
+		err = fmt.Errorf("the provider answered %.100q: %.500q", query.Get("error"), query.Get("error_description"))
+	default:
+		err = s.redeem(w, r, func(ctx context.Context, client *oauth2.Config) (*oauth2.Token, error) {
+			return client.Exchange(ctx, query.Get("code"), oauth2.VerifierOption(attempt.Get("verifier")))
+		})
+	}
+	if err != nil {
+		failSignIn(w, err)
+		return
+	}
+	// Only a fragment is added, so nobody can use this to send a browser elsewhere.
+	http.Redirect(w, r, s.console.String()+"#"+strings.TrimPrefix(attempt.Get("to"), "#"), http.StatusSeeOther)
+}
+
+// renew trades the refresh token for a new token.
+func (s *SignIn) renew(w http.ResponseWriter, r *http.Request) {
+	refreshToken, _ := url.QueryUnescape(cookieValue(r, refreshCookie))
+	if refreshToken == "" {
+		failSignIn(w, errors.New("there is no session to renew"))
+		return
+	}
+	err := s.redeem(w, r, func(ctx context.Context, client *oauth2.Config) (*oauth2.Token, error) {
+		return client.TokenSource(ctx, &oauth2.Token{RefreshToken: refreshToken}).Token()
+	})
+	if err != nil {
+		failSignIn(w, err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// redeem asks the provider for tokens, and sets their cookies if one of them gives a role here.
+func (s *SignIn) redeem(w http.ResponseWriter, r *http.Request, ask func(context.Context, *oauth2.Config) (*oauth2.Token, error)) error {
+	if !s.pace.Allow() {
+		return errors.New("too many people are signing in at once")
+	}
+	client, err := s.client()
+	if err != nil {
+		return err
+	}
+	tokens, err := ask(context.WithValue(r.Context(), oauth2.HTTPClient, s.web), client)
+	if err != nil {
+		return fmt.Errorf("the provider gave no token: %w", err)
+	}
+	token, err := s.choose(r.Context(), tokens)
+	if err != nil {
+		return err
+	}
+	s.setCookie(w, tokenCookie, token)
+	if refreshToken := url.QueryEscape(tokens.RefreshToken); len(refreshToken) <= maxCookieValue {
+		s.setCookie(w, refreshCookie, refreshToken)
+	}
+	return nil
+}
+
+// choose returns the access token if it gives a role, or else the ID token. Some providers' access tokens
+// are not JWTs, and their ID tokens will do if the audience is the client's id.
+func (s *SignIn) choose(ctx context.Context, tokens *oauth2.Token) (string, error) {
+	idToken, _ := tokens.Extra("id_token").(string)
+	var reasons error
+	for _, token := range []string{tokens.AccessToken, idToken} {
+		switch granted, err := s.provider.verify(ctx, token); {
+		case token == "":
+		case err != nil:
+			reasons = errors.Join(reasons, err)
+		case granted.role < api.RoleRead:
+			reasons = errors.Join(reasons, fmt.Errorf("%q has no role here: ask for millrace:read, millrace:write or millrace:admin", granted.name))
+		case len(token) > maxCookieValue:
+			reasons = errors.Join(reasons, fmt.Errorf("the token has %d bytes, and a cookie holds %d: have the provider leave out some claims", len(token), maxCookieValue))
+		default:
+			return token, nil
+		}
+	}
+	return "", fmt.Errorf("no token can be used: %w", reasons)
+}
+
+// signOut makes the browser forget its tokens. The person's session at the provider goes on.
+func (s *SignIn) signOut(w http.ResponseWriter, _ *http.Request) {
+	s.setCookie(w, tokenCookie, "")
+	s.setCookie(w, refreshCookie, "")
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// failSignIn answers in plain text, because a person reads it. The status is not 401, which would make the
+// browser ask for a password.
+func failSignIn(w http.ResponseWriter, err error) {
+	http.Error(w, "You are not signed in: "+err.Error()+"\nGo back to the console to try again.", http.StatusBadRequest)
+}
