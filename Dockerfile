@@ -1,4 +1,5 @@
-FROM golang:1.26.12 AS build
+ARG GO_IMAGE=docker.io/library/golang:1.26.12
+FROM ${GO_IMAGE} AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
@@ -7,7 +8,7 @@ ARG VERSION
 RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/millrace-io/millrace/internal/platform/version.release=${VERSION}" \
     -o /out/millrace ./cmd/millrace && mkdir /out/data
 
-# The binary is static and has its own time zones. The authorities are for OIDC and traces.
+# The binary is static and has its own time zones. The authorities are for OIDC, S3 and traces.
 FROM scratch
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /out/millrace /usr/local/bin/millrace

@@ -18,8 +18,8 @@ PLATFORMS   ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 
-.PHONY: build release demo test test-unit test-race test-cluster test-e2e test-disk test-clients test-openapi test-postgres test-console
-.PHONY: console lint lint-console generate soak test-feel test-alerts fuzz bench
+.PHONY: build release demo test test-unit test-race test-cluster test-e2e test-disk test-clients test-openapi test-postgres test-s3 test-console
+.PHONY: console lint lint-console generate soak test-feel test-alerts test-helm test-systemd test-image fuzz bench
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/millrace ./cmd/millrace
@@ -56,14 +56,14 @@ test-cluster:
 
 # With Go alone, `go test ./e2e` runs those that need no tools.
 test-e2e: tools
-	$(TEST_NODES) -tags clients,postgres,console ./e2e
+	$(TEST_NODES) -tags clients,postgres,console,s3 ./e2e
 
 # The mounts are made in a namespace that ends with the test, however that ends.
 test-disk:
 	@if unshare -rm mount -t tmpfs tmpfs /tmp 2>/dev/null; then set -x; unshare -rm $(TEST_NODES) -tags mount -run FullDisk ./e2e; \
 	else echo "This machine does not let a test mount a small disk. Full disks have been tested by injected errors only."; fi
 
-# Four parts of test-e2e, each with only the tools that it needs.
+# Five parts of test-e2e, each with only the tools that it needs.
 test-clients: $(CLIENTS)
 	$(TEST_NODES) -tags clients -run StockClients ./e2e
 
@@ -72,6 +72,9 @@ test-openapi: $(SCHEMATHESIS)
 
 test-postgres: postgres
 	$(TEST_NODES) -tags postgres -run Postgres ./e2e
+
+test-s3: .clients/versitygw
+	$(TEST_NODES) -tags s3 -run S3 ./e2e
 
 test-console: lint-console chromium
 	$(TEST_NODES) -tags console -run Console ./e2e
@@ -85,8 +88,8 @@ lint-console: console/node_modules
 
 lint:
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l client cmd e2e examples internal millracetest) && [ -z "$$unformatted" ] || { echo "Run gofmt -w on:" $$unformatted; exit 1; }
-	go vet -tags mount,clients,postgres,console,oracle ./...
-	$(STATICCHECK) -tags mount,clients,postgres,console,oracle ./...
+	go vet -tags mount,clients,postgres,console,s3,oracle ./...
+	$(STATICCHECK) -tags mount,clients,postgres,console,s3,oracle ./...
 
 generate:
 	$(BUF) generate
@@ -99,7 +102,7 @@ soak: build
 	go test ./internal/testing/sim -timeout 0 -seeds 5000 -nodes 1000
 	go test ./internal/testing/sim -timeout 0 -run Backup -backup-seeds 2000
 	$(MAKE) test-openapi OPENAPI_FLAGS="-timeout 0 -schemathesis-seconds 900"
-	$(MAKE) test-feel test-alerts fuzz
+	$(MAKE) test-feel test-alerts test-helm test-systemd test-image fuzz
 
 # Compares FEEL with Camunda's library, which Maven fetches. Needs Java 17.
 test-feel:
@@ -109,6 +112,18 @@ test-alerts:
 	@command -v promtool >/dev/null || $(call apt-install,prometheus)
 	promtool check config --syntax-only deploy/prometheus/prometheus.yml
 	promtool test rules deploy/prometheus/alerts_test.yml
+
+test-helm: .clients/helm
+	e2e/install/helm.sh
+
+# These two need root.
+test-systemd: build
+	@command -v systemd-nspawn >/dev/null && command -v mmdebstrap >/dev/null || $(call apt-install,systemd-container mmdebstrap)
+	e2e/install/systemd.sh
+
+test-image: build
+	@command -v podman >/dev/null || $(call apt-install,podman runc)
+	e2e/install/image.sh
 
 fuzz:
 	@grep -r --include '*_test.go' -o '^func Fuzz[A-Za-z0-9]*' . | sed 's|/[^/]*:func | |' | while read -r package target; do \

@@ -7,7 +7,7 @@ WORKERS      := examples/workers
 MODEL_TESTS  := examples/testing
 
 .PHONY: tools chromium postgres
-tools: $(CLIENTS) $(SCHEMATHESIS) console/node_modules chromium postgres
+tools: $(CLIENTS) $(SCHEMATHESIS) console/node_modules chromium postgres .clients/versitygw
 
 # Two of these at once would fail on apt's own locks, so they take turns.
 apt-install = DEBIAN_FRONTEND=noninteractive flock Makefile sh -xc 'apt-get update -q && apt-get install -qy --no-install-recommends $(1)'
@@ -24,6 +24,13 @@ console/node_modules: console/package-lock.json
 
 .clients/zbctl:
 	GOBIN=$(CURDIR)/.clients go install github.com/camunda/zeebe/clients/go/v8/cmd/zbctl@v8.3.0
+
+# An S3 server.
+.clients/versitygw:
+	GOBIN=$(CURDIR)/.clients go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
+
+.clients/helm:
+	GOBIN=$(CURDIR)/.clients go install helm.sh/helm/v4/cmd/helm@v4.3.2
 
 .clients/python/built: $(WORKERS)/python/requirements.txt
 	python3 -m venv $(@D)

@@ -1,15 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/node"
 	"github.com/millrace-io/millrace/internal/storage/backup"
 )
 
@@ -26,7 +27,7 @@ To restore, start new nodes with empty data folders and --restore FOLDER.`,
 		Args: cobra.NoArgs,
 	}, takeBackup)
 	cmd.AddCommand(&cobra.Command{
-		Use:   "verify FOLDER",
+		Use:   "verify (FOLDER | s3://BUCKET/FOLDER)",
 		Short: "Check that a backup is whole and undamaged",
 		Args:  cobra.ExactArgs(1),
 		RunE:  verifyBackup,
@@ -57,7 +58,11 @@ func takeBackup(ctx context.Context, r *remote, _ []string) error {
 }
 
 func verifyBackup(cmd *cobra.Command, args []string) error {
-	b, err := backup.Open(vfs.Default, args[0])
+	place, err := node.BackupPlace(cmp.Or(args[0], "."))
+	if err != nil {
+		return err
+	}
+	b, err := backup.Open(place)
 	if err == nil {
 		err = b.Verify()
 	}

@@ -10,12 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// No test can run these files, so this one at least keeps them in step with the flags.
+// Only `make soak` runs these files, so this test keeps them in step with the flags meanwhile.
 func TestDeploymentFilesSetFlagsThatExist(t *testing.T) {
 	node, _, err := root.Find([]string{"node"})
 	require.NoError(t, err)
 	settings := regexp.MustCompile(`(?m)--([a-z-]+)=|^MILLRACE_([A-Z_]+)=`)
-	for _, path := range []string{"Dockerfile", "deploy/kubernetes/millrace.yaml", "deploy/systemd/millrace.service", "deploy/systemd/millrace.env"} {
+	for _, path := range []string{"Dockerfile", "deploy/helm/millrace/templates/statefulset.yaml", "deploy/systemd/millrace.service", "deploy/systemd/millrace.env"} {
 		text, err := os.ReadFile("../../" + path)
 		require.NoError(t, err)
 		// A Dockerfile's own flags come before the command.

@@ -16,7 +16,7 @@ export const shipment = "../examples/models/shipment.bpmn";
 export const order = { port: "Oslo", hold: "PT48H", returnWindow: "P7D" };
 
 /** Programs do what a company's own would, beside the person at the console. */
-class Programs {
+export class Programs {
   constructor(private readonly request: APIRequestContext) {}
 
   private async post(path: string, options: object) {
@@ -36,6 +36,11 @@ class Programs {
 
   async start(processDefinitionId: string, businessId: string, variables: object): Promise<string> {
     return (await this.call("/v2/process-instances", { processDefinitionId, businessId, variables })).processInstanceKey;
+  }
+
+  /** take leases the next job of a type. */
+  async take(type: string): Promise<{ jobKey: string; variables: Record<string, number> }> {
+    return (await this.call("/v2/jobs/activation", { type, timeout: 60_000, maxJobsToActivate: 1 })).jobs[0];
   }
 
   /** work gives so many jobs of a type the same outcome. */

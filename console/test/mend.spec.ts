@@ -1,12 +1,21 @@
 import { expect } from "@playwright/test";
-import { button, card, heading, rows, shape, submit, test, tile } from "./cluster";
+import { button, card, heading, rows, shape, submit, test, tile, type Programs } from "./cluster";
 
 const claim = (weight: unknown, priority = 50, due = "2999-01-01T00:00:00Z") => ({ parcel: { weight }, priority, due });
+
+/** estimate works on the next claim as its worker would. */
+async function estimate(programs: Programs) {
+  const { jobKey, variables } = await programs.take("estimate");
+  const weight = variables.weight!;
+  if (weight > 0) await programs.call(`/v2/jobs/${jobKey}/completion`, { variables: { amount: 10 * weight } });
+  else await programs.call(`/v2/jobs/${jobKey}/failure`, { retries: 0, errorMessage: `the weight is ${weight}` });
+}
 
 test("an incident that an input mapping feeds is mended in the element's own scope", async ({ page, programs }) => {
   await programs.deploy("test/review.form");
   await programs.deploy("test/claim.bpmn");
   await programs.start("claim", "C-1", claim(-3));
+  await estimate(programs);
   await page.goto("/#/incidents");
   await expect(rows(page, "Where they are")).toContainText(/1\s*claim v1\s*estimate.*weight is -3/);
   await rows(page, "Results").getByRole("link", { name: "C-1" }).click();
@@ -21,6 +30,7 @@ test("an incident that an input mapping feeds is mended in the element's own sco
   await button(page, "Save").click();
   await expect(local).toContainText("weight3");
   await button(page, "Retry").click();
+  await estimate(programs);
   await expect(shape(page, "review")).toHaveClass(/busy/);
   await expect(card(page, "Variables")).toContainText("amount30");
 });
@@ -28,6 +38,8 @@ test("an incident that an input mapping feeds is mended in the element's own sco
 test("the most urgent task is claimed, filled in and completed", async ({ page, programs }) => {
   await programs.start("claim", "C-2", claim(5, 80, "2998-01-01T00:00:00Z"));
   const urgent = await programs.start("claim", "C-3", claim(7, 80, "2020-01-01T00:00:00Z"));
+  await estimate(programs);
+  await estimate(programs);
   await page.goto("/#/tasks");
   await expect(rows(page, "Open tasks")).toHaveText([/80.*ago/, /80.*in /, /50/]);
   await rows(page, "Open tasks").first().getByRole("link", { name: "Review the claim" }).click();
@@ -37,10 +49,12 @@ test("the most urgent task is claimed, filled in and completed", async ({ page, 
 
   await expect(card(page, "Form")).toContainText("A parcel of 7 kg");
   await expect(page.getByLabel("Amount")).toHaveValue("70");
+  await page.getByLabel("Approved").check();
   await button(page, "Complete").click();
   await expect(card(page, "Form")).toContainText("Field is required");
   await page.getByLabel("Reason").fill("It was dropped");
-  await page.getByLabel("Approved").check();
+  await page.getByLabel("Reason").blur();
+  await expect(card(page, "Form")).not.toContainText("Field is required");
   await button(page, "Complete").click();
   await expect(rows(page, "Open tasks")).toHaveCount(2);
   const { variables } = await (await page.request.get(`/api/v1/instances/${urgent}`)).json();

@@ -187,3 +187,20 @@ tests:
         exp_alerts:
           - exp_labels: {job: millrace, job_type: slow, severity: warning}
             exp_annotations: {summary: A job of type slow has been waiting for over 15 minutes.}
+
+  - name: scheduled backups that have stopped warn
+    interval: 1m
+    input_series:
+      - {series: 'millrace_backup_timestamp_seconds{job="stopped", instance="a"}', values: "600x240"}
+      - {series: 'millrace_backup_interval_seconds{job="stopped", instance="a"}', values: "3600x240"}
+      - {series: 'millrace_backup_timestamp_seconds{job="sound", instance="a"}', values: "0+60x240"}
+      - {series: 'millrace_backup_interval_seconds{job="sound", instance="a"}', values: "3600x240"}
+      - {series: 'millrace_backup_timestamp_seconds{job="unscheduled", instance="a"}', values: "0x240"}
+      - {series: 'millrace_backup_interval_seconds{job="unscheduled", instance="a"}', values: "0x240"}
+    alert_rule_test:
+      - {eval_time: 3h, alertname: MillraceBackupOld}
+      - eval_time: 3h15m
+        alertname: MillraceBackupOld
+        exp_alerts:
+          - exp_labels: {job: stopped, severity: warning}
+            exp_annotations: {summary: The scheduled backups of stopped are failing or falling behind.}

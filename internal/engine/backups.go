@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -23,9 +21,8 @@ import (
 // replica/backup.go.
 type backups struct {
 	*core
-	fs vfs.FS
-	// dir is empty if the node has no folder for backups.
-	dir string
+	// place is nil if the node has none for backups.
+	place backup.Place
 	// archive runs a function on the loop that writes backups.
 	archive func(func())
 }
@@ -33,13 +30,13 @@ type backups struct {
 const noBackupDir = "it has no --backup-dir: give one to every node"
 
 func (b *backups) backupFolder(id uint64) backup.Folder {
-	return backup.In(b.fs, b.dir, b.catalog.Map().Cluster, id)
+	return backup.In(b.place, b.catalog.Map().Cluster, id)
 }
 
 // createPart returns what a replica calls to write some slots. That is safe on any loop.
 func (b *backups) createPart(slots keys.Range) func(id uint64) (*backup.Writer, error) {
 	return func(id uint64) (*backup.Writer, error) {
-		if b.dir == "" {
+		if b.place == nil {
 			return nil, errors.New(noBackupDir)
 		}
 		return b.backupFolder(id).CreatePart(slots, b.self)
@@ -48,7 +45,7 @@ func (b *backups) createPart(slots keys.Range) func(id uint64) (*backup.Writer, 
 
 func (f *frontend) beginBackup(cmd *record.Command, deadline time.Duration, done func(*api.Response)) {
 	b := f.backups
-	if b.dir == "" {
+	if b.place == nil {
 		done(api.Failure(api.Code_INVALID_STATE, "node %d cannot begin a backup, since %s", b.self, noBackupDir))
 		return
 	}
@@ -72,6 +69,23 @@ func (b *backups) saveCatalog(m *catalog.Map, id uint64) *api.Response {
 		return api.Failure(api.Code_UNKNOWN, "backup %d has begun, but lacks its catalog: mend node %d's --backup-dir, and repeat this with the same request id: %v", id, b.self, err)
 	}
 	return &api.Response{Key: id, Result: &api.Response_Backup{Backup: &api.Backup{Id: id, Name: folder.Name, Shards: uint32(len(m.Shards))}}}
+}
+
+// ConfirmBackup has the catalog note that a backup is whole. The caller must have seen that all its shards are done.
+// The node that began the backup may have failed to save its catalog, so this saves it again first.
+func (e *Engine) ConfirmBackup(id uint64, done func(*api.Response)) {
+	f := e.frontend
+	if f.backups.place == nil {
+		done(api.Failure(api.Code_INVALID_STATE, "node %d cannot confirm a backup, since %s", f.self, noBackupDir))
+		return
+	}
+	f.backups.archive(func() {
+		if saved := f.backups.saveCatalog(f.catalog.Map(), id); saved.Code != api.Code_OK {
+			done(saved)
+			return
+		}
+		f.calls.send(router.Catalog, wire.Call_WRITE, marshal(&record.CatalogCommand{WholeBackup: id}), f.runtime.Now()+router.Timeout, done)
+	})
 }
 
 // A backupStatus asks each shard whether it has written its part of a backup.

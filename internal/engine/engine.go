@@ -35,6 +35,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shardhost"
+	"github.com/millrace-io/millrace/internal/storage/backup"
 	"github.com/millrace-io/millrace/internal/storage/folder"
 	"github.com/millrace-io/millrace/internal/storage/store"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
@@ -62,9 +63,8 @@ type Config struct {
 	MarkFS     vfs.FS
 	MarkDir    string
 	TrustDisks bool
-	// Backups go to BackupDir. Restore, if set, is the one that the cluster begins from.
-	BackupFS           vfs.FS
-	BackupDir, Restore string
+	// Backups is where backups go, and Restore is the one that the cluster begins from. Either may be nil.
+	Backups, Restore backup.Place
 
 	// Version names the build, for the cluster's status.
 	Version string
@@ -361,7 +361,7 @@ func (e *Engine) join(m *catalog.Map) error {
 // makeParts connects the parts that the package's comment lists.
 func (e *Engine) makeParts() {
 	calls := newCaller(&e.core)
-	backups := &backups{core: &e.core, fs: e.BackupFS, dir: e.BackupDir, archive: e.host.Archive}
+	backups := &backups{core: &e.core, place: e.Backups, archive: e.host.Archive}
 	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures, dispatcher: e.dispatcher, version: e.Version}
 	e.frontend = &frontend{
 		logger: e.Logger,

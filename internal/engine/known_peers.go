@@ -61,7 +61,7 @@ func (f *knownPeersFile) update(members []*record.Member, self uint64) error {
 // formerPeers returns the known peers of a lone founder whose data is gone. It returns none to any
 // other node, or to one that is told to begin from a backup.
 func (e *Engine) formerPeers() []string {
-	if e.Expect > 1 || len(e.Join) > 1 || e.Restore != "" || e.catalog.Map().Version() > 0 {
+	if e.Expect > 1 || len(e.Join) > 1 || e.Restore != nil || e.catalog.Map().Version() > 0 {
 		return nil
 	}
 	peers := e.knownPeers.read()

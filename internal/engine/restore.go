@@ -17,10 +17,10 @@ type origin struct {
 
 // openOrigin returns nil without Config.Restore.
 func (e *Engine) openOrigin() (*origin, error) {
-	if e.Restore == "" {
+	if e.Restore == nil {
 		return nil, nil
 	}
-	b, err := backup.Open(e.BackupFS, e.Restore)
+	b, err := backup.Open(e.Restore)
 	if err != nil {
 		return nil, fmt.Errorf("--restore: %w", err)
 	}

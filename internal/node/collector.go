@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,12 +22,13 @@ import (
 
 // A collector asks the engine, the network and the disk how they are at each scrape.
 type collector struct {
-	engine   *engine.Engine
-	network  *tcp.Network
-	data     string
-	budget   memory.Bytes
-	clients  *memory.Pool
-	security Security
+	engine      *engine.Engine
+	network     *tcp.Network
+	data        string
+	budget      memory.Bytes
+	clients     *memory.Pool
+	security    Security
+	backupEvery time.Duration
 }
 
 // Describe implements prometheus.Collector. Describing nothing leaves it unchecked.
@@ -40,6 +42,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.with("version", version.Current()).gauge("build_info", "Always 1. The label is the node's version.", 1)
 	s.gauge("groups", "Raft groups that the cluster should have, by this node's catalog: the shards and the catalog itself.", c.groups())
 	s.gauge("certificate_expiry_timestamp_seconds", "When the first of this node's certificates expires. It is infinite without TLS.", c.certificateExpiry())
+	m := c.engine.Catalog()
+	s.gauge("backup_timestamp_seconds", "When the latest whole backup began, or 0 if there is none.", float64(m.BackupTime(m.LastWholeBackup))/1000)
+	s.gauge("backup_interval_seconds", "This node's --backup-every, or 0 if it has no schedule.", c.backupEvery.Seconds())
 	s.gauge("log_bytes", "Size of the Raft log on disk.", float64(h.LogBytes))
 	s.counter("log_syncs_total", "Writes to the Raft log, each with its fsync.", float64(h.Syncs))
 	s.counter("log_sync_seconds_total", "Time spent writing and syncing the Raft log.", h.SyncTime.Seconds())

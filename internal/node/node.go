@@ -39,6 +39,8 @@ type Config struct {
 	ReplaceAfter, FenceAfter       time.Duration
 	TrustDisks                     bool
 	BackupDir, Restore             string
+	// BackupEvery is zero without a schedule of backups.
+	BackupEvery time.Duration
 	// MaxClusterVersion keeps the cluster from switching to a later cluster version.
 	MaxClusterVersion uint32
 	// Memory is the node's memory budget. Zero stands for the default.
@@ -64,6 +66,14 @@ func Run(ctx context.Context, c Config) error {
 func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	if err := c.check(); err != nil {
 		return err
+	}
+	backups, err := BackupPlace(c.BackupDir)
+	if err != nil {
+		return fmt.Errorf("--backup-dir: %w", err)
+	}
+	restore, err := BackupPlace(c.Restore)
+	if err != nil {
+		return fmt.Errorf("--restore: %w", err)
 	}
 	shares := divide(cmp.Or(c.Memory, memory.Default(1)))
 	tuneRuntime(shares.heap)
@@ -109,6 +119,8 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 		followClockFile(ctx, c.TestClockFile, system)
 	}
 	config := c.engine(system, network, self, shares.engine, stop)
+	config.Backups = backups
+	config.Restore = restore
 	config.ExpectMemory = newHeapWarmer(ctx, system.YieldToLoops).expect
 	e, err := engine.Start(config)
 	if err != nil {
@@ -116,8 +128,11 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 		return err
 	}
 	inbox.open(e)
+	if backups != nil {
+		go (&backupKeeper{engine: e, every: c.BackupEvery, logger: c.Logger}).run(ctx)
+	}
 
-	clients.open(e, newMetrics(collector{e, network, c.Data, shares.budget, rules.Memory, c.Security}, &e.Failures), tracer, rules, stop)
+	clients.open(e, newMetrics(collector{e, network, c.Data, shares.budget, rules.Memory, c.Security, c.BackupEvery}, &e.Failures), tracer, rules, stop)
 	opened(clients)
 
 	<-ctx.Done()
@@ -160,6 +175,8 @@ func (c *Config) check() error {
 		return errors.New("--expect above 1 needs --join: give every node the same few peer addresses")
 	case c.Memory != 0 && c.Memory < memory.Least:
 		return fmt.Errorf("--memory must be at least %s", memory.Least)
+	case c.BackupEvery < 0 || c.BackupEvery > 0 && c.BackupDir == "":
+		return errors.New("--backup-every must be positive, and needs --backup-dir")
 	case c.DedupWindow < time.Second || c.Retention < 0:
 		return errors.New("--dedup-window must be at least 1s, and --retention cannot be negative")
 	}
@@ -170,7 +187,6 @@ func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.
 	config := engine.Config{
 		Runtime: system, Network: network, Logger: c.Logger, Fatal: func(err error) { stop(fatalError{err}) },
 		Pacer: loop.NewPacer(system), FS: vfs.Default, Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
-		BackupFS: vfs.Default, BackupDir: c.BackupDir, Restore: c.Restore,
 		Version: version.Current(), Self: self, Join: c.Join, Expect: c.Expect,
 		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, FenceAfter: c.FenceAfter, Sizes: sizes,
 	}

@@ -58,7 +58,7 @@ func startRun(ctx context.Context, c Config, at time.Time) (*run, error) {
 	files := vfs.NewMem()
 	config := engine.Config{
 		Runtime: runtime{r.system, &r.clock}, Network: noNetwork{}, Logger: c.Logger, Fatal: r.end,
-		FS: files, Dir: "data", MarkFS: files, MarkDir: "marks", BackupFS: files, Expect: 1, Isolated: true,
+		FS: files, Dir: "data", MarkFS: files, MarkDir: "marks", Expect: 1, Isolated: true,
 		// A node with one core has one shard, so a single probe sees all that is pending.
 		Self: &record.Member{
 			PeerAddress: "sandbox", Machine: "sandbox", HttpAddress: c.HTTPAddress, GrpcAddress: c.GRPCAddress,

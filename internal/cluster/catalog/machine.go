@@ -95,6 +95,8 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 			response = m.drain(cmd.Drain)
 		case cmd.Arrange != nil:
 			response = m.arrange(cmd.Arrange)
+		case cmd.WholeBackup != 0:
+			response = m.confirmBackup(cmd.WholeBackup)
 		case cmd.Outcome != nil:
 			response = m.endMove(cmd.Outcome)
 		default:
@@ -175,6 +177,14 @@ func (m *StateMachine) carryOut(cmd *record.CatalogCommand, change *record.Chang
 		return m.index(cmd.Index, change)
 	}
 	return m.addVersions(cmd.Deploy, change), nil
+}
+
+// confirmBackup notes that a backup is whole, unless that is known of it or of a later one.
+func (m *StateMachine) confirmBackup(id uint64) *api.Response {
+	if id > m.current.LastWholeBackup && id <= m.current.LastBackup {
+		m.commit(&record.Change{WholeBackup: id})
+	}
+	return &api.Response{Key: m.current.Version()}
 }
 
 // delete marks a definition or a file as deleted.

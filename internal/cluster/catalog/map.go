@@ -33,9 +33,10 @@ type Map struct {
 	Cluster uint64
 	Salt    keys.Salt
 	// ClusterVersion is the latest that all nodes know. LastBackup is the id of the latest backup
-	// that was begun.
-	ClusterVersion uint32
-	LastBackup     uint64
+	// that was begun, and LastWholeBackup that of the latest that is known to be whole.
+	ClusterVersion  uint32
+	LastBackup      uint64
+	LastWholeBackup uint64
 	// Members are in order of id, from 1, and Shards in order of slot.
 	Members []*record.Member
 	Shards  []*record.Placement
@@ -106,6 +107,7 @@ func (m *Map) apply(c *record.Change, version uint64) {
 	}
 	m.applyMoves(c)
 	m.ClusterVersion = max(m.ClusterVersion, c.ClusterVersion)
+	m.LastWholeBackup = max(m.LastWholeBackup, c.WholeBackup)
 	for _, member := range c.Members {
 		if m.Member(member.Id) != nil {
 			m.Members[member.Id-1] = member
@@ -130,6 +132,14 @@ func (m *Map) apply(c *record.Change, version uint64) {
 			m.versions[id] = append(slices.Clip(m.versions[id]), d)
 		}
 	}
+}
+
+// BackupTime returns when a backup began, in milliseconds since the Unix epoch. It returns zero for the id zero.
+func (m *Map) BackupTime(id uint64) int64 {
+	if id == 0 {
+		return 0
+	}
+	return m.Changes[id-1].LoggedAt
 }
 
 // Member returns the node with an id, or nil.

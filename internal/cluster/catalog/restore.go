@@ -36,6 +36,7 @@ func (m *Map) ResourceChanges() (changes []*record.Change) {
 		c.Finished = nil
 		c.Abandoned = nil
 		c.Backup = false
+		c.WholeBackup = 0
 		c.ClusterVersion = 0
 		changes = append(changes, c)
 	}

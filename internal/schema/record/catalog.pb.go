@@ -49,6 +49,8 @@ type Change struct {
 	Actor    string `protobuf:"bytes,173,opt,name=actor,proto3" json:"actor,omitempty"`
 	// A backup begins, whose id is this change's version.
 	Backup bool `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
+	// The id of a backup that has been written whole.
+	WholeBackup uint64 `protobuf:"varint,174,opt,name=whole_backup,json=wholeBackup,proto3" json:"whole_backup,omitempty"`
 	// Every node knows this cluster version, so the groups may switch to it.
 	ClusterVersion uint32 `protobuf:"varint,81,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set only in the first change.
@@ -190,6 +192,13 @@ func (x *Change) GetBackup() bool {
 		return x.Backup
 	}
 	return false
+}
+
+func (x *Change) GetWholeBackup() uint64 {
+	if x != nil {
+		return x.WholeBackup
+	}
+	return 0
 }
 
 func (x *Change) GetClusterVersion() uint32 {
@@ -769,8 +778,10 @@ type CatalogCommand struct {
 	Suspend     *api.SuspendProcess    `protobuf:"bytes,170,opt,name=suspend,proto3" json:"suspend,omitempty"`
 	Index       *api.IndexVariable     `protobuf:"bytes,171,opt,name=index,proto3" json:"index,omitempty"`
 	Actor       string                 `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
-	Arrange     *Arrangement           `protobuf:"bytes,70,opt,name=arrange,proto3" json:"arrange,omitempty"`
-	Outcome     *MoveOutcome           `protobuf:"bytes,71,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// The id of a backup that has been written whole.
+	WholeBackup uint64       `protobuf:"varint,173,opt,name=whole_backup,json=wholeBackup,proto3" json:"whole_backup,omitempty"`
+	Arrange     *Arrangement `protobuf:"bytes,70,opt,name=arrange,proto3" json:"arrange,omitempty"`
+	Outcome     *MoveOutcome `protobuf:"bytes,71,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The id of a node that has been silent for the whole grace period.
 	Gone          uint64     `protobuf:"varint,72,opt,name=gone,proto3" json:"gone,omitempty"`
 	Drain         *api.Drain `protobuf:"bytes,73,opt,name=drain,proto3" json:"drain,omitempty"`
@@ -869,6 +880,13 @@ func (x *CatalogCommand) GetActor() string {
 		return x.Actor
 	}
 	return ""
+}
+
+func (x *CatalogCommand) GetWholeBackup() uint64 {
+	if x != nil {
+		return x.WholeBackup
+	}
+	return 0
 }
 
 func (x *CatalogCommand) GetArrange() *Arrangement {
@@ -1062,7 +1080,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xa1\x05\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xc5\x05\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1078,7 +1096,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x05index\x18\xac\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x12\x1b\n" +
 	"\tlogged_at\x18Z \x01(\x03R\bloggedAt\x12\x15\n" +
 	"\x05actor\x18\xad\x01 \x01(\tR\x05actor\x12\x16\n" +
-	"\x06backup\x18P \x01(\bR\x06backup\x12'\n" +
+	"\x06backup\x18P \x01(\bR\x06backup\x12\"\n" +
+	"\fwhole_backup\x18\xae\x01 \x01(\x04R\vwholeBackup\x12'\n" +
 	"\x0fcluster_version\x18Q \x01(\rR\x0eclusterVersion\x12;\n" +
 	"\brestored\x18R \x01(\v2\x1f.millrace.record.v1.RestorationR\brestored\"s\n" +
 	"\vRestoration\x12\x16\n" +
@@ -1133,7 +1152,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x18listens_at_message_start\x18# \x01(\bR\x15listensAtMessageStart\x12,\n" +
 	"\x12listens_after_call\x18$ \x01(\bR\x10listensAfterCall\x12'\n" +
 	"\x0fmessage_catches\x18% \x03(\tR\x0emessageCatches\x12,\n" +
-	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\"\x9b\x04\n" +
+	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\"\xbf\x04\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1144,7 +1163,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x06backup\x18P \x01(\bR\x06backup\x126\n" +
 	"\asuspend\x18\xaa\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessR\asuspend\x121\n" +
 	"\x05index\x18\xab\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x12\x15\n" +
-	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\x129\n" +
+	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\x12\"\n" +
+	"\fwhole_backup\x18\xad\x01 \x01(\x04R\vwholeBackup\x129\n" +
 	"\aarrange\x18F \x01(\v2\x1f.millrace.record.v1.ArrangementR\aarrange\x129\n" +
 	"\aoutcome\x18G \x01(\v2\x1f.millrace.record.v1.MoveOutcomeR\aoutcome\x12\x12\n" +
 	"\x04gone\x18H \x01(\x04R\x04gone\x12(\n" +

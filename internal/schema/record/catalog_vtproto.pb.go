@@ -50,6 +50,13 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WholeBackup != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WholeBackup))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Actor) > 0 {
 		i -= len(m.Actor)
 		copy(dAtA[i:], m.Actor)
@@ -841,6 +848,13 @@ func (m *CatalogCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WholeBackup != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WholeBackup))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.Actor) > 0 {
 		i -= len(m.Actor)
 		copy(dAtA[i:], m.Actor)
@@ -1208,6 +1222,9 @@ func (m *Change) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WholeBackup != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WholeBackup))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1484,6 +1501,9 @@ func (m *CatalogCommand) SizeVT() (n int) {
 	l = len(m.Actor)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WholeBackup != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WholeBackup))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2235,6 +2255,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Actor = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 174:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeBackup", wireType)
+			}
+			m.WholeBackup = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WholeBackup |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4042,6 +4081,25 @@ func (m *CatalogCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Actor = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 173:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeBackup", wireType)
+			}
+			m.WholeBackup = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WholeBackup |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,7 +26,8 @@ type Config struct {
 	// ClientID, if set, lets people sign in to the console at ConsoleURL through that provider. A public
 	// client has no ClientSecret.
 	ClientID, ClientSecret, ConsoleURL string
-	Scopes                             []string
+	// Scopes has spaces between them.
+	Scopes string
 }
 
 // Guarded reports whether callers need a credential.

@@ -97,7 +97,7 @@ func (s *SignIn) client() (*oauth2.Config, error) {
 		return nil, errProviderSilent
 	}
 	return &oauth2.Config{
-		ClientID: s.provider.ClientID, ClientSecret: s.provider.ClientSecret, Scopes: s.provider.Scopes,
+		ClientID: s.provider.ClientID, ClientSecret: s.provider.ClientSecret, Scopes: strings.Fields(s.provider.Scopes),
 		Endpoint: found.endpoint, RedirectURL: s.console.JoinPath("sign-in/callback").String(),
 	}, nil
 }

@@ -1,4 +1,4 @@
-// Package backup defines the layout of a backup on disk: a folder with one file for the catalog,
+// Package backup defines the layout of a backup: a folder with one file for the catalog,
 // and one file, called a part, for each shard. There is no list of the parts, because some node
 // would have to write it last. A backup is complete if its parts cover every slot.
 //
@@ -12,8 +12,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -25,16 +23,15 @@ const (
 
 // A Folder is where one backup is.
 type Folder struct {
-	FS  vfs.FS
-	Dir string
-	// Name is the backup's, whatever Dir is called.
+	Place Place
+	// Name is the backup's, whatever the place is called.
 	Name string
 }
 
 // In returns where a cluster puts one of its backups under root.
-func In(fs vfs.FS, root string, cluster, id uint64) Folder {
+func In(root Place, cluster, id uint64) Folder {
 	name := fmt.Sprintf("%016x-%06d", cluster, id)
-	return Folder{fs, fs.PathJoin(root, name), name}
+	return Folder{root.Sub(name), name}
 }
 
 func partName(slots keys.Range) string { return fmt.Sprintf(partLayout, slots.First, slots.Last) }
@@ -42,7 +39,7 @@ func partName(slots keys.Range) string { return fmt.Sprintf(partLayout, slots.Fi
 // WriteCatalog saves the catalog's history up to a version, one change at a time. node is the id of the
 // node that writes it.
 func (f Folder) WriteCatalog(last uint64, changeAt func(version uint64) (*record.Change, error), node uint64) error {
-	w, err := create(f.FS, f.Dir, catalogName, f.Name, node)
+	w, err := create(f.Place, catalogName, f.Name, node)
 	if err != nil {
 		return err
 	}
@@ -62,12 +59,12 @@ func (f Folder) WriteCatalog(last uint64, changeAt func(version uint64) (*record
 
 // CreatePart begins the file of a shard, whose records are the chunks of a store's export.
 func (f Folder) CreatePart(slots keys.Range, node uint64) (*Writer, error) {
-	return create(f.FS, f.Dir, partName(slots), f.Name+" "+partName(slots), node)
+	return create(f.Place, partName(slots), f.Name+" "+partName(slots), node)
 }
 
 // OpenPart refuses a file that was made for other slots or another backup.
 func (f Folder) OpenPart(slots keys.Range) (*Reader, error) {
-	r, label, err := open(f.FS, f.FS.PathJoin(f.Dir, partName(slots)))
+	r, label, err := open(f.Place, partName(slots))
 	if want := f.Name + " " + partName(slots); err == nil && label != want {
 		r.Close()
 		return nil, fmt.Errorf("%s holds %q, not %q: do not mix backups", r.path, label, want)
@@ -83,13 +80,13 @@ type Backup struct {
 	Parts []keys.Range
 }
 
-// Open reads the catalog in dir, and makes sure that no part is missing.
-func Open(fs vfs.FS, dir string) (*Backup, error) {
-	r, name, err := open(fs, fs.PathJoin(dir, catalogName))
+// Open reads the catalog in a place, and makes sure that no part is missing.
+func Open(place Place) (*Backup, error) {
+	r, name, err := open(place, catalogName)
 	if err != nil {
-		return nil, fmt.Errorf("%s is no whole backup: %w", dir, err)
+		return nil, fmt.Errorf("%s is no whole backup: %w", place, err)
 	}
-	b := &Backup{Folder: Folder{fs, dir, name}}
+	b := &Backup{Folder: Folder{place, name}}
 	if err := r.each(func(data []byte) error {
 		b.Changes = append(b.Changes, new(record.Change))
 		return b.Changes[len(b.Changes)-1].UnmarshalVT(data)
@@ -100,7 +97,7 @@ func Open(fs vfs.FS, dir string) (*Backup, error) {
 }
 
 func (b *Backup) findParts() error {
-	names, err := b.FS.List(b.Dir)
+	names, err := b.Place.List()
 	if err != nil {
 		return err
 	}
@@ -114,7 +111,7 @@ func (b *Backup) findParts() error {
 		}
 	}
 	if next != keys.Slots {
-		return fmt.Errorf("%s has no part that begins with slot %d: the backup failed, or that file is still in another node's --backup-dir", b.Dir, next)
+		return fmt.Errorf("%s has no part that begins with slot %d: the backup failed, or that file is still in another node's --backup-dir", b.Place, next)
 	}
 	return nil
 }

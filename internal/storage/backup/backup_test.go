@@ -16,7 +16,7 @@ import (
 var halves = []keys.Range{{Last: 99}, {First: 100, Last: keys.Slots - 1}}
 
 func write(t *testing.T, id uint64) Folder {
-	f := In(vfs.Default, t.TempDir(), 7, id)
+	f := In(OnDisk(vfs.Default, t.TempDir()), 7, id)
 	changes := []*record.Change{{Cluster: 7}, {}}
 	require.NoError(t, f.WriteCatalog(2, func(version uint64) (*record.Change, error) { return changes[version-1], nil }, 1))
 	for _, slots := range halves {
@@ -29,7 +29,7 @@ func write(t *testing.T, id uint64) Folder {
 }
 
 func verify(f Folder) error {
-	b, err := Open(f.FS, f.Dir)
+	b, err := Open(f.Place)
 	if err != nil {
 		return err
 	}
@@ -39,14 +39,14 @@ func verify(f Folder) error {
 func TestABackupIsWholeOnlyWithEveryPart(t *testing.T) {
 	f := write(t, 1)
 	other := write(t, 2)
-	b, err := Open(f.FS, f.Dir)
+	b, err := Open(f.Place)
 	require.NoError(t, err)
 	require.NoError(t, b.Verify())
 	require.Equal(t, halves, b.Parts)
 	require.Len(t, b.Changes, 2)
 
 	last := partName(halves[1])
-	require.NoError(t, os.Rename(filepath.Join(other.Dir, last), filepath.Join(f.Dir, last)))
+	require.NoError(t, os.Rename(filepath.Join(other.Place.String(), last), filepath.Join(f.Place.String(), last)))
 	require.ErrorContains(t, verify(f), "do not mix backups")
 
 	unfinished, err := other.CreatePart(halves[1], 1)
@@ -58,7 +58,7 @@ func TestABackupIsWholeOnlyWithEveryPart(t *testing.T) {
 func TestAnyDamageIsNoticed(t *testing.T) {
 	f := write(t, 1)
 	for _, name := range []string{catalogName, partName(halves[0])} {
-		path := filepath.Join(f.Dir, name)
+		path := filepath.Join(f.Place.String(), name)
 		sound, err := os.ReadFile(path)
 		require.NoError(t, err)
 		with := func(content []byte) error {
@@ -82,7 +82,7 @@ func TestAnyDamageIsNoticed(t *testing.T) {
 func TestOnlyItsOwnerCanReadABackup(t *testing.T) {
 	f := write(t, 1)
 	for _, name := range []string{".", catalogName, partName(halves[0])} {
-		info, err := os.Stat(filepath.Join(f.Dir, name))
+		info, err := os.Stat(filepath.Join(f.Place.String(), name))
 		require.NoError(t, err)
 		require.Zero(t, info.Mode().Perm()&0o077, "%s has mode %s", name, info.Mode())
 	}

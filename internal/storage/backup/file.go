@@ -6,12 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
-
-	"github.com/millrace-io/millrace/internal/storage/folder"
 )
 
 // A file of a backup is laid out as
@@ -35,29 +31,17 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A Writer writes one file. The file gets its name only once it is complete and durable.
 type Writer struct {
-	fs             vfs.FS
-	file           vfs.File
-	tempPath, path string
+	file Upload
 	// Bytes is the size of the file so far.
 	Bytes uint64
 }
 
-// create begins a file. The temporary name includes the writer's node id, since two replicas may
-// write the same part to a shared folder.
-func create(fs vfs.FS, dir, name, label string, node uint64) (w *Writer, err error) {
-	w = &Writer{fs: fs, path: fs.PathJoin(dir, name), tempPath: fs.PathJoin(dir, fmt.Sprintf(".%s.node-%d", name, node))}
-	if err := folder.Make(fs, dir); err != nil {
-		return nil, err
-	}
-	w.file, err = fs.Create(w.tempPath, vfs.WriteCategoryUnspecified)
+func create(place Place, name, label string, node uint64) (*Writer, error) {
+	file, err := place.Create(name, node)
 	if err != nil {
 		return nil, err
 	}
-	if fs == vfs.Default {
-		// The folder is private already. The file's own mode protects a copy of it too, but some
-		// network file systems do not let it be changed.
-		_ = os.Chmod(w.tempPath, 0o600)
-	}
+	w := &Writer{file: file}
 	if err := errors.Join(w.write(append([]byte(magic), format)), w.Add([]byte(label))); err != nil {
 		w.Abort()
 		return nil, err
@@ -82,32 +66,25 @@ func (w *Writer) write(data []byte) error {
 
 // Finish ends the file and gives it its name. If it cannot, it removes the file.
 func (w *Writer) Finish() error {
-	err := errors.Join(w.write([]byte(trailer)), w.file.Sync(), w.file.Close())
-	if err == nil {
-		err = w.fs.Rename(w.tempPath, w.path)
-	}
-	if err != nil {
-		_ = w.fs.Remove(w.tempPath) // A temporary file that stays is never read.
+	if err := w.write([]byte(trailer)); err != nil {
+		w.Abort()
 		return err
 	}
-	return folder.Sync(w.fs, w.fs.PathDir(w.path))
+	return w.file.Commit()
 }
 
 // Abort removes what was written, if it can.
-func (w *Writer) Abort() {
-	_ = w.file.Close()
-	_ = w.fs.Remove(w.tempPath)
-}
+func (w *Writer) Abort() { w.file.Abort() }
 
 // A Reader gives back the records of a file.
 type Reader struct {
-	file vfs.File
+	file io.ReadCloser
 	path string
 }
 
-func open(fs vfs.FS, path string) (r *Reader, label string, err error) {
-	r = &Reader{path: path}
-	r.file, err = fs.Open(path)
+func open(place Place, name string) (r *Reader, label string, err error) {
+	r = &Reader{path: place.Sub(name).String()}
+	r.file, err = place.Open(name)
 	if err != nil {
 		return nil, "", err
 	}

@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"model/cycle", "gateway/tracing"},
 	{"schema/record", "security/auth", "model/bpmn", "model/dmn", "view/index", "view/search", "transport/mesh", "platform/loop/looptest", "platform/fair", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
 	{"schema/wire", "gateway/serve", "storage/backup", "model/deployment", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
-	{"shard/rows"},
+	{"shard/rows", "storage/s3"},
 	{"shard", "raft/replica", "security/login"},
 	{"view", "view/export", "transport/router"},
 	{"shardhost", "cluster/catalog"},

@@ -64,11 +64,11 @@ func TestADamagedPartIsNeverServed(t *testing.T) {
 		name = w.awaitBackup(w.beginBackup()).Name
 	})
 	p.restore = backupDir + "/" + name
-	b, err := backup.Open(p.archive, p.restore)
+	b, err := backup.Open(backup.OnDisk(p.archive, p.restore))
 	require.NoError(t, err)
-	files, err := p.archive.List(b.Dir)
+	files, err := p.archive.List(p.restore)
 	require.NoError(t, err)
-	part, err := p.archive.OpenReadWrite(b.Dir+"/"+slices.Max(files), vfs.WriteCategoryUnspecified)
+	part, err := p.archive.OpenReadWrite(p.restore+"/"+slices.Max(files), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = part.WriteAt([]byte("rot"), 200)
 	require.NoError(t, errors.Join(err, part.Close()))

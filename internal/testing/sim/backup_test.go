@@ -55,7 +55,7 @@ func TestABackupUnderLoadRestoresEveryShipmentOnce(t *testing.T) {
 			again := reliablePlan(^seed, []int{3, 1, 6, 4, 3}[seed%5])
 			again.archive = p.archive
 			again.restore = backupDir + "/" + h.taken.Name
-			b, err := backup.Open(again.archive, again.restore)
+			b, err := backup.Open(again.restorePlace())
 			require.NoError(t, err)
 			require.NoError(t, b.Verify())
 			require.Empty(t, simulate(t, again, logs(), h.finish).failures)

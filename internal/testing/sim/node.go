@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/storage/backup"
 )
 
 // The folders of a machine. The second is in memory, and is lost with the power.
@@ -91,8 +92,8 @@ func (n *node) boot() {
 		Runtime: p, Network: p, Logger: w.logger.With("at", n.address),
 		Fatal: func(err error) { w.failf("%s stopped: %v", n, err) },
 		FS:    p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, TrustDisks: w.trustDisks,
-		Self:     &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Cores: w.cores, ClusterVersion: record.ClusterVersion},
-		BackupFS: w.archive, BackupDir: backupDir, Restore: w.restore,
+		Self:    &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Cores: w.cores, ClusterVersion: record.ClusterVersion},
+		Backups: backup.OnDisk(w.archive, backupDir), Restore: w.restorePlace(),
 		Join: n.joinList(), Expect: n.expect,
 		DedupWindow: dedupWindow, Retention: retention, ReplaceAfter: w.replaceAfter, FenceAfter: w.fenceAfter, Sizes: w.sizes, Strict: true,
 	}
@@ -196,4 +197,12 @@ func (n *node) health() (engine.Health, bool) {
 func (n *node) ready() bool {
 	health, ok := n.health()
 	return ok && health.Trouble == ""
+}
+
+// restorePlace returns nil unless the cluster begins from a backup.
+func (w *world) restorePlace() backup.Place {
+	if w.restore == "" {
+		return nil
+	}
+	return backup.OnDisk(w.archive, w.restore)
 }

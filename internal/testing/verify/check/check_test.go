@@ -92,6 +92,9 @@ var plants = map[string]func(script){
 	"first-result-wins":     func(s script) { s.call("rival").Status = 204 },
 	"business-id-exclusive": func(s script) { s.repeat(10_100, "start21", 200, 21) },
 
+	"batch-changes-each-once":    func(s script) { s.modify(990) },
+	"batch-ends-with-true-count": func(s script) { s.status(7777).Complete = false },
+
 	"message-meets-wait":     func(s script) { s.event(30, 4).Type = "ELEMENT_COMPLETED" },
 	"one-taker-a-process":    func(s script) { s.log(20_300, 31, record.MessageReceived, "receive", "first") },
 	"taker-gets-message":     func(s script) { s.truncate(30, 5) },

@@ -50,6 +50,8 @@ var promises = []struct {
 		{"business-id-exclusive", businessIDsAreExclusive},
 		{"stored-start-not-hidden", overloadHidesNoStoredStart},
 		{"repeat-renews-message", repeatsRenewExpiredMessages},
+		{"batch-changes-each-once", batchesChangeEachInstanceOnce},
+		{"batch-ends-with-true-count", batchesEndWithATrueCount},
 	}},
 	{"P2", "Messages", []rule{
 		{"message-meets-wait", prompted(record.MessageReceived)},

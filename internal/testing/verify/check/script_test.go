@@ -146,6 +146,7 @@ func clean() script {
 	s := newScript()
 	s.errand()
 	s.businessIDs()
+	s.batch()
 	s.letters()
 	s.directMessages()
 	s.summons()

@@ -10,6 +10,7 @@ const (
 	InstanceStarted    = "INSTANCE_STARTED"
 	InstanceCompleted  = "INSTANCE_COMPLETED"
 	InstanceTerminated = "INSTANCE_TERMINATED"
+	InstanceModified   = "INSTANCE_MODIFIED"
 	JobCreated         = "JOB_CREATED"
 	JobCompleted       = "JOB_COMPLETED"
 	JobFailed          = "JOB_FAILED"

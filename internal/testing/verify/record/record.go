@@ -113,6 +113,8 @@ const (
 	Resolve  Op = "resolve"
 	Cancel   Op = "cancel"
 	Deploy   Op = "deploy"
+	// Batch creates a batch operation, which modifies the instances of Process that have Box.
+	Batch Op = "batch"
 )
 
 // A Request is one write, however often it is sent.
@@ -324,7 +326,7 @@ type Instance struct {
 	Events []Event
 }
 
-// A Status is what the audit found for one published message or signal.
+// A Status is what was last read of one published message, signal or batch operation.
 type Status struct {
 	Exchange
 	Op  Op
@@ -332,7 +334,7 @@ type Status struct {
 	// State and Takers describe a message.
 	State  string `json:",omitempty"`
 	Takers []Key  `json:",omitempty"`
-	// Complete and Delivered describe a signal.
+	// Complete and Delivered describe a signal, or a batch operation and the instances that it has changed.
 	Complete  bool `json:",omitempty"`
 	Delivered int  `json:",omitempty"`
 }

@@ -28,6 +28,7 @@ const (
 	relay     = "relay"
 	revised   = "revised"
 	announced = "announced"
+	draftee   = "draftee"
 
 	patron      = "patron"
 	grandPatron = "grand-patron"
@@ -62,6 +63,9 @@ const (
 	toil = `<scriptTask id="toil"><extensionElements><zeebe:script expression="=count(for i in 1..3000 return i * i)" resultVariable="squares"/></extensionElements></scriptTask>`
 	// receive is the task that boundary events are attached to.
 	receive = `<receiveTask id="receive" messageRef="mail"/>`
+	// muster is a task that nobody does.
+	muster   = `<userTask id="muster"><extensionElements><zeebe:userTask/></extensionElements></userTask>`
+	indexBox = `<extensionElements><zeebe:properties><zeebe:property name="millrace:index" value="box"/></zeebe:properties></extensionElements>`
 
 	afterDelay = `<timerEventDefinition><timeDuration xsi:type="tFormalExpression">=duration(delay)</timeDuration></timerEventDefinition>`
 	atDue      = `<timerEventDefinition><timeDate xsi:type="tFormalExpression">=date and time(due)</timeDate></timerEventDefinition>`
@@ -146,6 +150,8 @@ var bodies = map[string]string{
 	copyRiser: startOn(onReveille) + catch("listen", onReveille) + end + path("start", "listen", "end"),
 	trumpeter: start + `<endEvent id="end">` + onFanfare + `</endEvent>` + path("start", "end"),
 	marcher:   startOn(onFanfare) + end + path("start", "end"),
+
+	draftee: indexBox + start + muster + end + path("start", "muster", "end"),
 }
 
 // newcomerBody is a process that is started by a message or a signal with a name of its own.

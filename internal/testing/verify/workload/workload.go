@@ -155,8 +155,9 @@ func (w *Workload) Run(ctx context.Context, rate float64) {
 	w.running.Go(func() { w.numberedActor(3).tell(ctx, rate*callShare, callStories) })
 	w.running.Go(func() { w.numberedActor(4).tell(ctx, startRate, startStories) })
 	w.running.Go(func() { w.numberedActor(5).tell(ctx, surveyRate, surveys) })
-	if !w.ownOnly { // A view serves all the instances of its shard, and rebuilding it reads them all.
+	if !w.ownOnly { // A view serves all the instances of its shard, and rebuilding it reads them all. A batch operation is listed for all operators.
 		w.running.Go(func() { w.numberedActor(6).meddleWithViews(ctx) })
+		w.running.Go(func() { w.numberedActor(batchStream).tell(ctx, batchRate, batchStories) })
 	}
 	w.working.Go(func() { w.numberedActor(7).consume(&w.feed) })
 	w.director.tell(ctx, rate, stories)

@@ -101,6 +101,9 @@ func (a *actor) encode(r record.Request) message {
 	case record.Cancel:
 		path = fmt.Sprintf("/v2/process-instances/%d/cancellation", r.Target)
 		body = object{}
+	case record.Batch:
+		path = "/v2/process-instances/modification"
+		body = batchBody(r)
 	case record.Deploy:
 		return deployment(r.Process+".bpmn", model(a.prefix, r))
 	}
@@ -138,6 +141,7 @@ func (a *actor) call(to node, r record.Request) record.Call {
 	}
 	var answer struct {
 		ProcessInstanceKey, MessageKey, SignalKey record.Key
+		BatchOperationKey                         record.Key
 		ProcessDefinitionVersion                  int
 		UnreachedNodes                            []int
 		Deployments                               []struct {
@@ -147,7 +151,7 @@ func (a *actor) call(to node, r record.Request) record.Call {
 	reply := a.exchange(ctx, to, a.encode(r), &answer)
 	call := record.Call{
 		Request: r, Exchange: reply.Exchange, Title: reply.title, RetryAfter: reply.retryAfter,
-		Key:     cmp.Or(answer.MessageKey, answer.SignalKey, answer.ProcessInstanceKey),
+		Key:     cmp.Or(answer.MessageKey, answer.SignalKey, answer.BatchOperationKey, answer.ProcessInstanceKey),
 		Version: answer.ProcessDefinitionVersion, Unreached: answer.UnreachedNodes,
 		Lost: lose && reply.Status != record.NotSent,
 	}

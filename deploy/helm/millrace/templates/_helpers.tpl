@@ -1,0 +1,31 @@
+{{- define "millrace.labels" -}}
+app.kubernetes.io/name: millrace
+app.kubernetes.io/instance: {{ .Release.Name }}
+{{- end }}
+
+{{/* The domain of the pods' names, which are the nodes' identities. */}}
+{{- define "millrace.peers" -}}
+{{ .Release.Name }}-peers.{{ .Release.Namespace }}.svc
+{{- end }}
+
+{{/* The first three pods found the cluster. Later ones join it, so growing changes no flag and restarts no pod. */}}
+{{- define "millrace.founders" -}}
+{{ min 3 (int .Values.nodes) }}
+{{- end }}
+
+{{- define "millrace.join" -}}
+{{- $addresses := list }}
+{{- range until (int (include "millrace.founders" .)) }}
+{{- $addresses = append $addresses (printf "%s-%d.%s:7400" $.Release.Name . (include "millrace.peers" $)) }}
+{{- end }}
+{{- join "," $addresses }}
+{{- end }}
+
+{{- define "millrace.check" -}}
+{{- if lt (int .Values.nodes) 1 }}{{ fail "nodes must be at least 1" }}{{ end }}
+{{- if and .Values.backups.s3 .Values.backups.claim }}{{ fail "give backups.s3 or backups.claim, and not both" }}{{ end }}
+{{- if and .Values.backups.every (not (or .Values.backups.s3 .Values.backups.claim)) }}{{ fail "backups.every needs backups.s3 or backups.claim" }}{{ end }}
+{{- if not (or .Values.insecure (and .Values.certsSecret (or .Values.tokensSecret .Values.oidc.issuer))) }}
+{{- fail "give certsSecret, and tokensSecret or oidc.issuer; or else set insecure" }}
+{{- end }}
+{{- end }}

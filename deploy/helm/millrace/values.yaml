@@ -1,0 +1,51 @@
+image:
+  repository: millrace
+  # The default is the chart's appVersion.
+  tag: ""
+
+# Raise this to grow the cluster. Before you lower it, run `millrace drain` for the last pod.
+nodes: 3
+
+# The Secret with ca.crt, tls.crt and tls.key from `millrace certs`.
+certsSecret: millrace-certs
+# The Secret with the file `tokens` from `millrace token`. It may be empty if oidc.issuer is set.
+tokensSecret: millrace-tokens
+# Runs without TLS and without tokens, so that anybody who can reach a pod can do anything.
+insecure: false
+
+oidc:
+  issuer: ""
+  audience: ""
+  rolesClaim: roles
+  # With these two, people sign in to the console. A client's secret goes in envFromSecret.
+  clientId: ""
+  consoleUrl: ""
+
+backups:
+  # Either a place in a bucket, such as s3://backups/millrace, whose credentials go in envFromSecret,
+  # or the name of a PersistentVolumeClaim that all nodes can mount. Without either there are no backups.
+  s3: ""
+  claim: ""
+  # Such as 6h. Empty means that backups are taken only on request.
+  every: ""
+
+# A Secret whose keys become variables, such as AWS_ACCESS_KEY_ID or MILLRACE_OIDC_CLIENT_SECRET.
+envFromSecret: ""
+# A ServiceAccount through which the cloud gives the pods a role, in place of such keys.
+serviceAccountName: ""
+# Further flags of `millrace node`, such as --retention=720h.
+extraArgs: []
+
+storage:
+  size: 100Gi
+  # Empty means the default class.
+  className: ""
+
+# There is no CPU limit, because a throttled node looks paused to its peers.
+resources:
+  requests: {cpu: "1", memory: 4Gi}
+  limits: {memory: 4Gi}
+
+nodeSelector: {}
+tolerations: []
+podAnnotations: {}

@@ -1,0 +1,93 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/storage/folder"
+)
+
+// A Place holds files, and further places. It is a folder on a disk, or a prefix in a bucket.
+type Place interface {
+	// Sub returns a place inside this one, which need not exist yet.
+	Sub(name string) Place
+	// Create begins a file. node tells apart two writers of the same file, since two replicas may write one part.
+	Create(name string, node uint64) (Upload, error)
+	Open(name string) (io.ReadCloser, error)
+	// List returns the names of the files.
+	List() ([]string, error)
+	// String returns its path or its URL.
+	fmt.Stringer
+}
+
+// An Upload is a file that is being written. It gets its name only once it is complete and durable.
+type Upload interface {
+	io.Writer
+	// Commit ends the file. If that fails, it removes what was written, as far as it can.
+	Commit() error
+	// Abort removes what was written, as far as it can.
+	Abort()
+}
+
+// OnDisk returns a folder as a Place.
+func OnDisk(fs vfs.FS, dir string) Place { return diskPlace{fs, dir} }
+
+type diskPlace struct {
+	fs  vfs.FS
+	dir string
+}
+
+func (p diskPlace) Sub(name string) Place { return diskPlace{p.fs, p.path(name)} }
+
+func (p diskPlace) path(name string) string { return p.fs.PathJoin(p.dir, name) }
+
+func (p diskPlace) String() string { return p.dir }
+
+func (p diskPlace) Open(name string) (io.ReadCloser, error) { return p.fs.Open(p.path(name)) }
+
+func (p diskPlace) List() ([]string, error) { return p.fs.List(p.dir) }
+
+func (p diskPlace) Create(name string, node uint64) (Upload, error) {
+	if err := folder.Make(p.fs, p.dir); err != nil {
+		return nil, err
+	}
+	tempPath := p.path(fmt.Sprintf(".%s.node-%d", name, node))
+	file, err := p.fs.Create(tempPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if p.fs == vfs.Default {
+		// The folder is private already. The file's own mode protects a copy of it too, but some
+		// network file systems do not let it be changed.
+		_ = os.Chmod(tempPath, 0o600)
+	}
+	return diskUpload{file, p, tempPath, p.path(name)}, nil
+}
+
+type diskUpload struct {
+	vfs.File
+	place          diskPlace
+	tempPath, path string
+}
+
+func (u diskUpload) Commit() error {
+	fs := u.place.fs
+	err := errors.Join(u.Sync(), u.Close())
+	if err == nil {
+		err = fs.Rename(u.tempPath, u.path)
+	}
+	if err != nil {
+		_ = fs.Remove(u.tempPath) // A temporary file that stays is never read.
+		return err
+	}
+	return folder.Sync(fs, u.place.dir)
+}
+
+func (u diskUpload) Abort() {
+	_ = u.Close()
+	_ = u.place.fs.Remove(u.tempPath)
+}

@@ -1,0 +1,134 @@
+// Package s3 keeps backups in a bucket of Amazon S3, or of any storage with the same API.
+package s3
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/millrace-io/millrace/internal/storage/backup"
+)
+
+// Scheme begins the name of a place in a bucket.
+const Scheme = "s3://"
+
+// requestTimeout bounds a request with its retries. It is shorter than the time after which a shard gives up on its part.
+const requestTimeout = 50 * time.Second
+
+// place is a prefix in a bucket. The prefix has no slash at either end.
+type place struct {
+	client         minio.Core
+	bucket, prefix string
+}
+
+// At returns the place that a name such as s3://bucket/prefix stands for. It sends no request.
+//
+// It reads the variables that Amazon's tools do: AWS_ENDPOINT_URL, AWS_REGION, and those of the credentials.
+// Without the latter it tries the file of credentials, and then the role of the machine or the pod.
+func At(name string) (backup.Place, error) {
+	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(name, Scheme), "/")
+	if bucket == "" {
+		return nil, fmt.Errorf("%q names no bucket: write it as %sBUCKET/PREFIX", name, Scheme)
+	}
+	address := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	endpoint, err := url.Parse(address)
+	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" {
+		return nil, fmt.Errorf("AWS_ENDPOINT_URL is %q: give a URL such as https://storage.example.com", address)
+	}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Secure: endpoint.Scheme == "https", Region: os.Getenv("AWS_REGION"),
+		Creds: credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials), new(credentials.IAM)}),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return place{*client, bucket, strings.Trim(prefix, "/")}, nil
+}
+
+func (p place) Sub(name string) backup.Place { return place{p.client, p.bucket, p.key(name)} }
+
+func (p place) key(name string) string { return path.Join(p.prefix, name) }
+
+func (p place) String() string { return Scheme + path.Join(p.bucket, p.prefix) }
+
+// request runs a request about a key, and names the key in its error.
+func (p place) request(key string, send func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	if err := send(ctx); err != nil {
+		return fmt.Errorf("%s%s/%s: %w", Scheme, p.bucket, key, err)
+	}
+	return nil
+}
+
+func (p place) List() (names []string, err error) {
+	prefix := strings.TrimPrefix(p.prefix+"/", "/")
+	err = p.request(prefix, func(ctx context.Context) error {
+		for object := range p.client.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+			if object.Err != nil {
+				return object.Err
+			}
+			names = append(names, strings.TrimPrefix(object.Key, prefix))
+		}
+		return ctx.Err()
+	})
+	return names, err
+}
+
+func (p place) Open(name string) (io.ReadCloser, error) {
+	d := &download{place: p, key: p.key(name)}
+	return d, p.request(d.key, func(ctx context.Context) (err error) {
+		d.object, err = p.client.StatObject(ctx, p.bucket, d.key, minio.StatObjectOptions{})
+		return err
+	})
+}
+
+// rangeBytes is how much a download asks for at once.
+const rangeBytes = 4 << 20
+
+// A download reads an object range by range. So each request has a timeout, however slowly the reader goes.
+type download struct {
+	place
+	key    string
+	object minio.ObjectInfo
+	// fetched counts the bytes that have been put in the buffer.
+	fetched int64
+	buffer  bytes.Buffer
+}
+
+func (d *download) Read(into []byte) (int, error) {
+	if d.buffer.Len() == 0 && d.fetched < d.object.Size {
+		if err := d.request(d.key, d.fetchRange); err != nil {
+			return 0, err
+		}
+	}
+	return d.buffer.Read(into)
+}
+
+func (d *download) fetchRange(ctx context.Context) error {
+	size := min(rangeBytes, d.object.Size-d.fetched)
+	var options minio.GetObjectOptions
+	if err := cmp.Or(options.SetRange(d.fetched, d.fetched+size-1), options.SetMatchETag(d.object.ETag)); err != nil {
+		return err
+	}
+	body, _, _, err := d.client.GetObject(ctx, d.bucket, d.key, options)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	n, err := io.CopyN(&d.buffer, body, size)
+	d.fetched += n
+	return err
+}
+
+func (d *download) Close() error { return nil }
