@@ -91,15 +91,12 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 	var cfg bench.Config
 	cmd := benchCommand(s.Name, s.Summary, &cfg, func(cmd *cobra.Command) error {
 		report, err := bench.Run(cmd.Context(), s, cfg)
-		if err != nil {
-			return err
-		}
-		return writeBenchReport(cmd, report, report.Wrong)
+		return writeOutcome(cmd, report, err)
 	})
 
 	f := cmd.Flags()
 	addServerFlags(f, &cfg)
-	f.StringVar(&cfg.Protocol, "protocol", bench.Stream, "stream (gRPC, with the Go client) or rest")
+	f.StringVar(&cfg.Protocol, "protocol", bench.Stream, "stream (gRPC, with the Go client), rest, or zeebe (gRPC, as Camunda's clients call it)")
 	f.Float64Var(&cfg.Rate, "rate", 0, "arrivals a second, from all generators together (default: search for the score)")
 	f.Float64Var(&cfg.Guess, "guess", 0, "a rate near the score's, which shortens the search")
 	f.DurationVar(&cfg.Duration, "duration", s.Duration, "how long the rate is held")
@@ -122,6 +119,7 @@ func addServerFlags(f *pflag.FlagSet, cfg *bench.Config) {
 	f.StringVar(&cfg.Dir, "data", "", "an empty folder in which to keep the nodes' data and logs (default: a temporary one)")
 	f.StringVar(&cfg.Binary, "binary", "", "the `file` of another build for the nodes to run, to compare it")
 	f.BoolVar(&cfg.Secure, "secure", false, "give the nodes TLS, mutual TLS and tokens")
+	f.IntVar(&cfg.NodeCores, "node-cores", 1, "how many cores to give each of those nodes")
 	f.BoolVar(&cfg.Unpinned, "unpinned", false, "let the nodes share the cores, instead of giving each its own")
 	f.Func("cpus", "a `list` of the cores that they and the generator may use, such as 0-7,12 (default: all)", func(list string) (err error) {
 		cfg.CPUs, err = localcluster.ParseCPUs(list)
@@ -165,6 +163,14 @@ func mergeReports(cmd *cobra.Command, files []string) error {
 		return err
 	}
 	return writeBenchReport(cmd, merged, merged.Wrong)
+}
+
+// writeOutcome writes the report even of a run that failed, since it may have been costly.
+func writeOutcome(cmd *cobra.Command, report *bench.Report, failure error) error {
+	if report == nil {
+		return failure
+	}
+	return errors.Join(failure, writeBenchReport(cmd, report, report.Wrong))
 }
 
 func writeBenchReport(cmd *cobra.Command, report interface{ Print(io.Writer) error }, wrong int64) (err error) {

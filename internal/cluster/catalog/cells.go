@@ -15,6 +15,10 @@ import (
 // the same shard.
 type cell []*record.Member
 
+// weight returns how many shards each of the cell's nodes is to lead, and so its share of the slots. The
+// smallest node decides, because it has to follow the shards of the others.
+func (c cell) weight() int { return weightOf(c[leastBy(c, weightOf)]) }
+
 // sortByFailureDomain returns the nodes sorted by zone and machine, so that those which would fail
 // together are adjacent.
 func sortByFailureDomain(nodes []*record.Member) []*record.Member {
@@ -23,9 +27,38 @@ func sortByFailureDomain(nodes []*record.Member) []*record.Member {
 	})
 }
 
-// formCells assigns nodes to cells round-robin in order of failure domain, which puts nodes that
+// formCells divides nodes into cells, and keeps those of one size together where it can.
+func (p *placer) formCells(nodes []*record.Member) (cells []cell) {
+	for _, class := range p.sizeClasses(nodes) {
+		cells = append(cells, dealCells(class)...)
+	}
+	return cells
+}
+
+// sizeClasses divides nodes by their weight, largest first. A class takes in the next smaller nodes until
+// both it and the rest can keep a shard's replicas apart without the other.
+func (p *placer) sizeClasses(nodes []*record.Member) (classes [][]*record.Member) {
+	rest := slices.Clone(nodes)
+	slices.SortStableFunc(rest, func(a, b *record.Member) int { return cmp.Compare(weightOf(b), weightOf(a)) })
+	for end := 1; end < len(rest); end++ {
+		if weightOf(rest[end]) < weightOf(rest[end-1]) && p.canSpread(rest[:end]) && p.canSpread(rest[end:]) {
+			classes = append(classes, rest[:end])
+			rest = rest[end:]
+			end = 0
+		}
+	}
+	return append(classes, rest)
+}
+
+// canSpread reports whether some nodes are enough for a replica set that shares no failure domain.
+func (p *placer) canSpread(nodes []*record.Member) bool {
+	among := newPlacer(nodes)
+	return len(nodes) >= replicasPerGroup && among.manyMachines == p.manyMachines && among.manyZones == p.manyZones
+}
+
+// dealCells assigns nodes to cells round-robin in order of failure domain, which puts nodes that
 // would fail together in different cells.
-func formCells(nodes []*record.Member) []cell {
+func dealCells(nodes []*record.Member) []cell {
 	cells := make([]cell, max(1, len(nodes)/replicasPerGroup))
 	for i, node := range sortByFailureDomain(nodes) {
 		cells[i%len(cells)] = append(cells[i%len(cells)], node)
@@ -55,13 +88,15 @@ func (m *Map) regroup() (changed []*record.Member) {
 	cells, unassigned := cellsOf(active)
 	cells, unassigned = p.refill(cells, unassigned)
 	if len(unassigned) >= replicasPerGroup || len(cells) == 0 {
-		cells = append(cells, formCells(unassigned)...)
+		cells = append(cells, p.formCells(unassigned)...)
 		unassigned = nil
 	}
 	for _, node := range unassigned {
-		at := leastBy(cells, func(c cell) int { return 1000*len(c) + p.overlap(replicaSet(c), node) })
-		cells = slices.Replace(cells, at, at+1, formCells(append(cells[at], node))...)
+		at := leastBy(cells, func(c cell) int { return sizeMismatch(c, node) + 1000*len(c) + p.overlap(replicaSet(c), node) })
+		cells = slices.Replace(cells, at, at+1, p.formCells(append(cells[at], node))...)
 	}
+
+	cells = p.sortOutSizes(cells)
 
 	last := uint32(0)
 	taken := map[uint32]bool{0: true}
@@ -86,6 +121,45 @@ func (m *Map) regroup() (changed []*record.Member) {
 	return changed
 }
 
+// sortOutSizes forms new cells from those whose nodes differ in size, if that puts clearly more of their
+// cores to work. Such cells are left by nodes that join one at a time.
+func (p *placer) sortOutSizes(cells []cell) []cell {
+	var even, mixed []cell
+	for _, c := range cells {
+		if slices.ContainsFunc(c, func(node *record.Member) bool { return weightOf(node) > c.weight() }) {
+			mixed = append(mixed, c)
+		} else {
+			even = append(even, c)
+		}
+	}
+	if len(mixed) < 2 {
+		return cells
+	}
+	sorted := p.formCells(slices.Concat(mixed...))
+	if float64(totalWeight(sorted)) <= highShare*float64(totalWeight(mixed)) {
+		return cells
+	}
+	return append(even, sorted...)
+}
+
+func totalWeight(cells []cell) (total int) {
+	for _, c := range cells {
+		total += len(c) * c.weight()
+	}
+	return total
+}
+
+// sizeMismatch is the cost of the cores that would be left idle if a node joined a cell. It outweighs the
+// other costs of that choice.
+func sizeMismatch(c cell, node *record.Member) int {
+	const idleCore = 10_000
+	if len(c) == 0 {
+		return 0
+	}
+	spare := weightOf(node) - c.weight()
+	return idleCore * max(spare, -spare*len(c))
+}
+
 // refill tops up the cells that have lost nodes, with unassigned nodes or else from the largest
 // cells. A cell that cannot be topped up is dissolved.
 func (p *placer) refill(cells []cell, unassigned []*record.Member) ([]cell, []*record.Member) {
@@ -99,7 +173,9 @@ func (p *placer) refill(cells []cell, unassigned []*record.Member) ([]cell, []*r
 				cells[i] = nil
 				break
 			}
-			at := leastBy(*from, func(node *record.Member) int { return p.overlap(replicaSet(cells[i]), node) })
+			at := leastBy(*from, func(node *record.Member) int {
+				return sizeMismatch(cells[i], node) + p.overlap(replicaSet(cells[i]), node)
+			})
 			cells[i] = append(cells[i], (*from)[at])
 			*from = slices.Delete(*from, at, at+1)
 		}

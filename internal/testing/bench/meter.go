@@ -3,7 +3,6 @@ package bench
 import (
 	"cmp"
 	"encoding/json"
-	"sync"
 	"time"
 
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
@@ -98,8 +97,9 @@ func (s series) late() series  { return s + "Late" }
 // A meter collects the raw measurements of one trial, in a form in which those
 // of several generators add up exactly. Its exported fields are its JSON.
 type meter struct {
-	mu sync.Mutex
-	// deaf leaves requests out, which spares them the lock.
+	// updates guards the exported fields while the trial runs.
+	updates combiner
+	// deaf leaves requests out, which spares the generator their cost.
 	deaf bool
 
 	Start    time.Time          `json:"start"`
@@ -142,12 +142,12 @@ func (m *meter) tally(k kind, update func(*tally)) {
 	if m.deaf {
 		return
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.Requests[k] == nil {
-		m.Requests[k] = &tally{Latency: newHistogram(), RefusalLatency: newHistogram()}
-	}
-	update(m.Requests[k])
+	m.updates.do(func() {
+		if m.Requests[k] == nil {
+			m.Requests[k] = &tally{Latency: newHistogram(), RefusalLatency: newHistogram()}
+		}
+		update(m.Requests[k])
+	})
 }
 
 // tallyPlanned also counts a request in a night's timeline, unless it is a poll or a burst's result.
@@ -167,15 +167,11 @@ func (t *tally) absorb(other *tally) {
 }
 
 func (m *meter) add(c counter, n int) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.Counts[c] += int64(n)
+	m.updates.do(func() { m.Counts[c] += int64(n) })
 }
 
 func (m *meter) sample(s series, value float64) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.Samples[s] = m.Samples[s].plus(summary{Count: 1, Min: value, Max: value, Sum: value})
+	m.updates.do(func() { m.Samples[s] = m.Samples[s].plus(summary{Count: 1, Min: value, Max: value, Sum: value}) })
 }
 
 func (m *meter) time(s series, d time.Duration) { m.sample(s, millis(d)) }

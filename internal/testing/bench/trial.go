@@ -158,11 +158,12 @@ func (r *run) announceStart(start time.Time) {
 	r.say("the clock starts in %s", wait)
 }
 
-func (m *meter) status() string {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return fmt.Sprintf("offered %d, refused %d, worst p99 %.1f ms, timers seen up to %.0f ms late",
-		m.Counts[countOffered], m.Counts[countRefused], m.worstP99(), m.Samples[timerSeen].Max)
+func (m *meter) status() (line string) {
+	m.updates.await(func() {
+		line = fmt.Sprintf("offered %d, refused %d, worst p99 %.1f ms, timers seen up to %.0f ms late",
+			m.Counts[countOffered], m.Counts[countRefused], m.worstP99(), m.Samples[timerSeen].Max)
+	})
+	return line
 }
 
 // shipmentTrial is the main job, to which other scenarios add.
