@@ -108,10 +108,11 @@ soak: build
 test-feel:
 	go test -count 1 -tags oracle -run Oracle -v ./internal/model/feel
 
-test-alerts:
+test-alerts: build
 	@command -v promtool >/dev/null || $(call apt-install,prometheus)
 	promtool check config --syntax-only deploy/prometheus/prometheus.yml
 	promtool test rules deploy/prometheus/alerts_test.yml
+	e2e/install/prometheus.sh
 
 test-helm: .clients/helm
 	e2e/install/helm.sh

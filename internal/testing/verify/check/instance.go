@@ -202,6 +202,7 @@ var triggerOf = map[string]string{
 	record.TimerScheduled:    record.TimerFired,
 	record.MessageWaitOpened: record.MessageReceived,
 	record.SignalWaitOpened:  record.SignalReceived,
+	record.UserTaskCreated:   "USER_TASK_COMPLETED",
 }
 
 // trigger returns the value of triggerOf that s counts as, if any.
@@ -248,7 +249,7 @@ func (in *instance) trackWaits() {
 				in.unprompted = append(in.unprompted, s)
 			}
 		}
-		if s.ends() || s.Type == record.ErrorCaught || s.trigger() != "" && s.Element != record.Aside {
+		if s.ends() || s.Type == record.ErrorCaught || s.Type == record.UserTaskCanceled || s.trigger() != "" && s.Element != record.Aside {
 			for _, w := range open {
 				w.closed = s
 			}

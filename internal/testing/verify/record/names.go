@@ -26,6 +26,8 @@ const (
 	ThrownToParent     = "THROWN_TO_PARENT"
 	TimerScheduled     = "TIMER_SCHEDULED"
 	TimerFired         = "TIMER_FIRED"
+	UserTaskCreated    = "USER_TASK_CREATED"
+	UserTaskCanceled   = "USER_TASK_CANCELED"
 )
 
 // What the checks need to know about the workload's models. In each, a single

@@ -201,7 +201,7 @@ type Read struct {
 	// Digest sums up the page's events, or an instance's variables.
 	Digest uint64 `json:",omitempty"`
 	// Waits lists the elements at which an instance waits for a job, a timer, a
-	// message or a signal, sorted.
+	// message, a signal or a person, sorted.
 	Waits []string `json:",omitempty"`
 }
 
