@@ -40,6 +40,12 @@ func (quietHost) MustStop(*Instance) bool             { return false }
 func (quietHost) StartsSuspended(*Instance) bool      { return false }
 func (quietHost) TaskEnded(*api.UserTask)             {}
 
+// It keeps no deferred paths. The shard's tests run those.
+func (quietHost) PathHolder(*Instance, uint64, int) uint64     { return 0 }
+func (quietHost) SetPathHolder(*Instance, uint64, int, uint64) {}
+func (quietHost) DeferPath(*Instance, uint64, []byte)          {}
+func (quietHost) TakePath(*Instance, uint64) ([]byte, bool)    { return nil, false }
+
 // An input runs one step, on an instance or to make one.
 type input func(*Runner, *Instance, Cause) (*Instance, []byte, *Refusal)
 
@@ -89,11 +95,12 @@ type harness struct {
 	t     testing.TB
 	model *bpmn.Process
 	// targets are the models to migrate to, with the definition keys from 1.
-	targets    []*bpmn.Process
-	businessID string
-	runner     *Runner
-	now        int64
-	steps      int
+	targets              []*bpmn.Process
+	businessID           string
+	tags, terminateAfter []string
+	runner               *Runner
+	now                  int64
+	steps                int
 
 	live, replayed *Instance
 	journal        []byte
@@ -102,11 +109,14 @@ type harness struct {
 	reader         journalReader
 	// passedDown has the variables that each call was opened with.
 	passedDown map[uint64]string
+	// holders has the holders of deferred paths, by scope and element.
+	holders map[[2]uint64]uint64
 }
 
 func newHarness(t testing.TB, model *bpmn.Process) *harness {
 	h := &harness{t: t, model: model, now: epoch, businessID: "parcel-1", open: map[uint64]Wait{}, passedDown: map[uint64]string{}}
 	h.reader = journalReader{variables: map[string]json.RawMessage{}, inbox: map[string][][]byte{}}
+	h.holders = map[[2]uint64]uint64{}
 	h.runner = NewRunner(h)
 	h.replayed = h.blank()
 	return h
@@ -138,6 +148,14 @@ func (h *harness) WaitOpened(inst *Instance, w *Wait) {
 	h.open[w.ID] = exported(w)
 }
 
+func (h *harness) PathHolder(_ *Instance, scope uint64, element int) uint64 {
+	return h.holders[[2]uint64{scope, uint64(element)}]
+}
+
+func (h *harness) SetPathHolder(_ *Instance, scope uint64, element int, holder uint64) {
+	h.holders[[2]uint64{scope, uint64(element)}] = holder
+}
+
 func (h *harness) WaitClosed(_ *Instance, w *Wait) {
 	require.Equal(h.t, h.open[w.ID], exported(w))
 	delete(h.open, w.ID)
@@ -146,7 +164,7 @@ func (h *harness) WaitClosed(_ *Instance, w *Wait) {
 func (h *harness) start(doc []byte, before ...string) ([]*api.Event, *Refusal) {
 	return h.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
 		inst := h.blank()
-		step, refusal := r.Start(inst, testDefinition, c, &api.Start{BusinessId: h.businessID, Variables: doc, StartBefore: before})
+		step, refusal := r.Start(inst, testDefinition, c, &api.Start{BusinessId: h.businessID, Variables: doc, StartBefore: before, Tags: h.tags, TerminateAfter: h.terminateAfter})
 		return inst, step, refusal
 	})
 }
@@ -243,7 +261,7 @@ func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
 	}
 	// An event subprocess is activated before its start event happens.
 	cause := events[bit(events[0].Type == "ELEMENT_ACTIVATED")]
-	unrequested := slices.Contains([]string{"TIMER_FIRED", "TIMER_SKIPPED", "JOB_RETRIED", "EXECUTION_RESUMED", "SIGNAL_WAIT_OPENED",
+	unrequested := slices.Contains([]string{"TIMER_FIRED", "JOB_RETRIED", "EXECUTION_RESUMED", "SIGNAL_WAIT_OPENED",
 		"CHILD_STARTED", "CHILD_COMPLETED", "THROW_RETURNED", "ERROR_CAUGHT", "ESCALATION_CAUGHT"}, cause.Type)
 	require.Equal(h.t, int(bit(!unrequested)), shown, "events that show the request id")
 	actors := ""

@@ -58,8 +58,8 @@ type Host interface {
 	Throw(inst *Instance, waitID uint64, thrown Thrown)
 	// Broadcast sends the signal that the instance's latest event has thrown.
 	Broadcast(inst *Instance, name string, variables []byte)
-	// Answered reports whether the mailbox of a MessageWait with a deadline has confirmed that no
-	// acknowledged message is still on its way to that wait.
+	// Answered reports whether it is certain that no acknowledged message is still on its way to a
+	// MessageWait with a deadline, or held up between a ChildWait and its child.
 	Answered(inst *Instance, w *Wait) bool
 	// TaskEnded receives the final state of a user task, which the instance does not keep.
 	TaskEnded(task *api.UserTask)
@@ -67,6 +67,7 @@ type Host interface {
 	MustStop(inst *Instance) bool
 	// StartsSuspended reports whether the definition of a new instance is suspended; see suspend.go.
 	StartsSuspended(inst *Instance) bool
+	DeferredPaths
 }
 
 // A Refusal says why a request was not run. The instance is unchanged.
@@ -100,8 +101,10 @@ type Runner struct {
 	// path.
 	inboxNeedsRoom bool
 	brief          bool
-	// terminatedStopped is what TerminatedStopped reports.
-	terminatedStopped bool
+	// resuming is the ID of the token whose deferred paths the step is running, or zero.
+	resuming uint64
+	// mustTerminate is set once an element has ended after which the start asked for a termination.
+	mustTerminate bool
 
 	scope  expressionScope
 	staged []event
@@ -127,7 +130,8 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.inboxNeedsRoom = inst.overfull()
 	r.step = beginStep(r.step, inst.Key, c)
 	r.brief = c.Brief
-	r.terminatedStopped = false
+	r.resuming = 0
+	r.mustTerminate = false
 	r.closings.before = inst.Version
 	inst.closings = &r.closings
 	r.conditions.begin(inst)
@@ -141,6 +145,9 @@ func (r *Runner) emit(e *event) {
 	r.step = e.append(r.step, position{inst.Key, inst.Version + 1, r.now})
 	r.work += eventWork + (len(r.step)-before)/bytesPerWork
 	r.tally[e.kind]++
+	if inst.options != nil && inst.options.terminatesAfter(e) {
+		r.mustTerminate = true
+	}
 	if !inst.apply(e, r.now) {
 		panic(fmt.Sprintf("instance %d: %s of %q does not fit version %d", inst.Key, eventKinds[e.kind].name, e.element.ID, inst.Version))
 	}
@@ -174,11 +181,12 @@ func (r *Runner) run() {
 	r.work = r.work - forgiven
 	r.suspendIfNew()
 	mustStop := r.host.MustStop(inst)
-	for len(inst.arrivals) > 0 || r.conditions.outstanding() || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() {
+	for !r.mustTerminate && (len(inst.arrivals) > 0 || r.conditions.outstanding() || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() || r.resuming != 0) {
 		switch {
 		case len(r.conditions.changes) > 0:
 			r.findAffectedConditions()
 		case r.work >= stepWork || r.brief || inst.Suspended():
+			r.stopResuming()
 			r.deferConditions()
 			r.pause()
 			return
@@ -189,11 +197,16 @@ func (r *Runner) run() {
 		case len(inst.arrivals) > 0:
 			r.noteResumePoint()
 			r.arrive(inst.arrivals[0])
+		case r.resuming != 0:
+			r.resumePath()
 		default:
 			r.drainInbox()
 		}
 	}
-	if inst.root.children == 0 {
+	if r.mustTerminate {
+		r.empty(&inst.root, nil)
+		r.emitAbout(&inst.root, &event{kind: instanceEmptied})
+	} else if inst.root.children == 0 {
 		inst.checkDrained()
 		r.emitAbout(&inst.root, &event{kind: instanceCompleted})
 	}

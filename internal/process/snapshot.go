@@ -19,7 +19,8 @@ func (inst *Instance) Snapshot() []byte {
 // appendState appends the state with some of its tokens and waits. pages is nil for a snapshot.
 func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, pages *pageWriter) []byte {
 	b = appendNumbers(b, formatVersion, inst.DefinitionKey, inst.Version, uint64(inst.State),
-		uint64(inst.StartedAt), uint64(inst.EndedAt), inst.lastKey^inst.Key)
+		uint64(inst.StartedAt), uint64(inst.EndedAt), inst.lastKey^inst.Key, bit(inst.hadIncident))
+	b = appendBytes(b, inst.options.encode())
 	b = appendBytes(appendBytes(appendBytes(b, inst.BusinessID), inst.StartMessage), inst.StartCorrelationKey)
 	b = inst.root.appendScope(b, pages)
 
@@ -58,7 +59,7 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.JobKey)
 		b = appendBytes(appendBytes(b, w.Name), w.CorrelationKey)
 		if w.Kind == ChildWait {
-			b = appendNumbers(b, w.Child)
+			b = appendNumbers(b, w.Child, bit(w.CallHasDeadline))
 		}
 	}
 	return b
@@ -150,6 +151,10 @@ func (r *restorer) instance() {
 	inst.StartedAt = int64(r.uint())
 	inst.EndedAt = int64(r.uint())
 	inst.lastKey = r.uint() ^ inst.Key
+	inst.hadIncident = r.uint() != 0
+	if options := r.bytes(); options != nil && !inst.applyStartOptions(options) {
+		r.fail()
+	}
 	inst.BusinessID = r.string()
 	inst.StartMessage = r.string()
 	inst.StartCorrelationKey = r.string()
@@ -277,6 +282,7 @@ func (r *restorer) wait() {
 	}
 	if w.Kind == ChildWait {
 		w.Child = r.uint()
+		w.CallHasDeadline = r.uint() != 0
 	}
 	r.inst.addWait(w)
 }

@@ -32,9 +32,12 @@ func (f *fixture) findBySize(process, value string) ([]uint64, time.Duration) {
 	size := is(api.FieldVariables, value)
 	size.Variable = "size"
 	s := f.Search(&api.Search{Conditions: []*api.Condition{size, is(api.FieldProcessID, process)}, Limit: 10})
-	for !s.Step() {
+	var cost time.Duration
+	for done := false; !done; {
+		done = s.Step()
+		cost += s.Cost()
 	}
-	return instancesOf(s.Found().Items), s.totalCost
+	return instancesOf(s.Found().Items), cost
 }
 
 func TestAnOperatorsIndexCoversTheInstancesThatExist(t *testing.T) {

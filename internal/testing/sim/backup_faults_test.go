@@ -64,7 +64,7 @@ func TestADamagedPartIsNeverServed(t *testing.T) {
 		name = w.awaitBackup(w.beginBackup()).Name
 	})
 	p.restore = backupDir + "/" + name
-	b, err := backup.Open(backup.OnDisk(p.archive, p.restore))
+	_, err := backup.Open(backup.OnDisk(p.archive, p.restore))
 	require.NoError(t, err)
 	files, err := p.archive.List(p.restore)
 	require.NoError(t, err)

@@ -94,6 +94,11 @@ spec:
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            {{- if dig "requests" "cpu" "" .Values.resources }}
+            # A pod need not have a limit on its CPU, so the node is told how many cores it can count on.
+            - name: MILLRACE_CORES
+              valueFrom: {resourceFieldRef: {resource: requests.cpu}}
+            {{- end }}
             - name: MACHINE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             # This is empty, unless Kubernetes copies each machine's zone label to its pods.
