@@ -26,6 +26,10 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [decisions](decisions.md) | Choosing the same version of a decision on every replica |
 | [entry-budget](2027-01-01-entry-budget.md) | Bounding the time, memory and bytes of one log entry |
 | [batch-operations](2027-01-01-batch-operations.md) | Changing millions of instances, each once, without a coordinator |
+| [suspension](2027-01-01-suspension.md) | Stopping an instance or a process without losing what arrives |
+| [variable-indexes](2027-01-01-variable-indexes.md) | Finding an instance by the value of a variable |
+| [actors-and-sign-in](2027-01-01-actors-and-sign-in.md) | Recording who changed what, and signing in without sessions |
+| [scheduled-backups](2027-01-01-scheduled-backups.md) | Backups to S3, their schedule and their metric |
 | [queue-census](2027-01-01-queue-census.md) | Counting waiting jobs without a stored counter |
 | [shard-time](shard-time.md) | A shard's time, which one wrong clock cannot move |
 | [cycle-catch-up](2027-01-01-cycle-catch-up.md) | Firing every occurrence of a timer cycle after an outage |

@@ -123,7 +123,11 @@ func (r *remote) showInstance(ctx context.Context, arg string) error {
 		}
 		tableRow(w, "Variables", string(i.Variables))
 		for _, wait := range i.Waits {
-			tableRow(w, "Waits for", fmt.Sprintf("%s at %s: %s", wait.Kind, wait.ElementID, describeSubject(wait.Subject)))
+			awaited := fmt.Sprintf("%s at %s: %s", wait.Kind, wait.ElementID, describeSubject(wait.Subject))
+			if wait.LeasedUntil != "" {
+				awaited += fmt.Sprintf(", held by %s until %s", cmp.Or(wait.Worker, "a worker without a name"), wait.LeasedUntil)
+			}
+			tableRow(w, "Waits for", awaited)
 		}
 	})
 }

@@ -19,23 +19,25 @@ func init() {
 		Short: "Run a cluster of node processes on this machine, until Ctrl-C",
 		Long: "Run a cluster of node processes on this machine, until Ctrl-C.\n" +
 			"They serve HTTP on 127.0.0.1:8080, 8081, … and gRPC on 26500, 26501, ….\n" +
-			"On a folder that was used before, the same cluster comes back.",
+			"On a folder that was used before, the same cluster comes back, and a higher --nodes grows it.",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			cfg.Flags = args
 			return runUp(cmd, cfg)
 		},
 	}
-	cmd.Flags().IntVar(&cfg.Nodes, "nodes", 3, "how many nodes a new cluster has")
+	cmd.Flags().IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to run")
 	cmd.Flags().StringVar(&cfg.Dir, "data", "millrace-data", "the folder for the nodes' data and logs")
 	root.AddCommand(cmd)
 }
 
 func runUp(cmd *cobra.Command, cfg localcluster.Config) (err error) {
 	if existing := localcluster.NodesIn(cfg.Dir); existing > 0 {
-		if cmd.Flags().Changed("nodes") && cfg.Nodes != existing {
-			return fmt.Errorf("%s holds a cluster of %d nodes: leave --nodes out, or name another --data", cfg.Dir, existing)
+		if cmd.Flags().Changed("nodes") && cfg.Nodes < existing {
+			return fmt.Errorf("%s holds a cluster of %d nodes, which can grow but not shrink: leave --nodes out, or name another --data", cfg.Dir, existing)
 		}
-		cfg.Nodes = existing
+		if !cmd.Flags().Changed("nodes") {
+			cfg.Nodes = existing
+		}
 	}
 	cluster, err := localcluster.Start(cfg)
 	if err != nil {

@@ -143,6 +143,8 @@ export interface Wait extends Subject {
   kind: string;
   elementId: string;
   since?: Time;
+  worker?: string;
+  leasedUntil?: Time;
 }
 
 export interface Journal {
@@ -262,4 +264,8 @@ export interface AuditEntry {
 export interface Caller {
   /** name is null on a node that asks for no credentials. */
   name?: string;
+}
+
+export interface SequenceFlow {
+  elementId: string;
 }

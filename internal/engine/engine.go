@@ -198,6 +198,7 @@ func Start(config Config) (*Engine, error) {
 	if err := e.loadLoneRun(); err != nil {
 		return nil, err
 	}
+	e.warnIfAddressChanged()
 	former := e.formerPeers()
 	e.cache = store.NewCache(int64(e.Sizes.BlockCache))
 	e.loop.Post(func() {
@@ -300,9 +301,7 @@ func clusterName(m *catalog.Map) string { return fmt.Sprintf("%016x", m.Cluster)
 
 // join opens the log, and starts everything that needs the node's id.
 func (e *Engine) join(m *catalog.Map) error {
-	// Logs and stores are filed under who wrote them, so that they cannot be taken
-	// for another node's, or another cluster's.
-	name := fmt.Sprintf("%s-node-%d", clusterName(m), e.self)
+	name := folderName(m, e.self)
 	dir := e.FS.PathJoin(e.Dir, name)
 	err := folder.Make(e.FS, e.FS.PathJoin(dir, "groups"))
 	if err != nil {

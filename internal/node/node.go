@@ -132,6 +132,7 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 		return err
 	}
 	inbox.open(e)
+	go c.advise(ctx, e, self)
 	if backups != nil {
 		go (&backupKeeper{engine: e, every: c.BackupEvery, logger: c.Logger}).run(ctx)
 	}
@@ -217,6 +218,7 @@ func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.
 func (c *Config) member(peer, rest, rpc string) *record.Member {
 	hostname, _ := os.Hostname()
 	m := &record.Member{PeerAddress: c.Advertise, Machine: c.Machine, Zone: c.Zone, Cores: uint32(c.Cores), ClusterVersion: min(c.MaxClusterVersion, record.ClusterVersion)}
+	m.SharedFlags = c.sharedFlags()
 	if m.Machine == "" {
 		m.Machine = hostname
 	}

@@ -48,6 +48,8 @@ type lease struct {
 	jobType string
 	place   shard.JobPlace
 	until   time.Duration
+	// worker is the name that it gave, if any. It is empty too for a lease that a renewal has restored.
+	worker string
 }
 
 func newJobLeaser(l *leaderState) *jobLeaser {
@@ -96,9 +98,9 @@ func (h *Host) jobsChanged(changes []shard.JobChange) {
 // renew sets a lease's timeout as its worker has asked. It also restores a lease that was lost with an
 // earlier leader.
 func (j *jobLeaser) renew(c shard.JobChange) {
-	if _, leased := j.leases[c.Place.Key]; leased || len(j.leases) < maxLeases {
+	if earlier, leased := j.leases[c.Place.Key]; leased || len(j.leases) < maxLeases {
 		until := j.Runtime.Now() + time.Duration(*c.Lease)*time.Millisecond
-		j.leases[c.Place.Key] = lease{c.Type, c.Place, until}
+		j.leases[c.Place.Key] = lease{c.Type, c.Place, until, earlier.worker}
 		j.nextExpiry = min(j.nextExpiry, until)
 	}
 }
@@ -162,7 +164,7 @@ func (j *jobLeaser) activate(ask *api.ActivateJobs, q *jobQueue) (found []*api.J
 		job.Deadline = deadline
 		found = append(found, job)
 		size += job.SizeVT()
-		j.leases[place.Key] = lease{ask.Type, place, until}
+		j.leases[place.Key] = lease{ask.Type, place, until, ask.Worker}
 		j.nextExpiry = min(j.nextExpiry, until)
 	}
 	if drained {
@@ -172,6 +174,17 @@ func (j *jobLeaser) activate(ask *api.ActivateJobs, q *jobQueue) (found []*api.J
 		j.spend(ask.Type, q, len(found))
 	}
 	return found
+}
+
+// showHolders adds to an instance's job waits who holds them. The instance may be nil.
+func (j *jobLeaser) showHolders(instance *api.Instance) {
+	now := j.Runtime.Now()
+	for _, w := range instance.GetWaits() {
+		if l, leased := j.leases[w.Key]; leased && w.Kind == "JOB" && l.until > now {
+			w.Worker = l.worker
+			w.LeasedUntil = j.env.Now() + (l.until - now).Milliseconds()
+		}
+	}
 }
 
 func (j *jobLeaser) release(key uint64) {

@@ -85,7 +85,13 @@ func (r *readScheduler) ask(req *api.Request, reply replica.Reply) {
 
 // readNow schedules a read that does not wait for its object to change.
 func (r *readScheduler) readNow(req *api.Request, reply replica.Reply) {
-	r.readObject(req, reply, func() *api.Response { return r.shard.Read(req, r.env.Now()) })
+	r.readObject(req, reply, func() *api.Response {
+		response := r.shard.Read(req, r.env.Now())
+		if req.GetGetInstance().GetVersion() == 0 {
+			r.jobs.showHolders(response.GetInstance())
+		}
+		return response
+	})
 }
 
 // readObject schedules a read that takes one slice. answer returns nil if it has taken over the reply.

@@ -11,7 +11,7 @@ import { Card, Page } from "../parts/layout";
 import { Empty, Loaded, Notice } from "../parts/states";
 import { InstanceLink, Pill, ProcessLink, State, When } from "../parts/values";
 import { bookmark, link } from "../place";
-import type { Incident, Instance, Journal, JournalEvent, Key, Wait } from "../replies";
+import type { Incident, Instance, Journal, JournalEvent, Key, SequenceFlow, Wait } from "../replies";
 import { Events, eventsPerPage, Stepper } from "./journal";
 import { VariableCards } from "./variables";
 
@@ -61,6 +61,11 @@ function History({ now, asked }: { now: Instance; asked: number }) {
   const journal = useRead(() => get<Journal>(`${path}/journal?from=${from}&limit=${eventsPerPage}`), [from, until]);
   const events = journal.value?.events ?? [];
 
+  const flowsPath = `v2/process-instances/${now.processInstanceKey}/sequence-flows`;
+  const flows = useRead(() => get<{ items: SequenceFlow[] }>(flowsPath), [now.journalVersion]);
+  // The reply does not say when each flow was taken, so an earlier version shows none.
+  const taken = isPast ? [] : (flows.value?.items ?? []);
+
   const model = useModel(shown);
   return (
     <>
@@ -72,7 +77,7 @@ function History({ now, asked }: { now: Instance; asked: number }) {
       )}
       {now.hasIncident && <Incidents of={now} model={model.value} />}
       <Loaded reading={model}>
-        {(model) => <Diagram key={model.xml} model={model} marks={instanceMarks(shown, events, isPast)} />}
+        {(model) => <Diagram key={model.xml} model={model} marks={instanceMarks(shown, events, taken, isPast)} />}
       </Loaded>
       <Stepper
         version={version}
@@ -102,12 +107,13 @@ function History({ now, asked }: { now: Instance; asked: number }) {
 }
 
 /** instanceMarks shows where an instance is, and by the events at hand where it has been. */
-function instanceMarks(shown: Instance, events: JournalEvent[], isPast: boolean): Mark[] {
+function instanceMarks(shown: Instance, events: JournalEvent[], taken: SequenceFlow[], isPast: boolean): Mark[] {
   const left = events.filter((e) => e.version <= shown.journalVersion && /^ELEMENT_(COMPLETED|TERMINATED)$/.test(e.type));
   const lastLeaving = new Map(left.map((e) => [e.elementId ?? "", e.type === "ELEMENT_COMPLETED" ? "passed" : "cut"]));
   const concerned = isPast && events.find((e) => e.version === shown.journalVersion)?.elementId;
   return [
     ...[...lastLeaving].map(([id, how]) => ({ id, classes: [how] })),
+    ...taken.map(({ elementId }) => ({ id: elementId, classes: ["taken"] })),
     ...marksOf(shown.elements),
     ...(concerned ? [{ id: concerned, classes: ["concerned"] }] : []),
   ];
@@ -151,7 +157,7 @@ function Standing({ of, model, isPast }: { of: Instance; model?: Model; isPast: 
                 <Pill tone={wait.kind === "INCIDENT" ? "bad" : "live"}>{words(wait.kind)}</Pill>
               </dt>
               <dd>
-                <Awaited wait={wait} model={model} />
+                <Awaited wait={wait} model={model} isPast={isPast} />
                 <small>
                   {wait.elementId ? `at ${nameOf(model, wait.elementId)}` : "between elements"}
                   {wait.since && [", opened ", <When time={wait.since} />]}
@@ -166,7 +172,7 @@ function Standing({ of, model, isPast }: { of: Instance; model?: Model; isPast: 
   );
 }
 
-function Awaited({ wait, model }: { wait: Wait; model?: Model }) {
+function Awaited({ wait, model, isPast }: { wait: Wait; model?: Model; isPast: boolean }) {
   if (!wait.elementId) return <>Its turn to go on</>;
   if (wait.kind === "USER_TASK") return <a href={link(`tasks/${wait.key}`)}>{nameOf(model, wait.elementId)}</a>;
   if (wait.dueAt)
@@ -182,6 +188,13 @@ function Awaited({ wait, model }: { wait: Wait; model?: Model }) {
       <code>{wait.name ?? wait.key}</code>
       {wait.correlationKey && [" with the key ", <code>{wait.correlationKey}</code>]}
       {wait.kind === "JOB" && <span class="muted"> · retries: {wait.retries ?? 0}</span>}
+      {wait.kind === "JOB" && !isPast && (
+        <small>
+          {wait.leasedUntil
+            ? `Held by ${wait.worker ?? "a worker without a name"} until ${moment(wait.leasedUntil)}`
+            : "No worker holds it"}
+        </small>
+      )}
     </>
   );
 }

@@ -158,6 +158,8 @@ type Wait struct {
 	ElementID          string `json:"elementId"`
 	ElementInstanceKey Key    `json:"elementInstanceKey,omitzero"`
 	Since              Time   `json:"since,omitempty"`
+	Worker             string `json:"worker,omitempty" doc:"The name that the holder of a job gave."`
+	LeasedUntil        Time   `json:"leasedUntil,omitempty" doc:"Set while a worker holds a job."`
 	Subject
 }
 
@@ -175,7 +177,7 @@ func instanceOf(resp *api.Response) Instance {
 	i := resp.GetInstance()
 	return Instance{viewOf(i.GetSummary()), object(i.GetVariables()), list(i.GetWaits(), func(w *api.Wait) Wait {
 		return Wait{
-			w.Kind, w.ElementId, Key(w.ElementInstanceKey), optionalTime(w.Since),
+			w.Kind, w.ElementId, Key(w.ElementInstanceKey), optionalTime(w.Since), w.Worker, optionalTime(w.LeasedUntil),
 			Subject{Key(w.Key), w.Name, w.CorrelationKey, optionalTime(w.DueAt), w.Retries, w.ErrorMessage},
 		}
 	}), list(i.GetElements(), elementCountOf)}

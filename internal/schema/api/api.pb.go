@@ -6671,8 +6671,11 @@ type Wait struct {
 	DueAt          int64  `protobuf:"varint,8,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
 	Retries        int32  `protobuf:"varint,9,opt,name=retries,proto3" json:"retries,omitempty"`
 	ErrorMessage   string `protobuf:"bytes,10,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set for a job that a worker holds, by the shard's present leader.
+	Worker        string `protobuf:"bytes,170,opt,name=worker,proto3" json:"worker,omitempty"`
+	LeasedUntil   int64  `protobuf:"varint,171,opt,name=leased_until,json=leasedUntil,proto3" json:"leased_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Wait) Reset() {
@@ -6773,6 +6776,20 @@ func (x *Wait) GetErrorMessage() string {
 		return x.ErrorMessage
 	}
 	return ""
+}
+
+func (x *Wait) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *Wait) GetLeasedUntil() int64 {
+	if x != nil {
+		return x.LeasedUntil
+	}
+	return 0
 }
 
 type Journal struct {
@@ -9491,7 +9508,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\asummary\x18\x01 \x01(\v2\x11.millrace.v1.ViewR\asummary\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\x12'\n" +
 	"\x05waits\x18\x03 \x03(\v2\x11.millrace.v1.WaitR\x05waits\x125\n" +
-	"\belements\x18Z \x03(\v2\x19.millrace.v1.ElementCountR\belements\"\xa6\x02\n" +
+	"\belements\x18Z \x03(\v2\x19.millrace.v1.ElementCountR\belements\"\xe3\x02\n" +
 	"\x04Wait\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -9504,7 +9521,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x06due_at\x18\b \x01(\x03R\x05dueAt\x12\x18\n" +
 	"\aretries\x18\t \x01(\x05R\aretries\x12#\n" +
 	"\rerror_message\x18\n" +
-	" \x01(\tR\ferrorMessage\"^\n" +
+	" \x01(\tR\ferrorMessage\x12\x17\n" +
+	"\x06worker\x18\xaa\x01 \x01(\tR\x06worker\x12\"\n" +
+	"\fleased_until\x18\xab\x01 \x01(\x03R\vleasedUntil\"^\n" +
 	"\aJournal\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.millrace.v1.EventR\x06events\x12'\n" +
 	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\xee\x03\n" +

@@ -366,6 +366,17 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SharedFlags) > 0 {
+		for iNdEx := len(m.SharedFlags) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SharedFlags[iNdEx])
+			copy(dAtA[i:], m.SharedFlags[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SharedFlags[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.LoneRun != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LoneRun))
@@ -1298,6 +1309,12 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.LoneRun != 0 {
 		n += 10
+	}
+	if len(m.SharedFlags) > 0 {
+		for _, s := range m.SharedFlags {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2742,6 +2759,38 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LoneRun = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedFlags", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedFlags = append(m.SharedFlags, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

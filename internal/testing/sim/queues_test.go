@@ -24,7 +24,7 @@ func TestAQueueShowsItsBacklogAndWhoPolls(t *testing.T) {
 		// One instance's jobs are on one shard, and these are more than the census reads in a turn.
 		const jobs = 5000
 		w.deploy(sketched("wide", "pack: serviceTask; job engrave; each item =for i in 1..5000 return i\nstart -> pack -> end"))
-		w.startMany("wide", 1)
+		key := w.startMany("wide", 1)[0]
 		w.sleep(20 * time.Second)
 		q := w.queue("engrave")
 		w.must(q.Waiting == jobs && !q.Counting && !q.Unserved() && len(q.Workers) == 0, "a young backlog is %v", q)
@@ -38,6 +38,8 @@ func TestAQueueShowsItsBacklogAndWhoPolls(t *testing.T) {
 		w.sleep(6 * time.Second)
 		q = w.queue("engrave")
 		w.must(taken > 0 && int(q.Waiting) == jobs-taken && !q.Unserved() && slices.Equal(q.Workers, []string{"ada"}), "after %d were taken it is %v", taken, q)
+		held := slices.DeleteFunc(w.describe(key).Waits, func(wait *api.Wait) bool { return wait.LeasedUntil == 0 })
+		w.must(len(held) == taken && held[0].Worker == "ada", "the jobs that are held are %v", held)
 
 		// The leases end with their leader, and the next one counts afresh.
 		w.stopAll(record.Reboot, w.nodes...)()
