@@ -49,7 +49,9 @@ func TestAnOperatorsIndexCoversTheInstancesThatExist(t *testing.T) {
 	found, scanning := f.findBySize("order", "1234")
 	require.Equal(t, started[1234:1235], found)
 
+	f.settle()
 	f.setIndex(1, true)
+	require.True(t, f.Busy(), "a shard without steps must begin the index too")
 	found, _ = f.findBySize("order", "1234")
 	require.Equal(t, started[1234:1235], found, "while the index is being built")
 

@@ -122,7 +122,9 @@ func (v *View) Rebuilding() bool { return v.building != nil }
 
 // Busy reports whether Advance has more to do than to take in new steps.
 func (v *View) Busy() bool {
-	return v.overflowed || v.state.Cursor < v.pendingFrom || v.Rebuilding() || !v.Countable() || v.hasOldRows
+	behind := v.overflowed || v.state.Cursor < v.pendingFrom
+	hasNewSettings := v.checkedSettings != v.shard.ProcessSettingsVersion()
+	return behind || hasNewSettings || v.Rebuilding() || !v.Countable() || v.hasOldRows
 }
 
 // Follow applies the queued steps to the index. That is cheap, and is all that is needed unless the
