@@ -33,8 +33,9 @@ test("an incident that an input mapping feeds is mended in the element's own sco
   await estimate(programs);
   await expect(shape(page, "review")).toHaveClass(/busy/);
   await expect(card(page, "Variables")).toContainText("amount30");
-  await expect(shape(page, "large")).toHaveClass(/taken/);
-  await expect(shape(page, "small")).not.toHaveClass(/taken/);
+  const flow = (id: string) => page.locator(`.djs-connection[data-element-id="${id}"]`);
+  await expect(flow("large")).toHaveClass(/taken/);
+  await expect(flow("small")).not.toHaveClass(/taken/);
 });
 
 test("the most urgent task is claimed, filled in and completed", async ({ page, programs }) => {
