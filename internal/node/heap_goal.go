@@ -16,6 +16,8 @@ const (
 	holdGoalFor = time.Minute
 	// leastHeldGoal is the goal below which the collector's own rule is left alone.
 	leastHeldGoal = 32 << 20
+	// Stacks and gaps between objects make the heap reach one part in fragmentationDivisor beyond its goal.
+	fragmentationDivisor = 12
 	// pausePerTouch is how many times as long as a touch took the next one waits.
 	pausePerTouch = 4
 )
@@ -56,10 +58,10 @@ func steerHeap(ctx context.Context, base uintptr) {
 	defer debug.SetGCPercent(goDefault)
 	collections := watchCollections(ctx)
 	var policy heapGoalPolicy
-	var touched, goal int
+	var touched, reach int
 	for {
 		var pause <-chan time.Time
-		if began := time.Now(); touched < goal && touch(base+uintptr(touched), touchStep) {
+		if began := time.Now(); touched < reach && touch(base+uintptr(touched), touchStep) {
 			touched += touchStep
 			pause = time.After(pausePerTouch * time.Since(began))
 		}
@@ -71,8 +73,9 @@ func steerHeap(ctx context.Context, base uintptr) {
 			live := readGauge("/gc/heap/live:bytes")
 			wanted := policy.next(live, readGauge("/gc/scan/total:bytes"), time.Now())
 			debug.SetGCPercent(max(1, 100*(wanted-live)/max(1, live)))
-			goal = heapGoal() // This also heeds the memory limit.
-			touched = min(touched, goal&^(touchStep-1))
+			goal := heapGoal()
+			reach = int(min(int64(goal+goal/fragmentationDivisor), debug.SetMemoryLimit(-1)))
+			touched = min(touched, reach&^(touchStep-1))
 		}
 	}
 }
