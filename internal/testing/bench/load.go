@@ -22,7 +22,7 @@ const (
 	loadingPause                     = 5 * time.Millisecond
 	// One part in timedPart of the residents is timed, and the rest is allowed loadingSlack times as long
 	// for each, since loading slows as the stores grow.
-	timedPart, loadingSlack = 5, 1.4
+	timedPart, loadingSlack = 5, 1.25
 )
 
 // A LoadReport says what [Load] left in the cluster.
