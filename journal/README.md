@@ -101,6 +101,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [simulation](simulation.md) | Deterministic simulation of a cluster |
 | [memory-budget](2027-01-01-memory-budget.md) | One memory budget for a node: clients' requests and replies, caches and deployed files |
 | [browsers-and-revocation](2027-01-01-browsers-and-revocation.md) | Foreign hosts, scripts in models, revoked tokens, the peer port, and the version of Go |
+| [night](2027-01-01-night.md) | The benchmark of the peak night: residents that are loaded once, the due time, and the failover |
 | [verify](verify.md), [aimed-verify](2027-01-01-aimed-verify.md) | Checking the promises from outside, under random and under aimed faults |
 | [review-of-changed-tests](2027-01-01-review-of-changed-tests.md) | Whether the tests that changed with the contract are still as strict |
 | [load-generator](load-generator.md) | Checking millions of shipments without remembering them |
