@@ -38,6 +38,8 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [message-deadlines](2027-01-01-message-deadlines.md) | When a published message may be acknowledged |
 | [message-lag](2027-01-01-message-lag.md) | Why dating message waits back by the lag between shards was removed, and four smaller fixes to deadlines and waits |
 | [signal-detour](signal-detour.md) | The fallback broadcast, and the acknowledgement barrier |
+| [two-commit-signals](2027-01-01-two-commit-signals.md) | Acknowledging a signal before its confirmations are logged |
+| [message-takers](2027-01-01-message-takers.md) | Messages for a child under a deadline, for a wait that is reopened, and for a loop that works between its waits |
 | [calls](calls.md) | Child instances and timer start events |
 | [runaway-calls](2027-01-01-runaway-calls.md) | Letting a cancellation overtake a tree of calls |
 | [start-events](2027-01-01-start-events.md) | Letting shards decide what a message or a signal starts |
@@ -64,6 +66,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [splits](splits.md), [rebalancing](rebalancing.md) | Splitting and moving shards while they serve, and deciding which to move |
 | [join-beside-a-dead-node](2027-01-01-join-beside-a-dead-node.md) | Replacing a dead node quickly, and keeping readiness steady |
 | [lone-founder](2027-01-01-lone-founder.md) | Detecting a founding node that has served from an older disk |
+| [work-per-node](2027-01-01-work-per-node.md) | Keeping deployments, surveys, pings and job hints from growing with the cluster |
 | [mesh](mesh.md) | Direct links compared with two ways of relaying |
 
 ## Load
@@ -88,6 +91,8 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [bounded-reads](2027-01-01-bounded-reads.md) | Keeping searches and large reads from delaying writes |
 | [searches-that-would-mislead](2027-01-01-searches-that-would-mislead.md) | Refusing searches whose answer would be stale or misleadingly empty |
 | [price-of-a-join](2027-01-01-price-of-a-join.md) | Why FEEL charges less for reading than for building, and did not get a larger budget |
+| [history-by-replay](2027-01-01-history-by-replay.md) | Finding what has ended by replaying journals, and sorting within a bound |
+| [forms-at-creation](2027-01-01-forms-at-creation.md) | A user task waits for the version of its form, as a business rule task does for its decision |
 | [camunda-replies](2027-01-01-camunda-replies.md) | Replies that generated clients accept, and the REST operations that were added or left out |
 | [testing-models](2027-01-01-testing-models.md) | Testing a model with a clock that moves, in Go and through `millrace dev` |
 | [security](security.md) | Secure defaults, and what TLS costs |

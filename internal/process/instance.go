@@ -53,8 +53,11 @@ type Instance struct {
 	migrations []migration
 	// suspendedAt is zero unless the instance is suspended; see suspend.go.
 	suspendedAt, resumedAt int64
-
-	lastKey uint64
+	// options is nil unless the start had any.
+	options *startOptions
+	// hadIncident stays set when the incident is over.
+	hadIncident bool
+	lastKey     uint64
 	// root is the outermost scope. Its variables outlast the execution.
 	root token
 	execution

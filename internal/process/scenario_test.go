@@ -30,8 +30,9 @@ func shipment(t testing.TB) *bpmn.Process {
 //
 //	model | shipment            a sketch of a model, or the example
 //	target [process=]           a sketch of the model to migrate to
-//	start [message=] [before=] [anonymous] [depth=]    with a depth, it is a child
+//	start [message=] [before=] [anonymous] [tags=] [until=] [depth=]    with a depth, it is a child
 //	assign task= [to=] [claim] | amend task= [groups=] [due=] [priority=] | task task=
+//	bind at= form=              the key of a user task's form arrives, or 0
 //	call at=                    what a call activity passes down
 //	rethrow at= error= [escalation]    a child's throw arrives
 //	modify [activate=] [ancestor=] [in=] [terminate=]
@@ -41,7 +42,7 @@ func shipment(t testing.TB) *bpmn.Process {
 //	judge job= [deny=] [to=] [groups=] [due=] [priority=]    completes a task listener
 //	steer job=|subprocess= [activate=] [done] [cancel]    the input is each activation's variables
 //	resolve incident= | set scope= [local] | send name= | cancel
-//	describe | job job= [fetch=]
+//	describe | flows | job job= [fetch=]
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
 		var s scenario
@@ -81,7 +82,15 @@ func (s *scenario) run(t *testing.T, d *datadriven.TestData) string {
 	case "task":
 		u := s.live.UserTask(arg[uint64](s, "task"))
 		return showLine(u.State.String(), "assignee=", u.Assignee, "users=", strings.Join(u.CandidateUsers, "|"), "groups=", strings.Join(u.CandidateGroups, "|"),
-			"due=", u.DueDate, "followUp=", u.FollowUpDate, "priority=", u.Priority, "form=", u.FormId+u.ExternalFormReference, "headers=", string(u.CustomHeaders))
+			"due=", u.DueDate, "followUp=", u.FollowUpDate, "priority=", u.Priority, "form=", u.FormId+u.ExternalFormReference, "formKey=", u.FormKey, "headers=", string(u.CustomHeaders))
+	case "flows":
+		records, err := s.live.History(api.Search_SEQUENCE_FLOWS, [][]byte{s.journal})
+		require.NoError(t, err)
+		var ids []string
+		for _, record := range records {
+			ids = append(ids, record.Item.SequenceFlowId)
+		}
+		return strings.Join(ids, " ")
 	case "call":
 		return cmp.Or(s.passedDown[s.waitsAt()[0].ID], "nothing")
 	default:
@@ -106,6 +115,8 @@ func (s *scenario) step(doc []byte) ([]*api.Event, *Refusal) {
 	if s.d.HasArg("anonymous") {
 		s.businessID = ""
 	}
+	s.tags = arg[[]string](s, "tags")
+	s.terminateAfter = arg[[]string](s, "until")
 	if s.d.HasArg("depth") {
 		return s.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
 			inst := s.blank()
@@ -154,6 +165,11 @@ func (s *scenario) input(doc []byte) input {
 		return request((*Runner).AssignUserTask, &api.AssignUserTask{UserTaskKey: arg[uint64](s, "task"), Assignee: arg[string](s, "to"), OnlyIfUnassigned: s.d.HasArg("claim")})
 	case "amend":
 		return request((*Runner).UpdateUserTask, s.amendment())
+	case "bind":
+		waitID := s.waitsAt()[0].ID
+		return func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
+			return inst, r.BindForm(inst, c, waitID, arg[uint64](s, "form")), nil
+		}
 	case "rethrow":
 		waitID := s.waitsAt()[0].ID
 		thrown := Thrown{Escalation: s.d.HasArg("escalation"), Code: arg[string](s, "error"), Variables: doc}

@@ -29,9 +29,11 @@ const (
 	DecisionWait
 	// A ConditionWait belongs to a conditional event. The instance's own steps end it.
 	ConditionWait
+	// A FormWait lasts until the version of a user task's form is known.
+	FormWait
 )
 
-var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL", "USER_TASK", "CHILD", "PARENT", "DECISION", "CONDITION"}
+var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL", "USER_TASK", "CHILD", "PARENT", "DECISION", "CONDITION", "FORM"}
 
 func (k WaitKind) String() string { return waitKindNames[k] }
 
@@ -43,10 +45,12 @@ type Wait struct {
 	Kind WaitKind
 	// Pending marks a signal wait that the journal does not yet show as open, and a condition that a
 	// later step has to check.
-	Pending         bool
+	Pending bool
+	// CallHasDeadline is Caller.HasDeadline as a ChildWait's child was told it. A migration does not change it.
+	CallHasDeadline bool
 	OpenedAt, DueAt int64
 	// Name is a job's type, a message's or a signal's name, a timer's cycle, a called
-	// process's or decision's id, or a thrown code.
+	// process's, a decision's or a form's id, or a thrown code.
 	Name           string
 	CorrelationKey string
 	JobKey         uint64

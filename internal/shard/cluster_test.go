@@ -70,7 +70,7 @@ func newReplica(t testing.TB, slots keys.Range, cacheBytes int) *replica {
 
 func (r *replica) open(config Config) {
 	var err error
-	r.store, err = store.Open(r.dir, store.Options{FS: r.fs, Strict: true})
+	r.store, err = store.Open(r.dir, store.Options{FS: r.fs, Strict: true, Pacer: &brake})
 	require.NoError(r.t, err)
 	r.store.Confine(uint64(len(r.dir)-len("shard")), config.Keeps)
 	r.Shard, err = Open(r.store, config)
@@ -237,7 +237,9 @@ func (c *cluster) unschedule(processID string) {
 // bound is an envelope as a node sends it, with what its binding names.
 func (c *cluster) bound(m *record.Envelope) *record.Command {
 	cmd := &record.Command{Envelope: m}
-	if key := c.definitions[m.Binding.GetId()]; key != 0 && m.BroadcastRequest == nil {
+	if key := c.definitions[m.Binding.GetId()]; m.Binding.GetKind() == record.Binding_FORM {
+		cmd.FormKey = key
+	} else if key != 0 && m.BroadcastRequest == nil {
 		cmd.Definitions = []uint64{key}
 	}
 	return cmd

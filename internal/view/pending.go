@@ -88,6 +88,9 @@ func (b *batch) appendEntry(inst *process.Instance, settings *record.ProcessSett
 	if inst.Summary().HasIncident {
 		add(index.HasIncident, 0)
 	}
+	if inst.IsIrregular() {
+		add(index.Irregular, 0)
+	}
 	inst.CountFacts(func(fact process.Fact, count int) {
 		term := termFor(fact, inst.DefinitionKey)
 		for range count {
