@@ -234,7 +234,7 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 }
 
 // Receive takes a frame from the network. It is safe on any goroutine, and calls
-// done once the frame has been handled.
+// done once the frame has been handled. No part of the frame is used after that.
 func (e *Engine) Receive(frame []byte, done func()) {
 	e.loop.Post(func() {
 		if len(frame) > 0 && frame[0] == catalog.GreetingFrame {

@@ -6,16 +6,15 @@ import (
 	"runtime"
 	"runtime/debug"
 	gauges "runtime/metrics"
+	"slices"
 	"time"
 )
 
 const (
 	// headroomPerScannedByte keeps marking to about 1% of the work that fills the headroom.
 	headroomPerScannedByte = 32
-	// holdGoalFor is how long a goal outlasts the need for it. It covers several checkpoints.
-	holdGoalFor = time.Minute
-	// leastHeldGoal is the goal below which the collector's own rule is left alone.
-	leastHeldGoal = 32 << 20
+	// holdGoalFor is how long a goal outlasts the need for it. It covers two checkpoints of each store.
+	holdGoalFor = 30 * time.Second
 	// Stacks and gaps between objects make the heap reach one part in fragmentationDivisor beyond its goal.
 	fragmentationDivisor = 12
 	// pausePerTouch is how many times as long as a touch took the next one waits.
@@ -29,23 +28,27 @@ const (
 // every few seconds. The goal would swing twice as far, and Go would give the difference back to the
 // kernel each time, only to fault it in again. Under a hypervisor that stalls a core for tens of milliseconds.
 //
-// So the headroom follows the part of the heap that has pointers, and a goal is kept while it is still
-// needed now and then.
+// So the headroom follows the part of the heap that has pointers, and the goal is the most that was
+// needed lately. It should not be much more, because the sweep after a collection takes the core for
+// longer when there is more garbage.
 type heapGoalPolicy struct {
-	goal     int
-	neededAt time.Time
+	// peaks has each need of the last holdGoalFor that no later one has reached, so it descends.
+	peaks []heapNeed
+}
+
+type heapNeed struct {
+	bytes int
+	at    time.Time
 }
 
 // next returns the goal after a collection that left live bytes, and scanned some of them.
 func (p *heapGoalPolicy) next(live, scanned int, now time.Time) int {
 	need := live + min(live, headroomPerScannedByte*scanned)
-	if need > p.goal || p.goal < leastHeldGoal || now.Sub(p.neededAt) > holdGoalFor {
-		p.goal = need
-	}
-	if need >= p.goal-p.goal/8 {
-		p.neededAt = now
-	}
-	return p.goal
+	p.peaks = slices.DeleteFunc(p.peaks, func(peak heapNeed) bool {
+		return peak.bytes <= need || now.Sub(peak.at) > holdGoalFor
+	})
+	p.peaks = append(p.peaks, heapNeed{need, now})
+	return p.peaks[0].bytes
 }
 
 // steerHeap applies a heapGoalPolicy after each collection until ctx ends, unless GOGC is set. When the

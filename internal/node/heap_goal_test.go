@@ -18,10 +18,15 @@ func TestTheHeapGoalIsSteadyWhileCheckpointsComeAndGo(t *testing.T) {
 	require.Equal(t, 20, collect(10, 4), "a small heap doubles")
 	require.Equal(t, 300+4*headroomPerScannedByte, collect(300, 4), "rows earn no headroom")
 	for range 20 {
-		for _, live := range []int{120, 200, 290} {
+		for _, live := range []int{120, 200, 300} {
 			require.Equal(t, 300+4*headroomPerScannedByte, collect(live, 4))
 		}
 	}
+	for range 3 {
+		collect(280, 4)
+		collect(120, 4)
+	}
+	require.Equal(t, 280+4*headroomPerScannedByte, collect(120, 4), "the goal falls only to the next peak")
 	require.Equal(t, 600, collect(300, 100), "pointers do")
 	for range holdGoalFor / (5 * time.Second) {
 		collect(20, 4)

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 )
 
 // An inbox passes frames from the network to an engine, which is started later
@@ -29,8 +30,11 @@ func (in *inbox) open(e *engine.Engine) { in.engine.Store(e) }
 
 func (in *inbox) receive(frame []byte) {
 	e := in.engine.Load()
-	size := int64(len(frame))
+	size := int64(cap(frame))
 	if e != nil && in.room.Acquire(in.ctx, size) == nil {
-		e.Receive(frame, func() { in.room.Release(size) })
+		e.Receive(frame, func() {
+			in.room.Release(size)
+			buffers.Put(frame)
+		})
 	}
 }

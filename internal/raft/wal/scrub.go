@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"slices"
 	"syscall"
 )
 
@@ -50,8 +49,10 @@ func (c SegmentCheck) Run(pace func()) error {
 		return err
 	}
 	defer file.Close()
-	data := slices.Grow((*c.buffer)[:0], int(c.Bytes))[:c.Bytes]
-	*c.buffer = data
+	if int64(len(*c.buffer)) < c.Bytes {
+		*c.buffer = make([]byte, c.Bytes+c.Bytes/8) // Segments differ a little in size.
+	}
+	data := (*c.buffer)[:c.Bytes]
 	for offset := 0; offset < len(data); offset += checkedAtOnce {
 		piece := data[offset:min(offset+checkedAtOnce, len(data))]
 		n, err := file.ReadAt(piece, int64(offset))

@@ -61,7 +61,7 @@ func (w *world) deliver(to *node, frame []byte, delay time.Duration) {
 	w.after(delay, func() {
 		if to.process != nil {
 			to.spent.carry(frame)
-			to.process.engine.Receive(frame, func() {})
+			to.process.engine.Receive(frame, func() { clear(frame) }) // A real node recycles it.
 		}
 	})
 }

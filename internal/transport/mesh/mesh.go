@@ -100,7 +100,7 @@ type Message interface {
 	UnmarshalVT([]byte) error
 }
 
-// HandleBytes sets the handler for a kind of message.
+// HandleBytes sets the handler for a kind of message. It must copy whatever it keeps of the payload.
 func (m *Mesh) HandleBytes(kind Kind, handle func(from uint64, payload []byte)) {
 	if kind == ping || kind == relayed || kind >= kinds {
 		panic(fmt.Sprintf("mesh: kind %d is the mesh's own or unknown, and cannot have a handler", kind))

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 )
 
 // The end that dials sends the preface, and then frames. The other end sends
@@ -68,7 +70,7 @@ func readBody(r io.Reader, length int) ([]byte, error) {
 	const growth = 8
 	var body []byte
 	for len(body) < length {
-		larger := make([]byte, min(length, growth*max(len(body), bufferBytes/2)))
+		larger := buffers.Get(min(length, growth*max(len(body), bufferBytes/2)))
 		if _, err := io.ReadFull(r, larger[copy(larger, body):]); err != nil {
 			return nil, err
 		}
