@@ -96,6 +96,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [searches-that-would-mislead](2027-01-01-searches-that-would-mislead.md) | Refusing searches whose answer would be stale or misleadingly empty |
 | [price-of-a-join](2027-01-01-price-of-a-join.md) | Why FEEL charges less for reading than for building, and did not get a larger budget |
 | [history-by-replay](2027-01-01-history-by-replay.md) | Finding what has ended by replaying journals, and sorting within a bound |
+| [forms-at-creation](2027-01-01-forms-at-creation.md) | A user task waits for the version of its form, as a business rule task does for its decision |
 | [camunda-replies](2027-01-01-camunda-replies.md) | Replies that generated clients accept, and the REST operations that were added or left out |
 | [testing-models](2027-01-01-testing-models.md) | Testing a model with a clock that moves, in Go and through `millrace dev` |
 | [security](security.md) | Secure defaults, and what TLS costs |
@@ -109,6 +110,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [simulation](simulation.md) | Deterministic simulation of a cluster |
 | [memory-budget](2027-01-01-memory-budget.md) | One memory budget for a node: clients' requests and replies, caches and deployed files |
 | [browsers-and-revocation](2027-01-01-browsers-and-revocation.md) | Foreign hosts, scripts in models, revoked tokens, the peer port, and the version of Go |
+| [night](2027-01-01-night.md) | The benchmark of the peak night: residents that are loaded once, the due time, and the failover |
 | [verify](verify.md), [aimed-verify](2027-01-01-aimed-verify.md) | Checking the promises from outside, under random and under aimed faults |
 | [review-of-changed-tests](2027-01-01-review-of-changed-tests.md) | Whether the tests that changed with the contract are still as strict |
 | [load-generator](load-generator.md) | Checking millions of shipments without remembering them |
