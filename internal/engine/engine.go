@@ -101,8 +101,8 @@ type Sizes struct {
 	// CompareEvery and AuditOneIn say how closely replicas check each other; see replica.Config.
 	CompareEvery time.Duration
 	AuditOneIn   uint64
-	// RelayFrom is how many peers a node must be writing to at once before it uses relays.
-	RelayFrom float64
+	// DirectPeers is how many active peers a node writes to directly, for each of its cores. With more, it relays.
+	DirectPeers int
 }
 
 // slowReplicaFactor is how many times LogSpare is kept for a replica that is slow but in touch.
@@ -112,7 +112,7 @@ const slowReplicaFactor = 16
 var DefaultSizes = Sizes{
 	BlockCache: 128 << 20, InstanceCache: 48 << 20, CheckpointBytes: 240 << 20, CheckpointEvery: 15 * time.Second,
 	FileCache: 64 << 20, ModelCache: 192 << 20,
-	LogSegment: 16 << 20, LogSpare: 256 << 20, WriteSetEvery: 100 * time.Millisecond, RelayFrom: 16,
+	LogSegment: 16 << 20, LogSpare: 256 << 20, WriteSetEvery: 100 * time.Millisecond, DirectPeers: int(loop.Lab("DIRECT", 20)),
 	ScrubEvery: time.Minute, CompareEvery: 15 * time.Second, AuditOneIn: 200,
 }
 
@@ -316,7 +316,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Logger: e.Logger,
 		Cluster: m.Cluster, Self: e.self, Boot: e.rand.Uint64(),
 		Address: func(node uint64) string { return e.catalog.Map().Member(node).GetPeerAddress() },
-		Relay:   func(node uint64) uint64 { return e.catalog.Map().Relay(e.self, node) }, RelayFrom: e.Sizes.RelayFrom,
+		Overlay: func() mesh.Overlay { return e.catalog.Map().Overlay }, DirectPeers: e.Sizes.DirectPeers * max(1, int(e.Self.Cores)),
 	})
 	e.host, err = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,

@@ -40,6 +40,8 @@ type Map struct {
 	Members []*record.Member
 	Shards  []*record.Placement
 	Catalog *record.Placement
+	// Overlay is the graph through which the members relay each other's frames.
+	Overlay *Overlay
 
 	groupIndex
 	ring []uint64
@@ -94,6 +96,9 @@ func (m *Map) With(changes ...*record.Change) *Map {
 		}
 	}
 	next.formRing()
+	if !slices.Equal(next.Members, m.Members) {
+		next.Overlay = &Overlay{members: next.Members}
+	}
 	next.indexStarts()
 	return &next
 }

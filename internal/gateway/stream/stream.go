@@ -17,6 +17,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
+	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -59,7 +60,9 @@ type server struct {
 	open          context.Context
 }
 
-func (s *server) linger() time.Duration { return s.batchInterval() * 2 / 5 }
+func (s *server) linger() time.Duration { return time.Duration(float64(s.batchInterval()) * labLinger) }
+
+var labLinger = loop.Lab("LINGER", 0.4)
 
 // A session is one stream, with a goroutine that reads and one that writes.
 type session struct {

@@ -11,7 +11,7 @@ import (
 // for each request, but a busy node does better to batch them. So the batch interval grows from the
 // shortest to the longest as the load rises.
 const (
-	shortestBatchInterval, longestBatchInterval = 2 * time.Millisecond, 20 * time.Millisecond
+	shortestBatchInterval = 2 * time.Millisecond
 	// loadWindow is how often the load is computed.
 	loadWindow = 100 * time.Millisecond
 

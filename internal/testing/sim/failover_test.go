@@ -232,7 +232,7 @@ func TestLosingABusyRelayCostsAMoment(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "12-nodes", func(t *testing.T, seed uint64) {
 		p := reliablePlan(seed, 12)
-		p.sizes.RelayFrom = 0
+		p.sizes.DirectPeers = 0
 		mustHold(t, p, func(w *world) {
 			relayed := func(n *node) uint64 {
 				health, _ := n.health()

@@ -70,7 +70,7 @@ func plainPlan(seed uint64, size int) plan {
 		seed: seed, size: size, joinList: min(size, 3), cores: 1, fenceAfter: time.Minute, archive: vfs.NewMem(),
 		sizes: engine.Sizes{
 			BlockCache: 1 << 20, InstanceCache: 64 << 10, CheckpointBytes: 64 << 10, CheckpointEvery: 5 * time.Second,
-			LogSegment: 16 << 10, LogSpare: 64 << 10, RelayFrom: engine.DefaultSizes.RelayFrom, WriteSetEvery: writeSetInterval(seed),
+			LogSegment: 16 << 10, LogSpare: 64 << 10, DirectPeers: engine.DefaultSizes.DirectPeers, WriteSetEvery: writeSetInterval(seed),
 			ScrubEvery: 20 * time.Second, CompareEvery: engine.DefaultSizes.CompareEvery, AuditOneIn: engine.DefaultSizes.AuditOneIn,
 		},
 		linkLatency: 500 * time.Microsecond, syncLatency: 2 * time.Millisecond,
@@ -91,7 +91,7 @@ func drawPlan(seed uint64) plan {
 		BlockCache: oneOf(r, 64<<10, 4<<20), InstanceCache: oneOf(r, 0, 16<<10, 1<<20),
 		CheckpointBytes: oneOf(r, 24<<10, 64<<10, 1<<20), CheckpointEvery: oneOf(r, 2000*ms, 5000*ms, 15000*ms),
 		LogSegment: oneOf[int64](r, 8<<10, 16<<10, 64<<10), LogSpare: oneOf[int64](r, 16<<10, 16<<10, 64<<10, 1<<20),
-		RelayFrom: p.sizes.RelayFrom, WriteSetEvery: p.sizes.WriteSetEvery,
+		DirectPeers: p.sizes.DirectPeers, WriteSetEvery: p.sizes.WriteSetEvery,
 		ScrubEvery: p.sizes.ScrubEvery, CompareEvery: 2 * time.Second, AuditOneIn: 10,
 	}
 	p.trustDisks = r.IntN(6) == 0
@@ -123,7 +123,7 @@ func drawRelayingPlan(seed uint64) plan {
 	p.size = oneOf(r, 9, 11, 14)
 	p.joinList = 3
 	p.cores = 1
-	p.sizes.RelayFrom = oneOf(r, 0, 0, 1.5)
+	p.sizes.DirectPeers = oneOf(r, 0, 0, 8)
 	return p
 }
 

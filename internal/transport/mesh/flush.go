@@ -3,11 +3,9 @@ package mesh
 import (
 	"slices"
 	"time"
-)
 
-// Batched messages are sent in flushes, one batch interval apart. When flushes go to more than
-// peersPerInterval peers, the interval grows in proportion, up to maxBatchInterval.
-const peersPerInterval, maxBatchInterval = 7, 20 * time.Millisecond
+	"github.com/millrace-io/millrace/internal/platform/loop"
+)
 
 // flushSchedule decides when Batched messages are sent.
 type flushSchedule struct {
@@ -21,9 +19,14 @@ type flushSchedule struct {
 	flushScheduled bool
 }
 
+const peersPerInterval, maxBatchInterval = 7, 20 * time.Millisecond
+
 // BatchInterval returns how long work should gather before it is sent.
 func (m *Mesh) BatchInterval() time.Duration {
 	interval := m.Runtime.BatchInterval()
+	if m.usesRelays {
+		return interval
+	}
 	return max(interval, min(time.Duration(float64(interval)*m.peersPerFlush/peersPerInterval), maxBatchInterval))
 }
 
@@ -56,14 +59,15 @@ func (m *Mesh) scheduleFlush() {
 	})
 }
 
+var labHop, labHopFloor, labCell = loop.Lab("HOP", 0.4), loop.Lab("HOPFLOOR", 2), loop.Lab("CELL", 0)
+
 // untilFlush returns the time until the next flush is due. When a hint is expected, it allows for
-// that to be a little late. A relayed message waits for two flushes, so with relays there is an
-// extra flush between two hints.
+// that to be a little late. A relayed message waits for a flush at each hop, so those are more frequent.
 func (m *Mesh) untilFlush() time.Duration {
 	now := m.Runtime.Now()
 	interval := m.BatchInterval()
 	if m.usesRelays {
-		interval = interval * 3 / 5
+		interval = max(time.Duration(float64(interval)*labHop), time.Duration(labHopFloor*1e6))
 	} else if m.lastFlush == m.lastHint {
 		interval += interval / 2
 	}
@@ -76,11 +80,16 @@ func (m *Mesh) flush() {
 	}
 	m.lastFlush = m.Runtime.Now()
 	m.peersPerFlush += (float64(len(m.batched)) - m.peersPerFlush) / 4
-	m.sendByRelays()
+	// Relaying adds the links to m.batched, which the second pass then sends to.
+	for _, p := range m.batched {
+		if p.frame != nil {
+			m.relay(p)
+		}
+	}
 	m.batched = slices.DeleteFunc(m.batched, func(p *peer) bool {
 		// A peer that has just had an Immediate message will soon have another, which takes the
 		// frame along.
-		p.awaitsFlush = m.usesRelays && !p.carriesRelayed && p.frame != nil && m.lastFlush-p.lastImmediate < m.BatchInterval()
+		p.awaitsFlush = m.usesRelays && (!p.carriesRelayed || labCell == 1) && p.frame != nil && m.lastFlush-p.lastImmediate < m.BatchInterval()
 		if !p.awaitsFlush {
 			m.sendFrameIfAny(p)
 		}

@@ -32,15 +32,23 @@ const (
 	kinds
 )
 
-// A header begins each frame. Messages follow it, each as a kind, a length of four bytes and a
-// payload.
+// A preamble begins each frame that is sent directly. A relayed frame has none of its own.
+type preamble struct {
+	cluster uint64
+	// wall is the sender's wall clock when the frame left.
+	wall time.Duration
+	// backup is the id of the latest backup that the sender has heard of.
+	backup uint64
+}
+
+// A header is what the two ends of a frame tell each other. Messages follow it, each as a kind, a
+// length of four bytes and a payload.
 type header struct {
-	cluster, from, to uint64
+	from, to uint64
 	// boot identifies one run of the sender's process. Its monotonic clock restarts with each run.
 	boot uint64
-	// sent and wall are the sender's monotonic clock and wall clock when the frame left.
+	// sent is the sender's monotonic clock when the frame left.
 	sent time.Duration
-	wall time.Duration
 	// echoBoot and echo repeat the boot and sent of the latest frame that the sender has had from
 	// the receiver, and so acknowledge it. held is how long ago that frame arrived.
 	echoBoot   uint64
@@ -49,36 +57,93 @@ type header struct {
 	// frame. gaps counts the losses that the sender has noticed in the other direction.
 	previous time.Duration
 	gaps     uint64
-	// backup is the id of the latest backup that the sender has heard of.
-	backup uint64
+	// asksDirect asks the receiver not to relay its frames to the sender for a while.
+	asksDirect bool
 }
 
 const (
-	headerSize = 1 + 12*8
-	prefixSize = 1 + 4
+	// maxHeaderSize is the most that a preamble and a header take together.
+	maxHeaderSize = 2 + 4*8 + 8*binary.MaxVarintLen64
+	prefixSize    = 1 + 4
 )
 
-func (h *header) put(frame []byte) {
-	frame[0] = Version
-	for i, field := range [...]uint64{
-		h.cluster, h.from, h.to, h.boot, uint64(h.sent), uint64(h.wall), h.echoBoot, uint64(h.echo), uint64(h.held),
-		uint64(h.previous), h.gaps, h.backup,
-	} {
-		binary.LittleEndian.PutUint64(frame[1+8*i:], field)
-	}
+func (p *preamble) append(b []byte) []byte {
+	b = append(b, Version)
+	b = binary.LittleEndian.AppendUint64(b, p.cluster)
+	b = binary.LittleEndian.AppendUint64(b, uint64(p.wall))
+	return binary.AppendUvarint(b, p.backup)
 }
 
-func parseHeader(frame []byte) (h header, ok bool) {
-	if len(frame) < headerSize || frame[0] != Version {
-		return h, false
+func parsePreamble(frame []byte) (p preamble, rest []byte, ok bool) {
+	in := decoder{rest: frame}
+	version := in.byte()
+	p.cluster = in.fixed()
+	p.wall = time.Duration(in.fixed())
+	p.backup = in.uvarint()
+	return p, in.rest, !in.failed && version == Version
+}
+
+func (h *header) append(b []byte) []byte {
+	b = binary.LittleEndian.AppendUint64(b, h.boot)
+	b = binary.LittleEndian.AppendUint64(b, h.echoBoot)
+	for _, field := range [...]uint64{h.from, h.to, uint64(h.sent), uint64(h.echo), uint64(h.held), uint64(h.sent - h.previous), h.gaps} {
+		b = binary.AppendUvarint(b, field)
 	}
-	field := func(i int) uint64 { return binary.LittleEndian.Uint64(frame[1+8*i:]) }
-	return header{
-		cluster: field(0), from: field(1), to: field(2), boot: field(3),
-		sent: time.Duration(field(4)), wall: time.Duration(field(5)),
-		echoBoot: field(6), echo: time.Duration(field(7)), held: time.Duration(field(8)),
-		previous: time.Duration(field(9)), gaps: field(10), backup: field(11),
-	}, true
+	if h.asksDirect {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+func parseHeader(frame []byte) (h header, rest []byte, ok bool) {
+	in := decoder{rest: frame}
+	h.boot = in.fixed()
+	h.echoBoot = in.fixed()
+	h.from = in.uvarint()
+	h.to = in.uvarint()
+	h.sent = time.Duration(in.uvarint())
+	h.echo = time.Duration(in.uvarint())
+	h.held = time.Duration(in.uvarint())
+	h.previous = h.sent - time.Duration(in.uvarint())
+	h.gaps = in.uvarint()
+	h.asksDirect = in.byte() != 0
+	return h, in.rest, !in.failed
+}
+
+// A decoder reads fields one after another. Once the input has run out, it has failed and returns zeros.
+type decoder struct {
+	rest   []byte
+	failed bool
+}
+
+func (d *decoder) byte() byte {
+	if len(d.rest) == 0 {
+		d.failed = true
+		return 0
+	}
+	value := d.rest[0]
+	d.rest = d.rest[1:]
+	return value
+}
+
+func (d *decoder) fixed() uint64 {
+	if len(d.rest) < 8 {
+		d.failed = true
+		return 0
+	}
+	value := binary.LittleEndian.Uint64(d.rest)
+	d.rest = d.rest[8:]
+	return value
+}
+
+func (d *decoder) uvarint() uint64 {
+	value, n := binary.Uvarint(d.rest)
+	if n <= 0 {
+		d.failed = true
+		return 0
+	}
+	d.rest = d.rest[n:]
+	return value
 }
 
 // nextMessage splits the first message off b. It returns false if b does not hold a whole one.

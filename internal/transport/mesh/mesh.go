@@ -37,9 +37,11 @@ const (
 )
 
 const (
-	tick                       = 100 * time.Millisecond
+	tick = 100 * time.Millisecond
+	// activeFor is how long a peer stays active after the last frame to it.
+	activeFor                  = 2 * time.Second
 	fullFrame                  = 1 << 20
-	maxBufferBytes, maxBuffers = 512 << 10, 32
+	maxBufferBytes, maxBuffers = 512 << 10, 64
 )
 
 // Config holds the dependencies of a Mesh.
@@ -52,10 +54,10 @@ type Config struct {
 	Cluster, Self, Boot uint64
 	// Address returns where a node is, or "" if that is not known yet.
 	Address func(node uint64) string
-	// Relay returns the relay through which a node is best reached, or the node itself.
-	Relay func(node uint64) uint64
-	// RelayFrom is how many peers an average flush must go to before relays are used.
-	RelayFrom float64
+	// Overlay returns the graph through which frames are relayed.
+	Overlay func() Overlay
+	// DirectPeers is how many active peers a node writes to directly. With more, it uses the overlay.
+	DirectPeers int
 }
 
 // A Mesh is one node's end of the mesh. It must be used only on Config.Loop.
@@ -63,9 +65,8 @@ type Mesh struct {
 	Config
 	handlers [kinds]func(from uint64, payload []byte)
 	peers    map[uint64]*peer
-	// all has the peers in the order in which they were first met. Iterating over the map would
-	// make the simulation nondeterministic.
-	all []*peer
+	// active has the peers with which there is something to do, or lately was.
+	active []*peer
 	// immediate has the peers for which an Immediate message is queued.
 	immediate []*peer
 	flushSchedule
@@ -139,6 +140,7 @@ func (m *Mesh) SendBytes(to uint64, kind Kind, priority Priority, write func(fra
 		return
 	}
 	if p.frame == nil {
+		m.activate(p)
 		p.frame = m.takeBuffer()
 	}
 	at := len(p.frame)
@@ -159,11 +161,11 @@ func (m *Mesh) SendBytes(to uint64, kind Kind, priority Priority, write func(fra
 func (m *Mesh) takeBuffer() []byte {
 	n := len(m.buffers) - 1
 	if n < 0 {
-		return make([]byte, headerSize, 1024)
+		return make([]byte, 0, 1024)
 	}
 	buffer := m.buffers[n]
 	m.buffers = m.buffers[:n]
-	return buffer[:headerSize]
+	return buffer[:0]
 }
 
 // sendSoon has p's frame sent once the loop has run what is already queued.
@@ -186,69 +188,83 @@ func (m *Mesh) sendFrameIfAny(p *peer) {
 	}
 }
 
-func (m *Mesh) sendFrame(p *peer) { m.Network.Send(m.Address(p.id), m.finishFrame(p)) }
+// sendFrame sends all that is queued for p directly.
+func (m *Mesh) sendFrame(p *peer) {
+	first := preamble{cluster: m.Cluster, wall: time.Duration(m.Runtime.Wall().UnixNano()), backup: m.backup}
+	frame := first.append(make([]byte, 0, maxHeaderSize+len(p.frame)))
+	m.Network.Send(m.Address(p.id), m.finishFrame(frame, p))
+}
 
-// finishFrame returns a frame with all that is queued for p. If nothing is queued, the frame is
+// finishFrame appends a header and all that is queued for p. If nothing is queued, the frame is
 // only a header, which acknowledges p's frames and needs no acknowledgement itself.
-func (m *Mesh) finishFrame(p *peer) []byte {
-	frame := p.frame
+func (m *Mesh) finishFrame(frame []byte, p *peer) []byte {
 	now := m.Runtime.Now()
-	if frame == nil {
-		frame = make([]byte, headerSize)
-	} else {
+	h := header{
+		from: m.Self, to: p.id, boot: m.Boot, sent: now,
+		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
+		previous: p.lastSent, gaps: p.gaps, asksDirect: now < p.directUntil,
+	}
+	frame = append(h.append(frame), p.frame...)
+	if p.frame != nil {
 		if p.awaited <= p.echoed {
 			p.waitingSince = now
 		}
 		p.awaited = now
-		frame = slices.Clone(frame)
 		if cap(p.frame) <= maxBufferBytes && len(m.buffers) < maxBuffers {
 			m.buffers = append(m.buffers, p.frame)
 		}
-	}
-	h := header{
-		cluster: m.Cluster, from: m.Self, to: p.id, boot: m.Boot,
-		sent: now, wall: time.Duration(m.Runtime.Wall().UnixNano()),
-		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
-		previous: p.lastSent, gaps: p.gaps, backup: m.backup,
 	}
 	p.frame = nil
 	p.lastSent = now
 	p.owedEcho = false
 	p.carriesRelayed = false
-	h.put(frame)
 	return frame
 }
 
 // Receive hands the messages of a frame to their handlers.
-func (m *Mesh) Receive(frame []byte) { m.receive(frame, true) }
-
-func (m *Mesh) receive(frame []byte, direct bool) {
+func (m *Mesh) Receive(frame []byte) {
 	if len(frame) > 0 && frame[0] != Version {
 		m.warn("refusing a node whose frames this build cannot read; run the same release or the next on both", "its version", frame[0], "ours", Version)
 	}
-	h, ok := parseHeader(frame)
+	first, rest, ok := parsePreamble(frame)
 	if !ok {
 		return
 	}
-	now := m.Runtime.Now()
-	if h.cluster != m.Cluster || h.to != m.Self || h.from == m.Self {
-		m.warn("refusing a node of another cluster", "its cluster", h.cluster, "its id", h.from)
+	if first.cluster != m.Cluster {
+		m.warn("refusing a node of another cluster", "its cluster", first.cluster)
 		return
 	}
-	m.HearOfBackup(h.backup)
+	m.HearOfBackup(first.backup)
+	m.receiveFrame(rest, &first)
+}
+
+// receiveFrame takes a frame from its header on. The preamble is nil if it was relayed.
+func (m *Mesh) receiveFrame(frame []byte, first *preamble) {
+	h, rest, ok := parseHeader(frame)
+	if !ok {
+		return
+	}
+	if h.to != m.Self || h.from == m.Self {
+		m.warn("refusing a frame that is meant for another node", "from", h.from, "to", h.to)
+		return
+	}
 	p := m.peer(h.from)
-	if p == nil || !m.acceptHeader(p, &h, now) {
+	if p == nil {
 		return
 	}
-	for rest := frame[headerSize:]; ; {
+	m.activate(p)
+	if !m.acceptHeader(p, &h, first) {
+		return
+	}
+	for {
 		kind, payload, next, ok := nextMessage(rest)
 		if !ok {
 			return
 		}
 		rest = next
 		p.owedEcho = true
-		if kind == relayed && direct {
-			m.receiveRelayed(h.from, payload)
+		if kind == relayed && first != nil {
+			m.receiveRelayed(payload)
 		} else if kind < kinds && m.handlers[kind] != nil {
 			m.handlers[kind](h.from, payload)
 		}
@@ -271,20 +287,37 @@ func (m *Mesh) HearOfBackup(id uint64) { m.backup = max(m.backup, id) }
 // received, has heard of.
 func (m *Mesh) LatestBackup() uint64 { return m.backup }
 
+// activate has the ticks attend to p.
+func (m *Mesh) activate(p *peer) {
+	if !p.active {
+		p.active = true
+		m.active = append(m.active, p)
+		m.usesRelays = m.usesRelays || len(m.active) > m.DirectPeers
+	}
+}
+
 // tick sends pings, Piggyback messages, and acknowledgements that no other frame has carried.
 func (m *Mesh) tick() {
 	now := m.Runtime.Now()
-	for _, p := range m.all {
+	for _, p := range m.active {
+		m.reviewState(p, now)
+	}
+	m.pingSilentLinks(now)
+	for _, p := range m.active {
 		quiet := now - p.lastSent
-		// A lost frame is never echoed, so a peer is pinged before it is suspected.
-		unanswered := p.awaited > p.echoed && (now-p.waitingSince < pingFor || now-p.queriedAt < pingFor)
-		if unanswered && quiet >= pingEvery {
+		if p.needsPings(now) && quiet >= pingEvery {
 			m.SendBytes(p.id, ping, Piggyback, func(frame []byte) []byte { return frame })
 		}
-		// A frame that awaits the next flush is left to it. It might go through a relay, and should
-		// not overtake the earlier frames that did.
-		if p.frame != nil && !p.awaitsFlush || p.frame == nil && p.owedEcho && quiet >= tick {
+		due := p.frame != nil && !p.awaitsFlush || p.frame == nil && p.owedEcho && quiet >= tick
+		if due && !m.relay(p) {
 			m.sendFrame(p)
 		}
+	}
+	m.active = slices.DeleteFunc(m.active, func(p *peer) bool {
+		p.active = p.frame != nil || p.owedEcho || p.needsPings(now) || now-p.lastSent < activeFor
+		return !p.active
+	})
+	if len(m.active) < m.DirectPeers*3/4 {
+		m.usesRelays = false
 	}
 }

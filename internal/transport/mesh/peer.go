@@ -40,8 +40,12 @@ type peer struct {
 	lastSent                  time.Duration
 	hasImmediate, awaitsFlush bool
 	// carriesRelayed says that the frame holds other nodes' frames, and so must not be relayed.
-	carriesRelayed             bool
-	lastImmediate, directUntil time.Duration
+	carriesRelayed bool
+	// Frames go directly until directUntil by our own decision, and until asksDirectUntil by the peer's.
+	lastImmediate, directUntil, asksDirectUntil time.Duration
+	// active says that the peer is in Mesh.active.
+	active bool
+	state  peerState
 
 	// boot and sent identify the peer's latest frame, which is to be echoed. It came at heardAt.
 	boot          uint64
@@ -70,14 +74,14 @@ func (m *Mesh) peer(id uint64) *peer {
 	if p == nil && m.Address(id) != "" {
 		p = &peer{id: id}
 		m.peers[id] = p
-		m.all = append(m.all, p)
 	}
 	return p
 }
 
 // acceptHeader records what a frame's header says about its sender, and reports whether the frame
 // is recent enough to be delivered.
-func (m *Mesh) acceptHeader(p *peer, h *header, now time.Duration) bool {
+func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
+	now := m.Runtime.Now()
 	if h.boot == p.boot && h.sent <= p.sent {
 		return now-p.heardAt+p.sent-h.sent <= staleAfter
 	}
@@ -89,12 +93,19 @@ func (m *Mesh) acceptHeader(p *peer, h *header, now time.Duration) bool {
 		p.owedEcho = true
 		return false
 	}
-	p.detectLoss(h, now)
+	if p.detectLoss(h, now) && m.usesRelays {
+		m.bypass(p, now) // The cause may be a relay that cannot reach the next.
+	}
+	if h.asksDirect {
+		p.asksDirectUntil = now + directFor/2
+	}
 	p.boot = h.boot
 	p.sent = h.sent
 	p.heardAt = now
 	if h.echoBoot == m.Boot && h.echo <= p.lastSent {
-		p.clock.sample(h.wall, h.echo+h.held, now)
+		if first != nil {
+			p.clock.sample(first.wall, h.echo+h.held, now)
+		}
 		if h.echo > p.echoed {
 			p.echoed = h.echo
 			p.echoedBy = h.boot
@@ -112,7 +123,10 @@ func (m *Mesh) Suspect(node uint64) bool {
 		return false
 	}
 	p.queriedAt = m.Runtime.Now()
-	return p.suspect(p.queriedAt)
+	if p.needsPings(p.queriedAt) {
+		m.activate(p)
+	}
+	return p.overdue(p.queriedAt, suspectAfter)
 }
 
 // Silence returns how long nothing has been heard from a node, or how long the mesh has run if that is shorter.
@@ -137,21 +151,27 @@ func (m *Mesh) LostSince(node uint64, t time.Duration) bool {
 	return p != nil && p.lossAt > t
 }
 
-// detectLoss compares a peer's newest frame with the one before, to find losses and restarts.
-func (p *peer) detectLoss(h *header, now time.Duration) {
+// detectLoss compares a peer's newest frame with the one before, to find losses and restarts. It
+// reports whether a frame is missing.
+func (p *peer) detectLoss(h *header, now time.Duration) (missing bool) {
 	if h.previous > p.sent {
 		p.gaps++
 	}
-	missing := h.previous > p.sent || h.gaps != p.remoteGaps
-	if missing {
-		p.directUntil = now + directFor // The cause may be a relay that cannot reach one end.
-	}
+	missing = h.previous > p.sent || h.gaps != p.remoteGaps
 	if missing || h.boot != p.boot {
 		p.remoteGaps = h.gaps
 		p.lossAt = now
 	}
+	return missing
 }
 
-func (p *peer) suspect(now time.Duration) bool {
-	return p.awaited > p.echoed && now-p.waitingSince > suspectAfter
+// overdue reports whether p has owed us an echo for longer than a limit.
+func (p *peer) overdue(now, limit time.Duration) bool {
+	return p.awaited > p.echoed && now-p.waitingSince > limit
+}
+
+// needsPings reports whether p owes us an echo that anybody still cares about. A lost frame is never
+// echoed, so a peer is pinged before it is suspected.
+func (p *peer) needsPings(now time.Duration) bool {
+	return p.awaited > p.echoed && (now-p.waitingSince < pingFor || now-p.queriedAt < pingFor)
 }

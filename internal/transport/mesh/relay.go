@@ -1,74 +1,131 @@
 package mesh
 
-import "time"
+import (
+	"encoding/binary"
+	"time"
+)
 
-// A node that has something for very many peers in each flush sends those frames through a few
-// relays, inside its frames to them. A relay passes them on unchanged, so the two ends notice a
-// loss or a dead peer just as they would on a direct link. After a loss they use the direct link
-// for a while.
+// Relaying.
+//
+// The problem: requests, replies and envelopes go from every node to every other. Sent directly,
+// they would cost a node one connection for each other node, and one packet for each in every flush.
+//
+// The invariant: a node that talks to many peers writes only to its links in the overlay, to the
+// peers of its Immediate messages, and to at most maxBypasses others. None of these grow with the cluster.
+//
+// The steps:
+//
+//  1. The sender finds a shortest path through the overlay (paths.go). It encloses the path and its
+//     frame in the next frame to the first node on that path.
+//  2. Each relay removes itself from the path, and encloses the rest in its frame to the next node. If
+//     that node has stopped answering, the relay replaces the path with one of its own.
+//  3. Relays do not read the frame. The two ends therefore notice a loss or a dead peer just as they
+//     would on a direct connection. They then bypass the overlay for a while.
 const (
 	// A frame larger than largestRelayed is worth a packet of its own.
-	largestRelayed = 32 << 10
-	// relayTimeout is how long an echo may take before the direct link is used. It is well below
+	largestRelayed = 64 << 10
+	// maxHops ends a frame that detours keep sending round.
+	maxHops = 16
+	// bypassAfter is how long an echo may take before the overlay is bypassed. It is well below
 	// suspectAfter, so that a dead relay does not make the peer suspect.
-	relayTimeout = 300 * time.Millisecond
+	bypassAfter = 300 * time.Millisecond
 	// directFor is how long a peer is then reached directly. Frames may overtake each other when
 	// their route changes, so it should not change often.
 	directFor = 2 * time.Second
+	// maxBypasses bounds the bypasses that are in use at once. Echoes are also late under overload,
+	// when connections to all peers would make it worse.
+	maxBypasses = 16
 )
 
 type relaying struct {
+	// usesRelays says that this node has too many active peers to write to each.
 	usesRelays bool
-	passedOn   uint64
+	paths      pathTable
+	// bypassesEnd has the times at which the latest bypasses end, as a ring. The one at nextBypass ends first.
+	bypassesEnd [maxBypasses]time.Duration
+	nextBypass  int
+	passedOn    uint64
 }
 
 // Relayed counts the frames that this node has passed on for others.
 func (m *Mesh) Relayed() uint64 { return m.passedOn }
 
-// sendByRelays moves the frames that await the flush into the frames for their relays.
-func (m *Mesh) sendByRelays() {
-	m.usesRelays = m.peersPerFlush >= m.RelayFrom || m.usesRelays && m.peersPerFlush >= m.RelayFrom*2/3
+// relay encloses p's frame in that of the first relay on the way. It returns false if the frame is to go directly.
+func (m *Mesh) relay(p *peer) bool {
 	if !m.usesRelays {
-		return
+		return false
 	}
 	now := m.Runtime.Now()
-	for _, p := range m.batched {
-		if relay := m.relayFor(p, now); relay != nil {
-			m.enclose(relay, m.finishFrame(p))
-		}
+	if p.overdue(now, bypassAfter) {
+		m.bypass(p, now)
 	}
-}
-
-func (m *Mesh) relayFor(p *peer, now time.Duration) *peer {
-	if p.awaited > p.echoed && now-p.waitingSince > relayTimeout || len(p.frame) > largestRelayed {
+	if len(p.frame) > largestRelayed {
 		p.directUntil = now + directFor
 	}
-	if p.frame == nil || p.carriesRelayed || now < p.directUntil {
-		return nil
+	if p.carriesRelayed || now < p.directUntil || now < p.asksDirectUntil {
+		return false
 	}
-	if relay := m.peer(m.Relay(p.id)); relay != nil && relay != p && !m.Suspect(relay.id) {
-		return relay
+	path := m.pathTo(p.id)
+	if len(path) < 2 {
+		return false
 	}
-	return nil
+	return m.enclose(path, 0, func(outer []byte) []byte { return m.finishFrame(outer, p) })
 }
 
-func (m *Mesh) receiveRelayed(from uint64, frame []byte) {
-	h, ok := parseHeader(frame)
-	if ok && h.to == m.Self {
-		m.receive(frame, false)
+// bypass has p reached directly for a while, if a bypass is free. After that the overlay gets an
+// equal turn, since it may be the direct connection that is broken.
+func (m *Mesh) bypass(p *peer, now time.Duration) {
+	resting := p.directUntil != 0 && now < p.directUntil+directFor
+	if resting || now < m.bypassesEnd[m.nextBypass] || m.isLink(p.id) {
 		return
 	}
-	// A frame passes through one relay at most, even if the nodes disagree about the routes.
-	p := m.peer(h.to)
-	if p == nil || h.from != from {
-		return
-	}
-	m.passedOn++
-	m.enclose(p, frame)
+	p.directUntil = now + directFor
+	m.bypassesEnd[m.nextBypass] = p.directUntil
+	m.nextBypass = (m.nextBypass + 1) % maxBypasses
 }
 
-// enclose puts a whole frame inside the next one to p.
-func (m *Mesh) enclose(p *peer, frame []byte) {
-	p.carriesRelayed = true
-	m.SendBytes(p.id, relayed, Batched, func(outer []byte) []byte { return append(outer, frame...) })
+// enclose adds a relayed message to the frame for the first node of a path, and reports whether that
+// node is known. The message has the number of hops made, the rest of the path, and what write appends.
+func (m *Mesh) enclose(path []uint64, hops byte, write func(outer []byte) []byte) bool {
+	next := m.peer(path[0])
+	if next == nil {
+		return false
+	}
+	next.carriesRelayed = true
+	m.SendBytes(next.id, relayed, Batched, func(outer []byte) []byte {
+		outer = append(outer, hops+1, byte(len(path)-1))
+		for _, node := range path[1:] {
+			outer = binary.AppendUvarint(outer, node)
+		}
+		return write(outer)
+	})
+	return true
+}
+
+// receiveRelayed takes a frame that has reached its destination, or passes it on.
+func (m *Mesh) receiveRelayed(payload []byte) {
+	in := decoder{rest: payload}
+	hops := in.byte()
+	remaining := in.byte()
+	if int(hops)+int(remaining) > maxHops {
+		return
+	}
+	var room [maxHops]uint64
+	path := room[:remaining]
+	for i := range path {
+		path[i] = in.uvarint()
+	}
+	if in.failed {
+		return
+	}
+	if len(path) == 0 {
+		m.receiveFrame(in.rest, nil)
+		return
+	}
+	if next := m.peers[path[0]]; len(path) > 1 && next != nil && next.state != answering {
+		path = m.pathTo(path[len(path)-1])
+	}
+	if len(path) > 0 && path[0] != m.Self && m.enclose(path, hops, func(outer []byte) []byte { return append(outer, in.rest...) }) {
+		m.passedOn++
+	}
 }

@@ -3,83 +3,93 @@ package tcp
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// ackTimeout is how long a connection may wait for an acknowledgement before it is replaced. During
-// a partition TCP retransmits ever more rarely, whereas a new connection works as soon as the
-// partition heals.
-const ackTimeout = 2 * time.Second
+const (
+	// ackTimeout is how long a connection may wait for an acknowledgement before it is replaced. During
+	// a partition TCP retransmits ever more rarely, whereas a new connection works as soon as the
+	// partition heals.
+	ackTimeout = 2 * time.Second
+	// acknowledgeAfter is how long an acknowledgement waits for a frame to carry it.
+	acknowledgeAfter = 500 * time.Millisecond
+)
 
-var errSilent = errors.New("the peer stopped acknowledging")
+var (
+	errSilent = errors.New("the peer stopped acknowledging")
+	errUnused = errors.New("it was unused")
+)
 
-// A connection is the sending end of one socket. It is never repaired, only replaced.
+// A connection is one end of a socket, after the handshake. It is never repaired, only replaced.
 type connection struct {
 	// ctx ends when the connection has failed, with the reason as its cause.
 	ctx  context.Context
 	fail context.CancelCauseFunc
+	// preferred says that the end with the lower address dialed it.
+	preferred bool
+	used      atomic.Bool
 
-	socket net.Conn
-	out    *bufio.Writer
-	// goroutines counts those that end with the connection.
-	goroutines sync.WaitGroup
+	writing sync.Mutex
+	out     *bufio.Writer
 
-	// The watchdog fails the connection. It runs during the handshake, and while sent exceeds
-	// acknowledged. Both count bytes, so that a large frame on a slow network shows progress.
-	mu                 sync.Mutex
+	mu sync.Mutex
+	// The watchdog fails the connection. It runs while sent exceeds acknowledged. These and received
+	// count the weight of frames, so that a large frame on a slow network shows progress.
 	watchdog           *time.Timer
 	sent, acknowledged uint64
+	// The reminder sends an acknowledgement that no frame has carried. It runs while received exceeds reported.
+	reminder           *time.Timer
+	received, reported uint64
 }
 
-func newConnection(ctx context.Context, socket net.Conn) *connection {
-	c := &connection{socket: socket}
-	c.ctx, c.fail = context.WithCancelCause(ctx)
-	c.watchdog = time.AfterFunc(ackTimeout, func() { c.fail(errSilent) })
-	c.goroutines.Go(c.resetOnFailure)
-	return c
+// guard returns a context that resets the socket when it ends, which ends any read or write. After
+// an orderly close, the kernel would deliver stale frames once the network is back.
+func guard(ctx context.Context, socket net.Conn) (context.Context, context.CancelCauseFunc) {
+	ctx, fail := context.WithCancelCause(ctx)
+	context.AfterFunc(ctx, func() {
+		if socket, ok := socket.(*net.TCPConn); ok {
+			_ = socket.SetLinger(0)
+		}
+		_ = socket.Close()
+	})
+	return ctx, fail
 }
 
-// resetOnFailure waits for the connection to fail and then resets it, which ends any read or write.
-// After an orderly close, the kernel would deliver stale frames once the network is back.
-func (c *connection) resetOnFailure() {
-	<-c.ctx.Done()
-	if socket, ok := c.socket.(*net.TCPConn); ok {
-		_ = socket.SetLinger(0)
-	}
-	_ = c.socket.Close()
-}
-
-// open performs the handshake. Unless mutual is nil it uses TLS, and requires the far end's
-// certificate to name the host in address.
-func (c *connection) open(address string, mutual func() *tls.Config) error {
-	stream := c.socket
-	if mutual != nil {
-		config := mutual().Clone()
-		config.ServerName, _, _ = net.SplitHostPort(address)
-		config.DynamicRecordSizingDisabled = true // Each small record would be a packet.
-		stream = tls.Client(stream, config)
-	}
-	if _, err := io.WriteString(stream, preface); err != nil {
-		return err
-	}
+func newConnection(ctx context.Context, fail context.CancelCauseFunc, stream io.Writer) *connection {
+	c := &connection{ctx: ctx, fail: fail, out: bufio.NewWriterSize(stream, bufferBytes)}
+	c.used.Store(true)
+	c.watchdog = time.AfterFunc(ackTimeout, func() { fail(errSilent) })
 	c.watchdog.Stop()
-	c.out = bufio.NewWriterSize(stream, bufferBytes)
-	c.goroutines.Go(func() { c.fail(c.readAcknowledgements(stream)) })
-	return nil
+	c.reminder = time.AfterFunc(acknowledgeAfter, c.sendAcknowledgement)
+	c.reminder.Stop()
+	return c
 }
 
 // send reports whether the socket took the whole frame.
 func (c *connection) send(frame []byte) bool {
-	c.expectAcknowledgement(headerBytes + len(frame))
+	c.used.Store(true)
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.expectAcknowledgement(weight(frame))
 	// Flush repeats the error of an earlier write.
-	_, _ = c.out.Write(appendHeader(c.out.AvailableBuffer(), frame))
+	_, _ = c.out.Write(appendHeader(c.out.AvailableBuffer(), frame, c.takeAcknowledgement()))
 	_, _ = c.out.Write(frame)
+	return c.flush()
+}
+
+func (c *connection) sendAcknowledgement() {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	_, _ = c.out.Write(appendAcknowledgement(c.out.AvailableBuffer(), c.takeAcknowledgement()))
+	c.flush()
+}
+
+func (c *connection) flush() bool {
 	err := c.out.Flush()
 	if err != nil {
 		c.fail(err)
@@ -87,28 +97,31 @@ func (c *connection) send(frame []byte) bool {
 	return err == nil
 }
 
-func (c *connection) expectAcknowledgement(bytes int) {
+func (c *connection) expectAcknowledgement(weight uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.sent == c.acknowledged {
 		c.watchdog.Reset(ackTimeout)
 	}
-	c.sent += uint64(bytes)
+	c.sent += weight
 }
 
-func (c *connection) readAcknowledgements(stream io.Reader) error {
-	var count [8]byte
-	for {
-		if _, err := io.ReadFull(stream, count[:]); err != nil {
-			return err
-		}
-		c.acknowledge(binary.LittleEndian.Uint64(count[:]))
-	}
-}
-
-func (c *connection) acknowledge(count uint64) {
+// takeAcknowledgement returns the count to report in the next header.
+func (c *connection) takeAcknowledgement() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.reminder.Stop()
+	c.reported = c.received
+	return c.reported
+}
+
+// onAcknowledged implements progress.
+func (c *connection) onAcknowledged(count uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if count == c.acknowledged {
+		return
+	}
 	c.acknowledged = count
 	if count == c.sent {
 		c.watchdog.Stop()
@@ -117,10 +130,37 @@ func (c *connection) acknowledge(count uint64) {
 	}
 }
 
-// close releases a connection that has failed. It returns whether the peer ever acknowledged
-// anything on it, and why it failed.
-func (c *connection) close() (worked bool, cause error) {
-	c.goroutines.Wait()
-	c.watchdog.Stop()
-	return c.acknowledged > 0, context.Cause(c.ctx)
+// onReceived implements progress. The peer's acknowledgement may be stuck behind a large frame,
+// so the arrival of a part of one counts as a sign of life.
+func (c *connection) onReceived(weight uint64, ofLargeFrame bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.received == c.reported {
+		c.reminder.Reset(acknowledgeAfter)
+	}
+	c.received += weight
+	if ofLargeFrame && c.sent != c.acknowledged {
+		c.watchdog.Reset(ackTimeout)
+	}
+}
+
+// readFrames hands frames to receive until the connection fails.
+func (c *connection) readFrames(stream io.Reader, receive func(frame []byte)) {
+	in := bufio.NewReaderSize(stream, bufferBytes)
+	for {
+		frame, err := readFrame(in, c)
+		if err != nil {
+			c.fail(err)
+			return
+		}
+		c.used.Store(true)
+		receive(frame)
+	}
+}
+
+// outcome says whether the peer ever acknowledged anything, and whether frames may have been lost.
+func (c *connection) outcome() (worked, lostFrames bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.acknowledged > 0, c.sent != c.acknowledged
 }

@@ -1,10 +1,14 @@
 // Package tcp carries frames between nodes over TCP.
 //
 // Frames are like datagrams: they may be dropped, and those sent around a
-// reconnection may pass each other, but none is corrupted or delivered twice. A node
-// dials its own connection to each peer and only sends on it. All that comes back
-// is an acknowledgement about twice a second, by whose absence a dead connection is
-// noticed long before TCP would give up on it.
+// reconnection may pass each other, but none is corrupted or delivered twice.
+//
+// Two nodes share one connection for both directions, so that TCP's acknowledgements ride on frames
+// instead of being packets of their own. Either may dial it. If both have, they use the one that the
+// node with the lower address dialed, and the other is closed once it is found unused.
+//
+// Each end also acknowledges what it has read. By the absence of that, a dead connection is noticed
+// long before TCP would give up on it.
 package tcp
 
 import (
@@ -13,6 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +30,9 @@ const MaxFrameBytes = 16 << 20
 
 // unusedAfter is the interval at which links are closed that carried nothing during it.
 const unusedAfter = 2 * time.Minute
+
+// anonymous stands for the address of a node that has not said or proved which it is.
+const anonymous = ""
 
 // A Network is one node's end of its links. It is safe on any goroutine.
 type Network struct {
@@ -41,9 +49,11 @@ type Network struct {
 
 	mu    sync.Mutex
 	peers map[string]*peer
+	// connections has the open connections by the address of the far end, oldest first.
+	connections map[string][]*connection
+	self        string
 
 	framesSent, bytesSent atomic.Uint64
-	connected             atomic.Int64
 }
 
 // Listen accepts links at address. It calls receive on one goroutine for each
@@ -66,6 +76,8 @@ func Listen(address string, mutual func() *tls.Config, receive func(frame []byte
 		dialer:   net.Dialer{Timeout: dialTimeout},
 		logger:   logger,
 		peers:    make(map[string]*peer),
+
+		connections: make(map[string][]*connection),
 	}
 	// Firewalls and fault proxies tell nodes apart by their source address.
 	if local := listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
@@ -79,6 +91,47 @@ func Listen(address string, mutual func() *tls.Config, receive func(frame []byte
 
 // Address is where the network listens, with the port filled in if it was 0.
 func (n *Network) Address() string { return n.listener.Addr().String() }
+
+// Advertise gives the address under which other nodes know this one. Until then, they cannot answer
+// on the connections that it dials.
+func (n *Network) Advertise(address string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.self = address
+}
+
+func (n *Network) advertised() string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.self
+}
+
+func (n *Network) register(address string, c *connection) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.connections[address] = append(n.connections[address], c)
+}
+
+func (n *Network) unregister(address string, c *connection) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.connections[address] = slices.DeleteFunc(n.connections[address], func(other *connection) bool { return other == c })
+	if len(n.connections[address]) == 0 {
+		delete(n.connections, address)
+	}
+}
+
+// connectionTo returns the newest of the preferred connections to an address, or else the newest of all, or nil.
+func (n *Network) connectionTo(address string) (best *connection) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, c := range n.connections[address] {
+		if address != anonymous && c.ctx.Err() == nil && (best == nil || c.preferred || !best.preferred) {
+			best = c
+		}
+	}
+	return best
+}
 
 // Send queues a frame for the node at address, and never blocks. The frame must
 // not be changed afterwards.
@@ -103,7 +156,9 @@ func (n *Network) Send(address string, frame []byte) {
 
 // Stats counts what was handed to connections, and the peers now connected to.
 func (n *Network) Stats() (framesSent, bytesSent uint64, peers int) {
-	return n.framesSent.Load(), n.bytesSent.Load(), int(n.connected.Load())
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.framesSent.Load(), n.bytesSent.Load(), len(n.connections)
 }
 
 // Close drops the queued frames, and waits for running calls of receive to return.
@@ -131,5 +186,12 @@ func (n *Network) closeUnused() {
 			delete(n.peers, address)
 		}
 		p.used = false
+	}
+	for _, connections := range n.connections {
+		for _, c := range connections {
+			if !c.used.Swap(false) {
+				c.fail(errUnused)
+			}
+		}
 	}
 }

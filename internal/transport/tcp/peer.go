@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -34,13 +35,16 @@ func (n *Network) startPeer(address string) *peer {
 // cluster costs nothing.
 func (p *peer) run(ctx context.Context) {
 	var backoff time.Duration
-	for p.queue.wait(ctx) {
+	for p.queue.wait(ctx, nil) {
 		worked, err := p.connectAndSend(ctx)
 		if ctx.Err() != nil {
 			return
 		}
 		if worked {
 			backoff = 0
+		}
+		if err == nil {
+			continue
 		}
 		if backoff == 0 {
 			p.network.logger.Info("link to a peer is down; redialing", "peer", p.address, "error", err)
@@ -50,26 +54,27 @@ func (p *peer) run(ctx context.Context) {
 	}
 }
 
-// connectAndSend returns when the connection has failed, and says whether the peer
-// ever acknowledged anything on it.
+// connectAndSend returns when the connection in use has failed. It says whether the peer ever
+// acknowledged anything on it. The error is nil if all that was sent has arrived.
 func (p *peer) connectAndSend(ctx context.Context) (worked bool, err error) {
 	n := p.network
-	socket, err := n.dialer.DialContext(ctx, "tcp", p.address)
-	if err != nil {
-		return false, err
+	c := n.connectionTo(p.address)
+	if c == nil {
+		c, err = n.dial(ctx, p.address)
+		if err != nil {
+			return false, err
+		}
 	}
-	c := newConnection(ctx, socket)
-	if err := c.open(p.address, n.mutual); err != nil {
-		c.fail(err)
-		return c.close()
-	}
-	n.connected.Add(1)
-	defer n.connected.Add(-1)
-	for p.queue.wait(c.ctx) {
+	for p.queue.wait(ctx, c.ctx.Done()) {
+		c = cmp.Or(n.connectionTo(p.address), c)
 		if frame, ok := p.queue.pop(time.Now()); ok && c.send(frame) {
 			n.framesSent.Add(1)
 			n.bytesSent.Add(uint64(len(frame)))
 		}
 	}
-	return c.close()
+	worked, lostFrames := c.outcome()
+	if worked && !lostFrames {
+		return true, nil
+	}
+	return worked, context.Cause(c.ctx)
 }

@@ -59,16 +59,23 @@ func (q *queue) empty(now time.Time) bool {
 	return len(q.frames) == 0
 }
 
-// wait blocks until a frame is queued. It returns false if ctx ends first.
-func (q *queue) wait(ctx context.Context) bool {
+// wait blocks until a frame is queued. It returns false if ctx has ended or failed has been closed.
+func (q *queue) wait(ctx context.Context, failed <-chan struct{}) bool {
 	for q.empty(time.Now()) {
 		select {
 		case <-q.pushed:
+		case <-failed:
+			return false
 		case <-ctx.Done():
 			return false
 		}
 	}
-	return ctx.Err() == nil
+	select {
+	case <-failed:
+		return false
+	default:
+		return ctx.Err() == nil
+	}
 }
 
 func (q *queue) expire(now time.Time) {

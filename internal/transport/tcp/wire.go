@@ -6,15 +6,18 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 )
 
-// The end that dials sends the preface, and then frames. The other end sends
-// acknowledgements: in eight bytes, how many bytes it has read since the preface.
+// The end that dials sends the preface and its own address. From then on both ends send records. A
+// record is a frame after a header, or a header alone. The header has:
+//
+//   - Four bytes with the frame's weight, which is its length plus one, or zero if there is no frame.
+//   - Four bytes with its CRC-32C. TCP's own checksum is too weak for bytes that replicas will store.
+//   - Eight bytes with the acknowledgement, which is the weight that the sender has received in all.
 const (
-	preface = "millrace link 1\n"
-	// A frame comes after its length and CRC-32C. TCP's own checksum is too weak for
-	// bytes that replicas will store.
-	headerBytes = 8
+	preface     = "millrace link 2\n"
+	headerBytes = 16
 	// bufferBytes lets all but a large frame pass in one system call, with its header.
 	bufferBytes = 64 << 10
 )
@@ -27,30 +30,67 @@ var (
 	errNotANode     = errors.New("it is not a node, or only one of the two has --certs")
 )
 
-func readPreface(r io.Reader) error {
-	var got [len(preface)]byte
+// appendPreface leaves out an address that is too long, so that the connection is used one way only.
+func appendPreface(dst []byte, address string) []byte {
+	if len(address) > math.MaxUint8 {
+		address = anonymous
+	}
+	dst = append(dst, preface...)
+	dst = append(dst, byte(len(address)))
+	return append(dst, address...)
+}
+
+func readPreface(r io.Reader) (address string, err error) {
+	var got [len(preface) + 1]byte
 	if _, err := io.ReadFull(r, got[:]); err != nil {
-		return err
+		return "", err
 	}
-	if string(got[:]) != preface {
-		return errNotANode
+	if string(got[:len(preface)]) != preface {
+		return "", errNotANode
 	}
-	return nil
+	text := make([]byte, got[len(preface)])
+	_, err = io.ReadFull(r, text)
+	return string(text), err
 }
 
-func appendHeader(dst, frame []byte) []byte {
-	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(frame)))
-	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(frame, castagnoli))
+func weight(frame []byte) uint64 { return uint64(len(frame)) + 1 }
+
+func appendHeader(dst, frame []byte, acknowledgement uint64) []byte {
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(weight(frame)))
+	dst = binary.LittleEndian.AppendUint32(dst, crc32.Checksum(frame, castagnoli))
+	return binary.LittleEndian.AppendUint64(dst, acknowledgement)
 }
 
-func readFrame(r io.Reader) ([]byte, error) {
+func appendAcknowledgement(dst []byte, acknowledgement uint64) []byte {
+	dst = binary.LittleEndian.AppendUint64(dst, 0)
+	return binary.LittleEndian.AppendUint64(dst, acknowledgement)
+}
+
+// progress is told what arrives, even in the middle of a frame.
+type progress interface {
+	onAcknowledged(count uint64)
+	onReceived(weight uint64, ofLargeFrame bool)
+}
+
+// readFrame reads records up to the end of the next frame.
+func readFrame(r io.Reader, p progress) ([]byte, error) {
 	var header [headerBytes]byte
-	if _, err := io.ReadFull(r, header[:]); err != nil {
-		return nil, err
+	var weight uint32
+	for weight == 0 {
+		if _, err := io.ReadFull(r, header[:]); err != nil {
+			return nil, err
+		}
+		weight = binary.LittleEndian.Uint32(header[:])
+		p.onAcknowledged(binary.LittleEndian.Uint64(header[8:]))
 	}
-	length := binary.LittleEndian.Uint32(header[:])
+	length := weight - 1
 	if length > MaxFrameBytes {
 		return nil, fmt.Errorf("%w: a frame of %d bytes", errCorrupt, length)
+	}
+	uncounted := weight
+	if length > bufferBytes {
+		r = largeFrameReader{r, p}
+		uncounted = 1
 	}
 	frame, err := readBody(r, int(length))
 	if err != nil {
@@ -59,7 +99,22 @@ func readFrame(r io.Reader) ([]byte, error) {
 	if crc32.Checksum(frame, castagnoli) != binary.LittleEndian.Uint32(header[4:]) {
 		return nil, fmt.Errorf("%w: wrong checksum", errCorrupt)
 	}
+	p.onReceived(uint64(uncounted), false)
 	return frame, nil
+}
+
+// A largeFrameReader reports each part of a frame as it arrives.
+type largeFrameReader struct {
+	io.Reader
+	progress progress
+}
+
+func (r largeFrameReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if n > 0 {
+		r.progress.onReceived(uint64(n), true)
+	}
+	return n, err
 }
 
 // readBody reads length bytes. It claims memory in steps as they arrive, so that a header alone

@@ -1,0 +1,109 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// machineGroup is the most nodes of one machine that are all linked to each other.
+const machineGroup = 8
+
+// rings is how many random rings the overlay has. Each gives a node two links.
+var rings = int(loop.Lab("RINGS", 2))
+
+// An Overlay is the graph through which nodes relay each other's frames. A node has the same few
+// links in a cluster of any size:
+//
+//   - The other nodes of its cell, since it sends them Raft's packets anyway.
+//   - Other nodes of its machine, since packets to them are cheap. They thereby share the machine's links.
+//   - Its two neighbours on each of a few rings, which pass through all nodes in a pseudorandom order.
+//
+// The paths in a random graph are almost as short as in any graph of its degree, and the loss of a few
+// nodes hardly lengthens them. A node that joins or leaves changes only its own neighbours' links.
+type Overlay struct {
+	members []*record.Member
+	// links is indexed by node id. It is built on first use, because a small cluster never needs it.
+	links [][]uint64
+	once  sync.Once
+}
+
+// Links returns a node's neighbours in the graph. A node that is gone has none.
+func (o *Overlay) Links(node uint64) []uint64 {
+	o.once.Do(o.build)
+	if node >= uint64(len(o.links)) {
+		return nil
+	}
+	return o.links[node]
+}
+
+func (o *Overlay) build() {
+	o.links = make([][]uint64, len(o.members)+1)
+	present := slices.DeleteFunc(slices.Clone(o.members), (*record.Member).GetGone)
+	if size := int(loop.Lab("HUBS", 0)); size > 0 {
+		o.buildHubs(present, size)
+		return
+	}
+	machines := map[string][]*record.Member{}
+	for _, node := range present {
+		if len(machines[node.Machine]) == machineGroup {
+			machines[node.Machine] = nil
+		}
+		for _, other := range machines[node.Machine] {
+			o.link(node, other)
+		}
+		machines[node.Machine] = append(machines[node.Machine], node)
+	}
+	for ring := range rings {
+		order := shuffled(present, ring)
+		for i, node := range order {
+			o.link(node, order[(i+1)%len(order)])
+		}
+	}
+	if loop.Lab("CELL", 0) == 2 {
+		return
+	}
+	cells, _ := cellsOf(present)
+	for _, c := range cells {
+		for i, node := range c {
+			for _, other := range c[:i] {
+				o.link(node, other)
+			}
+		}
+	}
+}
+
+// buildHubs links each node to one hub, and the hubs to each other.
+func (o *Overlay) buildHubs(present []*record.Member, size int) {
+	var hubs []*record.Member
+	for group := range slices.Chunk(shuffled(present, 0), size) {
+		for _, other := range slices.Concat(group[1:], hubs) {
+			o.link(group[0], other)
+		}
+		hubs = append(hubs, group[0])
+	}
+}
+
+func (o *Overlay) link(a, b *record.Member) {
+	if a != b && !slices.Contains(o.links[a.Id], b.Id) {
+		o.links[a.Id] = append(o.links[a.Id], b.Id)
+		o.links[b.Id] = append(o.links[b.Id], a.Id)
+	}
+}
+
+// shuffled returns nodes in the order of one ring. The order of any two does not depend on the others.
+func shuffled(nodes []*record.Member, ring int) []*record.Member {
+	place := func(node *record.Member) uint64 {
+		var key [9]byte
+		binary.LittleEndian.PutUint64(key[:], node.Id)
+		key[8] = byte(ring)
+		return xxhash.Sum64(key[:])
+	}
+	return slices.SortedFunc(slices.Values(nodes), func(a, b *record.Member) int { return cmp.Compare(place(a), place(b)) })
+}

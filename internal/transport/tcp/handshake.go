@@ -1,0 +1,117 @@
+package tcp
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/nap"
+)
+
+// acceptPause follows a failed Accept, to let a shortage of file descriptors pass.
+const acceptPause = 100 * time.Millisecond
+
+// dial opens a connection to the node at address. With TLS, the far end's certificate must name its host.
+func (n *Network) dial(ctx context.Context, address string) (*connection, error) {
+	socket, err := n.dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	open, fail := guard(n.ctx, socket)
+	stream := socket
+	if n.mutual != nil {
+		config := n.tlsConfig()
+		config.ServerName, _, _ = net.SplitHostPort(address)
+		stream = tls.Client(socket, config)
+	}
+	self := n.advertised()
+	_ = socket.SetDeadline(time.Now().Add(ackTimeout)) // It fails only if the socket is closed.
+	if _, err := stream.Write(appendPreface(nil, self)); err != nil {
+		fail(err)
+		return nil, err
+	}
+	_ = socket.SetDeadline(time.Time{})
+
+	c := newConnection(open, fail, stream)
+	c.preferred = self < address
+	n.register(address, c)
+	n.goroutines.Go(func() { n.readFrom(address, c, socket, stream) })
+	return c, nil
+}
+
+func (n *Network) tlsConfig() *tls.Config {
+	config := n.mutual().Clone()
+	config.DynamicRecordSizingDisabled = true // Each small record would be a packet.
+	return config
+}
+
+func (n *Network) serve() {
+	for n.ctx.Err() == nil {
+		if socket, err := n.listener.Accept(); err == nil {
+			n.inbound.beginHandshake(socket)
+			n.goroutines.Go(func() { n.logger.Debug("connection from a peer ended", "error", n.accept(socket)) })
+		} else if nap.For(n.ctx, acceptPause) {
+			n.logger.Warn("cannot accept a connection from a peer", "error", err)
+		}
+	}
+}
+
+// accept serves a connection that a peer has dialed, until it fails.
+func (n *Network) accept(socket net.Conn) error {
+	open, fail := guard(n.ctx, socket)
+	defer fail(nil)
+	stream := socket
+	if n.mutual != nil {
+		stream = tls.Server(socket, n.tlsConfig())
+	}
+	_ = socket.SetDeadline(time.Now().Add(ackTimeout)) // It fails only if the socket is closed.
+	address, err := readPreface(stream)
+	n.inbound.endHandshake(socket)
+	if err != nil {
+		return err
+	}
+	if !n.inbound.openLink() {
+		return errTooManyLinks
+	}
+	defer n.inbound.closeLink()
+	_ = socket.SetDeadline(time.Time{})
+
+	if !mayClaim(stream, address) {
+		address = anonymous
+	}
+	c := newConnection(open, fail, stream)
+	c.preferred = address < n.advertised()
+	n.register(address, c)
+	n.readFrom(address, c, socket, stream)
+	return context.Cause(open)
+}
+
+// mayClaim reports whether the far end may be sent the frames for an address. With TLS its
+// certificate must name that host, just as if this end had dialed it.
+func mayClaim(stream net.Conn, address string) bool {
+	secured, ok := stream.(*tls.Conn)
+	if !ok {
+		return true
+	}
+	host, _, _ := net.SplitHostPort(address)
+	chain := secured.ConnectionState().PeerCertificates
+	return len(chain) > 0 && chain[0].VerifyHostname(host) == nil
+}
+
+// readFrom receives frames until the connection fails, and then forgets it.
+func (n *Network) readFrom(address string, c *connection, socket net.Conn, stream io.Reader) {
+	defer n.unregister(address, c)
+	c.readFrames(ackDelayingReader{stream, ackDelayer(socket)}, n.receive)
+}
+
+type ackDelayingReader struct {
+	stream    io.Reader
+	delayAcks func()
+}
+
+func (r ackDelayingReader) Read(p []byte) (int, error) {
+	r.delayAcks()
+	return r.stream.Read(p)
+}
