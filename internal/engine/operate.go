@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shardhost"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
@@ -30,6 +31,8 @@ type Health struct {
 	LogBytes int64
 	replica.LogWrites
 	Relayed uint64
+	Timings router.Timings
+	Links   []mesh.Link
 	replica.Scrubbed
 }
 
@@ -41,7 +44,7 @@ func (e *Engine) Health(done func(Health)) {
 			return
 		}
 		replicas := e.host.Status()
-		done(Health{e.surveyor.whyNotReady(replicas), replicas, e.log.Bytes(), e.host.LogWrites(), e.mesh.Relayed(), e.host.Scrubbed()})
+		done(Health{e.surveyor.whyNotReady(replicas), replicas, e.log.Bytes(), e.host.LogWrites(), e.mesh.Relayed(), e.router.Timings(), e.mesh.Links(), e.host.Scrubbed()})
 	})
 }
 

@@ -16,6 +16,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/security/certs"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
+	"github.com/millrace-io/millrace/internal/transport/router"
 	"github.com/millrace-io/millrace/internal/transport/tcp"
 )
 
@@ -58,6 +60,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("frame_bytes_sent_total", "Bytes sent to other nodes.", float64(bytes))
 	s.counter("frames_relayed_total", "Frames passed on for other nodes, inside its own.", float64(h.Relayed))
 	s.gauge("peers", "Nodes that this one is connected to.", float64(peers))
+	s.timings("all", h.Timings.All)
+	s.timings("slow", h.Timings.Slow)
+	for _, link := range h.Links {
+		s.with("peer", strconv.FormatUint(link.Node, 10)).link(link)
+	}
 	s.queues(c.engine.Counters.Queues(h.Replicas))
 	s.tally(c.engine.Counters.Tally())
 	for _, r := range h.Replicas {
@@ -110,6 +117,19 @@ func (s scrape) gauge(name, help string, value float64) {
 
 func (s scrape) counter(name, help string, value float64) {
 	s.out <- prometheus.MustNewConstMetric(s.describe(name, help), prometheus.CounterValue, value)
+}
+
+func (s scrape) timings(writes string, t router.StageTimes) {
+	s.with("writes", writes).counter("timed_writes_total", "Sampled writes that this node sent to leaders. The slow ones took over 60 ms.", float64(t.Writes))
+	for stage, spent := range t.Stages() {
+		labelled := scrape{s.out, prometheus.Labels{"writes": writes, "stage": stage}}
+		labelled.counter("timed_write_seconds_total", "Where the sampled writes spent their time.", spent.Seconds())
+	}
+}
+
+func (s scrape) link(l mesh.Link) {
+	s.counter("link_round_trips_total", "Round trips that were timed on a link of the overlay.", float64(l.RoundTrips))
+	s.counter("link_round_trip_seconds_total", "Their time in the network and in the two nodes' queues.", l.RoundTripTime.Seconds())
 }
 
 func (s scrape) replica(r replica.Status, viewLag uint64) {

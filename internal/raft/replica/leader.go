@@ -116,7 +116,7 @@ func (rn *raftNode) proposeBatch() {
 		if !rn.propose(encodeEntry(at, e.commands, e.bytes)) {
 			return
 		}
-		l.proposals.onProposed(rn.appended)
+		l.proposals.onProposed(rn.appended, rn.host.Runtime.Now())
 	}
 	if l.proposals.scheduler.Len() > 0 && !l.proposals.ready() {
 		rn.host.load.reportCrowded()

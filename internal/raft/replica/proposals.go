@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
@@ -57,8 +58,9 @@ func newProposalQueue(now time.Duration) proposalQueue {
 
 // A proposal is an entry of this leader's, with the callers that wait for its commands.
 type proposal struct {
-	index   uint64
-	replies []Reply
+	index      uint64
+	replies    []Reply
+	proposedAt time.Duration
 }
 
 // ready reports whether there are commands that may be proposed now.
@@ -97,28 +99,45 @@ func (q *proposalQueue) takeEntry(now time.Duration) batchedEntry {
 }
 
 // onProposed says that Raft has put the batch's first entry at an index.
-func (q *proposalQueue) onProposed(index uint64) {
+func (q *proposalQueue) onProposed(index uint64, now time.Duration) {
 	if last := len(q.inflight) - 1; last >= 0 && q.inflight[last].index >= index {
 		panic(fmt.Sprintf("replica: entry %d is proposed after entry %d", index, q.inflight[last].index))
 	}
-	q.inflight = append(q.inflight, proposal{index, q.batch[0].replies})
+	q.inflight = append(q.inflight, proposal{index, q.batch[0].replies, now})
 	q.batch = slices.Delete(q.batch, 0, 1)
 	q.stuck = 0
 }
 
-// onCommitted returns the callers that wait for an entry. It must be told of each entry in order.
+// onCommitted returns the proposal for an entry, which is empty if nobody waits for it.
+// It must be told of each entry in order.
 // While a replica leads, what it proposed at an index is what is committed there.
-func (q *proposalQueue) onCommitted(index uint64) []Reply {
+func (q *proposalQueue) onCommitted(index uint64) proposal {
 	if len(q.inflight) == 0 || q.inflight[0].index > index {
-		return nil
+		return proposal{}
 	}
 	if q.inflight[0].index < index {
 		panic(fmt.Sprintf("replica: entry %d is committed while the callers of entry %d still wait", index, q.inflight[0].index))
 	}
-	replies := q.inflight[0].replies
+	committed := q.inflight[0]
 	q.inflight[0] = proposal{}
 	q.inflight = q.inflight[1:]
-	return replies
+	return committed
+}
+
+// timedOneIn is the share of writes whose replies say where their time went.
+const timedOneIn = 16
+
+// timedReplies returns the replies of a proposal that has just been committed. A sample of them add a Timing.
+func (p proposal) timedReplies(runtime loop.Runtime) []Reply {
+	for i := int(p.index % timedOneIn); i < len(p.replies); i += timedOneIn {
+		reply := p.replies[i]
+		committedAt := runtime.Now()
+		p.replies[i] = func(answer *wire.Reply) {
+			answer.Timing = &wire.Timing{Commit: wire.Microseconds(committedAt - p.proposedAt), Apply: wire.Microseconds(runtime.Now() - committedAt)}
+			reply(answer)
+		}
+	}
+	return p.replies
 }
 
 // tick refuses the commands that have waited too long. Those that cannot be proposed at all are

@@ -21,7 +21,7 @@ func (a answers) of(caller string) Reply {
 
 func proposeNext(q *proposalQueue, index uint64) int {
 	commands := len(q.batch[0].commands)
-	q.onProposed(index)
+	q.onProposed(index, 0)
 	return commands
 }
 
@@ -51,8 +51,8 @@ func TestStuckCommandsAreRefusedAndThoseInFlightAreKept(t *testing.T) {
 	require.Empty(t, got)
 	q.tick(0, 0)
 	require.Equal(t, answers{"queued": wire.Reply_NOT_LEADER}, got)
-	require.Empty(t, q.onCommitted(6))
-	require.Len(t, q.onCommitted(7), 1)
+	require.Empty(t, q.onCommitted(6).replies)
+	require.Len(t, q.onCommitted(7).replies, 1)
 }
 
 func TestACommandThatArrivesDuringTheClockWaitGetsALaterStamp(t *testing.T) {

@@ -198,7 +198,7 @@ func (rn *raftNode) apply(m *raftpb.Message) {
 		return
 	}
 	for _, entry := range m.Entries {
-		e := committedEntry{Entry: entry, replies: rn.leadership.proposals.onCommitted(entry.GetIndex())}
+		e := committedEntry{Entry: entry, replies: rn.leadership.proposals.onCommitted(entry.GetIndex()).timedReplies(rn.host.Runtime)}
 		if rn.leading && !rn.serving && entry.GetTerm() == rn.term {
 			rn.serving = true
 			rn.leadership.firstIndex = entry.GetIndex()

@@ -212,7 +212,7 @@ func (x Probe_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Probe_Purpose.Descriptor instead.
 func (Probe_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{3, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type MoveProgress_Stage int32
@@ -266,7 +266,7 @@ func (x MoveProgress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveProgress_Stage.Descriptor instead.
 func (MoveProgress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Greeting_Kind int32
@@ -318,7 +318,7 @@ func (x Greeting_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Greeting_Kind.Descriptor instead.
 func (Greeting_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10, 0}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Call asks something of the leader of a group: a shard, or the catalog.
@@ -442,9 +442,11 @@ type Reply struct {
 	// Answers a LEASE: the shard has more jobs of the type.
 	More bool `protobuf:"varint,8,opt,name=more,proto3" json:"more,omitempty"`
 	// The definition that the shard needs.
-	Model         uint64               `protobuf:"varint,10,opt,name=model,proto3" json:"model,omitempty"`
-	ControlState  *record.ControlEntry `protobuf:"bytes,80,opt,name=control_state,json=controlState,proto3" json:"control_state,omitempty"`
-	Receipt       *record.Receipt      `protobuf:"bytes,11,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Model        uint64               `protobuf:"varint,10,opt,name=model,proto3" json:"model,omitempty"`
+	ControlState *record.ControlEntry `protobuf:"bytes,80,opt,name=control_state,json=controlState,proto3" json:"control_state,omitempty"`
+	Receipt      *record.Receipt      `protobuf:"bytes,11,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Set for a sample of the writes.
+	Timing        *Timing `protobuf:"bytes,14,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +565,77 @@ func (x *Reply) GetReceipt() *record.Receipt {
 	return nil
 }
 
+func (x *Reply) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
+// Timing says where a write spent its time on the leader's node, in microseconds.
+type Timing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the call's arrival until the reply was handed to the mesh. It includes the other two.
+	Total uint32 `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
+	// From the proposal of its entry until that was committed.
+	Commit uint32 `protobuf:"varint,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	// From then until the state machine replied.
+	Apply         uint32 `protobuf:"varint,3,opt,name=apply,proto3" json:"apply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timing.ProtoReflect.Descriptor instead.
+func (*Timing) Descriptor() ([]byte, []int) {
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Timing) GetTotal() uint32 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *Timing) GetCommit() uint32 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *Timing) GetApply() uint32 {
+	if x != nil {
+		return x.Apply
+	}
+	return 0
+}
+
 // Lease is the body of a LEASE call.
 type Lease struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -575,7 +648,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[2]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +660,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[2]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +673,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{2}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lease) GetActivate() *api.ActivateJobs {
@@ -645,7 +718,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[3]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +730,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[3]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +743,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{3}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Probe) GetGroup() uint64 {
@@ -795,7 +868,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +880,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[4]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +893,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{4}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Chunk) GetGroup() uint64 {
@@ -896,7 +969,7 @@ type LogStream struct {
 
 func (x *LogStream) Reset() {
 	*x = LogStream{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +981,7 @@ func (x *LogStream) String() string {
 func (*LogStream) ProtoMessage() {}
 
 func (x *LogStream) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[5]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +994,7 @@ func (x *LogStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStream.ProtoReflect.Descriptor instead.
 func (*LogStream) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{5}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogStream) GetGroup() uint64 {
@@ -983,7 +1056,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1068,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[6]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1081,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{6}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -1039,7 +1112,7 @@ type MoveProgress struct {
 
 func (x *MoveProgress) Reset() {
 	*x = MoveProgress{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1124,7 @@ func (x *MoveProgress) String() string {
 func (*MoveProgress) ProtoMessage() {}
 
 func (x *MoveProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[7]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1137,7 @@ func (x *MoveProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgress.ProtoReflect.Descriptor instead.
 func (*MoveProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{7}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MoveProgress) GetGroup() uint64 {
@@ -1111,7 +1184,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1196,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[8]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1209,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Comparison) GetGroup() uint64 {
@@ -1206,7 +1279,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1291,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[9]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1304,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Gossip) GetVersion() uint64 {
@@ -1318,7 +1391,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1403,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[10]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1416,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Greeting) GetKind() Greeting_Kind {
@@ -1384,7 +1457,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1469,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[11]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1482,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Demand) GetWorkers() []*Workers {
@@ -1431,7 +1504,7 @@ type Workers struct {
 
 func (x *Workers) Reset() {
 	*x = Workers{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1516,7 @@ func (x *Workers) String() string {
 func (*Workers) ProtoMessage() {}
 
 func (x *Workers) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[12]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1529,7 @@ func (x *Workers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workers.ProtoReflect.Descriptor instead.
 func (*Workers) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Workers) GetJobType() string {
@@ -1492,7 +1565,7 @@ type Supply struct {
 
 func (x *Supply) Reset() {
 	*x = Supply{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1577,7 @@ func (x *Supply) String() string {
 func (*Supply) ProtoMessage() {}
 
 func (x *Supply) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[13]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1590,7 @@ func (x *Supply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Supply.ProtoReflect.Descriptor instead.
 func (*Supply) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Supply) GetJobType() string {
@@ -1560,7 +1633,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1645,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[14]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1658,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{14}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Report) GetSurvey() uint64 {
@@ -1649,7 +1722,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1734,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_wire_v1_wire_proto_msgTypes[15]
+	mi := &file_millrace_wire_v1_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1747,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{15}
+	return file_millrace_wire_v1_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Leadership) GetGroup() uint64 {
@@ -1720,7 +1793,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x04PING\x10\x04\x12\x11\n" +
 	"\rCONTROL_STATE\x10P\x12\x10\n" +
 	"\fFIRST_ANSWER\x10Z\x12\r\n" +
-	"\bOVERRIDE\x10\x8c\x01\"\x87\x04\n" +
+	"\bOVERRIDE\x10\x8c\x01\"\xb9\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -1734,7 +1807,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05model\x18\n" +
 	" \x01(\x04R\x05model\x12E\n" +
 	"\rcontrol_state\x18P \x01(\v2 .millrace.record.v1.ControlEntryR\fcontrolState\x125\n" +
-	"\areceipt\x18\v \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\"i\n" +
+	"\areceipt\x18\v \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x120\n" +
+	"\x06timing\x18\x0e \x01(\v2\x18.millrace.wire.v1.TimingR\x06timing\"i\n" +
 	"\x06Status\x12\b\n" +
 	"\x04DONE\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1744,7 +1818,11 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\vNEEDS_MODEL\x10\x03\x12\f\n" +
 	"\bIN_DOUBT\x10\x04\x12\v\n" +
 	"\aNOT_YET\x10\x05\x12\t\n" +
-	"\x05MOVED\x10F\"X\n" +
+	"\x05MOVED\x10F\"L\n" +
+	"\x06Timing\x12\x14\n" +
+	"\x05total\x18\x01 \x01(\rR\x05total\x12\x16\n" +
+	"\x06commit\x18\x02 \x01(\rR\x06commit\x12\x14\n" +
+	"\x05apply\x18\x03 \x01(\rR\x05apply\"X\n" +
 	"\x05Lease\x125\n" +
 	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x18\n" +
 	"\arelease\x18\x02 \x03(\x04R\arelease\"\x8c\x04\n" +
@@ -1868,7 +1946,7 @@ func file_millrace_wire_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_wire_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_millrace_wire_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(Call_Kind)(0),              // 0: millrace.wire.v1.Call.Kind
 	(Reply_Status)(0),           // 1: millrace.wire.v1.Reply.Status
@@ -1877,52 +1955,54 @@ var file_millrace_wire_v1_wire_proto_goTypes = []any{
 	(Greeting_Kind)(0),          // 4: millrace.wire.v1.Greeting.Kind
 	(*Call)(nil),                // 5: millrace.wire.v1.Call
 	(*Reply)(nil),               // 6: millrace.wire.v1.Reply
-	(*Lease)(nil),               // 7: millrace.wire.v1.Lease
-	(*Probe)(nil),               // 8: millrace.wire.v1.Probe
-	(*Chunk)(nil),               // 9: millrace.wire.v1.Chunk
-	(*LogStream)(nil),           // 10: millrace.wire.v1.LogStream
-	(*Entry)(nil),               // 11: millrace.wire.v1.Entry
-	(*MoveProgress)(nil),        // 12: millrace.wire.v1.MoveProgress
-	(*Comparison)(nil),          // 13: millrace.wire.v1.Comparison
-	(*Gossip)(nil),              // 14: millrace.wire.v1.Gossip
-	(*Greeting)(nil),            // 15: millrace.wire.v1.Greeting
-	(*Demand)(nil),              // 16: millrace.wire.v1.Demand
-	(*Workers)(nil),             // 17: millrace.wire.v1.Workers
-	(*Supply)(nil),              // 18: millrace.wire.v1.Supply
-	(*Report)(nil),              // 19: millrace.wire.v1.Report
-	(*Leadership)(nil),          // 20: millrace.wire.v1.Leadership
-	(*api.Response)(nil),        // 21: millrace.v1.Response
-	(*record.ControlEntry)(nil), // 22: millrace.record.v1.ControlEntry
-	(*record.Receipt)(nil),      // 23: millrace.record.v1.Receipt
-	(*api.ActivateJobs)(nil),    // 24: millrace.v1.ActivateJobs
-	(*record.Change)(nil),       // 25: millrace.record.v1.Change
-	(*record.Member)(nil),       // 26: millrace.record.v1.Member
-	(*api.Activity)(nil),        // 27: millrace.v1.Activity
-	(*api.JobQueue)(nil),        // 28: millrace.v1.JobQueue
+	(*Timing)(nil),              // 7: millrace.wire.v1.Timing
+	(*Lease)(nil),               // 8: millrace.wire.v1.Lease
+	(*Probe)(nil),               // 9: millrace.wire.v1.Probe
+	(*Chunk)(nil),               // 10: millrace.wire.v1.Chunk
+	(*LogStream)(nil),           // 11: millrace.wire.v1.LogStream
+	(*Entry)(nil),               // 12: millrace.wire.v1.Entry
+	(*MoveProgress)(nil),        // 13: millrace.wire.v1.MoveProgress
+	(*Comparison)(nil),          // 14: millrace.wire.v1.Comparison
+	(*Gossip)(nil),              // 15: millrace.wire.v1.Gossip
+	(*Greeting)(nil),            // 16: millrace.wire.v1.Greeting
+	(*Demand)(nil),              // 17: millrace.wire.v1.Demand
+	(*Workers)(nil),             // 18: millrace.wire.v1.Workers
+	(*Supply)(nil),              // 19: millrace.wire.v1.Supply
+	(*Report)(nil),              // 20: millrace.wire.v1.Report
+	(*Leadership)(nil),          // 21: millrace.wire.v1.Leadership
+	(*api.Response)(nil),        // 22: millrace.v1.Response
+	(*record.ControlEntry)(nil), // 23: millrace.record.v1.ControlEntry
+	(*record.Receipt)(nil),      // 24: millrace.record.v1.Receipt
+	(*api.ActivateJobs)(nil),    // 25: millrace.v1.ActivateJobs
+	(*record.Change)(nil),       // 26: millrace.record.v1.Change
+	(*record.Member)(nil),       // 27: millrace.record.v1.Member
+	(*api.Activity)(nil),        // 28: millrace.v1.Activity
+	(*api.JobQueue)(nil),        // 29: millrace.v1.JobQueue
 }
 var file_millrace_wire_v1_wire_proto_depIdxs = []int32{
 	0,  // 0: millrace.wire.v1.Call.kind:type_name -> millrace.wire.v1.Call.Kind
 	1,  // 1: millrace.wire.v1.Reply.status:type_name -> millrace.wire.v1.Reply.Status
-	21, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
-	22, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
-	23, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
-	24, // 5: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
-	2,  // 6: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
-	11, // 7: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
-	3,  // 8: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
-	25, // 9: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
-	4,  // 10: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
-	26, // 11: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
-	14, // 12: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
-	17, // 13: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
-	20, // 14: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
-	27, // 15: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
-	28, // 16: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 2: millrace.wire.v1.Reply.response:type_name -> millrace.v1.Response
+	23, // 3: millrace.wire.v1.Reply.control_state:type_name -> millrace.record.v1.ControlEntry
+	24, // 4: millrace.wire.v1.Reply.receipt:type_name -> millrace.record.v1.Receipt
+	7,  // 5: millrace.wire.v1.Reply.timing:type_name -> millrace.wire.v1.Timing
+	25, // 6: millrace.wire.v1.Lease.activate:type_name -> millrace.v1.ActivateJobs
+	2,  // 7: millrace.wire.v1.Probe.purpose:type_name -> millrace.wire.v1.Probe.Purpose
+	12, // 8: millrace.wire.v1.LogStream.entries:type_name -> millrace.wire.v1.Entry
+	3,  // 9: millrace.wire.v1.MoveProgress.stage:type_name -> millrace.wire.v1.MoveProgress.Stage
+	26, // 10: millrace.wire.v1.Gossip.changes:type_name -> millrace.record.v1.Change
+	4,  // 11: millrace.wire.v1.Greeting.kind:type_name -> millrace.wire.v1.Greeting.Kind
+	27, // 12: millrace.wire.v1.Greeting.from:type_name -> millrace.record.v1.Member
+	15, // 13: millrace.wire.v1.Greeting.gossip:type_name -> millrace.wire.v1.Gossip
+	18, // 14: millrace.wire.v1.Demand.workers:type_name -> millrace.wire.v1.Workers
+	21, // 15: millrace.wire.v1.Report.leads:type_name -> millrace.wire.v1.Leadership
+	28, // 16: millrace.wire.v1.Report.activity:type_name -> millrace.v1.Activity
+	29, // 17: millrace.wire.v1.Report.queues:type_name -> millrace.v1.JobQueue
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_millrace_wire_v1_wire_proto_init() }
@@ -1936,7 +2016,7 @@ func file_millrace_wire_v1_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_wire_v1_wire_proto_rawDesc), len(file_millrace_wire_v1_wire_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

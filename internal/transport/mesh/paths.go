@@ -114,3 +114,20 @@ func (m *Mesh) pingSilentLinks(now time.Duration) {
 		}
 	}
 }
+
+// A Link describes one of this node's links in the overlay, for its metrics.
+type Link struct {
+	Node          uint64
+	RoundTrips    uint64
+	RoundTripTime time.Duration
+}
+
+// Links describes the links that have been used.
+func (m *Mesh) Links() (links []Link) {
+	for _, node := range m.Overlay().Links(m.Self) {
+		if p := m.peers[node]; p != nil {
+			links = append(links, Link{node, p.roundTrips, p.roundTripTime})
+		}
+	}
+	return links
+}

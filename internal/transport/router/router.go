@@ -115,6 +115,8 @@ type Router struct {
 	// pingID is the id of all pings, and of no attempt. It also identifies this run of the node to leaders.
 	pingID  uint64
 	ticking bool
+
+	timings Timings
 }
 
 // A route is what the router knows of where a group's leader is.
@@ -242,6 +244,7 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 		r.Send(req)
 	case wire.Reply_DONE:
 		req.InDoubt = false // See step 5 in the package's comment.
+		r.recordTiming(req, reply.Timing)
 		req.Done(reply)
 	default:
 		req.Done(reply)

@@ -12,6 +12,7 @@ func (r *Router) ReceiveCall(from uint64, call *wire.Call) {
 	if call.Forward && r.forward(from, call) {
 		return
 	}
+	arrivedAt := r.Runtime.Now()
 	r.Replicas.Serve(call, func(reply *wire.Reply) {
 		reply.Id = call.Id
 		reply.Origin = call.Origin
@@ -20,6 +21,9 @@ func (r *Router) ReceiveCall(from uint64, call *wire.Call) {
 		}
 		r.Loop.Post(func() {
 			r.reportMoved(call.Group, reply)
+			if reply.Timing != nil {
+				reply.Timing.Total = wire.Microseconds(r.Runtime.Now() - arrivedAt)
+			}
 			r.Transport.Send(from, mesh.Reply, mesh.Batched, reply)
 		})
 	})
