@@ -326,7 +326,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Abandoned:       func(move uint64) { e.membership.abandonMove(move) },
 		CheckpointEvery: e.Sizes.CheckpointEvery, TrustDisks: e.TrustDisks,
 		WriteSetEvery: e.Sizes.WriteSetEvery, ScrubEvery: e.Sizes.ScrubEvery, CompareEvery: e.Sizes.CompareEvery, AuditOneIn: e.Sizes.AuditOneIn,
-		FenceAfter: e.FenceAfter,
+		FenceAfter: e.FenceAfter, Cores: int(e.Self.Cores),
 	})
 	if err != nil {
 		return err

@@ -60,6 +60,8 @@ type election struct {
 	// disk and applyLoop watch for the slowness that makes a replica unfit; see slowness.go.
 	disk      diskComparison
 	applyLoop hangDetector
+	// loan is explained in relief.go.
+	loan loan
 }
 
 func (e *election) preferred() bool { return e.place == 0 }
@@ -166,7 +168,10 @@ func (rn *raftNode) tickFollower() {
 	if campaign {
 		rn.campaign()
 	}
-	if rn.election.tickReclaim(rn.replica.whyNotReady() == "" && nearlyAsQuick(rn.host.reportedSyncTime(), rn.peerSyncTimes[rn.leader])) {
+	own := rn.host.condition()
+	leader := rn.peerConditions[rn.leader]
+	loanIsOver := rn.election.loan.tickFollower(own, leader, rn.host.Runtime.Now())
+	if rn.election.tickReclaim(loanIsOver && rn.replica.whyNotReady() == "" && nearlyAsQuick(own.syncTime, leader.syncTime)) {
 		rn.raft.TransferLeader(rn.host.Self)
 	}
 }
@@ -186,11 +191,11 @@ func (rn *raftNode) judgeFitness() {
 // leader, or a leader's quickest follower that is fit.
 func (rn *raftNode) rivalSyncTime() (quickest time.Duration, known bool) {
 	if !rn.leading {
-		return rn.peerSyncTimes[rn.leader], rn.leader != 0
+		return rn.peerConditions[rn.leader].syncTime, rn.leader != 0
 	}
 	for _, id := range rn.replica.Replicas {
-		if rn.canTakeOver(id) && (!known || rn.peerSyncTimes[id] < quickest) {
-			quickest = rn.peerSyncTimes[id]
+		if rn.canTakeOver(id) && (!known || rn.peerConditions[id].syncTime < quickest) {
+			quickest = rn.peerConditions[id].syncTime
 			known = true
 		}
 	}
@@ -237,7 +242,7 @@ func (rn *raftNode) transferLeadership() {
 	best := uint64(0)
 	most := rn.replica.last().Index
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		noQuicker := rn.election.disk.slow && nearlyAsQuick(rn.host.reportedSyncTime(), rn.peerSyncTimes[id])
+		noQuicker := rn.election.disk.slow && nearlyAsQuick(rn.host.reportedSyncTime(), rn.peerConditions[id].syncTime)
 		if rn.canTakeOver(id) && !noQuicker && p.Match >= most {
 			best = id
 			most = p.Match
@@ -245,7 +250,7 @@ func (rn *raftNode) transferLeadership() {
 	})
 	if best != 0 {
 		rn.logger.Warn("unfit to lead; transferring the lead", "to", best, "because", rn.whyUnfit(),
-			"syncTime", rn.host.reportedSyncTime(), "theirSyncTime", rn.peerSyncTimes[best])
+			"syncTime", rn.host.reportedSyncTime(), "theirSyncTime", rn.peerConditions[best].syncTime)
 		rn.election.transferCooldown = transferTicks
 		rn.raft.TransferLeader(best)
 	}

@@ -122,6 +122,9 @@ func (a *applier) reportCosts(e committedEntry, took time.Duration) {
 	a.postToControl(func(r *Replica) {
 		if rn := r.node; rn != nil && rn.leading && rn.term == e.GetTerm() {
 			rn.leadership.proposals.scheduler.Applied(report, r.host.Runtime.Now())
+			for _, cost := range report.Costs {
+				r.host.ledWork.thisTick += cost
+			}
 			r.host.wake()
 		}
 	})

@@ -32,6 +32,9 @@ type Config struct {
 	Rand    *rand.Rand
 	Logger  *slog.Logger
 
+	// Cores is the node's share of its machine.
+	Cores int
+
 	Log *wal.Log
 	// LogLimit is the size up to which the log is kept for replicas that are slow.
 	LogLimit int64
@@ -98,6 +101,7 @@ type Host struct {
 	holdings        holdings
 	checkpointBytes atomic.Int64
 	load            nodeLoad
+	ledWork         workMeter
 	// resigned says that the node is about to stop.
 	resigned bool
 	// logWasReplaced says, until the first Arrangement, that the log is not the one that this node last wrote.
@@ -274,6 +278,7 @@ func (h *Host) tick() {
 		r.comparer.tick()
 	}
 	h.disk.recent.endTick()
+	h.ledWork.tick()
 	h.scrubber.beginPassIfDue()
 	h.wake()
 }

@@ -198,6 +198,7 @@ func (rn *raftNode) tickLeader() {
 	if rn.election.tickLeader() {
 		rn.transferLeadership()
 	}
+	rn.considerLoan()
 }
 
 // releaseReads queues the confirmed reads behind the entries that they must see.

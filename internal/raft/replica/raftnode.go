@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/raft/wal"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
@@ -47,9 +48,9 @@ type raftNode struct {
 	appended, committed, applied uint64
 	// forkedAt is an applied entry in whose place a leader has another, or zero; see noticesFork.
 	forkedAt uint64
-	// peerTraits and peerSyncTimes have what each of the others last said about itself.
-	peerTraits    map[uint64]traits
-	peerSyncTimes map[uint64]time.Duration
+	// peerTraits and peerConditions have what each of the others last said about itself.
+	peerTraits     map[uint64]traits
+	peerConditions map[uint64]condition
 
 	election   election
 	leadership leadership
@@ -76,7 +77,7 @@ func (r *Replica) startRaft() {
 		replica: r, host: r.host, log: r.log, logger: r.logger,
 		raft: node, term: status.GetTerm(),
 		appended: r.last().Index, committed: status.GetCommit(), applied: r.durable.Index,
-		peerTraits: map[uint64]traits{}, peerSyncTimes: map[uint64]time.Duration{},
+		peerTraits: map[uint64]traits{}, peerConditions: map[uint64]condition{},
 		backlog: backlog{handed: r.durable.Index},
 	}
 	r.node.flow.node = r.node
@@ -222,7 +223,7 @@ func priorityOf(m *raftpb.Message, withEntries bool) mesh.Priority {
 }
 
 // send puts a header before a Raft message: the group, the sender's commit index (which Raft does not
-// show a follower that lags), how much of the log every replica has, and the sender's sync time and traits.
+// show a follower that lags), how much of the log every replica has, and the sender's condition and traits.
 func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	if rn.replica.recovery.Fences(m.GetTo()) {
 		return
@@ -233,7 +234,10 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	rn.host.Mesh.SendBytes(m.GetTo(), mesh.Raft, priority, func(frame []byte) []byte {
 		frame = binary.AppendUvarint(binary.AppendUvarint(frame, rn.replica.ID), rn.committed)
 		frame = binary.AppendUvarint(frame, rn.replica.replicated)
-		frame = binary.AppendUvarint(frame, uint64(rn.host.reportedSyncTime()/time.Millisecond))
+		own := rn.host.condition()
+		frame = binary.AppendUvarint(frame, uint64(own.syncTime/time.Millisecond))
+		frame = binary.AppendUvarint(frame, uint64(own.lag/time.Microsecond))
+		frame = binary.AppendUvarint(frame, uint64(own.work))
 		frame = append(frame, byte(rn.ownTraits()))
 		frame, _ = proto.MarshalOptions{}.MarshalAppend(frame, m)
 		return frame
@@ -242,8 +246,8 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 
 func (h *Host) receiveRaft(from uint64, whole []byte) {
 	payload := whole
-	var id, committed, replicated, syncMillis uint64
-	for _, field := range [...]*uint64{&id, &committed, &replicated, &syncMillis} {
+	var id, committed, replicated, syncMillis, lagMicros, work uint64
+	for _, field := range [...]*uint64{&id, &committed, &replicated, &syncMillis, &lagMicros, &work} {
 		value, n := binary.Uvarint(payload)
 		if n <= 0 || n == len(payload) {
 			return
@@ -258,7 +262,7 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 	}
 	rn := r.node
 	rn.committed = max(rn.committed, committed)
-	rn.peerSyncTimes[from] = time.Duration(syncMillis) * time.Millisecond
+	rn.peerConditions[from] = condition{time.Duration(syncMillis) * time.Millisecond, time.Duration(lagMicros) * time.Microsecond, flow.Work(work)}
 	if from == rn.leader && msg.GetType() == raftpb.MsgHeartbeat {
 		rn.replica.replicated = replicated
 	}

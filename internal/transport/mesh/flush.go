@@ -59,6 +59,7 @@ func (m *Mesh) scheduleFlush() {
 	})
 }
 
+var labAvoid = loop.Lab("AVOID", 1)
 var labHop, labHopFloor, labCell = loop.Lab("HOP", 0.4), loop.Lab("HOPFLOOR", 2), loop.Lab("CELL", 0)
 
 // untilFlush returns the time until the next flush is due. When a hint is expected, it allows for

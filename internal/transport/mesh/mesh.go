@@ -77,6 +77,7 @@ type Mesh struct {
 	sendImmediate func()
 	nextWarning   time.Duration
 	backup        uint64
+	lag           time.Duration
 	startedAt     time.Duration
 }
 
@@ -299,6 +300,7 @@ func (m *Mesh) activate(p *peer) {
 // tick sends pings, Piggyback messages, and acknowledgements that no other frame has carried.
 func (m *Mesh) tick() {
 	now := m.Runtime.Now()
+	m.reviewLag(now)
 	for _, p := range m.active {
 		m.reviewState(p, now)
 	}

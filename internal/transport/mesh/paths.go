@@ -17,7 +17,7 @@ type peerState byte
 
 const (
 	answering peerState = iota
-	// A late peer is avoided where there is another way.
+	// A late peer is slow or has not answered in time. It is avoided where there is another way.
 	late
 	// A silent peer is not used at all.
 	silent
@@ -93,7 +93,7 @@ func (m *Mesh) reviewState(p *peer, now time.Duration) {
 	switch {
 	case p.overdue(now, silentAfter):
 		p.state = silent
-	case p.overdue(now, lateAfter):
+	case p.overdue(now, lateAfter), now < p.slowUntil:
 		p.state = late
 	default:
 		p.state = answering
@@ -126,7 +126,7 @@ type Link struct {
 func (m *Mesh) Links() (links []Link) {
 	for _, node := range m.Overlay().Links(m.Self) {
 		if p := m.peers[node]; p != nil {
-			links = append(links, Link{node, p.roundTrips, p.roundTripTime})
+			links = append(links, Link{node, p.roundTrips.count, p.roundTrips.total})
 		}
 	}
 	return links

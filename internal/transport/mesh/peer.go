@@ -63,10 +63,10 @@ type peer struct {
 	// echoedBy is the peer's boot that sent the latest echo.
 	echoedBy uint64
 
-	clock clockBounds
-	// roundTrips counts the echoes in direct frames, and roundTripTime adds up how long they took.
-	roundTrips    uint64
-	roundTripTime time.Duration
+	clock      clockBounds
+	roundTrips roundTrips
+	// slowUntil is how long relayed frames avoid the peer for its lag.
+	slowUntil time.Duration
 }
 
 // peer returns the state for a node, and creates it if need be. It returns nil for a node without
@@ -108,8 +108,7 @@ func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
 	if h.echoBoot == m.Boot && h.echo <= p.lastSent {
 		if first != nil {
 			p.clock.sample(first.wall, h.echo+h.held, now)
-			p.roundTrips++
-			p.roundTripTime += max(0, now-h.echo-h.held)
+			p.roundTrips.add(max(0, now-h.echo-h.held))
 		}
 		if h.echo > p.echoed {
 			p.echoed = h.echo

@@ -1,0 +1,87 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+)
+
+// Lag.
+//
+// A machine can be slow without failing: its processor may be old, or shared with a noisy neighbour.
+// Frames then wait before they are read and written, which shows in the round trips of all its
+// connections. So the mesh keeps a moving average of each, and draws two conclusions:
+//
+//   - A node's own lag is its shortest round trip, since one slow peer lengthens only one of them.
+//   - A link whose round trip is much longer than most is avoided by relayed frames.
+const (
+	// The average is over about lagTicks. No round trip counts for more than longestSample, so that
+	// one pause is soon forgotten.
+	lagTicks, longestSample = 10, 50 * time.Millisecond
+	// A link is avoided for at least avoidFor, because a node that has less to relay soon looks quick.
+	avoidFor = 20 * time.Second
+)
+
+// MuchSlower reports whether one lag is clearly longer than another, beyond the usual noise.
+func MuchSlower(lag, other time.Duration) bool { return lag > 2*other+2*time.Millisecond }
+
+// roundTrips times the echoes in a peer's direct frames, without the time for which it held them.
+type roundTrips struct {
+	count uint64
+	total time.Duration
+	// recentCount and recentTotal are since the last tick.
+	recentCount, recentTotal time.Duration
+	// average was last updated at averagedAt.
+	average, averagedAt time.Duration
+}
+
+func (r *roundTrips) add(took time.Duration) {
+	r.count++
+	r.total += took
+	r.recentCount++
+	r.recentTotal += min(took, longestSample)
+}
+
+func (r *roundTrips) tick(now time.Duration) {
+	if r.recentCount == 0 {
+		return
+	}
+	mean := r.recentTotal / r.recentCount
+	if !r.current(now) {
+		r.average = mean
+	}
+	r.average += (mean - r.average) / lagTicks
+	r.averagedAt = now
+	r.recentCount = 0
+	r.recentTotal = 0
+}
+
+func (r *roundTrips) current(now time.Duration) bool {
+	return r.averagedAt != 0 && now-r.averagedAt < lagTicks*tick
+}
+
+// Lag returns how long a round trip to this node's quickest peer takes, or zero if it has none.
+func (m *Mesh) Lag() time.Duration { return m.lag }
+
+// reviewLag updates the node's lag, and marks the peers that are slow.
+func (m *Mesh) reviewLag(now time.Duration) {
+	var averages []time.Duration
+	for _, p := range m.active {
+		p.roundTrips.tick(now)
+		if p.roundTrips.current(now) {
+			averages = append(averages, p.roundTrips.average)
+		}
+	}
+	m.lag = 0
+	if len(averages) == 0 {
+		return
+	}
+	slices.Sort(averages)
+	m.lag = averages[0]
+	// Most links may be to the same machine, and those to others are not slow merely for that.
+	usual := averages[len(averages)*2/3]
+	for _, p := range m.active {
+		if labAvoid == 1 && p.roundTrips.current(now) && MuchSlower(p.roundTrips.average, usual) {
+			p.slowUntil = now + avoidFor
+		}
+	}
+}
