@@ -104,21 +104,20 @@ func TestEchoesOfAnEarlierRunClearNobody(t *testing.T) {
 	require.True(t, r.nodes[1].Suspect(2))
 }
 
-func frameOf(h header, payload string) []byte {
-	frame := make([]byte, headerSize)
-	h.put(frame)
+func frameOf(cluster uint64, h header, payload string) []byte {
+	frame := h.append((&preamble{cluster: cluster}).append(nil))
 	return append(append(frame, byte(Raft), byte(len(payload)), 0, 0, 0), payload...)
 }
 
 func TestForeignFramesLeaveNoTrace(t *testing.T) {
-	sound := frameOf(header{cluster: testCluster, from: 2, to: 1}, "hello")
+	sound := frameOf(testCluster, header{from: 2, to: 1}, "hello")
 	for name, frame := range map[string][]byte{
-		"another cluster":  frameOf(header{cluster: testCluster + 1, from: 2, to: 1}, "hello"),
-		"for another node": frameOf(header{cluster: testCluster, from: 2, to: 3}, "hello"),
-		"from itself":      frameOf(header{cluster: testCluster, from: 1, to: 1}, "hello"),
-		"from no member":   frameOf(header{cluster: testCluster, from: 9, to: 1}, "hello"),
+		"another cluster":  frameOf(testCluster+1, header{from: 2, to: 1}, "hello"),
+		"for another node": frameOf(testCluster, header{from: 2, to: 3}, "hello"),
+		"from itself":      frameOf(testCluster, header{from: 1, to: 1}, "hello"),
+		"from no member":   frameOf(testCluster, header{from: 9, to: 1}, "hello"),
 		"another version":  append([]byte{Version + 1}, sound[1:]...),
-		"half a header":    sound[:headerSize/2],
+		"half a header":    sound[:len(sound)/2],
 	} {
 		n := newRig(0).nodes[1]
 		n.Receive(frame)
@@ -131,9 +130,11 @@ func TestForeignFramesLeaveNoTrace(t *testing.T) {
 }
 
 func FuzzFrames(f *testing.F) {
-	f.Add(frameOf(header{cluster: testCluster, from: 2, to: 1, boot: 2, sent: 1, echoBoot: 1}, "\x03"), []byte{})
-	f.Add(frameOf(header{cluster: testCluster, from: 2, to: 1}, "\x09"), frameOf(header{cluster: testCluster, from: 8, to: 1}, ""))
-	f.Add(frameOf(header{cluster: testCluster, from: 2, to: 1, boot: 2, sent: 1 << 62, echoBoot: 1, echo: 1 << 62, wall: -1 << 63}, ""), []byte{})
+	f.Add(frameOf(testCluster, header{from: 2, to: 1, boot: 2, sent: 1, echoBoot: 1}, "\x03"), []byte{})
+	f.Add(frameOf(testCluster, header{from: 2, to: 1}, "\x09"), frameOf(testCluster, header{from: 8, to: 1}, ""))
+	f.Add(frameOf(testCluster, header{from: 2, to: 1, boot: 2, sent: 1 << 62, echoBoot: 1, echo: 1 << 62}, ""), []byte{})
+	relayedFrame := append([]byte{1, 1, 3}, (&header{from: 2, to: 3}).append(nil)...)
+	f.Add(append(frameOf(testCluster, header{from: 2, to: 1}, ""), append([]byte{byte(relayed), byte(len(relayedFrame)), 0, 0, 0}, relayedFrame...)...), []byte{})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		r := newRig(time.Millisecond)
 		n := r.nodes[1]
@@ -147,7 +148,7 @@ func FuzzFrames(f *testing.F) {
 		n.Receive(second)
 		r.chat(time.Second)
 		n.Time(everyone)
-		require.LessOrEqual(t, len(n.all), nodes)
+		require.LessOrEqual(t, len(n.peers), len(everyone))
 
 		r.nodes[2].mute = true
 		r.chat(2 * suspectAfter)

@@ -8,11 +8,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// relayingRig has nodes 1 and 3 reach each other by way of node 2.
+// ringRig returns nodes that relay round a ring.
+func ringRig(size int) *rig {
+	r := rigOf(size, time.Millisecond)
+	for i := range size {
+		(*r.overlay)[uint64(i+1)] = []uint64{uint64((i+1)%size + 1), uint64((i+size-1)%size + 1)}
+		r.nodes[i+1].DirectPeers = 0
+	}
+	return r
+}
+
+// relayingRig has nodes 1 and 3 reach each other by way of node 2 only.
 func relayingRig() (r *rig, from, relay, to *node) {
-	r = newRig(time.Millisecond)
-	r.nodes[1].RelayFrom = 0
-	r.nodes[3].RelayFrom = 0
+	r = ringRig(3)
+	*r.overlay = graph{1: {2}, 2: {1, 3}, 3: {2}}
 	return r, r.nodes[1], r.nodes[2], r.nodes[3]
 }
 
@@ -33,10 +42,7 @@ func TestARelayPassesFramesOnInOrderAndUnread(t *testing.T) {
 	require.Equal(t, said, to.got)
 	require.Equal(t, said, from.got)
 	require.Empty(t, relay.got)
-	for _, frame := range from.sent {
-		h, _ := parseHeader(frame)
-		require.Equal(t, relay.Self, h.to)
-	}
+	require.Equal(t, map[uint64]bool{relay.Self: true}, from.wroteTo)
 	require.False(t, from.LostSince(to.Self, tick))
 }
 
@@ -90,11 +96,121 @@ func TestAHintBringsAFlushForwardButNotTwiceInHalfAnInterval(t *testing.T) {
 func TestARelayThatOnlyLosesFramesIsGoneAroundToo(t *testing.T) {
 	r, from, relay, to := relayingRig()
 	r.count(from, to, time.Second)
-	relay.Address = func(node uint64) string { return map[uint64]string{1: "1", 3: "1"}[node] }
+	relay.cutFrom = to.Self
 	to.got = nil
 	from.say(to.Self, Batched, "lost")
 	r.Advance(6 * tick)
 	from.say(to.Self, Batched, "again")
 	r.Advance(tick)
 	require.Equal(t, []string{"again"}, to.got)
+}
+
+func TestAFrameCrossesSeveralRelaysAndSoDoItsEchoes(t *testing.T) {
+	r := ringRig(9)
+	from := r.nodes[1]
+	to := r.nodes[5]
+	for range 10 {
+		from.say(to.Self, Batched, "one way")
+		r.Advance(4 * tick)
+	}
+	require.Len(t, to.got, 10)
+	require.Equal(t, map[uint64]bool{2: true}, from.wroteTo)
+	require.Equal(t, map[uint64]bool{4: true}, to.wroteTo)
+}
+
+func TestARelayFindsAWayRoundADeadOneThatTheEndsDoNotKnowOf(t *testing.T) {
+	r := ringRig(12)
+	*r.overlay = graph{1: {2}, 2: {1, 3, 6}, 3: {2, 4}, 4: {3, 5, 7}, 5: {4}, 6: {2, 7}, 7: {6, 4}}
+	from := r.nodes[1]
+	to := r.nodes[5]
+	r.count(from, to, time.Second)
+	require.Zero(t, r.nodes[6].Relayed())
+
+	r.nodes[3].mute = true
+	r.count(from, to, 3*directFor)
+	clear(from.wroteTo)
+	to.got = nil
+	require.Equal(t, r.count(from, to, 2*directFor), to.got)
+	require.Equal(t, map[uint64]bool{2: true}, from.wroteTo)
+
+	r.nodes[3].mute = false
+	r.count(from, to, time.Second)
+	before := r.nodes[6].Relayed()
+	r.count(from, to, time.Second)
+	require.Equal(t, before, r.nodes[6].Relayed(), "the short way is used again")
+}
+
+func TestLateEchoesFromEveryoneOpenOnlyAFewConnections(t *testing.T) {
+	const size = 4 * maxBypasses
+	r := ringRig(size)
+	*r.overlay = graph{1: {2}}
+	for id := uint64(1); id <= size; id++ {
+		(*r.overlay)[2] = append((*r.overlay)[2], id)
+		if id > 2 {
+			(*r.overlay)[id] = []uint64{2}
+			r.nodes[id].slowness = bypassAfter
+		}
+	}
+	from := r.nodes[1]
+	for end := r.Now() + directFor; r.Now() < end; r.Advance(tick / 2) {
+		for id := uint64(2); id <= size; id++ {
+			from.say(id, Batched, "call")
+		}
+	}
+	require.Len(t, from.wroteTo, 1+maxBypasses)
+}
+
+func TestANodeWhoseLinksAreAllSilentWritesDirectly(t *testing.T) {
+	const size = 4 * maxBypasses
+	r := ringRig(size)
+	r.nodes[2].deaf = true
+	r.nodes[size].deaf = true
+	from := r.nodes[1]
+	for range 3 * silentAfter / tick {
+		for id := uint64(2); id <= size; id++ {
+			from.say(id, Batched, "call")
+		}
+		r.Advance(tick)
+	}
+	for id := uint64(3); id < size; id++ {
+		require.NotEmpty(t, r.nodes[id].got, "node %d", id)
+	}
+}
+
+func TestOnlyANodeWithManyActivePeersRelays(t *testing.T) {
+	r := ringRig(9)
+	from := r.nodes[1]
+	from.DirectPeers = 4
+	sayTo := func(peers ...uint64) map[uint64]bool {
+		r.Advance(2 * activeFor)
+		clear(from.wroteTo)
+		for _, id := range peers {
+			from.say(id, Batched, "call")
+		}
+		r.Advance(tick / 2)
+		return from.wroteTo
+	}
+	require.Equal(t, map[uint64]bool{4: true, 5: true}, sayTo(4, 5))
+	require.Equal(t, map[uint64]bool{2: true, 9: true}, sayTo(3, 4, 5, 6, 7))
+	require.Equal(t, map[uint64]bool{4: true, 5: true}, sayTo(4, 5))
+}
+
+func TestASlowNodeKnowsItsLagAndIsNotUsedAsARelay(t *testing.T) {
+	r := ringRig(7)
+	*r.overlay = graph{1: {2, 3, 5, 6, 7}, 2: {1, 4}, 3: {1, 4}, 4: {2, 3}, 5: {1}, 6: {1}, 7: {1}}
+	from := r.nodes[1]
+	slow := r.nodes[2]
+	slow.slowness = 10 * time.Millisecond
+	talk := func() {
+		for range 300 {
+			for id := uint64(2); id <= 7; id++ {
+				from.say(id, Batched, "call")
+			}
+			r.Advance(10 * time.Millisecond)
+		}
+	}
+	talk()
+	require.Equal(t, 2*time.Millisecond, from.Lag())
+	require.Equal(t, 22*time.Millisecond, slow.Lag())
+	require.Equal(t, []uint64{3, 4}, from.pathTo(4))
 }

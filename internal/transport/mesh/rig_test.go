@@ -8,16 +8,18 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
 )
 
-const testCluster, nodes = 77, 3
+const testCluster = 77
 
 var everyone = []uint64{1, 2, 3}
 
-// A rig is three meshes on a network that takes delay for each frame.
+// A rig is some meshes on a network that takes delay for each frame.
 type rig struct {
 	looptest.Manual
 	delay time.Duration
-	nodes [nodes + 1]*node
-	boots uint64
+	// nodes is indexed by id, from 1.
+	nodes   []*node
+	overlay *graph
+	boots   uint64
 }
 
 type node struct {
@@ -26,14 +28,27 @@ type node struct {
 	// Its monotonic clock began at bootedAt, and its wall clock is wrong by skew.
 	bootedAt, skew time.Duration
 	mute, deaf     bool
-	sent           [][]byte
-	got            []string
+	// slowness is added to the delay of its frames in both directions, and cutFrom is a node that its frames do not reach.
+	slowness time.Duration
+	cutFrom  uint64
+	// wroteTo has the nodes that it has sent frames to directly.
+	wroteTo map[uint64]bool
+	sent    [][]byte
+	got     []string
 }
 
-func newRig(delay time.Duration) *rig {
-	r := &rig{delay: delay}
-	for _, id := range everyone {
-		r.boot(id)
+// A graph has the links of each node.
+type graph map[uint64][]uint64
+
+func (g *graph) Links(node uint64) []uint64 { return (*g)[node] }
+
+// newRig returns three nodes that do not relay.
+func newRig(delay time.Duration) *rig { return rigOf(len(everyone), delay) }
+
+func rigOf(size int, delay time.Duration) *rig {
+	r := &rig{delay: delay, nodes: make([]*node, size+1), overlay: &graph{}}
+	for id := range size {
+		r.boot(uint64(id + 1))
 	}
 	return r
 }
@@ -43,12 +58,12 @@ func (r *rig) boot(id uint64) {
 		old.mute = true
 	}
 	r.boots++
-	n := &node{rig: r, bootedAt: r.Now() - time.Millisecond}
+	n := &node{rig: r, bootedAt: r.Now() - time.Millisecond, wroteTo: map[uint64]bool{}}
 	n.Mesh = New(Config{
 		Runtime: n, Loop: r, Network: n, Logger: slog.New(slog.DiscardHandler), Cluster: testCluster, Self: id, Boot: r.boots,
-		Relay: func(uint64) uint64 { return 2 }, RelayFrom: nodes,
+		Overlay: func() Overlay { return r.overlay }, DirectPeers: len(r.nodes),
 		Address: func(node uint64) string {
-			if node < 1 || node > nodes {
+			if node < 1 || node >= uint64(len(r.nodes)) {
 				return ""
 			}
 			return strconv.FormatUint(node, 10)
@@ -68,8 +83,9 @@ func (n *node) RunHigh(f func())              { f() }
 func (n *node) Send(address string, frame []byte) {
 	id, _ := strconv.Atoi(address)
 	n.sent = append(n.sent, frame)
-	if !n.mute && !n.nodes[id].deaf {
-		n.After(n.delay, func() { n.nodes[id].Receive(frame) })
+	n.wroteTo[uint64(id)] = true
+	if !n.mute && !n.nodes[id].deaf && n.cutFrom != uint64(id) {
+		n.After(n.delay+n.slowness+n.nodes[id].slowness, func() { n.nodes[id].Receive(frame) })
 	}
 }
 

@@ -27,6 +27,7 @@ func listen(t *testing.T, address string) node {
 	n, err := Listen(address, nil, func(frame []byte) { inbox <- frame }, nil)
 	require.NoError(t, err)
 	t.Cleanup(n.Close)
+	n.Advertise(n.Address())
 	return node{n, inbox}
 }
 
@@ -273,4 +274,54 @@ func TestTheOldestHandshakeMakesRoomAndLinksAreBounded(t *testing.T) {
 	require.False(t, in.openLink())
 	in.closeLink()
 	require.True(t, in.openLink())
+}
+
+func TestAnAnswerReturnsOnTheSameConnection(t *testing.T) {
+	from, to := pair(t)
+	front := startProxy(t, from.Address(), unchanged)
+	from.Advertise(front.address)
+	from.Send(to.Address(), noise(1))
+	next(t, to.inbox)
+	to.Send(front.address, noise(2))
+	require.Equal(t, noise(2), next(t, from.inbox))
+	require.Zero(t, front.count.Load())
+}
+
+func TestNodesThatDialedEachOtherKeepOneConnection(t *testing.T) {
+	a, b := pair(t)
+	for _, ends := range [][2]node{{a, b}, {b, a}} {
+		_, err := ends[0].dial(t.Context(), ends[1].Address())
+		require.NoError(t, err)
+	}
+	open := func(from, to node) int {
+		from.mu.Lock()
+		defer from.mu.Unlock()
+		return len(from.connections[to.Address()])
+	}
+	require.Eventually(t, func() bool { return open(a, b) == 2 && open(b, a) == 2 }, hang, time.Millisecond)
+	kept := a.connectionTo(b.Address())
+	for range 2 {
+		a.Send(b.Address(), noise(1))
+		next(t, b.inbox)
+		b.Send(a.Address(), noise(2))
+		next(t, a.inbox)
+		a.closeUnused()
+	}
+	require.Eventually(t, func() bool { return open(a, b) == 1 && open(b, a) == 1 }, hang, time.Millisecond)
+	require.NoError(t, kept.ctx.Err())
+}
+
+// The acknowledgements of the small frames wait behind the large one.
+func TestASlowLargeFrameDoesNotBreakTheOtherDirection(t *testing.T) {
+	from, to := pair(t)
+	const size = 2 << 20
+	r := startProxy(t, to.Address(), func(_ int64, data []byte) []byte {
+		time.Sleep(ackTimeout * 3 / 2 * time.Duration(len(data)) / size)
+		return data
+	})
+	from.Send(r.address, noise(1))
+	next(t, to.inbox)
+	from.Send(r.address, noise(size))
+	to.Send(from.Address(), noise(2))
+	require.Len(t, next(t, to.inbox), size)
 }

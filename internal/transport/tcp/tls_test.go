@@ -77,3 +77,24 @@ func TestBothEndsMustProveThatTheyBelong(t *testing.T) {
 	}
 	require.False(t, carries(t, member, issue(t, ours, "elsewhere", time.Hour)), "a member spoke to the wrong host")
 }
+
+func TestANodeCannotClaimTheFramesOfAnotherHost(t *testing.T) {
+	ours, err := certs.OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	arrived := make(chan struct{}, 1)
+	open := func() *Network {
+		config := issue(t, ours, "127.0.0.1", time.Hour)
+		n, err := Listen("127.0.0.1:0", func() *tls.Config { return config }, func([]byte) { signal(arrived) }, nil)
+		require.NoError(t, err)
+		t.Cleanup(n.Close)
+		return n
+	}
+	member := open()
+	for claimed, believed := range map[string]bool{"127.0.0.1:1": true, "elsewhere:1": false} {
+		other := open()
+		other.Advertise(claimed)
+		other.Send(member.Address(), []byte("hello"))
+		next(t, arrived)
+		require.Equal(t, believed, member.connectionTo(claimed) != nil, claimed)
+	}
+}

@@ -7,15 +7,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+type ignored struct{}
+
+func (ignored) onAcknowledged(uint64)   {}
+func (ignored) onReceived(uint64, bool) {}
+
 func TestMalformedFramesAreRefused(t *testing.T) {
 	for data, problem := range map[string]string{
-		"abc":                   "unexpected EOF",
-		"\xff\xff\xff\xff....":  "a frame of 4294967295 bytes",
-		"\x02\x00\x00\x00....a": "unexpected EOF",
-		"\x01\x00\x00\x00....a": "wrong checksum",
+		"abc":                           "unexpected EOF",
+		"\xff\xff\xff\xff............":  "a frame of 4294967294 bytes",
+		"\x03\x00\x00\x00............a": "unexpected EOF",
+		"\x02\x00\x00\x00............a": "wrong checksum",
 	} {
-		_, err := readFrame(strings.NewReader(data))
+		_, err := readFrame(strings.NewReader(data), ignored{})
 		require.ErrorContains(t, err, problem)
 	}
-	require.ErrorIs(t, readPreface(strings.NewReader("GET / HTTP/1.1\r\nHost: x\r\n")), errNotANode)
+	_, err := readPreface(strings.NewReader("GET / HTTP/1.1\r\nHost: x\r\n"))
+	require.ErrorIs(t, err, errNotANode)
 }

@@ -10,9 +10,11 @@ import (
 	"time"
 )
 
-// A link is the way from one node to another, by their indexes. Nodes send only
-// on connections that they dialed, so a link is those connections.
+// A link is the way from one node to another, by their indexes. A connection carries
+// frames both ways, so it belongs to two links, one for each direction of its bytes.
 type link struct{ from, to int }
+
+func (l link) reversed() link { return link{l.to, l.from} }
 
 // An obstacle is one fault's hold on some links.
 type obstacle struct {
@@ -89,7 +91,7 @@ func (n *network) proxy(in net.Conn, to int, peer string) {
 	}
 	defer n.track(out, l)()
 	go func() {
-		n.carry(in, out, l)
+		n.carry(in, out, l.reversed())
 		in.Close()
 	}()
 	n.carry(out, in, l)
@@ -167,7 +169,7 @@ func (n *network) obstruct(o *obstacle) (heal func()) {
 	defer n.mu.Unlock()
 	n.obstacles = append(n.obstacles, o)
 	for conn, l := range n.open {
-		if o.reset && slices.Contains(o.links, l) {
+		if o.reset && (slices.Contains(o.links, l) || slices.Contains(o.links, l.reversed())) {
 			o.hits.Add(1)
 			conn.Close()
 		}
