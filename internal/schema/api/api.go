@@ -48,3 +48,6 @@ func (e ListenerEvent) Name() string {
 	}
 	return e.String()
 }
+
+// Ended reports whether an instance in this state will change no more.
+func (s State) Ended() bool { return s == State_COMPLETED || s == State_TERMINATED }
