@@ -24,13 +24,14 @@ import (
 //
 //  1. Each Raft message carries its sender's lag (see mesh.Lag) and the work of the shards that it leads.
 //  2. A preferred leader whose lag has been much longer than a follower's for a while lends it the lead.
-//  3. It takes the lead back after a period, which doubles with each loan, if it is no longer much slower.
+//  3. It takes the lead back after a period, which doubles with each loan, if it is then as quick as
+//     the follower. Since it has less to do meanwhile, anything less would mean that it is still slow.
 //  4. It takes it back early if the follower has become much slower instead, and then lends nothing for a period.
 const (
 	// laggingTicks is how long a difference in lag must last.
 	laggingTicks = 20
 	// A period is between these two, and starts again from the shortest after the longest has passed without a loan.
-	shortestLoan, longestLoan = time.Minute, 16 * time.Minute
+	shortestLoan, longestLoan = 2 * time.Minute, 16 * time.Minute
 	// workTicks is the time over which a node's work is averaged.
 	workTicks = 10
 )
@@ -102,7 +103,7 @@ func (l *loan) tickFollower(own, leader condition, now time.Duration) (over bool
 		l.dueAt = now
 		l.blockedUntil = now + l.period
 	}
-	return now >= l.dueAt && (l.period == 0 || !mesh.MuchSlower(own.lag, leader.lag))
+	return now >= l.dueAt && (l.period == 0 || own.lag <= leader.lag+time.Millisecond)
 }
 
 // considerLoan runs at each tick of a leader.

@@ -45,6 +45,8 @@ type node struct {
 	// crawl is how long a sync takes on a slow disk.
 	slowSync, slowUntil time.Duration
 	space               space
+	// lag delays all its frames in both directions, as on a machine that is short of processor time.
+	lag time.Duration
 	// slowApply, if set, is how long each function on an apply loop takes.
 	slowApply time.Duration
 	// diskFaulty says that a fault of the disk is in force, and unsound that the disk may
