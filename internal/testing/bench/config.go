@@ -13,6 +13,7 @@ import (
 const (
 	Stream = "stream"
 	REST   = "rest"
+	Zeebe  = "zeebe"
 )
 
 // Config is what the flags of the bench command say.
@@ -31,6 +32,8 @@ type Config struct {
 	// default, all. Unpinned lets them share those cores.
 	CPUs     []int
 	Unpinned bool
+	// NodeCores is how many cores each of its own nodes is pinned to. Zero is one.
+	NodeCores int
 	// ServerCores counts the cores of a running cluster, which it cannot be asked.
 	ServerCores int
 	Protocol    string
@@ -65,8 +68,10 @@ type Config struct {
 func (c Config) validate() error {
 	several := c.Generators > 1
 	switch {
-	case c.Protocol != Stream && c.Protocol != REST:
-		return fmt.Errorf("--protocol is %s or %s, not %q", Stream, REST, c.Protocol)
+	case c.Protocol != Stream && c.Protocol != REST && c.Protocol != Zeebe:
+		return fmt.Errorf("--protocol is %s, %s or %s, not %q", Stream, REST, Zeebe, c.Protocol)
+	case c.NodeCores < 0:
+		return errors.New("--node-cores cannot be negative")
 	case c.Rate < 0 || c.Guess < 0 || c.Residents < 0 || c.Timers < 0 || c.Subscribers < 0:
 		return errors.New("--rate, --guess, --residents, --timers and --subscribers cannot be negative")
 	case c.Generator < 0 || c.Generator >= c.Generators:
