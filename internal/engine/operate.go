@@ -23,6 +23,14 @@ var errNoCluster = errors.New("this node has not joined a cluster yet")
 // Catalog returns the latest version that the node has.
 func (e *Engine) Catalog() *catalog.Map { return e.catalog.Map() }
 
+// BatchInterval returns how long the node gathers work before it sends it. It is safe on any goroutine.
+func (e *Engine) BatchInterval() time.Duration {
+	if !e.member.Load() {
+		return e.Runtime.BatchInterval()
+	}
+	return e.mesh.BudgetedInterval()
+}
+
 // Health is a node's readiness and the figures for its metrics.
 type Health struct {
 	// Trouble says why the node is not ready, or is empty.

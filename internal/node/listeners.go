@@ -51,7 +51,7 @@ func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Trace
 	backend := gateway.Watched(gateway.OneDeploymentAtATime(e), func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
 	rules.Identify = meter.countRejections(rules.Identify)
 	l.routes = routes(e, backend, meter)
-	l.serve(backend, e.Runtime.BatchInterval, tracer.Handler(l.routes), rules, stop)
+	l.serve(backend, e.BatchInterval, tracer.Handler(l.routes), rules, stop)
 	l.endWaits = append(l.endWaits, e.EndPolls)
 }
 

@@ -102,9 +102,7 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	defer inbox.close()
 
 	self := c.member(network.Address(), clients.httpListener.Addr().String(), clients.grpcListener.Addr().String())
-	if loop.Lab("DUPLEX", 1) == 1 {
-		network.Advertise(self.PeerAddress)
-	}
+	network.Advertise(self.PeerAddress)
 	tracer, err := tracing.New(c.Tracing, self.PeerAddress, c.Logger)
 	if err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -16,7 +15,7 @@ import (
 const machineGroup = 8
 
 // rings is how many random rings the overlay has. Each gives a node two links.
-var rings = int(loop.Lab("RINGS", 2))
+const rings = 2
 
 // An Overlay is the graph through which nodes relay each other's frames. A node has the same few
 // links in a cluster of any size:
@@ -46,10 +45,6 @@ func (o *Overlay) Links(node uint64) []uint64 {
 func (o *Overlay) build() {
 	o.links = make([][]uint64, len(o.members)+1)
 	present := slices.DeleteFunc(slices.Clone(o.members), (*record.Member).GetGone)
-	if size := int(loop.Lab("HUBS", 0)); size > 0 {
-		o.buildHubs(present, size)
-		return
-	}
 	machines := map[string][]*record.Member{}
 	for _, node := range present {
 		if len(machines[node.Machine]) == machineGroup {
@@ -66,9 +61,6 @@ func (o *Overlay) build() {
 			o.link(node, order[(i+1)%len(order)])
 		}
 	}
-	if loop.Lab("CELL", 0) == 2 {
-		return
-	}
 	cells, _ := cellsOf(present)
 	for _, c := range cells {
 		for i, node := range c {
@@ -76,17 +68,6 @@ func (o *Overlay) build() {
 				o.link(node, other)
 			}
 		}
-	}
-}
-
-// buildHubs links each node to one hub, and the hubs to each other.
-func (o *Overlay) buildHubs(present []*record.Member, size int) {
-	var hubs []*record.Member
-	for group := range slices.Chunk(shuffled(present, 0), size) {
-		for _, other := range slices.Concat(group[1:], hubs) {
-			o.link(group[0], other)
-		}
-		hubs = append(hubs, group[0])
 	}
 }
 

@@ -63,9 +63,7 @@ type server struct {
 	open          context.Context
 }
 
-func (s *server) linger() time.Duration { return time.Duration(float64(s.batchInterval()) * labLinger) }
-
-var labLinger = loop.Lab("LINGER", 0.4)
+func (s *server) linger() time.Duration { return loop.Linger(s.batchInterval()) }
 
 // A session is one stream, with a goroutine that reads and one that writes.
 type session struct {

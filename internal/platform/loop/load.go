@@ -7,11 +7,9 @@ import (
 	"time"
 )
 
-// A wake-up, a packet or an fsync costs as much as dozens of requests. An idle node can afford one
-// for each request, but a busy node does better to batch them. So the batch interval grows from the
-// shortest to the longest as the load rises.
+// An idle node can afford a packet and an fsync for each request, but a busy node does better to batch
+// them. So the batch interval grows from the shortest to the longest as the load rises; see budget.go.
 const (
-	shortestBatchInterval = 2 * time.Millisecond
 	// loadWindow is how often the load is computed.
 	loadWindow = 100 * time.Millisecond
 
@@ -57,7 +55,7 @@ func (g *gauge) end(now time.Duration) {
 		g.busyFor = 0
 		g.opened = now
 		along := min(1, max(0, (g.share-g.light)/(g.heavy-g.light)))
-		g.extraInterval.Store(int64(along * float64(longestBatchInterval-shortestBatchInterval)))
+		g.extraInterval.Store(int64(along * float64(LongestBatchInterval(1)-shortestBatchInterval)))
 	}
 }
 

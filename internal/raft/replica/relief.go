@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/millrace-io/millrace/internal/flow"
-	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
@@ -35,8 +34,6 @@ const (
 	// workTicks is the time over which a node's work is averaged.
 	workTicks = 10
 )
-
-var labLend = loop.Lab("LEND", 1)
 
 // A condition is what a node says about itself with each Raft message.
 type condition struct {
@@ -109,7 +106,7 @@ func (l *loan) tickFollower(own, leader condition, now time.Duration) (over bool
 // considerLoan runs at each tick of a leader.
 func (rn *raftNode) considerLoan() {
 	h := rn.host
-	if !rn.election.preferred() || !rn.serving || labLend == 0 {
+	if !rn.election.preferred() || !rn.serving {
 		return
 	}
 	own := h.condition()

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
@@ -17,23 +18,48 @@ type flushSchedule struct {
 	// peersPerFlush is a moving average of how many peers a flush goes to.
 	peersPerFlush  float64
 	flushScheduled bool
+	// relayedInterval is the longest batch interval for the paths in use, or zero while the node does not relay.
+	relayedInterval atomic.Int64
 }
 
-const peersPerInterval, maxBatchInterval = 7, 20 * time.Millisecond
-
-// BatchInterval returns how long work should gather before it is sent.
-func (m *Mesh) BatchInterval() time.Duration {
+// BudgetedInterval returns the batch interval that the node's load and the length of its paths call
+// for. A relaying node uses at least half of its budget, because each of its messages is sent several
+// times. Unlike the other methods, it is safe on any goroutine.
+func (m *Mesh) BudgetedInterval() time.Duration {
 	interval := m.Runtime.BatchInterval()
+	if longest := time.Duration(m.relayedInterval.Load()); longest != 0 {
+		return min(max(interval, longest/2), longest)
+	}
+	return interval
+}
+
+// reviewBudget runs at each tick.
+func (m *Mesh) reviewBudget() {
+	if m.usesRelays {
+		m.relayedInterval.Store(int64(loop.LongestBatchInterval(m.paths.meanHops)))
+	} else {
+		m.relayedInterval.Store(0)
+	}
+}
+
+// BatchInterval returns how long work should gather before it is sent or proposed. When direct flushes
+// go to more than a third of DirectPeers, it grows in proportion.
+func (m *Mesh) BatchInterval() time.Duration {
+	interval := m.BudgetedInterval()
 	if m.usesRelays {
 		return interval
 	}
-	return max(interval, min(time.Duration(float64(interval)*m.peersPerFlush/peersPerInterval), maxBatchInterval))
+	crowding := 3 * m.peersPerFlush / float64(max(1, m.DirectPeers))
+	return max(interval, min(time.Duration(float64(interval)*crowding), loop.LongestBatchInterval(1)))
 }
 
 // FlushHint says that now is a good time to flush. A leader's replies come all at once, once in
-// each batch interval, and a flush on its own schedule would delay them by half an interval.
+// each batch interval, and a flush on its own schedule would delay them.
 func (m *Mesh) FlushHint() {
-	if now := m.Runtime.Now(); now-m.lastHint >= m.BatchInterval()/2 {
+	now := m.Runtime.Now()
+	interval := m.BatchInterval()
+	justFlushed := m.usesRelays && now-m.lastFlush < loop.HopInterval(interval)/2
+	if now-m.lastHint >= interval/2 && !justFlushed {
 		m.lastHint = now
 		m.flush()
 	}
@@ -59,16 +85,13 @@ func (m *Mesh) scheduleFlush() {
 	})
 }
 
-var labAvoid = loop.Lab("AVOID", 1)
-var labHop, labHopFloor, labCell = loop.Lab("HOP", 0.4), loop.Lab("HOPFLOOR", 2), loop.Lab("CELL", 0)
-
 // untilFlush returns the time until the next flush is due. When a hint is expected, it allows for
 // that to be a little late. A relayed message waits for a flush at each hop, so those are more frequent.
 func (m *Mesh) untilFlush() time.Duration {
 	now := m.Runtime.Now()
 	interval := m.BatchInterval()
 	if m.usesRelays {
-		interval = max(time.Duration(float64(interval)*labHop), time.Duration(labHopFloor*1e6))
+		interval = loop.HopInterval(interval)
 	} else if m.lastFlush == m.lastHint {
 		interval += interval / 2
 	}
@@ -90,7 +113,7 @@ func (m *Mesh) flush() {
 	m.batched = slices.DeleteFunc(m.batched, func(p *peer) bool {
 		// A peer that has just had an Immediate message will soon have another, which takes the
 		// frame along.
-		p.awaitsFlush = m.usesRelays && (!p.carriesRelayed || labCell == 1) && p.frame != nil && m.lastFlush-p.lastImmediate < m.BatchInterval()
+		p.awaitsFlush = m.usesRelays && p.frame != nil && m.lastFlush-p.lastImmediate < m.BatchInterval()
 		if !p.awaitsFlush {
 			m.sendFrameIfAny(p)
 		}

@@ -80,7 +80,7 @@ func (m *Mesh) reviewLag(now time.Duration) {
 	// Most links may be to the same machine, and those to others are not slow merely for that.
 	usual := averages[len(averages)*2/3]
 	for _, p := range m.active {
-		if labAvoid == 1 && p.roundTrips.current(now) && MuchSlower(p.roundTrips.average, usual) {
+		if p.roundTrips.current(now) && MuchSlower(p.roundTrips.average, usual) {
 			p.slowUntil = now + avoidFor
 		}
 	}

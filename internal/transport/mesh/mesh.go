@@ -1,8 +1,8 @@
 // Package mesh carries messages between nodes. It has three jobs:
 //
 //   - It packs messages into few frames, because a packet costs far more than the bytes in it. See
-//     flush.go and relay.go.
-//   - It detects peers that do not answer. See peer.go.
+//     flush.go, and relay.go for large clusters.
+//   - It detects peers that do not answer or are slow. See peer.go and lag.go.
 //   - It puts bounds on the peers' clocks. See clock.go.
 //
 // Delivery is best effort: a message may be lost, late or repeated. A caller that needs an answer
@@ -322,4 +322,5 @@ func (m *Mesh) tick() {
 	if len(m.active) < m.DirectPeers*3/4 {
 		m.usesRelays = false
 	}
+	m.reviewBudget()
 }

@@ -32,6 +32,8 @@ type pathTable struct {
 	previous map[uint64]uint64
 	// path is reused for each result.
 	path []uint64
+	// meanHops is a moving average of the length of the paths that were asked for.
+	meanHops float64
 	// usedAt is when a path was last asked for.
 	usedAt time.Duration
 }
@@ -54,6 +56,7 @@ func (m *Mesh) pathTo(node uint64) []uint64 {
 	if node == 0 || len(t.path) > maxHops {
 		return nil
 	}
+	t.meanHops += (float64(len(t.path)) - t.meanHops) / 256
 	slices.Reverse(t.path)
 	return t.path
 }

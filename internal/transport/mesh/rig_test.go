@@ -61,7 +61,7 @@ func (r *rig) boot(id uint64) {
 	n := &node{rig: r, bootedAt: r.Now() - time.Millisecond, wroteTo: map[uint64]bool{}}
 	n.Mesh = New(Config{
 		Runtime: n, Loop: r, Network: n, Logger: slog.New(slog.DiscardHandler), Cluster: testCluster, Self: id, Boot: r.boots,
-		Overlay: func() Overlay { return r.overlay }, DirectPeers: len(r.nodes),
+		Overlay: func() Overlay { return r.overlay }, DirectPeers: 20,
 		Address: func(node uint64) string {
 			if node < 1 || node >= uint64(len(r.nodes)) {
 				return ""

@@ -1,12 +1,9 @@
 package router
 
 import (
-	"fmt"
 	"iter"
-	"os"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
@@ -45,8 +42,6 @@ func (t *StageTimes) add(took time.Duration, timing *wire.Timing) {
 // Timings returns the sums since the node started.
 func (r *Router) Timings() Timings { return r.timings }
 
-var labSlow = loop.Lab("SLOW", 0)
-
 func (r *Router) recordTiming(req *Request, timing *wire.Timing) {
 	if timing == nil || req.via == r.Self {
 		return
@@ -55,8 +50,5 @@ func (r *Router) recordTiming(req *Request, timing *wire.Timing) {
 	r.timings.All.add(took, timing)
 	if took > slowAfter {
 		r.timings.Slow.add(took, timing)
-	}
-	if labSlow > 0 && took > time.Duration(labSlow*1e6) {
-		fmt.Fprintln(os.Stderr, "SLOW", time.Now().UnixMilli(), r.Self, req.via, took.Milliseconds(), timing.Total/1000, timing.Commit/1000, timing.Apply/1000)
 	}
 }
