@@ -42,6 +42,9 @@ type Health struct {
 	Timings router.Timings
 	Links   []mesh.Link
 	replica.Scrubbed
+	// These count how often other nodes have asked this one who leads a group, asked it for a report, and
+	// told it of jobs.
+	Pings, Reports, JobHints uint64
 }
 
 // Health reports how the node is.
@@ -52,7 +55,11 @@ func (e *Engine) Health(done func(Health)) {
 			return
 		}
 		replicas := e.host.Status()
-		done(Health{e.surveyor.whyNotReady(replicas), replicas, e.log.Bytes(), e.host.LogWrites(), e.mesh.Relayed(), e.router.Timings(), e.mesh.Links(), e.host.Scrubbed()})
+		done(Health{
+			Trouble: e.surveyor.whyNotReady(replicas), Replicas: replicas, LogBytes: e.log.Bytes(), LogWrites: e.host.LogWrites(),
+			Relayed: e.mesh.Relayed(), Timings: e.router.Timings(), Links: e.mesh.Links(), Scrubbed: e.host.Scrubbed(),
+			Pings: e.router.PingsReceived(), Reports: e.surveyor.reportsSent, JobHints: e.dispatcher.HintsReceived(),
+		})
 	})
 }
 

@@ -54,7 +54,7 @@ const (
 	escalationThrown
 	escalationCaught
 	compensationThrown
-	timerSkipped
+	timerFiredWithoutPath
 	instanceModified
 	instanceEmptied
 	instanceMigrated
@@ -75,7 +75,7 @@ const (
 	decisionRequested
 	decisionEvaluated
 	decisionFailed
-	pathSkipped
+	pathDeferred
 	messageMayHaveBeenMissed
 	listenerJobCreated
 	userTaskCreating
@@ -96,6 +96,7 @@ const (
 	instanceResumed
 	instanceStartedSuspended
 	startOptionsSet
+	pathResumed
 )
 
 var eventKinds = [...]struct {
@@ -148,7 +149,7 @@ var eventKinds = [...]struct {
 	escalationThrown:       {name: "ESCALATION_THROWN", named: true},
 	escalationCaught:       {name: "ESCALATION_CAUGHT", named: true},
 	compensationThrown:     {name: "COMPENSATION_THROWN"},
-	timerSkipped:           {name: "TIMER_SKIPPED"},
+	timerFiredWithoutPath:  {name: "TIMER_FIRED"},
 	instanceModified:       {name: "INSTANCE_MODIFIED", request: true},
 	instanceEmptied:        {name: "INSTANCE_TERMINATED"},
 	instanceMigrated:       {name: "INSTANCE_MIGRATED", request: true},
@@ -169,7 +170,8 @@ var eventKinds = [...]struct {
 	decisionRequested:      {name: "DECISION_REQUESTED"},
 	decisionEvaluated:      {name: "DECISION_EVALUATED"},
 	decisionFailed:         {name: "DECISION_FAILED"},
-	pathSkipped:            {name: "PATH_SKIPPED"},
+	pathDeferred:           {name: "PATH_DEFERRED"},
+	pathResumed:            {name: "PATH_RESUMED"},
 
 	messageMayHaveBeenMissed: {name: "MESSAGE_MAY_HAVE_BEEN_MISSED", named: true},
 
@@ -210,8 +212,9 @@ type event struct {
 	// tokenKey is set by the event that gives the subject its key.
 	tokenKey uint64
 	// number depends on the kind. It is a start's definition key, the 1-based position of the flow
-	// that an exclusive gateway took, 1 for an incident raised while leaving an element, a caller's
-	// wait ID, a listener's stage, the key of a decision's DMN file, withoutPath or unrequested.
+	// that an exclusive gateway took, 1 for an incident raised while leaving an element, 1 for a call
+	// with a deadline, a caller's wait ID, a listener's stage, the key of a decision's DMN file,
+	// withoutPath or unrequested.
 	number               uint64
 	dueAt                int64
 	retries              int32
