@@ -93,6 +93,7 @@ generate:
 
 soak: build
 	bin/millrace verify --nodes 5 --duration 1h
+	bin/millrace verify --nodes 27 --duration 20m
 	bin/millrace verify --nodes 5 --duration 20m --schedule aimed
 	bin/millrace verify --nodes 3 --duration 20m --schedule aimed
 	go test ./internal/raft/recovery -timeout 0 -deep

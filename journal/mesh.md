@@ -1,7 +1,7 @@
 # Who talks to whom
 
 Date: 2027-01-01
-Status: current, but √N counts only the links for small, batched frames; see [the architecture](../docs/architecture.md)
+Status: its relays are superseded by [the overlay](2027-01-01-overlay.md).
 
 ## The problem
 
