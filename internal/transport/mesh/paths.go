@@ -17,7 +17,10 @@ type peerState byte
 
 const (
 	answering peerState = iota
-	// A late peer is slow or has not answered in time. It is avoided where there is another way.
+	// A slow peer counts as two hops on this node's own paths. Paths that others chose are not changed for
+	// it, because two relays with slow neighbours would pass a frame back and forth.
+	slow
+	// A late peer has not answered in time. It is avoided where there is another way.
 	late
 	// A silent peer is not used at all.
 	silent
@@ -70,17 +73,29 @@ func (m *Mesh) findPaths() {
 	for _, link := range links {
 		t.previous[link] = m.Self
 	}
-	for _, state := range []peerState{answering, late} {
-		queue := slices.DeleteFunc(slices.Clone(links), func(link uint64) bool { return m.stateOf(link) != state })
-		for i := 0; i < len(queue); i++ {
-			for _, next := range t.overlay.Links(queue[i]) {
-				if t.previous[next] == 0 {
-					t.previous[next] = queue[i]
-					queue = append(queue, next)
-				}
+	in := func(state peerState) []uint64 {
+		return slices.DeleteFunc(slices.Clone(links), func(link uint64) bool { return m.stateOf(link) != state })
+	}
+	reached := append(t.extend(in(answering)), in(slow)...)
+	for len(reached) > 0 {
+		reached = t.extend(reached)
+	}
+	for reached = in(late); len(reached) > 0; {
+		reached = t.extend(reached)
+	}
+}
+
+// extend adds the paths that are one hop longer than those to some nodes, and returns the nodes that they reach.
+func (t *pathTable) extend(from []uint64) (reached []uint64) {
+	for _, node := range from {
+		for _, next := range t.overlay.Links(node) {
+			if t.previous[next] == 0 {
+				t.previous[next] = node
+				reached = append(reached, next)
 			}
 		}
 	}
+	return reached
 }
 
 func (m *Mesh) stateOf(node uint64) peerState {
@@ -96,8 +111,10 @@ func (m *Mesh) reviewState(p *peer, now time.Duration) {
 	switch {
 	case p.overdue(now, silentAfter):
 		p.state = silent
-	case p.overdue(now, lateAfter), now < p.slowUntil:
+	case p.overdue(now, lateAfter):
 		p.state = late
+	case now < p.slowUntil:
+		p.state = slow
 	default:
 		p.state = answering
 	}
@@ -112,7 +129,7 @@ func (m *Mesh) pingSilentLinks(now time.Duration) {
 		return
 	}
 	for _, link := range m.paths.overlay.Links(m.Self) {
-		if m.stateOf(link) != answering {
+		if m.stateOf(link) >= late {
 			m.Suspect(link)
 		}
 	}

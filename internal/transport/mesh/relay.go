@@ -122,7 +122,7 @@ func (m *Mesh) receiveRelayed(payload []byte) {
 		m.receiveFrame(in.rest, nil)
 		return
 	}
-	if next := m.peers[path[0]]; len(path) > 1 && next != nil && next.state != answering {
+	if next := m.peers[path[0]]; len(path) > 1 && next != nil && next.state >= late {
 		path = m.pathTo(path[len(path)-1])
 	}
 	if len(path) > 0 && path[0] != m.Self && m.enclose(path, hops, func(outer []byte) []byte { return append(outer, in.rest...) }) {

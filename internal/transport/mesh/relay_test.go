@@ -214,3 +214,18 @@ func TestASlowNodeKnowsItsLagAndIsNotUsedAsARelay(t *testing.T) {
 	require.Equal(t, 22*time.Millisecond, slow.Lag())
 	require.Equal(t, []uint64{3, 4}, from.pathTo(4))
 }
+
+func TestAFrameIsNotPassedBackAndForthInFrontOfSlowRelays(t *testing.T) {
+	r := ringRig(6)
+	*r.overlay = graph{1: {2}, 2: {1, 3, 4}, 3: {2, 5}, 4: {2, 6}, 5: {3, 6}, 6: {4, 5}}
+	r.nodes[1].say(6, Batched, "first")
+	r.nodes[2].say(3, Batched, "hello")
+	r.nodes[3].say(5, Batched, "hello")
+	r.Advance(4 * tick)
+	r.nodes[2].peer(4).slowUntil = time.Hour
+	r.nodes[3].peer(5).slowUntil = time.Hour
+	r.Advance(tick)
+	r.nodes[1].say(6, Batched, "second")
+	r.Advance(tick)
+	require.Equal(t, []string{"first", "second"}, r.nodes[6].got)
+}
