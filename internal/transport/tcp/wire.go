@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
+
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 )
 
 // The end that dials sends the preface and its own address. From then on both ends send records. A
@@ -123,7 +125,7 @@ func readBody(r io.Reader, length int) ([]byte, error) {
 	const growth = 8
 	var body []byte
 	for len(body) < length {
-		larger := make([]byte, min(length, growth*max(len(body), bufferBytes/2)))
+		larger := buffers.Get(min(length, growth*max(len(body), bufferBytes/2)))
 		if _, err := io.ReadFull(r, larger[copy(larger, body):]); err != nil {
 			return nil, err
 		}
