@@ -24,6 +24,13 @@ In the simulation, with syncs of 5 to 20 ms, links of 1 to 2 ms and 30 signals a
 
 The simulation has no slow machines and no limit on CPU time, so this shows the commit that was saved, and not the score.
 
+On real processes, `bench signals --nodes 12 --rate 150 --duration 12s` ran three times with each build, in turn. All nodes shared eight cores with much other work, so only the order within a pair means anything.
+
+| commits in a row | p50, ms | p99 |
+|---|---|---|
+| three | 31, 30, 25 | 87, 75, 75 |
+| two | 25, 24, 18 | 79, 66, 61 |
+
 ## One commit, which was not built
 
 The name's leader could send the signal while its own commit is under way, as a fallback broadcast does. But a shard may then deliver a signal that its name's shard goes on to refuse, because the id is used or earlier signals are behind.

@@ -17,6 +17,7 @@ We read every timer and every loop over members or shards, and then counted the 
 | reports a second from one node while every node is polled | 292 | 1,228 | 73 | 97 |
 | hints a second to a lone, busy worker while all shards have jobs | 953 | 4,028 | 163 | 197 |
 
+At 1,000 nodes the same rows are now 26, 2.1, 1.0, 499, 99 and 0. The last says little, because hints are then repeated less often than the count lasts.
 Before, the reports also grew with the rate of polling, which was about three calls a second to each node in that count.
 
 ## Deployments
@@ -51,6 +52,11 @@ Spreading leaders by gossip was rejected. Changes of leader grow with the cluste
 The price is age: 3.8 s at 400 nodes and 9.8 s at 1,000, which the answer states. A node that was in trouble, or holds a group without a leader, is asked again eight times as soon. Up to 24 nodes, every answer is still current.
 
 Whether the cluster is settled takes a whole plan to find out. `BenchmarkMap` put that at 69 to 110 ms for 1,000 nodes on a busy machine, and it ran on the control loop. It now runs in the background.
+
+## Job hints
+
+A shard with jobs told a node with demand of them every 100 ms, so a lone worker heard from every shard ten times a second. A node keeps a hint until the shard is empty, so once each has been told, a repeat only
+makes up for a loss. Its interval now follows the number of nodes for each worker. A worker that is idle renews its demand every 2 s, and that still gets a hint at once.
 
 ## What still grows
 
