@@ -41,6 +41,8 @@ type Map struct {
 	Members []*record.Member
 	Shards  []*record.Placement
 	Catalog *record.Placement
+	// Overlay is the graph through which the members relay each other's frames.
+	Overlay *Overlay
 
 	groupIndex
 	// ring has the ids of the members that take part in gossip, and byAddress the id at each peer address.
@@ -104,6 +106,7 @@ func (m *Map) With(changes ...*record.Change) *Map {
 	if changesMembers {
 		next.formRing()
 		next.indexAddresses()
+		next.Overlay = &Overlay{members: next.Members}
 	}
 	next.indexStarts()
 	return &next
