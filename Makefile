@@ -14,7 +14,7 @@ RACE_E2E      := KillingEachNode|Drained|Snapshot|EveryRoute
 TEST_NODES    := go test -count 1 -timeout 40m
 
 VERSION     ?= $(shell git describe --tags --always --dirty)
-PLATFORMS   ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
+PLATFORMS   ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 

@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -143,10 +142,4 @@ func (r *run) cpuSince(before []gauge) (total time.Duration) {
 		total += after[i].cpu - before[i].cpu
 	}
 	return total
-}
-
-func generatorCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for bad arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -177,10 +177,10 @@ func (n *Node) Stop() error {
 }
 
 // Pause freezes the node, leaving its connections open.
-func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
+func (n *Node) Pause() { n.signal(pauseSignal) }
 
 // Resume undoes Pause.
-func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
+func (n *Node) Resume() { n.signal(resumeSignal) }
 
 // PID is zero while the node is not running.
 func (n *Node) PID() int {
