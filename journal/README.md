@@ -26,6 +26,10 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [decisions](decisions.md) | Choosing the same version of a decision on every replica |
 | [entry-budget](2027-01-01-entry-budget.md) | Bounding the time, memory and bytes of one log entry |
 | [batch-operations](2027-01-01-batch-operations.md) | Changing millions of instances, each once, without a coordinator |
+| [suspension](2027-01-01-suspension.md) | Stopping an instance or a process without losing what arrives |
+| [variable-indexes](2027-01-01-variable-indexes.md) | Finding an instance by the value of a variable |
+| [actors-and-sign-in](2027-01-01-actors-and-sign-in.md) | Recording who changed what, and signing in without sessions |
+| [scheduled-backups](2027-01-01-scheduled-backups.md) | Backups to S3, their schedule and their metric |
 | [queue-census](2027-01-01-queue-census.md) | Counting waiting jobs without a stored counter |
 | [shard-time](shard-time.md) | A shard's time, which one wrong clock cannot move |
 | [cycle-catch-up](2027-01-01-cycle-catch-up.md) | Firing every occurrence of a timer cycle after an outage |
@@ -68,6 +72,8 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [lone-founder](2027-01-01-lone-founder.md) | Detecting a founding node that has served from an older disk |
 | [work-per-node](2027-01-01-work-per-node.md) | Keeping deployments, surveys, pings and job hints from growing with the cluster |
 | [mesh](mesh.md) | Direct links compared with two ways of relaying |
+| [overlay](2027-01-01-overlay.md) | What broke at 400 nodes, and a graph of fixed degree compared with hubs |
+| [slow machines](2027-01-01-slow-machines.md) | Finding a slow machine by its round trips, and lending its lead |
 
 ## Load
 
@@ -106,6 +112,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [simulation](simulation.md) | Deterministic simulation of a cluster |
 | [memory-budget](2027-01-01-memory-budget.md) | One memory budget for a node: clients' requests and replies, caches and deployed files |
 | [browsers-and-revocation](2027-01-01-browsers-and-revocation.md) | Foreign hosts, scripts in models, revoked tokens, the peer port, and the version of Go |
+| [night](2027-01-01-night.md) | The benchmark of the peak night: residents that are loaded once, the due time, and the failover |
 | [verify](verify.md), [aimed-verify](2027-01-01-aimed-verify.md) | Checking the promises from outside, under random and under aimed faults |
 | [review-of-changed-tests](2027-01-01-review-of-changed-tests.md) | Whether the tests that changed with the contract are still as strict |
 | [load-generator](load-generator.md) | Checking millions of shipments without remembering them |

@@ -16,7 +16,7 @@ export const shipment = "../examples/models/shipment.bpmn";
 export const order = { port: "Oslo", hold: "PT48H", returnWindow: "P7D" };
 
 /** Programs do what a company's own would, beside the person at the console. */
-class Programs {
+export class Programs {
   constructor(private readonly request: APIRequestContext) {}
 
   private async post(path: string, options: object) {
@@ -27,13 +27,20 @@ class Programs {
 
   call = (path: string, data: object) => this.post(path, { data });
 
-  deploy = (file: string) =>
+  deploy = (file: string, edit = (text: string) => text) =>
     this.post("/v2/deployments", {
-      multipart: { resources: { name: basename(file), mimeType: "text/xml", buffer: readFileSync(file) } },
+      multipart: {
+        resources: { name: basename(file), mimeType: "text/xml", buffer: Buffer.from(edit(readFileSync(file, "utf8"))) },
+      },
     });
 
   async start(processDefinitionId: string, businessId: string, variables: object): Promise<string> {
     return (await this.call("/v2/process-instances", { processDefinitionId, businessId, variables })).processInstanceKey;
+  }
+
+  /** take leases the next job of a type. */
+  async take(type: string): Promise<{ jobKey: string; variables: Record<string, number> }> {
+    return (await this.call("/v2/jobs/activation", { type, timeout: 60_000, maxJobsToActivate: 1 })).jobs[0];
   }
 
   /** work gives so many jobs of a type the same outcome. */
@@ -54,7 +61,11 @@ export const test = base.extend<{ programs: Programs }>({
     const faults: string[] = [];
     page.on("pageerror", (error) => faults.push(String(error.stack)));
     page.on("console", (line) => /Content Security Policy/.test(line.text()) && faults.push(line.text()));
-    page.on("request", (request) => request.url().startsWith(baseURL!) || faults.push(`called ${request.url()}`));
+    // A sign-in takes the whole page to the provider, which is not a call.
+    page.on(
+      "request",
+      (request) => request.url().startsWith(baseURL!) || request.isNavigationRequest() || faults.push(`called ${request.url()}`),
+    );
     await use(page);
     expect(faults).toEqual([]);
   },

@@ -40,6 +40,8 @@ type Config struct {
 	ReplaceAfter, FenceAfter       time.Duration
 	TrustDisks                     bool
 	BackupDir, Restore             string
+	// BackupEvery is zero without a schedule of backups.
+	BackupEvery time.Duration
 	// MaxClusterVersion keeps the cluster from switching to a later cluster version.
 	MaxClusterVersion uint32
 	// Cores is how many cores the node is to use. Zero stands for all that it may.
@@ -67,6 +69,14 @@ func Run(ctx context.Context, c Config) error {
 func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	if err := c.check(); err != nil {
 		return err
+	}
+	backups, err := BackupPlace(c.BackupDir)
+	if err != nil {
+		return fmt.Errorf("--backup-dir: %w", err)
+	}
+	restore, err := BackupPlace(c.Restore)
+	if err != nil {
+		return fmt.Errorf("--restore: %w", err)
 	}
 	c.fitTo(machine.Own())
 	shares := divide(c.Memory)
@@ -102,6 +112,7 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	defer inbox.close()
 
 	self := c.member(network.Address(), clients.httpListener.Addr().String(), clients.grpcListener.Addr().String())
+	network.Advertise(self.PeerAddress)
 	tracer, err := tracing.New(c.Tracing, self.PeerAddress, c.Logger)
 	if err != nil {
 		return err
@@ -113,6 +124,8 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 		followClockFile(ctx, c.TestClockFile, system)
 	}
 	config := c.engine(system, network, self, shares.engine, stop)
+	config.Backups = backups
+	config.Restore = restore
 	config.ExpectMemory = newHeapWarmer(ctx, c.Cores*standardHeap, system.YieldToLoops).expect
 	e, err := engine.Start(config)
 	if err != nil {
@@ -120,8 +133,12 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 		return err
 	}
 	inbox.open(e)
+	go c.advise(ctx, e, self)
+	if backups != nil {
+		go (&backupKeeper{engine: e, every: c.BackupEvery, logger: c.Logger}).run(ctx)
+	}
 
-	clients.open(e, newMetrics(collector{e, network, c.Data, shares.budget, rules.Memory, c.Security}, &e.Failures), tracer, rules, stop)
+	clients.open(e, newMetrics(collector{e, network, c.Data, shares.budget, rules.Memory, c.Security, c.BackupEvery}, &e.Failures), tracer, rules, stop)
 	opened(clients)
 
 	<-ctx.Done()
@@ -176,6 +193,8 @@ func (c *Config) check() error {
 		return errors.New("--cores cannot be negative")
 	case c.Memory != 0 && c.Memory < memory.Least:
 		return fmt.Errorf("--memory must be at least %s", memory.Least)
+	case c.BackupEvery < 0 || c.BackupEvery > 0 && c.BackupDir == "":
+		return errors.New("--backup-every must be positive, and needs --backup-dir")
 	case c.DedupWindow < time.Second || c.Retention < 0:
 		return errors.New("--dedup-window must be at least 1s, and --retention cannot be negative")
 	}
@@ -186,7 +205,6 @@ func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.
 	config := engine.Config{
 		Runtime: system, Network: network, Logger: c.Logger, Fatal: func(err error) { stop(fatalError{err}) },
 		Pacer: loop.NewPacer(system), FS: vfs.Default, Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
-		BackupFS: vfs.Default, BackupDir: c.BackupDir, Restore: c.Restore,
 		Version: version.Current(), Self: self, Join: c.Join, Expect: c.Expect,
 		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, FenceAfter: c.FenceAfter, Sizes: sizes,
 	}
@@ -201,6 +219,7 @@ func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.
 func (c *Config) member(peer, rest, rpc string) *record.Member {
 	hostname, _ := os.Hostname()
 	m := &record.Member{PeerAddress: c.Advertise, Machine: c.Machine, Zone: c.Zone, Cores: uint32(c.Cores), ClusterVersion: min(c.MaxClusterVersion, record.ClusterVersion)}
+	m.SharedFlags = c.sharedFlags()
 	if m.Machine == "" {
 		m.Machine = hostname
 	}
