@@ -6,4 +6,6 @@ import (
 )
 
 // Microseconds converts a duration for a field of Timing.
-func Microseconds(d time.Duration) uint32 { return uint32(min(max(0, d.Microseconds()), math.MaxUint32)) }
+func Microseconds(d time.Duration) uint32 {
+	return uint32(min(max(0, d.Microseconds()), math.MaxUint32))
+}
