@@ -43,8 +43,8 @@ const Never = math.MaxInt64
 // those have on disk. A date in the past counts as due when it was set, so that no timer appears far
 // behind the ones already fired. A cycle that catches up after an outage therefore joins the end of
 // the queue for each of its repetitions. So does a timer that fell due while its instance was suspended.
-func timerKey(inst *process.Instance, w *process.Wait) rows.Key {
-	return timersOf(inst.FirstDefinition()).Time(queuedFor(inst, w)).Key(inst.Key).Number(w.ID)
+func timerKey(table rows.Key, inst *process.Instance, w *process.Wait) rows.Key {
+	return table.Number(inst.FirstDefinition()).Time(queuedFor(inst, w)).Key(inst.Key).Number(w.ID)
 }
 
 func queuedFor(inst *process.Instance, w *process.Wait) int64 {
@@ -58,7 +58,7 @@ func (tq *timerQueue) set(inst *process.Instance, w *process.Wait) {
 }
 
 func (tq *timerQueue) insert(inst *process.Instance, w *process.Wait) {
-	tq.rows.Insert(timerKey(inst, w), []byte{})
+	tq.rows.Insert(timerKey(rows.In(tableTimer), inst, w), []byte{})
 	tq.floors.lower(inst.FirstDefinition(), queuedFor(inst, w))
 	tq.usageOf(inst.FirstDefinition()).TimersAdded++
 }
@@ -70,7 +70,7 @@ func (tq *timerQueue) cancel(inst *process.Instance, w *process.Wait) {
 }
 
 func (tq *timerQueue) remove(inst *process.Instance, w *process.Wait) {
-	tq.rows.Delete(timerKey(inst, w))
+	tq.rows.Delete(timerKey(rows.In(tableTimer), inst, w))
 	tq.usageOf(inst.FirstDefinition()).TimersAdded--
 }
 

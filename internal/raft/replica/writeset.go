@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/storage/store"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
@@ -74,8 +75,14 @@ func (ws *writeSet) decode(payload []byte) bool {
 		*field = value
 		payload = payload[n:]
 	}
-	ws.packed = bytes.Clone(payload)
+	ws.packed = buffers.Clone(payload)
 	return true
+}
+
+// recycle gives up the packed contents, once they have been sent or unpacked.
+func (ws *writeSet) recycle() {
+	buffers.Put(ws.packed)
+	ws.packed = nil
 }
 
 // A writeSetRecorder makes a leader's write sets. It belongs to the apply loop.
@@ -158,6 +165,7 @@ func (w *writeSetRecorder) send() {
 	a := w.applier
 	ws := w.take()
 	a.postToControl(func(r *Replica) {
+		defer ws.recycle()
 		if r.node == nil || !r.node.leading {
 			return
 		}
@@ -187,6 +195,7 @@ func (a *applier) audit(ws *writeSet) {
 		p := borrowPacker()
 		defer p.release()
 		_, rows, err := p.unpack(ws.packed)
+		ws.recycle()
 		if err != nil {
 			return // The commands have been run here, so only the check is lost.
 		}
@@ -205,6 +214,7 @@ func (a *applier) applyWriteSet(ws *writeSet, done func()) {
 		p := borrowPacker()
 		defer p.release()
 		indexDelta, rows, err := p.unpack(ws.packed)
+		ws.recycle()
 		if err != nil {
 			a.fail(err)
 			return

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
@@ -42,7 +42,7 @@ func (p *packer) fill(indexDelta []byte, s *store.Store) (ok bool) {
 // pack returns what fill took, in memory of its own.
 func (p *packer) pack() []byte {
 	p.packed = slices.Grow(p.packed[:0], s2.MaxEncodedLen(len(p.plain)))
-	return bytes.Clone(s2.Encode(p.packed, p.plain))
+	return buffers.Clone(s2.Encode(p.packed, p.plain))
 }
 
 // unpack undoes pack. Its results are valid until the packer is released.

@@ -16,10 +16,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
-// A Network delivers frames to addresses, or drops them. Send never blocks.
+// A Network delivers frames to addresses, or drops them. Send never blocks, and takes the frame over.
 type Network interface {
 	Send(address string, frame []byte)
 }
@@ -192,7 +193,7 @@ func (m *Mesh) sendFrameIfAny(p *peer) {
 // sendFrame sends all that is queued for p directly.
 func (m *Mesh) sendFrame(p *peer) {
 	first := preamble{cluster: m.Cluster, wall: time.Duration(m.Runtime.Wall().UnixNano()), backup: m.backup}
-	frame := first.append(make([]byte, 0, maxHeaderSize+len(p.frame)))
+	frame := first.append(buffers.Get(maxHeaderSize + len(p.frame))[:0])
 	m.Network.Send(m.Address(p.id), m.finishFrame(frame, p))
 }
 

@@ -133,8 +133,8 @@ func (n *Network) connectionTo(address string) (best *connection) {
 	return best
 }
 
-// Send queues a frame for the node at address, and never blocks. The frame must
-// not be changed afterwards.
+// Send queues a frame for the node at address, and never blocks. The caller must not
+// use the frame afterwards, because its memory is recycled.
 func (n *Network) Send(address string, frame []byte) {
 	if len(frame) > MaxFrameBytes {
 		n.logger.Error("dropped a frame that is too large", "peer", address, "bytes", len(frame), "limit", MaxFrameBytes)

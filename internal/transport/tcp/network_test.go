@@ -50,7 +50,7 @@ func next[T any](t *testing.T, c <-chan T) (value T) {
 func sendUntilHeard(t *testing.T, from node, address string, to node, frame []byte) (earlier [][]byte) {
 	t.Helper()
 	require.Eventually(t, func() bool {
-		from.Send(address, frame)
+		from.Send(address, bytes.Clone(frame))
 		for len(to.inbox) > 0 {
 			got := <-to.inbox
 			if bytes.Equal(got, frame) {

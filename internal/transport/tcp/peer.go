@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/platform/nap"
 )
 
@@ -70,6 +71,7 @@ func (p *peer) connectAndSend(ctx context.Context) (worked bool, err error) {
 		if frame, ok := p.queue.pop(time.Now()); ok && c.send(frame) {
 			n.framesSent.Add(1)
 			n.bytesSent.Add(uint64(len(frame)))
+			buffers.Put(frame)
 		}
 	}
 	worked, lostFrames := c.outcome()
