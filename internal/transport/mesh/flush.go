@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,20 +23,16 @@ type flushSchedule struct {
 	relayedInterval atomic.Int64
 }
 
-// BudgetedInterval returns the batch interval that the node's load and the length of its paths call
-// for. A relaying node uses at least half of its budget, because each of its messages is sent several
-// times. Unlike the other methods, it is safe on any goroutine.
+// BudgetedInterval returns the batch interval that the node's load or the length of its paths calls
+// for. A relaying node always uses its whole budget, because even a light load gives it something to
+// send on every link in every flush. Unlike the other methods, this one is safe on any goroutine.
 func (m *Mesh) BudgetedInterval() time.Duration {
-	interval := m.Runtime.BatchInterval()
-	if longest := time.Duration(m.relayedInterval.Load()); longest != 0 {
-		return min(max(interval, longest/2), longest)
-	}
-	return interval
+	return cmp.Or(time.Duration(m.relayedInterval.Load()), m.Runtime.BatchInterval())
 }
 
 // reviewBudget runs at each tick.
 func (m *Mesh) reviewBudget() {
-	if m.usesRelays {
+	if m.usesRelays && m.paths.meanHops > 0 {
 		m.relayedInterval.Store(int64(loop.LongestBatchInterval(m.paths.meanHops)))
 	} else {
 		m.relayedInterval.Store(0)

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -59,6 +60,7 @@ func (m *Mesh) pathTo(node uint64) []uint64 {
 	if node == 0 || len(t.path) > maxHops {
 		return nil
 	}
+	t.meanHops = cmp.Or(t.meanHops, float64(len(t.path)))
 	t.meanHops += (float64(len(t.path)) - t.meanHops) / 256
 	slices.Reverse(t.path)
 	return t.path
