@@ -42,6 +42,7 @@ func (p *packer) fill(indexDelta []byte, s *store.Store) (ok bool) {
 // pack returns what fill took, in memory of its own.
 func (p *packer) pack() []byte {
 	p.packed = slices.Grow(p.packed[:0], s2.MaxEncodedLen(len(p.plain)))
+	//lint:ignore SA1019 Backups need S2 anyway, and it is the format that was measured for write sets.
 	return buffers.Clone(s2.Encode(p.packed, p.plain))
 }
 
