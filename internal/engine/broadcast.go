@@ -52,7 +52,7 @@ func (b *broadcaster) broadcast(cmd *record.Command, op *api.Broadcast, deadline
 	// The shard decides what a signal starts. This node's cache of the catalog only decides how it is admitted.
 	if started := b.catalog.Map().StartedBySignal(op.Name); len(started) > 0 {
 		kind = wire.Call_START
-		cmd.Definitions = started[:1]
+		cmd.Definitions = started
 	}
 	b.calls.send(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, func(answer *api.Response) {
 		if answer.Code == api.Code_OK {

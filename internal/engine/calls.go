@@ -125,8 +125,9 @@ func (c *call) replied(reply *wire.Reply) {
 		c.caller.loop.After(retryBusyAfter, c.attempt)
 		return
 	case reply.GetStatus() == wire.Reply_OVERLOADED:
-		if c.Kind == wire.Call_START {
-			c.caller.shedder.Refused(c.Group(), shardhost.Classify(c.Body).Source, flow.Refusal(reply.Reason), c.caller.runtime.Now())
+		// If a command starts several processes, the refusal does not say which of them is to be shed.
+		if ticket := shardhost.Classify(c.Body); c.Kind == wire.Call_START && len(ticket.AlsoStarts) == 0 {
+			c.caller.shedder.Refused(c.Group(), ticket.Flow.Source, flow.Refusal(reply.Reason), c.caller.runtime.Now())
 		}
 		response = overloaded(c.isWrite(), c.groupName(), reply.Reason)
 	case response == nil && c.Kind == wire.Call_READ:

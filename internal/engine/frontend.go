@@ -146,7 +146,7 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Publish.CorrelationKey, req.RequestId))
 		if started := m.StartedBy(op.Publish.Name); len(started) > 0 {
 			kind = wire.Call_START
-			cmd.Definitions = started[:1]
+			cmd.Definitions = started
 		}
 	case *api.Request_Broadcast:
 		cmd.Slot = keys.SlotOf(m.Salt, op.Broadcast.Name)

@@ -102,7 +102,6 @@ func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes
 		g.Open = h.openCatalog
 		return g
 	}
-	g.Classify = shardhost.Classify
 	g.CreatePart = h.backups.createPart(catalog.Slots(p))
 	// Replicas must act alike, so they go by the settings that their leader logs.
 	g.Preamble = marshal(&record.Command{Settings: &record.Settings{DedupWindow: h.config.DedupWindow.Milliseconds(), Retention: h.config.Retention.Milliseconds()}})

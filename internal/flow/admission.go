@@ -30,7 +30,11 @@ type account struct {
 	starts, work, timersAdded float64
 	timerWork, timersFired    float64
 
-	lateUntil, usedAt time.Duration
+	// All its starts are refused until suspendedUntil, with the reason suspension.
+	suspension     Refusal
+	suspendedUntil time.Duration
+
+	usedAt time.Duration
 }
 
 func newAdmission() admission { return admission{accounts: map[uint64]*account{}} }
@@ -65,26 +69,37 @@ func (a *admission) currentLevel(speed float64) float64 {
 	return a.level
 }
 
-func (a *admission) admit(process uint64, speed float64, delay, now time.Duration) Refusal {
-	c := a.account(process, now)
+// admit charges each process that a command may start, unless one of them refuses it.
+func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration) Refusal {
 	depth := burstTicks * a.currentLevel(speed)
 	// The level takes a few ticks to fall, and a queue that is long already must not grow meanwhile.
 	congested := delay > saturatedAfter || a.level > 0 && delay > congestedDelay
-	switch {
-	case now < c.lateUntil:
-		return TimersLate
-	case c.spent >= depth, congested && c.rate+c.charged > a.floor:
-		return OverShare
+	accounts := []*account{a.account(ticket.Flow.Source, now)}
+	for _, process := range ticket.AlsoStarts {
+		accounts = append(accounts, a.account(process, now))
 	}
-	cost := c.costOfStart(depth)
-	c.spent += cost
-	c.charged += cost
-	c.starts++
+	for _, c := range accounts {
+		switch {
+		case now < c.suspendedUntil:
+			return c.suspension
+		case c.spent >= depth, congested && c.rate+c.charged > a.floor:
+			return OverShare
+		}
+	}
+	for _, c := range accounts {
+		cost := c.costOfStart(depth)
+		c.spent += cost
+		c.charged += cost
+		c.starts++
+	}
 	return ""
 }
 
-func (a *admission) noteLate(process uint64, now time.Duration) {
-	a.account(process, now).lateUntil = now + maxWait/2
+// suspend refuses a process's starts for a while.
+func (a *admission) suspend(process uint64, reason Refusal, now time.Duration) {
+	c := a.account(process, now)
+	c.suspension = reason
+	c.suspendedUntil = now + maxWait/2
 }
 
 func (a *admission) observe(usage Usage, now time.Duration) {
@@ -93,6 +108,9 @@ func (a *admission) observe(usage Usage, now time.Duration) {
 	c.timersAdded += float64(usage.TimersAdded)
 	c.timerWork += float64(usage.TimerWork)
 	c.timersFired += float64(usage.TimersFired)
+	if usage.Throttled {
+		a.suspend(usage.Process, Throttled, now)
+	}
 }
 
 // tick is given the work that the busiest flow with a backlog was served in it. A backlog

@@ -23,6 +23,8 @@
 // The package has no clock and no goroutine. All its constants are in limits.go.
 package flow
 
+import "math"
+
 // Work is processor time as the shard's meter counts it, in units of roughly 10 ns.
 type Work int64
 
@@ -56,10 +58,18 @@ type ID struct {
 // Own is the flow of a leader's small commands of its own, such as confirmations.
 var Own = ID{Class: Due}
 
+// Deliveries is the flow of a shard's fan-outs.
+var Deliveries = ID{Class: Due, Source: math.MaxUint64}
+
 // A Ticket describes a command to the Scheduler.
 type Ticket struct {
 	Flow  ID
 	Bytes int
+	// Subject, if set, is the key that the command addresses. While a command with the same subject is queued,
+	// this one joins its flow instead of Flow. So a caller may classify by knowledge that comes and goes.
+	Subject uint64
+	// AlsoStarts has the other processes that a command of the class Start may start. Each must admit it.
+	AlsoStarts []uint64
 	// Cost is the command's cost if the sender knows it. Otherwise it is zero, and the cost is estimated.
 	Cost Work
 	// InDoubt says that the command repeats a start that may be stored already. Shedding it would refuse nothing.
@@ -77,6 +87,16 @@ type Usage struct {
 	TimersFired int
 	// TimersAdded is the timers that were set, less those that fired or were cancelled.
 	TimersAdded int
+	// Throttled says that an instance was slowed, because the signals that it throws are not taken in time.
+	Throttled bool
+}
+
+// A Pace tells the shard how to size its own work for this machine, as it is loaded now.
+type Pace struct {
+	// Slice is what one batch of timers or deliveries may cost.
+	Slice Work
+	// Deliveries is how much work the flow of that name can expect to get in a millisecond.
+	Deliveries Work
 }
 
 // A Refusal says why a command is not taken. It completes a sentence about the shard, and is empty if it is taken.
@@ -86,5 +106,6 @@ type Refusal string
 const (
 	QueueFull  Refusal = "its queue for such requests is full"
 	TimersLate Refusal = "the timers of this process are running late"
+	Throttled  Refusal = "the instances of this process throw signals faster than they can be delivered"
 	OverShare  Refusal = "this process brings more work than the shard can do in time"
 )

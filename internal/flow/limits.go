@@ -8,11 +8,11 @@ const (
 
 	// window is how much unapplied work the log may hold, apart from what covers the disk's delay.
 	// It is about what a request waits behind another flow's backlog.
-	window, entriesPerWindow = 50 * time.Millisecond, 4
+	entriesPerWindow = 4
 	// overfill is how far beyond the window the flows with little in the log may fill it.
 	overfill = 200 * time.Millisecond
-	// Slice is what one command of the shard's own work should cost.
-	Slice Work = 1_000_000
+	// priorWork is how much the meter's nominal speed counts, beside the speed that was measured.
+	priorWork Work = 1_000_000
 	// commandWork is added to each command, for the proposal and the reply.
 	commandWork Work = 300
 	// unknownWork is taken for a command's cost until one of its flow has been applied.
@@ -50,3 +50,6 @@ const (
 	shedFor                         = time.Second
 	shedCut, shedRise, minShedShare = 0.85, 1.0003, 0.01
 )
+
+var window = time.Duration(X("WINDOW", 50)) * time.Millisecond
+var xSlice = X("SLICE", 50)

@@ -21,6 +21,8 @@ type Scheduler[T any] struct {
 	virtualTime Work
 	commands    int
 	bytes       int
+	// subjects has the flow of each subject that has commands queued.
+	subjects map[uint64]pin[T]
 
 	// taking is the entry being filled, and logged has those that are not yet applied, oldest first.
 	taking    entry[T]
@@ -29,6 +31,8 @@ type Scheduler[T any] struct {
 
 	speed     speed
 	diskDelay time.Duration
+	// rivals is the recent sum of the weights of the flows with a backlog, apart from Deliveries.
+	rivals float64
 	// promptAt is when a request last came through within the target, or none was under way.
 	promptAt  time.Duration
 	admission admission
@@ -56,6 +60,13 @@ type item[T any] struct {
 	bytes    int
 	cost     Work
 	queuedAt time.Duration
+	subject  uint64
+}
+
+// A pin ties a subject to a flow until its commands have left.
+type pin[T any] struct {
+	flow     *queue[T]
+	commands int
 }
 
 // An entry is the scheduler's record of one log entry.
@@ -74,7 +85,7 @@ type taken[T any] struct {
 
 // NewScheduler returns the scheduler for a term of leadership that begins now.
 func NewScheduler[T any](now time.Duration) *Scheduler[T] {
-	return &Scheduler[T]{flows: map[ID]*queue[T]{}, promptAt: now, admission: newAdmission()}
+	return &Scheduler[T]{flows: map[ID]*queue[T]{}, subjects: map[uint64]pin[T]{}, promptAt: now, admission: newAdmission()}
 }
 
 // Len returns how many commands are queued.
@@ -82,19 +93,26 @@ func (s *Scheduler[T]) Len() int { return s.commands }
 
 // Add queues a command, or says why not.
 func (s *Scheduler[T]) Add(ticket Ticket, value T, now time.Duration) Refusal {
+	pinned := s.subjects[ticket.Subject]
+	if pinned.commands > 0 {
+		ticket.Flow = pinned.flow.id
+	}
 	q := s.queue(ticket.Flow, now)
 	if refusal := s.judge(q, ticket, now); refusal != "" {
 		return refusal
 	}
 	if ticket.Late {
-		s.admission.noteLate(ticket.Flow.Source, now)
+		s.admission.suspend(ticket.Flow.Source, TimersLate, now)
+	}
+	if ticket.Subject != 0 {
+		s.subjects[ticket.Subject] = pin[T]{q, pinned.commands + 1}
 	}
 	if q.empty() {
 		// A flow earns no credit by being idle, and keeps its debt.
 		q.nextServed = max(q.nextServed, s.virtualTime)
 		heap.Push(&s.waiting, q)
 	}
-	q.items = append(q.items, item[T]{value, ticket.Bytes, ticket.Cost, now})
+	q.items = append(q.items, item[T]{value, ticket.Bytes, ticket.Cost, now, ticket.Subject})
 	q.bytes += ticket.Bytes
 	s.bytes += ticket.Bytes
 	s.commands++
@@ -118,7 +136,7 @@ func (s *Scheduler[T]) judge(q *queue[T], ticket Ticket, now time.Duration) Refu
 	case backlog > maxStartWait+s.diskDelay:
 		return OverShare
 	default:
-		return s.admission.admit(ticket.Flow.Source, s.speed.perTick(), s.delay(now), now)
+		return s.admission.admit(ticket, s.speed.perTick(), s.delay(now), now)
 	}
 }
 
@@ -204,7 +222,19 @@ func (s *Scheduler[T]) pop(q *queue[T]) item[T] {
 	q.bytes -= next.bytes
 	s.bytes -= next.bytes
 	s.commands--
+	if next.subject != 0 {
+		s.unpin(next.subject)
+	}
 	return next
+}
+
+func (s *Scheduler[T]) unpin(subject uint64) {
+	if pinned := s.subjects[subject]; pinned.commands > 1 {
+		pinned.commands--
+		s.subjects[subject] = pinned
+	} else {
+		delete(s.subjects, subject)
+	}
 }
 
 // EntryIsFull reports whether the commands taken so far should end an entry. An entry is applied and
@@ -287,10 +317,13 @@ func (s *Scheduler[T]) Tick(now, diskDelay time.Duration, refuse func(T)) {
 	if s.commands == 0 && len(s.logged) == 0 {
 		s.promptAt = now
 	}
-	var mostServed Work
+	var mostServed, rivals Work
 	for _, q := range s.all {
 		if !q.empty() {
 			mostServed = max(mostServed, q.served)
+		}
+		if q.age(now) > window && q.id != Deliveries {
+			rivals += q.id.Class.weight()
 		}
 		q.served = 0
 		for q.id.Class.refusable() && q.age(now) > maxWait {
@@ -306,8 +339,19 @@ func (s *Scheduler[T]) Tick(now, diskDelay time.Duration, refuse func(T)) {
 		}
 		return idle
 	})
+	s.rivals += (float64(rivals) - s.rivals) / 4
 	s.speed.decay()
 	s.admission.tick(s.Saturated(now), s.speed.perTick(), mostServed, now)
+}
+
+// Pace returns how the shard's own work is to be sized. A batch takes half of an entry. Deliveries never count
+// on more than half of the machine, since a rival may appear at any moment.
+func (s *Scheduler[T]) Pace() Pace {
+	own := float64(Deliveries.Class.weight())
+	return Pace{
+		Slice:      s.speed.workIn(window / entriesPerWindow * time.Duration(xSlice) / 100),
+		Deliveries: max(1, Work(float64(s.speed.workIn(time.Millisecond))*own/(own+max(own, s.rivals)))),
+	}
 }
 
 // Saturated reports whether the shard has had more work than it can do promptly for some time.
@@ -365,11 +409,13 @@ func (s *speed) decay() {
 // nanosecondsPerUnit leans towards the meter's nominal 10 ns while there is little to go by.
 func (s *speed) nanosecondsPerUnit() float64 {
 	const nominal = 10
-	return (s.nanoseconds + nominal*float64(Slice)) / (s.work + float64(Slice))
+	return (s.nanoseconds + nominal*float64(priorWork)) / (s.work + float64(priorWork))
 }
 
 func (s *speed) timeFor(work Work) time.Duration {
 	return time.Duration(float64(work) * s.nanosecondsPerUnit())
 }
+
+func (s *speed) workIn(d time.Duration) Work { return max(1, Work(float64(d)/s.nanosecondsPerUnit())) }
 
 func (s *speed) perTick() float64 { return float64(Tick) / s.nanosecondsPerUnit() }

@@ -21,6 +21,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -72,6 +73,8 @@ type Result struct {
 	PutOff bool
 	// Cost is what the command took.
 	Cost Cost
+	// Process is the first definition of the instance that the command moved last, or zero.
+	Process uint64
 	// SkipBarrierWait says that the sender wants a reply at once, and will ask again, instead of waiting
 	// for the barrier to end.
 	SkipBarrierWait bool
@@ -120,6 +123,8 @@ type state struct {
 	meter  *rows.Meter
 	meta   *record.Meta
 	runner *process.Runner
+	// sliceEnd is the meter's reading at which the loops inside inSlice end.
+	sliceEnd int
 	// effects collects what the current commit asks of the leader.
 	effects Effects
 	// encoded is the buffer that encode reuses.
@@ -194,6 +199,7 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 	result := s.execute(cmd)
 	s.running = nil
 	result.Cost = s.meter.Reading().Minus(before)
+	result.Process = s.movedProcess
 	s.chargeProcess(result.Cost, cmd.Work.GetTimers() > 0)
 	return result
 }
@@ -261,8 +267,11 @@ func (s *Shard) execute(cmd *record.Command) Result {
 // work does one batch of the shard's own work: due timers, fan-outs and sweeps.
 func (s *Shard) work(batch *record.Work) {
 	earlier := len(s.effects.Jobs)
-	s.timers.runBatch(batch)
-	s.fanouts.runBatch(int(batch.Deliveries))
+	s.meta.DeliverySpeed = cmp.Or(batch.DeliverySpeed, s.meta.DeliverySpeed)
+	s.inSlice(int(cmp.Or(batch.Slice, int64(Budget.Work))), func() {
+		s.timers.runBatch(batch)
+		s.fanouts.runBatch(int(batch.Deliveries))
+	})
 	s.sweeper.runBatch(int(batch.Sweeps))
 	for n := earlier; n < len(s.effects.Jobs); n++ {
 		s.effects.Jobs[n].Unasked = true
@@ -274,6 +283,19 @@ func (s *Shard) work(batch *record.Work) {
 // much as thousands.
 func (s *state) batchSpent(since int) bool {
 	return s.runner.Work()-since >= process.BatchWork || s.meter.Exhausted()
+}
+
+// inSlice runs f, whose loops end once they have cost so much work.
+func (s *state) inSlice(work int, f func()) {
+	outer := s.sliceEnd
+	s.sliceEnd = s.meter.Reading().Work + work
+	f()
+	s.sliceEnd = outer
+}
+
+// sliceSpent is batchSpent for the loops inside inSlice. However small the slice is, they make one step.
+func (s *state) sliceSpent(since int) bool {
+	return s.batchSpent(since) || s.meter.Reading().Work >= s.sliceEnd && s.runner.Work() > since
 }
 
 // Commit ends the commit. The effects are valid until the next one begins.

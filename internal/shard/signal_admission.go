@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -18,7 +20,8 @@ import (
 // The steps:
 //
 //  1. A shard that begins a fan-out estimates its cost from the first batch and the number of
-//     subscriptions. Its receipt reports that, and how long the name's fan-outs will take there.
+//     subscriptions, and turns that into time by the share that its leader's scheduler gives
+//     to deliveries. Its receipt reports that, and how long the name's fan-outs will take there.
 //     Its FanoutResult reports what the cost really was.
 //  2. The name's shard writes both into the directory. It adds the cost for each signal that it
 //     accepts, so a burst is limited before any receipt for it has come. While the shard is busy, it adds
@@ -43,9 +46,10 @@ const (
 	// A cost below negligibleCost is not worth the writes to the directory.
 	negligibleCost = millisecond
 
-	// deliveryWork is added to each delivery for loading its instance. workPerMicrosecond is half of the
-	// meter's nominal speed, since one name is not to have a whole core.
-	deliveryWork, workPerMicrosecond = 1000, 50
+	// deliveryWork is added to each delivery for loading its instance.
+	deliveryWork = 1000
+	// nominalSpeed stands in for Meta.delivery_speed until a leader has logged one. It is half of the meter's nominal speed.
+	nominalSpeed = 50_000
 	// maxSlowdown is how much longer than its estimate a backlog is believed to take. A small backlog
 	// that is old is the result of an outage, and no reason to refuse anything.
 	maxSlowdown = 20
@@ -56,9 +60,15 @@ const (
 // microseconds returns the log's time as a Unix time in microseconds.
 func (s *state) microseconds() int64 { return s.meta.Now * millisecond }
 
+// timeFor returns how long some work of delivering takes, with the share of the machine that deliveries have lately had.
+func (sf *signalFanouts) timeFor(work int64) int64 {
+	return work * millisecond / cmp.Or(sf.meta.DeliverySpeed, nominalSpeed)
+}
+
 // estimate sets the cost of a fan-out that did not finish as it began. It is the newest of its name.
 func (sf *signalFanouts) estimate(f *fanout) {
-	if queue := sf.open().ofName(f.Name); len(queue) > 1 {
+	queue := sf.open().ofName(f.Name)
+	if len(queue) > 1 {
 		if before := queue[len(queue)-2]; sf.microseconds()-before.EstimatedAt < estimateLife {
 			sf.open().setCost(f, before.Cost, before.EstimatedAt)
 			return
@@ -69,8 +79,9 @@ func (sf *signalFanouts) estimate(f *fanout) {
 		left++
 		return left < maxCounted && !sf.meter.Exhausted()
 	})
-	each := max(deliveryWork, f.Work/max(1, f.Deliveries))
-	sf.open().setCost(f, (f.Work+left*each)/workPerMicrosecond, sf.microseconds())
+	// The oldest has made the most deliveries, and f may have made none.
+	each := max(deliveryWork, queue[0].Work/max(1, queue[0].Deliveries))
+	sf.open().setCost(f, sf.timeFor(f.Work+left*each), sf.microseconds())
 }
 
 // delaySince returns how long a fan-out has waited, as far as the backlog can explain that.

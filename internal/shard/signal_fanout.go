@@ -53,6 +53,9 @@ const (
 	// firstBatch is how many subscriptions are served as a signal arrives. That finishes a narrow fan-out
 	// without another commit.
 	firstBatch = 8
+	// firstBatchWork ends a first batch early. It is work in the signal's own command, where admission cannot
+	// see a backlog, and where the acknowledgements of other signals wait for it.
+	firstBatchWork = 50_000
 	// There is no first batch while maxOpenForFirst fan-outs are open, or once an entry has served firstPerEntry
 	// subscriptions in that way. A flood then waits in the fan-outs, where it is measured and takes turns with
 	// other work, and not in the log.
@@ -143,7 +146,7 @@ func (sf *signalFanouts) forgetSeen(signal uint64, row rows.Key) {
 	}
 }
 
-// begin adds a fan-out and runs its first batch, unless the shard is behind.
+// begin adds a fan-out and runs its first batch, unless the shard is behind or the signal is costly.
 func (sf *signalFanouts) begin(row *record.Fanout) {
 	row.Serial = sf.nextSerial()
 	row.Cursor = rows.In(tableSignalSubscription).Text(row.Name)
@@ -153,8 +156,8 @@ func (sf *signalFanouts) begin(row *record.Fanout) {
 	f := &fanout{Fanout: row}
 	sf.open().add(f)
 	sf.open().touch(f)
-	if len(sf.open().bySerial) <= maxOpenForFirst && sf.servedFirst < firstPerEntry {
-		sf.servedFirst += sf.run(f, firstBatch, sf.runner.Work())
+	if len(sf.open().bySerial) <= maxOpenForFirst && sf.servedFirst < firstPerEntry && !f.Signal.GetCostly() {
+		sf.inSlice(firstBatchWork, func() { sf.servedFirst += sf.run(f, firstBatch, sf.runner.Work()) })
 	}
 	if f.Signal != nil && !f.Walked {
 		sf.estimate(f)
@@ -166,7 +169,7 @@ func (sf *signalFanouts) runBatch(limit int) {
 	since := sf.runner.Work()
 	open := sf.open()
 	share := max(perTurn, limit/max(1, len(open.byName)))
-	for limit > 0 && open.delivering() && !sf.batchSpent(since) {
+	for limit > 0 && open.delivering() && !sf.sliceSpent(since) {
 		limit -= sf.runTurn(open.next().Name, min(share, limit), since)
 	}
 }
@@ -174,7 +177,7 @@ func (sf *signalFanouts) runBatch(limit int) {
 // runTurn runs a name's fan-outs, oldest first, and returns how much of the limit they used. An instance
 // takes all that it is owed at once, so the later ones often have nothing left to do but to end.
 func (sf *signalFanouts) runTurn(name string, limit, since int) (used int) {
-	for queue := sf.open().ofName(name); len(queue) > 0 && used < limit && !sf.batchSpent(since); queue = sf.open().ofName(name) {
+	for queue := sf.open().ofName(name); len(queue) > 0 && used < limit && !sf.sliceSpent(since); queue = sf.open().ofName(name) {
 		used += max(1, sf.run(queue[0], limit-used, since))
 	}
 	sf.open().sendToBack(name, sf.nextSerial(), sf.microseconds())
@@ -202,7 +205,7 @@ func (sf *signalFanouts) run(f *fanout, limit, since int) int {
 		return true
 	})
 	for _, key := range slices.Compact(owed) {
-		caughtUp := !sf.batchSpent(since) && sf.serveSubscriber(f.Name, key)
+		caughtUp := !sf.sliceSpent(since) && sf.serveSubscriber(f.Name, key)
 		sf.instances.cache.release()
 		if !caughtUp {
 			f.Cursor = rows.In(tableSignalSubscription).Text(f.Name).Key(key)
@@ -248,7 +251,7 @@ func (sf *signalFanouts) end(f *fanout) {
 			sf.effects.Released = append(sf.effects.Released, f.Signal.Key)
 		}
 		m := sf.resultEnvelope(f.Signal, f.Reached)
-		m.FanoutResult.Cost = unlessNegligible(f.Work / workPerMicrosecond)
+		m.FanoutResult.Cost = unlessNegligible(sf.timeFor(f.Work))
 		sf.outbox.send(m)
 	}
 }

@@ -90,7 +90,7 @@ func (tq *timerQueue) fireDue(process uint64, limit, since int, postponeStarts b
 	due := tq.findDue(process, limit, nil)
 	for len(due) > 0 {
 		row := due[0]
-		if tq.batchSpent(since) {
+		if tq.sliceSpent(since) {
 			firstLeft = min(firstLeft, timerDue(row))
 			break
 		}

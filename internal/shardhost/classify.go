@@ -1,10 +1,13 @@
 package shardhost
 
 import (
+	"sync/atomic"
+
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
 // These are field numbers of record.Command, api.Request and record.Envelope. A test holds them to the schema.
@@ -13,34 +16,47 @@ const (
 
 	requestTag, requestID, requestProbablyNew = 1, 2, 90
 	requestPublish, requestBroadcast          = 4, 8
-	// The name is the first field of both of those.
-	nameField = 1
+	// The name is the first field of both of those. In a request to an instance, the key is.
+	nameField, keyField = 1, 1
 
-	envelopeVariables = 3
+	envelopeVariables, envelopeWait, envelopeOffer = 3, 4, 5
+	// The process's id is the third field of a subscription update and of an offer.
+	processIDField = 3
 )
 
 // nameBuckets bounds the number of flows that clients can make up. Names that collide share a queue.
 const nameBuckets = 256
 
-// Classify returns the flow of an encoded command. It runs on the leader's control loop, so it reads only
-// a few field headers. The result depends on nothing but the bytes, so that all attempts at a call share a queue.
+// Classify returns the ticket of an encoded command, as far as its bytes decide that. It runs on the
+// leader's control loop, so it reads only a few field headers.
 //
 // A command that names a definition belongs to that process's starts. Other requests go by their kind
-// and the name of their message or signal, and envelopes by their kind.
-func Classify(command []byte) flow.ID {
-	id := flow.ID{Class: flow.Live}
+// and the name of their message or signal. Envelopes go by their kind, and those about a message by their process too.
+func Classify(command []byte) flow.Ticket {
+	ticket := flow.Ticket{Flow: flow.ID{Class: flow.Live}}
 	for number, value := range messageFields(command) {
 		switch number {
 		case commandDefinitions:
-			definition, _ := protowire.ConsumeVarint(value)
-			return flow.ID{Class: flow.Start, Source: definition}
+			return classifyStart(value)
 		case commandRequest:
-			id.Source = classifyRequest(value)
+			ticket.Flow.Source, ticket.Subject = classifyRequest(value)
 		case commandEnvelope:
-			id.Source = classifyEnvelope(value)
+			ticket.Flow.Source = classifyEnvelope(value)
 		}
 	}
-	return id
+	return ticket
+}
+
+func classifyStart(definitions []byte) flow.Ticket {
+	first, size := protowire.ConsumeVarint(definitions)
+	ticket := flow.Ticket{Flow: flow.ID{Class: flow.Start, Source: first}}
+	for size > 0 && size < len(definitions) {
+		definitions = definitions[size:]
+		var other uint64
+		other, size = protowire.ConsumeVarint(definitions)
+		ticket.AlsoStarts = append(ticket.AlsoStarts, other)
+	}
+	return ticket
 }
 
 // liveSource combines the part of a command, the kind within that part, and a bucket.
@@ -48,28 +64,86 @@ func liveSource(part, kind protowire.Number, bucket uint64) uint64 {
 	return uint64(part)<<48 | uint64(kind)<<16 | bucket
 }
 
-func classifyRequest(request []byte) uint64 {
+// classifyRequest also returns the key that the request addresses, or zero.
+func classifyRequest(request []byte) (source, key uint64) {
 	for kind, op := range messageFields(request) {
 		switch kind {
 		case requestTag, requestID, requestProbablyNew:
 		case requestPublish, requestBroadcast:
-			for number, name := range messageFields(op) {
-				if number == nameField {
-					return liveSource(commandRequest, kind, xxhash.Sum64(name)%nameBuckets)
-				}
-			}
+			return liveSource(commandRequest, kind, bucketOf(op, nameField)), 0
 		default:
-			return liveSource(commandRequest, kind, 0)
+			if number, wireType, size := protowire.ConsumeTag(op); number == keyField && wireType == protowire.VarintType {
+				key, _ = protowire.ConsumeVarint(op[size:])
+			}
+			return liveSource(commandRequest, kind, 0), key
+		}
+	}
+	return 0, 0
+}
+
+func classifyEnvelope(envelope []byte) uint64 {
+	for kind, content := range messageFields(envelope) {
+		switch kind {
+		case envelopeVariables:
+		case envelopeWait, envelopeOffer:
+			return liveSource(commandEnvelope, kind, bucketOf(content, processIDField))
+		default:
+			return liveSource(commandEnvelope, kind, 0)
 		}
 	}
 	return 0
 }
 
-func classifyEnvelope(envelope []byte) uint64 {
-	for kind := range messageFields(envelope) {
-		if kind != envelopeVariables {
-			return liveSource(commandEnvelope, kind, 0)
+// bucketOf hashes a text field of an encoded message.
+func bucketOf(message []byte, field protowire.Number) uint64 {
+	for number, text := range messageFields(message) {
+		if number == field {
+			return xxhash.Sum64(text) % nameBuckets
 		}
+	}
+	return 0
+}
+
+// Classify implements replica.Classifier. A request to an instance goes by the instance's process, if that is known.
+func (h *Host) Classify(command []byte) flow.Ticket {
+	ticket := Classify(command)
+	if process := h.processes.lookUp(ticket.Subject); process != 0 && flow.XByProcess {
+		ticket.Flow.Source = uint64(process)
+	}
+	return ticket
+}
+
+// cachedProcesses is far more than the jobs that are with workers at one time.
+const cachedProcesses = 1 << 15
+
+// A processCache says which process a key belongs to, because the key does not, and the control loop cannot
+// read rows. It knows the keys that this replica has lately handed out or served as leader. The apply loop
+// writes it, and any loop may read it.
+//
+// It is direct-mapped by the key's block. Each place has the rest of the block's number in its upper half, and
+// the lower half of the definition's key in the other.
+type processCache struct {
+	// places is nil until the replica leads.
+	places atomic.Pointer[[cachedProcesses]atomic.Uint64]
+}
+
+func (c *processCache) note(key, definition uint64) {
+	if c.places.Load() == nil {
+		c.places.Store(new([cachedProcesses]atomic.Uint64))
+	}
+	block := keys.Block(key)
+	c.places.Load()[block%cachedProcesses].Store(block/cachedProcesses<<32 | uint64(uint32(definition)))
+}
+
+// lookUp returns zero for a key that is not in the cache.
+func (c *processCache) lookUp(key uint64) uint32 {
+	places := c.places.Load()
+	if places == nil || key == 0 {
+		return 0
+	}
+	block := keys.Block(key)
+	if place := places[block%cachedProcesses].Load(); place>>32 == block/cachedProcesses {
+		return uint32(place)
 	}
 	return 0
 }

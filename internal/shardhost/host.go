@@ -96,7 +96,8 @@ type Host struct {
 
 	// leases has the leased jobs by key. It outlives a term, because an election may bring the same leader
 	// back.
-	leases map[uint64]lease
+	leases    map[uint64]lease
+	processes processCache
 	// leader is nil on a follower.
 	leader *leaderState
 }
@@ -144,7 +145,7 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 		if err := cmd.UnmarshalVT(command); err != nil {
 			h.results = append(h.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})
 		} else {
-			h.results = append(h.results, h.apply(at, &cmd))
+			h.results = append(h.results, h.apply(&cmd))
 		}
 	}
 	effects := h.shard.Commit()
@@ -156,15 +157,22 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	h.scheduleView()
 }
 
-// apply runs one command. On the leader, the timer scheduler measures the batches of the shard's own work.
-func (h *Host) apply(at replica.Stamp, cmd *record.Command) shard.Result {
-	if cmd.Work == nil {
-		return h.shard.Apply(cmd)
+// apply runs one command. The leader learns from the result what its own batches cost, and which process a key belongs to.
+func (h *Host) apply(cmd *record.Command) shard.Result {
+	if cmd.Work != nil {
+		h.env.Yield()
 	}
-	h.env.Yield()
 	result := h.shard.Apply(cmd)
-	if h.leader != nil {
+	switch {
+	case h.leader == nil:
+	case cmd.Work != nil:
 		h.leader.timers.applied(cmd.Work, result.Cost)
+	case cmd.Request.GetStart() != nil && result.Process != 0:
+		h.processes.note(result.Key, result.Process)
+	case cmd.Request != nil && result.Process != 0:
+		if key, _ := cmd.Request.Target(); key != 0 {
+			h.processes.note(key, result.Process)
+		}
 	}
 	return result
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -85,7 +86,7 @@ func (h *Host) jobsChanged(changes []shard.JobChange) {
 			h.leader.jobs.renew(c)
 		default:
 			h.leader.jobs.offer(c.Type, c.Place)
-			if c.Unasked && h.leader.timers.bursting() {
+			if flow.XJobLimit && c.Unasked && h.leader.timers.bursting() {
 				h.leader.jobs.countBurstJob(h.leader.jobs.queues[c.Type])
 			}
 		}
@@ -157,6 +158,7 @@ func (j *jobLeaser) activate(ask *api.ActivateJobs, q *jobQueue) (found []*api.J
 		if job == nil {
 			continue
 		}
+		j.processes.note(place.Key, job.Definition.Key)
 		job.Worker = ask.Worker
 		job.Deadline = deadline
 		found = append(found, job)

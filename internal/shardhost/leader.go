@@ -97,7 +97,9 @@ func (l *leaderState) tick() {
 	l.disk.poll()
 	l.startEvents.poll()
 	l.timers.poll()
-	l.forecast.tick()
+	if flow.XWarm {
+		l.forecast.tick()
+	}
 	l.outbox.tick()
 	l.jobs.expire(now)
 	l.versionWaiters.expire(now)

@@ -113,6 +113,7 @@ func (r *rig) Now() int64                 { return r.clock.Wall().UnixMilli() }
 func (r *rig) Crowded() bool              { return r.crowded }
 func (r *rig) ReportBurst()               { r.bursts++ }
 func (*rig) ClusterVersion() uint32       { return record.ClusterVersion }
+func (*rig) Pace() flow.Pace              { return flow.Pace{} }
 func (*rig) BackedUp() bool               { return false }
 func (*rig) NearlyFull() bool             { return false }
 func (*rig) Yield()                       {}

@@ -1,7 +1,6 @@
 package shardhost
 
 import (
-	"math"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
@@ -10,7 +9,7 @@ import (
 )
 
 const (
-	// A batch is one Work command. It ends at these counts, or when it has cost a flow.Slice.
+	// A batch is one Work command. It ends at these counts, or when it has cost the slice of flow.Pace.
 	timersPerBatch, deliveriesPerBatch, sweepsPerBatch = 512, 256, 256
 	// A flow with a backlog keeps so many batches on their way, which is more than the scheduler's window holds.
 	backlogBatches = 10
@@ -18,11 +17,7 @@ const (
 	burstAfter = 4
 )
 
-// These flows belong to no one process.
-var (
-	deliveryFlow = flow.ID{Class: flow.Due, Source: math.MaxUint64}
-	sweepFlow    = flow.ID{Class: flow.Background}
-)
+var sweepFlow = flow.ID{Class: flow.Background}
 
 // A timerScheduler proposes the shard's own work: due timers, deliveries of signals, and sweeps.
 //
@@ -76,6 +71,7 @@ func (t *timerScheduler) poll() {
 		return
 	}
 	now := t.env.Now()
+	pace := t.env.Pace()
 	for _, q := range t.shard.TimerQueues() {
 		if q.Next > now {
 			t.setAlarm(q.Next, now)
@@ -84,12 +80,13 @@ func (t *timerScheduler) poll() {
 		ticket := flow.Ticket{Flow: flow.ID{Class: flow.Due, Source: q.Process}, Late: now-q.Next > flow.MaxLateness.Milliseconds()}
 		t.topUp(ticket, &record.Work{
 			Timers: timersPerBatch, Process: q.Process, TimersFrom: min(q.Next, t.shard.Passed()), PostponeStarts: t.env.NearlyFull(),
+			Slice: int64(pace.Slice),
 		})
 	}
 	backlog := t.shard.Backlog()
 	// A signal with large variables can fill memory faster than checkpoints empty it. A tick will look again.
 	if backlog.Delivering && !t.env.BackedUp() {
-		t.topUp(flow.Ticket{Flow: deliveryFlow}, &record.Work{Deliveries: deliveriesPerBatch})
+		t.topUp(flow.Ticket{Flow: flow.Deliveries}, &record.Work{Deliveries: deliveriesPerBatch, Slice: int64(pace.Slice), DeliverySpeed: int64(pace.Deliveries)})
 	}
 	if backlog.NextSweep <= now {
 		t.topUp(flow.Ticket{Flow: sweepFlow}, &record.Work{Sweeps: sweepsPerBatch})
@@ -151,7 +148,7 @@ func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
 		lateness = t.shard.Passed() - min(t.shard.NextTimer(batch.Process), t.shard.Passed())
 		left = lateness > 0
 	case batch.Deliveries > 0:
-		id = deliveryFlow
+		id = flow.Deliveries
 		left = t.shard.Backlog().Delivering
 	}
 	state := t.busy[id]
@@ -174,7 +171,7 @@ func (t *timerScheduler) fellBehind(id flow.ID, state *batches, lateness int64) 
 		state.firstLateness = lateness
 	}
 	state.behind++
-	growing := id == deliveryFlow || lateness > state.firstLateness
+	growing := id == flow.Deliveries || lateness > state.firstLateness
 	if !state.burst && state.behind >= burstAfter && growing {
 		state.burst = true
 		t.bursts++

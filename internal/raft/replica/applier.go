@@ -61,6 +61,7 @@ type applier struct {
 	// These are shared with the control loop.
 	clockOffset     atomic.Int64
 	lateness        atomic.Int64
+	pace            atomic.Pointer[flow.Pace]
 	writeSetEntries atomic.Uint64
 	// lastRun is the last entry whose commands were run. The control loop hears of that only after a whole batch.
 	lastRun atomic.Uint64
@@ -188,7 +189,11 @@ func (a *applier) openMachine() {
 	guarded := a.findGuardedNode()
 	at := a.applied
 	decision := a.decision
-	a.postToControl(func(r *Replica) { r.onStoreOpened(at, decision, guarded) })
+	classifier, _ := a.machine.(Classifier)
+	a.postToControl(func(r *Replica) {
+		r.classifier = classifier
+		r.onStoreOpened(at, decision, guarded)
+	})
 }
 
 // close runs on the apply loop, or after it has stopped.

@@ -48,6 +48,10 @@ func (f *flowControl) onNewTerm() { f.sample = 0 }
 
 func (f *flowControl) tick() {
 	f.measureDelay()
+	if f.node.leading {
+		pace := f.node.leadership.proposals.scheduler.Pace()
+		f.node.replica.applier.pace.Store(&pace)
+	}
 	f.node.replica.applier.scheduler.priority.Store(f.applyPriority())
 }
 
@@ -97,12 +101,19 @@ func (rn *raftNode) admit(call *wire.Call, reply Reply) {
 	case isStart && r.host.disk.nearlyFull.Load():
 		refuse(reply, "its disk is nearly full")
 	default:
-		ticket := flow.Ticket{InDoubt: !isStart}
-		if r.Classify != nil {
-			ticket.Flow = r.Classify(call.Body)
+		var ticket flow.Ticket
+		if r.classifier != nil {
+			ticket = r.classifier.Classify(call.Body)
 		}
+		ticket.InDoubt = !isStart
 		rn.enqueue(ticket, call.Body, reply)
 	}
+}
+
+// A Classifier is a StateMachine whose commands belong to more than one flow.
+type Classifier interface {
+	// Classify describes a caller's command. Unlike the machine's other methods, it runs on the control loop.
+	Classify(command []byte) flow.Ticket
 }
 
 // Metered is for a StateMachine that counts what its commands cost.
@@ -125,6 +136,13 @@ func (a *applier) reportCosts(e committedEntry, took time.Duration) {
 			r.host.wake()
 		}
 	})
+}
+
+func (a *applier) Pace() flow.Pace {
+	if pace := a.pace.Load(); pace != nil {
+		return *pace
+	}
+	return flow.Pace{}
 }
 
 // commitDiskDelay is how long a commit waits for disks: for the sync under way, and then for its own.

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
@@ -72,7 +73,7 @@ func (s *applyScheduler) run(handedAt time.Duration, f func()) {
 	s.handedAt = handedAt
 	s.measureWait()
 	switch priority := s.priority.Load(); {
-	case priority == normalPriority || !s.load.bursting():
+	case !flow.XPriority || priority == normalPriority || !s.load.bursting():
 		f()
 	case priority == highPriority:
 		s.load.runtime.RunHigh(f)

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/wal"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -71,8 +70,6 @@ type GroupConfig struct {
 	Replicas []uint64
 	// Open returns the machine whose state is in the Env's store.
 	Open func(Env) (StateMachine, error)
-	// Classify, if set, says which flow a caller's command belongs to.
-	Classify func(command []byte) flow.ID
 	// Preamble, if set, is the first command of each term that this replica leads.
 	Preamble []byte
 	Origin   Origin

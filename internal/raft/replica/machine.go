@@ -48,6 +48,8 @@ type Env interface {
 	ClusterVersion() uint32
 	// Now estimates the Earliest of a Stamp taken now. It is valid only on a leader.
 	Now() int64
+	// Pace says how a leader is to size its own work. It is zero until that is known.
+	Pace() flow.Pace
 	// BackedUp reports whether the store holds more in memory than checkpoints can keep up with.
 	BackedUp() bool
 	// NearlyFull reports whether starts are refused for want of room on the disk.

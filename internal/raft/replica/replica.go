@@ -72,7 +72,9 @@ type session struct {
 	decision handoff.Decision
 	// controlState is the combined effect of the control entries applied. It is replaced, never changed.
 	controlState *record.ControlEntry
-	vitals       vitals
+	// classifier is the state machine, if that is one.
+	classifier Classifier
+	vitals     vitals
 }
 
 // afterDurable runs f once the log is durable, unless the replica has been reopened or removed by then.

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/storage/store"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
@@ -147,7 +148,7 @@ func (w *writeSetRecorder) take() *writeSet {
 	a := w.applier
 	ws := &writeSet{group: a.replica.ID, after: a.applied.Index, index: a.applied.Index}
 	indexDelta := w.source.TakeIndexDelta()
-	if rows, ok := a.store.TakeWriteSet(); ok && !a.host.load.bursting() {
+	if rows, ok := a.store.TakeWriteSet(); ok && (flow.XWriteSets || !a.host.load.bursting()) {
 		ws.after = w.sentTo
 		ws.term = a.applied.Term
 		ws.rows = rows

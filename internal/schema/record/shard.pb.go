@@ -778,7 +778,11 @@ type Work struct {
 	// The definition whose queue of timers is meant. Zero means all queues, one after another.
 	Process uint64 `protobuf:"varint,5,opt,name=process,proto3" json:"process,omitempty"`
 	// That queue has no timer before this time. It only spares a replica the search for the first.
-	TimersFrom    int64 `protobuf:"varint,6,opt,name=timers_from,json=timersFrom,proto3" json:"timers_from,omitempty"`
+	TimersFrom int64 `protobuf:"varint,6,opt,name=timers_from,json=timersFrom,proto3" json:"timers_from,omitempty"`
+	// If set, the timers and deliveries end once they have cost this much work.
+	Slice int64 `protobuf:"varint,7,opt,name=slice,proto3" json:"slice,omitempty"`
+	// If set, the work that the shard's deliveries can expect to get in a millisecond, as its leader has measured it.
+	DeliverySpeed int64 `protobuf:"varint,8,opt,name=delivery_speed,json=deliverySpeed,proto3" json:"delivery_speed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +855,20 @@ func (x *Work) GetProcess() uint64 {
 func (x *Work) GetTimersFrom() int64 {
 	if x != nil {
 		return x.TimersFrom
+	}
+	return 0
+}
+
+func (x *Work) GetSlice() int64 {
+	if x != nil {
+		return x.Slice
+	}
+	return 0
+}
+
+func (x *Work) GetDeliverySpeed() int64 {
+	if x != nil {
+		return x.DeliverySpeed
 	}
 	return 0
 }
@@ -2806,11 +2824,13 @@ func (x *InterestUpdate) GetPace() int64 {
 
 // Signal has no key if it is a fallback broadcast, which bypasses the shard of its name.
 type Signal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	RequestId     string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Fingerprint   uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Key         uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId   string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fingerprint uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Earlier signals of the name took some time to deliver, so this one gets no first batch.
+	Costly        bool `protobuf:"varint,5,opt,name=costly,proto3" json:"costly,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2871,6 +2891,13 @@ func (x *Signal) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
+}
+
+func (x *Signal) GetCostly() bool {
+	if x != nil {
+		return x.Costly
+	}
+	return false
 }
 
 // BroadcastRequest asks the shard of a name to broadcast a signal, if it has not.
@@ -3174,8 +3201,10 @@ type Meta struct {
 	DiskNearlyFull bool `protobuf:"varint,155,opt,name=disk_nearly_full,json=diskNearlyFull,proto3" json:"disk_nearly_full,omitempty"`
 	// Signals with subscribers are refused until this Unix time, in microseconds.
 	SignalsRefusedUntil int64 `protobuf:"varint,160,opt,name=signals_refused_until,json=signalsRefusedUntil,proto3" json:"signals_refused_until,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The latest Work.delivery_speed.
+	DeliverySpeed int64 `protobuf:"varint,161,opt,name=delivery_speed,json=deliverySpeed,proto3" json:"delivery_speed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
@@ -3351,6 +3380,13 @@ func (x *Meta) GetDiskNearlyFull() bool {
 func (x *Meta) GetSignalsRefusedUntil() int64 {
 	if x != nil {
 		return x.SignalsRefusedUntil
+	}
+	return 0
+}
+
+func (x *Meta) GetDeliverySpeed() int64 {
+	if x != nil {
+		return x.DeliverySpeed
 	}
 	return 0
 }
@@ -4838,7 +4874,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"\xba\x01\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"\xf7\x01\n" +
 	"\x04Work\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x1e\n" +
 	"\n" +
@@ -4848,7 +4884,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0fpostpone_starts\x18\x04 \x01(\bR\x0epostponeStarts\x12\x18\n" +
 	"\aprocess\x18\x05 \x01(\x04R\aprocess\x12\x1f\n" +
 	"\vtimers_from\x18\x06 \x01(\x03R\n" +
-	"timersFrom\"\xc6\x01\n" +
+	"timersFrom\x12\x14\n" +
+	"\x05slice\x18\a \x01(\x03R\x05slice\x12%\n" +
+	"\x0edelivery_speed\x18\b \x01(\x03R\rdeliverySpeed\"\xc6\x01\n" +
 	"\x05Model\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -5044,13 +5082,14 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"busy_until\x18\x06 \x01(\x03R\tbusyUntil\x12\x12\n" +
 	"\x04cost\x18\a \x01(\x03R\x04cost\x12\x12\n" +
-	"\x04pace\x18\b \x01(\x03R\x04pace\"o\n" +
+	"\x04pace\x18\b \x01(\x03R\x04pace\"\x87\x01\n" +
 	"\x06Signal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\"\xbd\x01\n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x16\n" +
+	"\x06costly\x18\x05 \x01(\bR\x06costly\"\xbd\x01\n" +
 	"\x10BroadcastRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -5075,7 +5114,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12\x12\n" +
-	"\x04cost\x18\a \x01(\x03R\x04cost\"\x91\x06\n" +
+	"\x04cost\x18\a \x01(\x03R\x04cost\"\xb9\x06\n" +
 	"\x04Meta\x12\x1c\n" +
 	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +
@@ -5101,7 +5140,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x14start_events_version\x18< \x01(\x04R\x12startEventsVersion\x12,\n" +
 	"\x12start_events_begun\x18= \x01(\x04R\x10startEventsBegun\x12)\n" +
 	"\x10disk_nearly_full\x18\x9b\x01 \x01(\bR\x0ediskNearlyFull\x123\n" +
-	"\x15signals_refused_until\x18\xa0\x01 \x01(\x03R\x13signalsRefusedUntilJ\x04\b\n" +
+	"\x15signals_refused_until\x18\xa0\x01 \x01(\x03R\x13signalsRefusedUntil\x12&\n" +
+	"\x0edelivery_speed\x18\xa1\x01 \x01(\x03R\rdeliverySpeedJ\x04\b\n" +
 	"\x10\v\"{\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +

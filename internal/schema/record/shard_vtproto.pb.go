@@ -709,6 +709,16 @@ func (m *Work) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeliverySpeed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliverySpeed))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Slice != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slice))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.TimersFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimersFrom))
 		i--
@@ -2536,6 +2546,16 @@ func (m *Signal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Costly {
+		i--
+		if m.Costly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Fingerprint != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fingerprint))
@@ -2812,6 +2832,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeliverySpeed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliverySpeed))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.SignalsRefusedUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignalsRefusedUntil))
@@ -4463,6 +4490,12 @@ func (m *Work) SizeVT() (n int) {
 	if m.TimersFrom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimersFrom))
 	}
+	if m.Slice != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slice))
+	}
+	if m.DeliverySpeed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliverySpeed))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5178,6 +5211,9 @@ func (m *Signal) SizeVT() (n int) {
 	if m.Fingerprint != 0 {
 		n += 9
 	}
+	if m.Costly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5340,6 +5376,9 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.SignalsRefusedUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignalsRefusedUntil))
+	}
+	if m.DeliverySpeed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeliverySpeed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7558,6 +7597,44 @@ func (m *Work) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimersFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slice", wireType)
+			}
+			m.Slice = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Slice |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliverySpeed", wireType)
+			}
+			m.DeliverySpeed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliverySpeed |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12217,6 +12294,26 @@ func (m *Signal) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Costly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Costly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13234,6 +13331,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignalsRefusedUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliverySpeed", wireType)
+			}
+			m.DeliverySpeed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliverySpeed |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

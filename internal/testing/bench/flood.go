@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/millrace-io/millrace/client"
@@ -38,6 +39,8 @@ type flood struct {
 	probe func(*run, endpoint, item) (int64, error)
 	// audit, if set, is given each request that was acknowledged, with the time at which it was planned.
 	audit func(r *run, m *meter, it item, key int64, planned time.Time)
+	// beside, if set, adds a second load to the trial.
+	beside func(*run, trial) trial
 }
 
 func (f flood) measure(r *run) *meter {
@@ -69,6 +72,9 @@ func (f flood) measure(r *run) *meter {
 	probes := r.newCohort(flooding, 0)
 	t.drive = append(t.drive, func(m *meter) { f.timeRecovery(r, m, probes) })
 	t.audits = append(t.audits, func(*meter) { r.pending.Wait() })
+	if f.beside != nil {
+		t = f.beside(r, t)
+	}
 	return r.conduct(r.withBystander(t, recoveryLimit))
 }
 
@@ -123,6 +129,20 @@ var (
 	costlyLaterFlood = floodOfStarts("costly-later", "nap: intermediateCatchEvent; duration PT2S\n"+costlyScript+"\nstart -> nap -> work -> end", 1000)
 )
 
+// scriptChainFlood starts instances that are cheap until their timer fires, and then take twelve steps of about 10 ms.
+// So its cost is known only once far too many have been accepted.
+var scriptChainFlood = func() flood {
+	sketch := "nap: intermediateCatchEvent; duration PT2S\n"
+	path := "start -> nap"
+	for n := range 12 {
+		sketch += fmt.Sprintf("work%d: scriptTask; script total =count(for i in 1..10000 return i * 2)\n", n)
+		path += fmt.Sprint(" -> work", n)
+	}
+	f := floodOfStarts("script-chain", sketch+path+" -> end", 40)
+	f.beside = (*run).withCostlySignals
+	return f
+}()
+
 var messageStartFlood = flood{
 	models: map[string]string{"by-message": `
 start: startEvent; message flood-order
@@ -174,20 +194,29 @@ func startParentOf(children int) func(*run, endpoint, item) (int64, error) {
 // Each signal of the signal flood is for one of many names, whose listeners go on listening.
 const floodedNames, listenersPerName = 2000, 40
 
-var signalFlood = flood{
-	models: map[string]string{"listener": `
+// A listener takes every signal of the name in its variables. The sketch lacks the path from news.
+const (
+	listenerProcess = "listener"
+	listenerSketch  = `
 host: userTask; with userTask
 news: boundaryEvent; on host; signal =name; non-interrupting
 start -> host
-news -> end`},
+`
+)
+
+func (r *run) startListener(name string) {
+	start := client.StartRequest{ProcessID: listenerProcess, Variables: map[string]any{"name": name}}
+	if _, err := ask(r, func(ctx context.Context) (client.Started, error) { return r.reader.Start(ctx, start) }); err != nil {
+		r.abort(err)
+	}
+}
+
+var signalFlood = flood{
+	models:      map[string]string{listenerProcess: listenerSketch + "news -> end"},
 	ratePerNode: 2250,
 	prepare: func(r *run) {
 		r.each("loading listeners", r.cfg.share(floodedNames*listenersPerName), func(i int) {
-			name := r.floodedName(i*r.cfg.Generators + r.cfg.Generator)
-			start := client.StartRequest{ProcessID: "listener", Variables: map[string]any{"name": name}}
-			if _, err := ask(r, func(ctx context.Context) (client.Started, error) { return r.reader.Start(ctx, start) }); err != nil {
-				r.abort(err)
-			}
+			r.startListener(r.floodedName(i*r.cfg.Generators + r.cfg.Generator))
 		})
 	},
 	send: func(r *run, d endpoint, it item) (int64, error) {
@@ -202,3 +231,34 @@ news -> end`},
 }
 
 func (w *workload) floodedName(n int) string { return fmt.Sprint(w.run, "-news-", n%floodedNames) }
+
+const costlySignalsPerSecond = 40
+
+// withCostlySignals adds signals of one name, whose listeners each run a script. They would fit the cluster
+// if they had it to themselves. Each may be refused, but must otherwise reach all its listeners in time.
+func (r *run) withCostlySignals(t trial) trial {
+	r.deploySketches(map[string]string{listenerProcess: listenerSketch + costlyScript + "\nnews -> work -> end"})
+	name := r.floodedName(r.cfg.Generator)
+	r.each("loading listeners", listenersPerName, func(int) { r.startListener(name) })
+	s := r.newSchedule(costlySignalsPerSecond, t.duration+recoveryLimit)
+	c := r.newCohort(flooding, s.count())
+	t.drive = append(t.drive, func(m *meter) {
+		var running sync.WaitGroup
+		defer running.Wait()
+		for i, offset := range s.arrivals() {
+			if !r.sleepUntil(m.Start.Add(offset)) {
+				return
+			}
+			running.Go(func() { r.followSignal(m, c.item(i), name, m.Start.Add(offset)) })
+		}
+	})
+	return t
+}
+
+func (r *run) followSignal(m *meter, it item, name string, planned time.Time) {
+	signal := client.BroadcastRequest{Name: name, RequestID: r.id(it, stepStart)}
+	key, err := r.send(m, request{kindFloodSignal, it, planned, false, func(d endpoint) (int64, error) { return d.Broadcast(r.ctx, signal) }})
+	if err == nil && r.checkSignal(m, it, key, listenersPerName) {
+		m.time(signalSeen, time.Since(planned))
+	}
+}

@@ -24,6 +24,7 @@ const (
 	kindBurst kind = "burstJob"
 	// The requests of a flood are not judged either, but those of the bystander beside it are.
 	kindFlood            kind = "flood"
+	kindFloodSignal      kind = "floodSignal"
 	kindBystanderStart   kind = "bystanderStart"
 	kindBystanderPublish kind = "bystanderPublish"
 	// These two ask every shard, and have a limit of their own.
@@ -31,7 +32,7 @@ const (
 	kindCounts kind = "counts"
 )
 
-func (k kind) judged() bool { return k != kindBurst && k != kindFlood }
+func (k kind) judged() bool { return k != kindBurst && k != kindFlood && k != kindFloodSignal }
 
 func (k kind) ofBystander() bool { return k == kindBystanderStart || k == kindBystanderPublish }
 

@@ -47,6 +47,7 @@ var Scenarios = []Scenario{
 	{"flood-messages", "Start too many instances by message, beside a bystander", floodDuration, 0, 0, messageStartFlood.measure},
 	{"flood-costly", "Offer too many starts that run a costly script, beside a bystander", floodDuration, 0, 0, costlyStartFlood.measure},
 	{"flood-later", "Offer cheap starts that run a costly script after a timer, beside a bystander", floodDuration, 0, 0, costlyLaterFlood.measure},
+	{"flood-chains", "Offer starts that run twelve scripts after a timer, and costly signals, beside a bystander", floodDuration, 0, 0, scriptChainFlood.measure},
 	{"flood-loops", "Start instances that loop without a wait, beside a bystander", floodDuration, 0, 0, loopFlood.measure},
 	{"flood-wide", "Start parents of 2,000 children that end in mixed order, beside a bystander", floodDuration, 0, 0, wideFlood.measure},
 }

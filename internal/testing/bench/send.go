@@ -94,7 +94,7 @@ func (r *run) send(m *meter, req request) (int64, error) {
 func (r *run) duplicate(m *meter, req request, other endpoint, first int64) {
 	k := kindDuplicate
 	sent := time.Now()
-	if req.kind == kindBurst || req.kind.ofBystander() {
+	if !req.kind.judged() || req.kind.ofBystander() {
 		k = req.kind
 	}
 	second, err := req.attempt(other)
