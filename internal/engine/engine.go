@@ -29,6 +29,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/cluster/dispatch"
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/raft/wal"
@@ -55,6 +56,10 @@ type Config struct {
 	Pacer store.Pacer
 	// ExpectMemory, if set, is told on any loop that so many more bytes will soon be needed.
 	ExpectMemory func(bytes int)
+
+	// OnWork, if set, is told on an apply loop what each log entry has cost, before its callers are answered.
+	// The simulation lets time pass for it.
+	OnWork func(flow.Work)
 
 	FS  vfs.FS
 	Dir string

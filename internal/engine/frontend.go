@@ -147,6 +147,7 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		if started := m.StartedBy(op.Publish.Name); len(started) > 0 {
 			kind = wire.Call_START
 			cmd.Definitions = started
+			done = f.unlessCaught(m, cmd, deadline, done)
 		}
 	case *api.Request_Broadcast:
 		cmd.Slot = keys.SlotOf(m.Salt, op.Broadcast.Name)

@@ -20,6 +20,9 @@ import (
 // each node has a budget of look-ups. When that is spent, or the leader does not answer promptly,
 // the refusal goes out as it is, and says that an earlier attempt was not looked for.
 //
+// A message whose name starts a process is looked up in the same way, if instances can also wait for it. It is
+// let through if it would start nothing, because messages for live instances must go on.
+//
 // A flood comes mostly from clients that know their starts to be new, and say so. Those have a small
 // budget of their own, so that they cannot use up that of the clients which may be in doubt.
 const (
@@ -57,7 +60,7 @@ func (l *rateLimit) allow(perSecond int, now time.Duration) bool {
 	return true
 }
 
-// A possibleRepeat is a start with its client's own request id, on its way to be admitted.
+// A possibleRepeat is a start with its client's own request id, or a message that may start nothing, on its way to be admitted.
 type possibleRepeat struct {
 	frontend *frontend
 	done     func(*api.Response)
@@ -80,6 +83,23 @@ func (f *frontend) unlessRepeat(m *catalog.Map, req *api.Request, cmd *record.Co
 	return start.answered
 }
 
+// unlessCaught wraps the callback of a message whose name starts a process, so that it is not refused for overload if it is for a live instance.
+func (f *frontend) unlessCaught(m *catalog.Map, cmd *record.Command, deadline time.Duration, done func(*api.Response)) func(*api.Response) {
+	if op := cmd.Request.GetPublish(); op.CorrelationKey == "" || !m.Caught(op.Name) {
+		return done
+	}
+	return (&possibleRepeat{frontend: f, done: done, command: cmd, deadline: deadline}).answered
+}
+
+// question returns the command's request without its variables.
+func (p *possibleRepeat) question() *api.Request {
+	req := p.command.Request
+	if op := req.GetPublish(); op != nil {
+		return &api.Request{RequestId: req.RequestId, Op: &api.Request_Publish{Publish: &api.Publish{Name: op.Name, CorrelationKey: op.CorrelationKey}}}
+	}
+	return &api.Request{RequestId: req.RequestId, Op: &api.Request_Start{Start: &api.Start{ProcessId: p.processID, BusinessId: req.GetStart().BusinessId}}}
+}
+
 // answered runs on any goroutine.
 func (p *possibleRepeat) answered(response *api.Response) {
 	f := p.frontend
@@ -88,11 +108,10 @@ func (p *possibleRepeat) answered(response *api.Response) {
 		return
 	}
 	cmd := p.command
-	start := &api.Request_Start{Start: &api.Start{ProcessId: p.processID, BusinessId: cmd.Request.GetStart().BusinessId}}
 	lookUp := &router.Request{
 		To:       router.Slot(cmd.Slot),
 		Kind:     wire.Call_FIRST_ANSWER,
-		Body:     marshal(&record.Command{Slot: cmd.Slot, Fingerprint: cmd.Fingerprint, Request: &api.Request{RequestId: cmd.Request.RequestId, Op: start}}),
+		Body:     marshal(&record.Command{Slot: cmd.Slot, Fingerprint: cmd.Fingerprint, Request: p.question()}),
 		Deadline: f.runtime.Now() + lookUpTimeout,
 		Done:     func(reply *wire.Reply) { p.lookedUp(response, reply.GetResponse()) },
 	}
@@ -107,8 +126,8 @@ func (p *possibleRepeat) lookedUp(refusal, found *api.Response) {
 	case found.Code == api.Code_NOT_FOUND:
 		p.done(api.NoEarlierAttempt(refusal))
 	case found.Code == api.Code_UNKNOWN:
-		// The start is stored, and its answer waits for its signal waits to open. So the repeat
-		// brings no new work, and can wait for that like any write to a live instance.
+		// The message starts nothing, or the start is stored and its answer waits for its signal waits to open.
+		// Either way the command is like any other write to a live instance.
 		p.frontend.calls.send(router.Slot(p.command.Slot), wire.Call_WRITE, marshal(p.command), p.deadline, p.done)
 	default:
 		p.done(found)

@@ -11,11 +11,12 @@ const (
 	entriesPerWindow = 4
 	// overfill is how far beyond the window the flows with little in the log may fill it.
 	overfill = 200 * time.Millisecond
-	// priorWork is how much the meter's nominal speed counts, beside the speed that was measured.
-	priorWork Work = 1_000_000
+	// The meter's nominal speed counts as so much work beside the speed that was measured. It counts for little
+	// in sizing the window, where caution is cheap, and for more where a hiccup would get requests refused.
+	windowPrior, admissionPrior Work = 100_000, 1_000_000
 	// commandWork is added to each command, for the proposal and the reply.
 	commandWork Work = 300
-	// unknownWork is taken for a command's cost until one of its flow has been applied.
+	// unknownWork is taken for a command's cost until one of its flow has been applied; see queue.nextClaim.
 	unknownWork Work = 30_000
 
 	// A request that has been queued for maxWait is refused, and none joins a queue that is half as old.

@@ -175,7 +175,7 @@ func (s *Scheduler[T]) HasRoom() bool {
 		return true
 	}
 	q := s.waiting[0]
-	return room > -overfill && s.speed.timeFor(q.unapplied+q.nextCost()) < window/entriesPerWindow
+	return room > -overfill && s.speed.timeFor(q.unapplied+q.nextClaim()) < window/entriesPerWindow
 }
 
 // Next returns the command that Take would.
@@ -189,6 +189,7 @@ func (s *Scheduler[T]) Next() T {
 func (s *Scheduler[T]) Take() T {
 	q := s.waiting[0]
 	cost := q.nextCost()
+	claim := q.nextClaim()
 	next := s.pop(q)
 	s.virtualTime = q.nextServed
 	q.nextServed += cost / q.id.Class.weight()
@@ -198,10 +199,10 @@ func (s *Scheduler[T]) Take() T {
 	} else {
 		heap.Fix(&s.waiting, 0)
 	}
-	s.unapplied += cost
-	s.taking.estimate += cost
-	q.unapplied += cost
-	s.taking.commands = append(s.taking.commands, taken[T]{q, cost})
+	s.unapplied += claim
+	s.taking.estimate += claim
+	q.unapplied += claim
+	s.taking.commands = append(s.taking.commands, taken[T]{q, claim})
 	if q.id.Class.refusable() && (!s.taking.hasRequest || next.queuedAt < s.taking.queuedAt) {
 		s.taking.hasRequest = true
 		s.taking.queuedAt = next.queuedAt
@@ -348,9 +349,10 @@ func (s *Scheduler[T]) Tick(now, diskDelay time.Duration, refuse func(T)) {
 // on more than half of the machine, since a rival may appear at any moment.
 func (s *Scheduler[T]) Pace() Pace {
 	own := float64(Deliveries.Class.weight())
+	share := own / (own + max(own, s.rivals))
 	return Pace{
-		Slice:      s.speed.workIn(window / entriesPerWindow * time.Duration(xSlice) / 100),
-		Deliveries: max(1, Work(float64(s.speed.workIn(time.Millisecond))*own/(own+max(own, s.rivals)))),
+		Slice:      max(1, Work(float64(window/entriesPerWindow*time.Duration(xSlice)/100)/s.speed.nanosecondsPerUnit(windowPrior))),
+		Deliveries: max(1, Work(share*s.speed.perTick()/float64(Tick.Milliseconds()))),
 	}
 }
 
@@ -368,6 +370,15 @@ func (s *Scheduler[T]) Drain(take func(T)) {
 }
 
 func (q *queue[T]) nextCost() Work { return cmp.Or(q.items[q.head].cost, q.estimate) }
+
+// nextClaim returns how much of the window the next command takes. While the flow's cost is unknown, each
+// claims twice as much as the one before. So only a few are logged until the first has shown what they cost.
+func (q *queue[T]) nextClaim() Work {
+	if q.learned || q.items[q.head].cost != 0 {
+		return q.nextCost()
+	}
+	return unknownWork + q.unapplied
+}
 
 func (q *queue[T]) empty() bool { return q.head == len(q.items) }
 
@@ -407,15 +418,13 @@ func (s *speed) decay() {
 }
 
 // nanosecondsPerUnit leans towards the meter's nominal 10 ns while there is little to go by.
-func (s *speed) nanosecondsPerUnit() float64 {
+func (s *speed) nanosecondsPerUnit(prior Work) float64 {
 	const nominal = 10
-	return (s.nanoseconds + nominal*float64(priorWork)) / (s.work + float64(priorWork))
+	return (s.nanoseconds + nominal*float64(prior)) / (s.work + float64(prior))
 }
 
 func (s *speed) timeFor(work Work) time.Duration {
-	return time.Duration(float64(work) * s.nanosecondsPerUnit())
+	return time.Duration(float64(work) * s.nanosecondsPerUnit(windowPrior))
 }
 
-func (s *speed) workIn(d time.Duration) Work { return max(1, Work(float64(d)/s.nanosecondsPerUnit())) }
-
-func (s *speed) perTick() float64 { return float64(Tick) / s.nanosecondsPerUnit() }
+func (s *speed) perTick() float64 { return float64(Tick) / s.nanosecondsPerUnit(admissionPrior) }

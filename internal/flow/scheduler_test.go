@@ -235,3 +235,36 @@ func TestQueuedBytesAreBoundedAndGivenBack(t *testing.T) {
 		require.Zero(t, s.flows[ticket.Flow].bytes)
 	}
 }
+
+func TestTheCommandsOfOneSubjectKeepTheirOrderHoweverTheyAreClassified(t *testing.T) {
+	const subject = 7
+	s := NewScheduler[string](0)
+	for range 10 {
+		s.Add(Ticket{Flow: ID{Live, 1}, Cost: 100}, "other", 0)
+	}
+	s.Add(Ticket{Flow: ID{Live, 1}, Subject: subject, Cost: 100}, "first attempt", 0)
+	s.Add(Ticket{Flow: ID{Live, 2}, Subject: subject, Cost: 100}, "second attempt", 0)
+	var order []string
+	for s.HasRoom() {
+		order = append(order, s.Take())
+	}
+	require.Equal(t, []string{"first attempt", "second attempt"}, order[10:])
+	require.Empty(t, s.subjects)
+}
+
+func TestACommandIsRefusedByAnyProcessThatItStarts(t *testing.T) {
+	s := NewScheduler[int](0)
+	s.admission.observe(Usage{Process: heavyStarts.Source, Throttled: true}, 0)
+	require.Equal(t, Throttled, s.Add(Ticket{Flow: lightStarts, AlsoStarts: []uint64{heavyStarts.Source}}, 0, 0))
+	require.Empty(t, s.Add(Ticket{Flow: lightStarts}, 0, 0))
+}
+
+func TestDeliveriesExpectLessBesideEachBacklog(t *testing.T) {
+	l := newLeader()
+	alone := l.Pace().Deliveries
+	for process := range uint64(3) {
+		l.offer(10_000, job{flow: ID{Due, 1 + process}, cost: 2 * ms})
+	}
+	l.run(5*time.Second, func() {})
+	require.InEpsilon(t, float64(alone)/2, float64(l.Pace().Deliveries), 0.05)
+}

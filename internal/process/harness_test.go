@@ -35,6 +35,7 @@ func (quietHost) WaitOpened(*Instance, *Wait)         {}
 func (quietHost) WaitClosed(*Instance, *Wait)         {}
 func (quietHost) Throw(*Instance, uint64, Thrown)     {}
 func (quietHost) Broadcast(*Instance, string, []byte) {}
+func (quietHost) MustThrottle(*Instance, string) bool { return false }
 func (quietHost) Answered(*Instance, *Wait) bool      { return true }
 func (quietHost) MustStop(*Instance) bool             { return false }
 func (quietHost) TaskEnded(*api.UserTask)             {}

@@ -107,6 +107,8 @@ func (dryRunHost) Throw(*Instance, uint64, Thrown) {}
 
 func (dryRunHost) Broadcast(*Instance, string, []byte) {}
 
+func (dryRunHost) MustThrottle(*Instance, string) bool { return false }
+
 func (dryRunHost) Answered(*Instance, *Wait) bool { return true }
 
 // subscribe opens the waits of a token that is not entered in the usual way.

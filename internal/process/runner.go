@@ -58,6 +58,8 @@ type Host interface {
 	Throw(inst *Instance, waitID uint64, thrown Thrown)
 	// Broadcast sends the signal that the instance's latest event has thrown.
 	Broadcast(inst *Instance, name string, variables []byte)
+	// MustThrottle reports whether so many thrown signals of a name are still on their way that their thrower must wait.
+	MustThrottle(inst *Instance, signal string) bool
 	// Answered reports whether the mailbox of a MessageWait with a deadline has confirmed that no
 	// acknowledged message is still on its way to that wait.
 	Answered(inst *Instance, w *Wait) bool
@@ -97,6 +99,8 @@ type Runner struct {
 	// path.
 	inboxNeedsRoom bool
 	brief          bool
+	// throttled ends the step, and has the next one wait for throttleFor.
+	throttled bool
 	// terminatedStopped is what TerminatedStopped reports.
 	terminatedStopped bool
 
@@ -124,6 +128,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.inboxNeedsRoom = inst.overfull()
 	r.step = beginStep(r.step, inst.Key, c)
 	r.brief = c.Brief
+	r.throttled = false
 	r.terminatedStopped = false
 	r.closings.before = inst.Version
 	inst.closings = &r.closings
@@ -167,7 +172,7 @@ func (r *Runner) run() {
 	mustStop := r.host.MustStop(inst)
 	for len(inst.arrivals) > 0 || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() {
 		switch {
-		case r.work >= stepWork || r.brief:
+		case r.work >= stepWork || r.brief || r.throttled:
 			r.pause()
 			return
 		case len(inst.arrivals) > 0 && mustStop:
@@ -185,10 +190,17 @@ func (r *Runner) run() {
 	}
 }
 
-// pause leaves the rest of the work to a later step, by opening a timer that is due at once.
+// throttleFor is in milliseconds.
+const throttleFor = 1000
+
+// pause leaves the rest of the work to a later step, by opening a timer. That is due at once, unless the instance is throttled.
 func (r *Runner) pause() {
+	dueAt := r.now
+	if r.throttled {
+		dueAt += throttleFor
+	}
 	if !r.inst.paused() {
-		r.emitAbout(&r.inst.root, &event{kind: executionPaused, dueAt: r.now})
+		r.emitAbout(&r.inst.root, &event{kind: executionPaused, dueAt: dueAt})
 	}
 }
 

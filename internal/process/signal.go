@@ -106,6 +106,7 @@ func (r *Runner) enterSignalThrow(t *token) *failure {
 	e := event{kind: signalThrown, name: name, variables: t.variables.document(), destination: nowhere}
 	r.emitAbout(t, &e)
 	r.host.Broadcast(r.inst, name, e.variables)
+	r.throttled = r.throttled || r.host.MustThrottle(r.inst, name)
 	r.complete(t)
 	return nil
 }

@@ -176,6 +176,20 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 	return mb.publicationResult(cmd, b, key)
 }
 
+// wouldStart reports whether publishing a message with a correlation key would create an instance now. It would not
+// if it is a repeat, or if each process that it can start has an instance that waits for it or that its key has started.
+func (mb *mailboxTable) wouldStart(cmd *record.Command, op *api.Publish) bool {
+	mb.pool.used = 0
+	b := mb.load(cmd.Slot, op.Name, op.CorrelationKey, "")
+	if mb.bufferedWithID(b, cmd.Request.RequestId) != nil {
+		return false
+	}
+	return slices.ContainsFunc(mb.startEvents.lookUp(false, op.Name), func(definition uint64) bool {
+		consumer := b.consumer(mb.models.process(definition).ID)
+		return consumer.First == nil && consumer.Started == 0
+	})
+}
+
 // renewIfExpired gives a new time to live to a repeated message that expired without being taken.
 //
 // The consumers' cursors may have passed its place in the buffer, so it gets a second place at the

@@ -93,6 +93,35 @@ func TestAThrownSignalThatIsRefusedWaitsInItsOutbox(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
+func TestALoopThatThrowsSignalsIsThrottled(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("thrower", "shout: intermediateThrowEvent; signal s2\nstart -> shout -> shout")
+	thrower := c.must("t", "k3", start("thrower", "", nil))
+	for range 10 {
+		c.commit(c.home(thrower), work(100, 0, 0))
+	}
+	require.Len(t, c.home(thrower).outbox(), maxThrown)
+
+	c.exchange()
+	c.exchange()
+	c.now += second
+	c.commit(c.home(thrower), work(100, 0, 0))
+	require.Equal(t, 2*maxThrown, c.countEvents(thrower, "SIGNAL_THROWN"))
+}
+
+func TestSignalsAreAdmittedByTheSpeedThatDeliveriesGet(t *testing.T) {
+	accepted := func(speed int64) int {
+		c := newDayLongCluster(t)
+		c.listen("s2", 3)
+		c.everywhere(&record.Command{Work: &record.Work{DeliverySpeed: speed}})
+		c.must("first", "", broadcast("s2", nil))
+		c.settle()
+		c.now += minute
+		return c.flood("s2", "r", func() {})
+	}
+	require.InEpsilon(t, accepted(nominalSpeed)/4, accepted(nominalSpeed/4), 0.2)
+}
+
 func TestASmallBacklogAfterAnOutageRefusesNothing(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "news: intermediateCatchEvent; signal s1\nstart -> news -> news")

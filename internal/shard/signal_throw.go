@@ -7,9 +7,14 @@ import (
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
+
+// maxThrown is how many thrown signals of one name an outbox takes before their throwers are throttled. Without
+// that, a loop would fill the outbox far faster than any name's shard accepts signals.
+const maxThrown = 128
 
 // Broadcast implements process.Host, for a signal throw event. The event's place in its journal
 // serves as the signal's request id, by which the name's shard recognizes a repeat.
@@ -18,6 +23,16 @@ func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte
 	m := ph.fallback.broadcastRequest(signal, bytes.Clone(doc))
 	m.BroadcastRequest.Thrower = inst.Key
 	ph.outbox.send(m)
+}
+
+// MustThrottle implements process.Host.
+func (ph *processHost) MustThrottle(inst *process.Instance, name string) bool {
+	thrown := rows.In(tableOutbox).Slot(keys.SlotOf(ph.Salt, name)).Kind(outboxBroadcastRequest).Text(name)
+	if len(ph.rows.FirstKeys(thrown, thrown.End(), maxThrown)) < maxThrown {
+		return false
+	}
+	ph.usageOf(inst.FirstDefinition()).Throttled = true
+	return true
 }
 
 // onBroadcastRequest broadcasts a signal for another shard. The receipt has the signal's key, or zero if

@@ -98,8 +98,17 @@ func (st *startTable) findStart(slot uint32, processID, businessID, requestID st
 
 // FirstAnswer returns what a repeat of a start would be told, or NOT_FOUND if no start with its request
 // id is stored. It writes nothing, and is for use between commits. The command must name its process by id.
+//
+// UNKNOWN says that the command would create no instance, and has to be logged to get its answer. For a message
+// with a correlation key, that and NOT_FOUND are the only answers.
 func (s *Shard) FirstAnswer(cmd *record.Command) Result {
 	defer s.instances.cache.release()
+	if publish := cmd.Request.GetPublish(); publish != nil {
+		if s.mailboxes.wouldStart(cmd, publish) {
+			return Result{Code: api.Code_NOT_FOUND}
+		}
+		return refuse(api.Code_UNKNOWN, "this message starts no instance")
+	}
 	op := cmd.Request.GetStart()
 	_, _, first := s.starts.findStart(cmd.Slot, op.ProcessId, op.BusinessId, cmd.Request.RequestId)
 	if first == nil {

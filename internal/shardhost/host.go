@@ -72,6 +72,8 @@ type Config struct {
 	Counters *Counters
 	// Deletions, if set, is how the shard hears of deleted models.
 	Deletions *DeletionListener
+	// OnWork, if set, is told what each entry has cost.
+	OnWork func(flow.Work)
 	// Successor says that a move created the shard, so it began with its predecessor's rows.
 	Successor bool
 	// Inherits has the leases of the shard's predecessor, and is nil unless that was on this node. Leaves is
@@ -150,6 +152,9 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	}
 	effects := h.shard.Commit()
 	h.usage = effects.Usage
+	if h.OnWork != nil {
+		h.OnWork(flow.Work(effects.Cost.Work))
+	}
 	h.jobsChanged(effects.Jobs)
 	if h.leader != nil {
 		h.leader.committed(at, h.results, replies, effects)
@@ -202,10 +207,10 @@ func (h *Host) Query(call *wire.Call, reply replica.Reply) {
 	}
 }
 
-// firstAnswer looks up what a start's request id was answered before, and logs nothing.
+// firstAnswer looks up what a start's request id was answered before, or whether a message would start anything, and logs nothing.
 func (h *Host) firstAnswer(body []byte) *wire.Reply {
 	var cmd record.Command
-	if cmd.UnmarshalVT(body) != nil || cmd.Request.GetStart() == nil {
+	if cmd.UnmarshalVT(body) != nil || cmd.Request.GetStart() == nil && cmd.Request.GetPublish().GetCorrelationKey() == "" {
 		return &wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")}
 	}
 	return replyTo(h.shard.FirstAnswer(&cmd))

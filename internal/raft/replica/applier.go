@@ -272,7 +272,11 @@ func (a *applier) applyEntry(e committedEntry) error {
 		if len(e.replies) > 0 && len(e.replies) != len(commands) {
 			panic(fmt.Sprintf("replica: entry %d of group %d has %d commands and %d callers", e.GetIndex(), a.replica.ID, len(commands), len(e.replies)))
 		}
+		began := a.host.Runtime.Now()
 		a.machine.Apply(at, commands, e.replies)
+		took := a.host.Runtime.Now() - began
+		a.checkpointer.replayTime += took
+		a.recorder.took += took
 		a.scratch = commands
 	}
 	return nil

@@ -22,7 +22,13 @@ type checkpointer struct {
 	requested atomic.Bool
 	// unwritten is this store's share of diskWatch.unwritten.
 	unwritten int
+	// replayTime is how long the entries since the last checkpoint would take to run again after a restart.
+	replayTime time.Duration
 }
+
+// Entries that compute much and write little take far longer to run again than to checkpoint. So a checkpoint
+// is also due after maxReplayTime, if that is at least replayTimePerByte for each changed byte.
+const maxReplayTime, replayTimePerByte = time.Second, 500 * time.Nanosecond
 
 // intervalWhenNearlyFull is short, because deleted rows give their space back only after a checkpoint.
 const intervalWhenNearlyFull = 2 * time.Second
@@ -41,6 +47,8 @@ func (c *checkpointer) beginIfFull() {
 	case dirty > (backedUpFactor-1)*full:
 		c.beginUrgently()
 	case dirty > full+full/4, dirty > full && h.checkpointsQueued.Load() == 0:
+		c.begin()
+	case c.replayTime > max(maxReplayTime, replayTimePerByte*time.Duration(dirty)):
 		c.begin()
 	}
 }
@@ -75,6 +83,7 @@ func (c *checkpointer) begin() {
 		panic(fmt.Sprintf("replica: group %d begins a checkpoint in the middle of entry %d", a.replica.ID, a.applyingIndex))
 	}
 	c.writing = true
+	c.replayTime = 0
 	c.postpone()
 	c.write(a.store.Freeze(a.applied), a.applied)
 }

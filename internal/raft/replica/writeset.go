@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3"
@@ -52,12 +53,14 @@ type WriteSetSource interface {
 type writeSet struct {
 	group, after, index uint64
 	// term is that of the last entry.
-	term             uint64
+	term uint64
+	// took is how long the leader needed to run the entries, in nanoseconds.
+	took             uint64
 	indexDelta, rows []byte
 }
 
 func (ws *writeSet) encode(frame []byte) []byte {
-	for _, field := range [...]uint64{ws.group, ws.after, ws.index, ws.term, uint64(len(ws.indexDelta))} {
+	for _, field := range [...]uint64{ws.group, ws.after, ws.index, ws.term, ws.took, uint64(len(ws.indexDelta))} {
 		frame = binary.AppendUvarint(frame, field)
 	}
 	return append(append(frame, ws.indexDelta...), ws.rows...)
@@ -66,7 +69,7 @@ func (ws *writeSet) encode(frame []byte) []byte {
 // decode reports whether the payload is well formed. The index delta and the rows share its memory.
 func (ws *writeSet) decode(payload []byte) bool {
 	var indexDelta uint64
-	for _, field := range [...]*uint64{&ws.group, &ws.after, &ws.index, &ws.term, &indexDelta} {
+	for _, field := range [...]*uint64{&ws.group, &ws.after, &ws.index, &ws.term, &ws.took, &indexDelta} {
 		value, n := binary.Uvarint(payload)
 		if n <= 0 {
 			return false
@@ -89,6 +92,8 @@ type writeSetRecorder struct {
 	source WriteSetSource
 	// The next write set is for the entries after sentTo.
 	sentTo uint64
+	// took is how long they have taken to run.
+	took time.Duration
 }
 
 func (w *writeSetRecorder) begin() {
@@ -96,6 +101,7 @@ func (w *writeSetRecorder) begin() {
 	if source, ok := a.machine.(WriteSetSource); ok && a.host.WriteSetEvery > 0 && len(a.replica.Replicas) > 1 {
 		w.source = source
 		w.sentTo = a.applied.Index
+		w.took = 0
 		a.store.Record(true)
 		source.Record(true)
 	}
@@ -151,10 +157,12 @@ func (w *writeSetRecorder) take() *writeSet {
 	if rows, ok := a.store.TakeWriteSet(); ok && (flow.XWriteSets || !a.host.load.bursting()) {
 		ws.after = w.sentTo
 		ws.term = a.applied.Term
+		ws.took = uint64(w.took)
 		ws.rows = rows
 		ws.indexDelta = indexDelta
 	}
 	w.sentTo = a.applied.Index
+	w.took = 0
 	return ws
 }
 
@@ -214,6 +222,7 @@ func (a *applier) applyWriteSet(ws *writeSet, done func()) {
 			return
 		}
 		a.applied = store.Position{Index: ws.index, Term: ws.term}
+		a.checkpointer.replayTime += time.Duration(ws.took)
 		a.writeSetEntries.Add(ws.index - ws.after)
 		a.postToControl(func(*Replica) { done() })
 		a.checkpointer.beginIfFull()

@@ -88,7 +88,7 @@ func (n *node) boot() {
 	n.process = p
 	n.disk = nil
 	config := engine.Config{
-		Runtime: p, Network: p, Logger: w.logger.With("at", n.address),
+		Runtime: p, Network: p, OnWork: p.work, Logger: w.logger.With("at", n.address),
 		Fatal: func(err error) { w.failf("%s stopped: %v", n, err) },
 		FS:    p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, TrustDisks: w.trustDisks,
 		Self:     &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Cores: w.cores, ClusterVersion: record.ClusterVersion},

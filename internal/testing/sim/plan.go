@@ -20,10 +20,12 @@ type plan struct {
 
 	size int
 	// joinList is how many of the first nodes are named in --join.
-	joinList   int
-	cores      uint32
-	sizes      engine.Sizes
-	trustDisks bool
+	joinList int
+	cores    uint32
+	// timePerWork is how long a node takes for one unit of the meter's work.
+	timePerWork time.Duration
+	sizes       engine.Sizes
+	trustDisks  bool
 	// reshapes says that shards will split and move.
 	reshapes     bool
 	replaceAfter time.Duration
@@ -67,7 +69,7 @@ func writeSetInterval(seed uint64) time.Duration {
 // plainPlan is for scripts, which bring their own faults.
 func plainPlan(seed uint64, size int) plan {
 	return plan{
-		seed: seed, size: size, joinList: min(size, 3), cores: 1, fenceAfter: time.Minute, archive: vfs.NewMem(),
+		seed: seed, size: size, joinList: min(size, 3), cores: 1, timePerWork: 10 * time.Nanosecond, fenceAfter: time.Minute, archive: vfs.NewMem(),
 		sizes: engine.Sizes{
 			BlockCache: 1 << 20, InstanceCache: 64 << 10, CheckpointBytes: 64 << 10, CheckpointEvery: 5 * time.Second,
 			LogSegment: 16 << 10, LogSpare: 64 << 10, RelayFrom: engine.DefaultSizes.RelayFrom, WriteSetEvery: writeSetInterval(seed),

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -28,16 +29,41 @@ type process struct {
 
 	loops   []*serial
 	running *serial
-	dead    bool
-	pauses  int
-	stalled []*serial
+	// coreFreeAt is when the apply loops will have done the work that they have begun.
+	coreFreeAt time.Duration
+	dead       bool
+	pauses     int
+	stalled    []*serial
 	// everPaused excuses an answer that takes longer than any engine should.
 	everPaused bool
 }
 
-func (p *process) Now() time.Duration { return p.now - p.started }
+func (p *process) Now() time.Duration { return p.now + p.worked() - p.started }
 
-func (p *process) Wall() time.Time { return p.trueTime().Add(p.node.skew + p.node.clockError) }
+func (p *process) Wall() time.Time {
+	return p.trueTime().Add(p.worked() + p.node.skew + p.node.clockError)
+}
+
+// work lets time pass for a log entry. A node's apply loops share one core, in the order in which they ask for it.
+//
+// The function that is running cannot be interrupted. So its own clock goes ahead of the world's, whatever it
+// posts from now on is held back as long, and its loop stays busy until then.
+func (p *process) work(work flow.Work) {
+	l := p.running
+	if l == nil {
+		return // The process is dead, and is being released.
+	}
+	p.coreFreeAt = max(p.coreFreeAt, p.now) + time.Duration(work)*p.timePerWork
+	l.workedFor = p.coreFreeAt - p.now
+}
+
+// worked returns how far the running function is ahead of the world's clock.
+func (p *process) worked() time.Duration {
+	if p.running == nil {
+		return 0
+	}
+	return p.running.workedFor
+}
 
 func (p *process) Send(address string, frame []byte) {
 	if !p.dead {
@@ -122,10 +148,16 @@ type serial struct {
 	// A Sync loop runs as a task, which can be busy with the disk in mid-function.
 	task    *task
 	busyFor time.Duration
+	// workedFor is the time that an Apply loop's current function has taken so far; see process.work.
+	workedFor time.Duration
 }
 
 func (l *serial) Post(f func()) {
 	if l.dead {
+		return
+	}
+	if wait := l.worked(); wait > 0 {
+		l.after(wait, func() { l.Post(f) })
 		return
 	}
 	l.queue = append(l.queue, f)
@@ -135,7 +167,7 @@ func (l *serial) Post(f func()) {
 	}
 }
 
-func (l *serial) After(d time.Duration, f func()) { l.after(d, func() { l.Post(f) }) }
+func (l *serial) After(d time.Duration, f func()) { l.after(l.worked()+d, func() { l.Post(f) }) }
 
 // latency is how long the next function takes. All of it passes before the
 // function runs, so that a crash can fall in between.
@@ -162,7 +194,12 @@ func (l *serial) step() {
 		l.stalled = append(l.stalled, l)
 		return
 	}
+	if len(l.queue) == 0 && l.task == nil {
+		l.scheduled = false // It was only busy with work.
+		return
+	}
 	l.running = l
+	l.workedFor = 0
 	l.busyFor = 0
 	trap := l.node.trap
 	if trap != nil && trap.kind == l.kind {
@@ -186,8 +223,8 @@ func (l *serial) step() {
 		trap.spring()
 	case l.busyFor > 0:
 		l.after(l.busyFor, l.stepFunc)
-	case len(l.queue) > 0:
-		l.after(l.latency(), l.stepFunc)
+	case len(l.queue) > 0 || l.workedFor > 0:
+		l.after(l.workedFor+l.latency(), l.stepFunc)
 	default:
 		l.scheduled = false
 	}

@@ -1,0 +1,248 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// These tests overload slow nodes, so that little real work fills the scheduler's window.
+const (
+	slowTimePerWork = 200 * time.Nanosecond
+	loadLasts       = 3 * time.Second
+	// scriptOf10ms takes about that long on such a node.
+	scriptOf10ms = "work: scriptTask; script n =count(for i in 1..1500 return i)\n"
+
+	bystanderLimit, promisedDelay = 250 * time.Millisecond, 5 * time.Second
+	bystanderSketch               = `
+job: serviceTask; job bystander
+nap: intermediateCatchEvent; duration PT1S
+start -> job
+start -> nap`
+)
+
+func slowPlan() plan {
+	p := reliablePlan(*firstSeed, 3)
+	p.timePerWork = slowTimePerWork
+	p.sizes.WriteSetEvery = 100 * time.Millisecond
+	p.sizes.InstanceCache = 4 << 20
+	p.sizes.CheckpointBytes = 16 << 20
+	p.sizes.LogSegment = 1 << 20
+	p.sizes.LogSpare = 16 << 20
+	return p
+}
+
+// A load is one shape of more work than the nodes can do.
+type load struct {
+	// sketches has a model for each process id.
+	sketches map[string]string
+	// offer sends the load for about loadLasts, and makes the checks that are special to it.
+	offer func(w *world)
+}
+
+// repeatedly calls f in tasks of its own at a rate, for loadLasts.
+func (w *world) repeatedly(perSecond int, f func()) {
+	for range perSecond * int(loadLasts/time.Second) {
+		w.meanwhile(loadLasts, f)
+	}
+}
+
+// flooding offers a request at a rate, and demands that the nodes refuse some and leave none in doubt.
+func flooding(perSecond int, request func(*world) *api.Request) func(*world) {
+	return func(w *world) {
+		refused := 0
+		w.repeatedly(perSecond, func() {
+			_, response := w.exchange(w.anyNode(), request(w))
+			if response.Code == api.Code_RESOURCE_EXHAUSTED {
+				refused++
+			} else {
+				w.must(response.Code == api.Code_OK, "a request of the flood got %v", response)
+			}
+		})
+		w.sleep(loadLasts + time.Second)
+		w.must(refused > 0, "the flood was no overload")
+	}
+}
+
+func startOfHeavy(*world) *api.Request { return startOf("heavy") }
+
+func publicationOf(name, key string) *api.Request {
+	return &api.Request{Op: &api.Request_Publish{Publish: &api.Publish{Name: name, CorrelationKey: key, Variables: fmt.Appendf(nil, `{"key":%q}`, key)}}}
+}
+
+func (w *world) activate(jobType string, most int) []*api.Job {
+	return w.command(&api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
+		Type: jobType, MaxJobs: int32(most), Timeout: time.Minute.Milliseconds(), RequestTimeout: 500,
+	}}}).GetJobs().GetJobs()
+}
+
+func completionOf(job *api.Job) *api.Request {
+	return &api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: job.Key}}}
+}
+
+func (w *world) eventsOf(instance uint64, eventType string) (found []record.Event) {
+	_, events := w.journal(record.Key(instance))
+	for _, e := range events {
+		if e.Type == eventType {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
+var loads = map[string]load{
+	"costly starts": {
+		map[string]string{"heavy": scriptOf10ms + "start -> work -> end"},
+		flooding(600, startOfHeavy),
+	},
+	"a script after a timer": {
+		map[string]string{"heavy": "nap: intermediateCatchEvent; duration PT0.5S\n" + scriptOf10ms + "start -> nap -> work -> end"},
+		flooding(400, startOfHeavy),
+	},
+	"starts by message, the second of two being costly": {
+		map[string]string{
+			"cheap": "start: startEvent; message order\nstart -> end",
+			"heavy": "start: startEvent; message order\nnap: intermediateCatchEvent; duration PT0.5S\n" + scriptOf10ms + "start -> nap -> work -> end",
+		},
+		flooding(400, func(w *world) *api.Request { return publicationOf("order", w.fresh("key")) }),
+	},
+	"loops": {
+		map[string]string{"heavy": "again: exclusiveGateway\nturn: task\nstart -> turn -> again -> turn"},
+		func(w *world) {
+			for range 9 {
+				w.command(startOf("heavy"))
+			}
+		},
+	},
+	"wide parents": {
+		map[string]string{
+			"heavy": "each: callActivity; call child propagateAllParentVariables false propagateAllChildVariables false; each item =for i in 1..200 return i\nstart -> each -> end",
+			"child": "nap: intermediateCatchEvent; duration PT1S\nstart -> nap -> end",
+		},
+		func(w *world) { w.repeatedly(5, func() { w.exchange(w.anyNode(), startOf("heavy")) }) },
+	},
+	"costly job results": {
+		map[string]string{"heavy": "job: serviceTask; job heavy\n" + scriptOf10ms + "start -> job -> work -> end"},
+		func(w *world) {
+			const instances = 400
+			for range instances {
+				w.meanwhile(time.Second, func() { w.command(startOf("heavy")) })
+			}
+			var jobs []*api.Job
+			for len(jobs) < instances {
+				jobs = append(jobs, w.activate("heavy", instances)...)
+			}
+			all(w, jobs, func(job *api.Job) { w.command(completionOf(job)) })
+		},
+	},
+	"costly signals beside costly timers": {
+		map[string]string{
+			"heavy": "nap: intermediateCatchEvent; duration PT0.5S\n" + scriptOf10ms + "again: exclusiveGateway\nstart -> nap -> work -> again -> work",
+			"listener": "host: serviceTask; job never\nnews: boundaryEvent; on host; non-interrupting; signal news\n" +
+				strings.Replace(scriptOf10ms, "1500", "300", 1) + "start -> host\nnews -> work -> end",
+		},
+		func(w *world) {
+			const listeners = 36
+			for range listeners {
+				w.meanwhile(0, func() { w.command(startOf("listener")) })
+				w.meanwhile(0, func() { w.command(startOf("heavy")) })
+			}
+			w.sleep(time.Second)
+			w.repeatedly(100, func() {
+				sent := w.now
+				_, response := w.exchange(w.anyNode(), broadcastOf("news", nil))
+				if response.Code == api.Code_RESOURCE_EXHAUSTED {
+					return
+				}
+				w.sleep(sent + promisedDelay - w.now)
+				status := w.command(&api.Request{Op: &api.Request_GetSignal{GetSignal: &api.GetSignal{SignalKey: response.Key}}}).GetSignal()
+				w.must(status.GetDelivered() == listeners, "a signal got %v, and 5 s after it was sent its status is %v", response, status)
+			})
+		},
+	},
+}
+
+// runBystander starts an instance of a light process and completes a job of it. Both must be prompt, and its timer on time.
+func (w *world) runBystander() {
+	promptly := func(req *api.Request) *api.Response {
+		sent := w.now
+		_, response := w.exchange(w.anyNode(), req)
+		w.must(response.Code == api.Code_OK && w.now-sent <= bystanderLimit, "the bystander's %v got %v after %s", req, response, w.now-sent)
+		return response
+	}
+	instance := promptly(startOf("bystander")).Key
+	for _, job := range w.activate("bystander", 1) {
+		promptly(completionOf(job))
+	}
+	w.sleep(2 * time.Second)
+	w.must(len(w.eventsOf(instance, "TIMER_FIRED")) == 1, "the bystander's timer is more than a second late")
+}
+
+func TestALoadDelaysNoBystander(t *testing.T) {
+	t.Parallel()
+	for name, load := range loads {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := simulate(t, slowPlan(), logs(), func(w *world) {
+				w.awaitReady()
+				w.deploy(sketched("bystander", bystanderSketch))
+				for _, id := range slices.Sorted(maps.Keys(load.sketches)) {
+					w.deploy(sketched(id, load.sketches[id]))
+				}
+				// The first start on each shard takes three commits, because it has the shard log the model.
+				for range 20 {
+					w.command(startOf("bystander"))
+				}
+				w.repeatedly(20, w.runBystander)
+				load.offer(w)
+				w.must(w.eventually(time.Minute, w.storyTasks.idle), "the load does not end")
+			})
+			require.Empty(t, w.failures)
+		})
+	}
+}
+
+func TestAMessageForALiveInstanceGoesOnWhileItsStartsAreRefused(t *testing.T) {
+	t.Parallel()
+	w := simulate(t, reliablePlan(*firstSeed, 3), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("basket", "start: startEvent; message item\nmore: intermediateCatchEvent; message item =key\nstart -> more -> more"))
+		w.command(publicationOf("item", "known"))
+		w.refuseStarts()
+		for _, via := range w.nodes {
+			_, response := w.exchange(via, publicationOf("item", w.fresh("key")))
+			w.must(response.Code == api.Code_RESOURCE_EXHAUSTED, "a message that would start an instance got %v", response)
+			_, response = w.exchange(via, publicationOf("item", "known"))
+			w.must(response.Code == api.Code_OK, "a message for a live instance got %v", response)
+		}
+	})
+	require.Empty(t, w.failures)
+}
+
+func TestANodeThatRestartsUnderAFloodIsSoonReady(t *testing.T) {
+	t.Parallel()
+	p := slowPlan()
+	p.sizes.CheckpointEvery = 15 * time.Second
+	w := simulate(t, p, logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("heavy", scriptOf10ms+"start -> work -> work"))
+		for range 12 {
+			w.command(startOf("heavy"))
+		}
+		w.sleep(9 * time.Second)
+		n := w.nodes[0]
+		w.stop(record.Kill, n)()
+		began := w.now
+		w.must(w.eventually(10*time.Second, n.ready), "%s is not ready 10 s after its restart", n)
+		t.Log(w.now - began)
+	})
+	require.Empty(t, w.failures)
+}
