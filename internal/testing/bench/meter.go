@@ -57,6 +57,7 @@ const (
 	countStormTimers    counter = "stormTimers"
 	countSubscribers    counter = "subscribers"
 	countCensuses       counter = "censuses"
+	countTotals         counter = "totals"
 	countUnrecovered    counter = "unrecovered"
 	countWrong          counter = "wrong"
 )
@@ -91,6 +92,8 @@ func (s series) late() series  { return s + "Late" }
 // of several generators add up exactly. Its exported fields are its JSON.
 type meter struct {
 	mu sync.Mutex
+	// deaf leaves requests out, which spares them the lock.
+	deaf bool
 
 	Start    time.Time          `json:"start"`
 	Duration time.Duration      `json:"duration"`
@@ -107,6 +110,13 @@ func newMeter() *meter {
 	return &meter{Requests: map[kind]*tally{}, Counts: map[counter]int64{}, Samples: map[series]summary{}}
 }
 
+// unmeasured returns a meter for requests that are off the clock.
+func unmeasured() *meter {
+	m := newMeter()
+	m.deaf = true
+	return m
+}
+
 // A tally counts requests by the outcome of their first attempt.
 type tally struct {
 	Sent     int64 `json:"sent"`
@@ -118,6 +128,9 @@ type tally struct {
 }
 
 func (m *meter) tally(k kind, update func(*tally)) {
+	if m.deaf {
+		return
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.Requests[k] == nil {
