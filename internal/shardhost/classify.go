@@ -104,45 +104,46 @@ func bucketOf(message []byte, field protowire.Number) uint64 {
 	return 0
 }
 
-// Classify implements replica.Classifier. A request to an instance goes by the instance's process, if that is known.
+// Classify implements replica.Classifier. A request to an instance goes by the instance's process if that is
+// known, and the result of a job by the job's type too. The jobs of a fan-out then do not delay the same process's others.
 func (h *Host) Classify(command []byte) flow.Ticket {
 	ticket := Classify(command)
-	if process := h.processes.lookUp(ticket.Subject); process != 0 && flow.XByProcess {
-		ticket.Flow.Source = uint64(process)
+	if source := h.sources.lookUp(ticket.Subject); source != 0 && flow.XByProcess {
+		ticket.Flow.Source = uint64(source)
 	}
 	return ticket
 }
 
-// cachedProcesses is far more than the jobs that are with workers at one time.
-const cachedProcesses = 1 << 15
+// cachedSources is far more than the jobs that are with workers at one time.
+const cachedSources = 1 << 15
 
-// A processCache says which process a key belongs to, because the key does not, and the control loop cannot
+// A sourceCache has the source of the flow for the requests to a key, because the key does not tell its process, and the control loop cannot
 // read rows. It knows the keys that this replica has lately handed out or served as leader. The apply loop
 // writes it, and any loop may read it.
 //
 // It is direct-mapped by the key's block. Each place has the rest of the block's number in its upper half, and
-// the lower half of the definition's key in the other.
-type processCache struct {
+// the lower half of the source in the other.
+type sourceCache struct {
 	// places is nil until the replica leads.
-	places atomic.Pointer[[cachedProcesses]atomic.Uint64]
+	places atomic.Pointer[[cachedSources]atomic.Uint64]
 }
 
-func (c *processCache) note(key, definition uint64) {
+func (c *sourceCache) note(key, source uint64) {
 	if c.places.Load() == nil {
-		c.places.Store(new([cachedProcesses]atomic.Uint64))
+		c.places.Store(new([cachedSources]atomic.Uint64))
 	}
 	block := keys.Block(key)
-	c.places.Load()[block%cachedProcesses].Store(block/cachedProcesses<<32 | uint64(uint32(definition)))
+	c.places.Load()[block%cachedSources].Store(block/cachedSources<<32 | uint64(uint32(source)))
 }
 
 // lookUp returns zero for a key that is not in the cache.
-func (c *processCache) lookUp(key uint64) uint32 {
+func (c *sourceCache) lookUp(key uint64) uint32 {
 	places := c.places.Load()
 	if places == nil || key == 0 {
 		return 0
 	}
 	block := keys.Block(key)
-	if place := places[block%cachedProcesses].Load(); place>>32 == block/cachedProcesses {
+	if place := places[block%cachedSources].Load(); place>>32 == block/cachedSources {
 		return uint32(place)
 	}
 	return 0

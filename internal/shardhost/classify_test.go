@@ -71,10 +71,10 @@ func TestTheSubjectOfARequestIsTheKeyThatItAddresses(t *testing.T) {
 	}
 }
 
-func TestTheProcessCacheForgetsAKeyRatherThanConfuseTwo(t *testing.T) {
-	var cache processCache
+func TestTheSourceCacheForgetsAKeyRatherThanConfuseTwo(t *testing.T) {
+	var cache sourceCache
 	first := keys.New(7, 1)
-	rival := keys.New(7, 1+cachedProcesses)
+	rival := keys.New(7, 1+cachedSources)
 	require.Zero(t, cache.lookUp(first))
 	cache.note(first, 300)
 	require.EqualValues(t, 300, cache.lookUp(first+1), "a job shares its instance's block")

@@ -98,8 +98,8 @@ type Host struct {
 
 	// leases has the leased jobs by key. It outlives a term, because an election may bring the same leader
 	// back.
-	leases    map[uint64]lease
-	processes processCache
+	leases  map[uint64]lease
+	sources sourceCache
 	// leader is nil on a follower.
 	leader *leaderState
 }
@@ -173,10 +173,10 @@ func (h *Host) apply(cmd *record.Command) shard.Result {
 	case cmd.Work != nil:
 		h.leader.timers.applied(cmd.Work, result.Cost)
 	case cmd.Request.GetStart() != nil && result.Process != 0:
-		h.processes.note(result.Key, result.Process)
+		h.sources.note(result.Key, result.Process)
 	case cmd.Request != nil && result.Process != 0:
 		if key, _ := cmd.Request.Target(); key != 0 {
-			h.processes.note(key, result.Process)
+			h.sources.note(key, result.Process)
 		}
 	}
 	return result

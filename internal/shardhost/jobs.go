@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -158,7 +160,7 @@ func (j *jobLeaser) activate(ask *api.ActivateJobs, q *jobQueue) (found []*api.J
 		if job == nil {
 			continue
 		}
-		j.processes.note(place.Key, job.Definition.Key)
+		j.sources.note(place.Key, job.Definition.Key^xxhash.Sum64String(ask.Type))
 		job.Worker = ask.Worker
 		job.Deadline = deadline
 		found = append(found, job)
