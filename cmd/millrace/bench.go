@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/millrace-io/millrace/internal/testing/bench"
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
+	"github.com/millrace-io/millrace/internal/testing/plot"
 )
 
 // These trade memory for fewer collections, which would show as latency. The ballast is never
@@ -26,12 +28,18 @@ func init() {
 	for _, s := range bench.Scenarios {
 		cmd.AddCommand(scenarioCommand(s))
 	}
-	cmd.AddCommand(residentsCommand())
+	cmd.AddCommand(residentsCommand(), nightCommand())
 	cmd.AddCommand(&cobra.Command{
 		Use:   "merge REPORT.json...",
 		Short: "Make one report of those of several generators",
 		Args:  cobra.MinimumNArgs(1),
 		RunE:  mergeReports,
+	})
+	cmd.AddCommand(&cobra.Command{
+		Use:   "plot REPORT.json...",
+		Short: "Draw one night second by second, or runs of the main job against their nodes, as SVG",
+		Args:  cobra.MinimumNArgs(1),
+		RunE:  plotReports,
 	})
 	root.AddCommand(cmd)
 }
@@ -90,17 +98,7 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 	})
 
 	f := cmd.Flags()
-	f.DurationVar(&cfg.ClockSkew, "clock-skew", 0, "how far the clocks of the nodes at --address may be ahead of this machine's, beyond 50ms")
-	f.IntVar(&cfg.ServerCores, "server-cores", 0, "how many cores run that cluster's nodes, for the score")
-	f.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to start, without --address")
-	f.StringVar(&cfg.Dir, "data", "", "an empty folder in which to keep the nodes' data and logs (default: a temporary one)")
-	f.StringVar(&cfg.Binary, "binary", "", "the `file` of another build for the nodes to run, to compare it")
-	f.BoolVar(&cfg.Secure, "secure", false, "give the nodes TLS, mutual TLS and tokens")
-	f.BoolVar(&cfg.Unpinned, "unpinned", false, "let the nodes share the cores, instead of giving each its own")
-	f.Func("cpus", "a `list` of the cores that they and the generator may use, such as 0-7,12 (default: all)", func(list string) (err error) {
-		cfg.CPUs, err = localcluster.ParseCPUs(list)
-		return err
-	})
+	addServerFlags(f, &cfg)
 	f.StringVar(&cfg.Protocol, "protocol", bench.Stream, "stream (gRPC, with the Go client) or rest")
 	f.Float64Var(&cfg.Rate, "rate", 0, "arrivals a second, from all generators together (default: search for the score)")
 	f.Float64Var(&cfg.Guess, "guess", 0, "a rate near the score's, which shortens the search")
@@ -116,17 +114,51 @@ func scenarioCommand(s bench.Scenario) *cobra.Command {
 	return cmd
 }
 
-func mergeReports(cmd *cobra.Command, files []string) error {
-	parts := make([]*bench.Report, len(files))
+// addServerFlags adds those that describe a running cluster, or say which one to start.
+func addServerFlags(f *pflag.FlagSet, cfg *bench.Config) {
+	f.DurationVar(&cfg.ClockSkew, "clock-skew", 0, "how far the clocks of the nodes at --address may be ahead of this machine's, beyond 50ms")
+	f.IntVar(&cfg.ServerCores, "server-cores", 0, "how many cores run that cluster's nodes, for the score")
+	f.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to start, without --address")
+	f.StringVar(&cfg.Dir, "data", "", "an empty folder in which to keep the nodes' data and logs (default: a temporary one)")
+	f.StringVar(&cfg.Binary, "binary", "", "the `file` of another build for the nodes to run, to compare it")
+	f.BoolVar(&cfg.Secure, "secure", false, "give the nodes TLS, mutual TLS and tokens")
+	f.BoolVar(&cfg.Unpinned, "unpinned", false, "let the nodes share the cores, instead of giving each its own")
+	f.Func("cpus", "a `list` of the cores that they and the generator may use, such as 0-7,12 (default: all)", func(list string) (err error) {
+		cfg.CPUs, err = localcluster.ParseCPUs(list)
+		return err
+	})
+}
+
+func readReports(files []string) ([]*bench.Report, error) {
+	reports := make([]*bench.Report, len(files))
 	for i, file := range files {
 		content, err := os.ReadFile(file)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		parts[i] = &bench.Report{}
-		if err := json.Unmarshal(content, parts[i]); err != nil {
-			return fmt.Errorf("%s is not what bench --json writes: %w", file, err)
+		reports[i] = &bench.Report{}
+		if err := json.Unmarshal(content, reports[i]); err != nil {
+			return nil, fmt.Errorf("%s is not what bench --json writes: %w", file, err)
 		}
+	}
+	return reports, nil
+}
+
+func plotReports(cmd *cobra.Command, files []string) error {
+	reports, err := readReports(files)
+	if err != nil {
+		return err
+	}
+	if len(reports) == 1 && reports[0].NightFigures != nil {
+		return plot.Night(cmd.OutOrStdout(), reports[0])
+	}
+	return plot.Scaling(cmd.OutOrStdout(), reports)
+}
+
+func mergeReports(cmd *cobra.Command, files []string) error {
+	parts, err := readReports(files)
+	if err != nil {
+		return err
 	}
 	merged, err := bench.Merge(parts)
 	if err != nil {
