@@ -52,5 +52,5 @@ const (
 	shedCut, shedRise, minShedShare = 0.85, 1.0003, 0.01
 )
 
-var window = time.Duration(X("WINDOW", 50)) * time.Millisecond
-var xSlice = X("SLICE", 50)
+var window = time.Duration(X("WINDOW", 30)) * time.Millisecond
+var xSlice = X("SLICE", 100)

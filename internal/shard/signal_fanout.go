@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -228,7 +229,7 @@ func (sf *signalFanouts) run(f *fanout, limit, since int) int {
 // serveSubscriber reports whether the fan-out is done with an instance.
 func (sf *signalFanouts) serveSubscriber(name string, key uint64) bool {
 	if i := sf.instances.get(key); i != nil {
-		return sf.catchUp(i)
+		return sf.catchUpUntil(i, sf.sliceEnd)
 	}
 	return sf.signalWaits.dropSubscriptions(name, key)
 }
@@ -269,7 +270,10 @@ func (sf *signalFanouts) resultEnvelope(signal *record.Signal, instances uint64)
 //
 // A multi-instance can have thousands of waits for one signal. catchUp stops when the meter is
 // exhausted, but not before its first delivery. Each subscription's row says what that wait has had.
-func (sf *signalFanouts) catchUp(i *instance) bool {
+func (sf *signalFanouts) catchUp(i *instance) bool { return sf.catchUpUntil(i, math.MaxInt) }
+
+// catchUpUntil is catchUp that also stops once the meter's reading has reached some work.
+func (sf *signalFanouts) catchUpUntil(i *instance, work int) bool {
 	if !sf.open().delivering() || !i.Awaits(process.SignalWait) {
 		return true
 	}
@@ -285,7 +289,7 @@ func (sf *signalFanouts) catchUp(i *instance) bool {
 			if w.Kind != process.SignalWait || w.Name != f.Name || !f.owes(sf.seenBy(i, w)) {
 				continue
 			}
-			if delivered && sf.meter.Exhausted() {
+			if delivered && (sf.meter.Exhausted() || sf.meter.Reading().Work >= work) {
 				return false
 			}
 			sf.deliverSignal(f, i, w, process.Cause{Time: sf.meta.Now, RequestID: f.Signal.RequestId, Brief: sf.batchSpent(since), Repeat: repeat})

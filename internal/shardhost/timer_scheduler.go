@@ -104,7 +104,8 @@ func (t *timerScheduler) topUp(ticket flow.Ticket, batch *record.Work) {
 	}
 	wanted := min(1+state.behind*2, backlogBatches)
 	if state.behind > 0 {
-		ticket.Cost = state.cost
+		// The last batch may have been cheap by chance, and the next ones may each take a whole slice.
+		ticket.Cost = max(state.cost, flow.Work(batch.Slice))
 	}
 	for state.inFlight < wanted {
 		state.inFlight++

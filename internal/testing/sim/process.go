@@ -29,11 +29,9 @@ type process struct {
 
 	loops   []*serial
 	running *serial
-	// coreFreeAt is when the apply loops will have done the work that they have begun.
-	coreFreeAt time.Duration
-	dead       bool
-	pauses     int
-	stalled    []*serial
+	dead    bool
+	pauses  int
+	stalled []*serial
 	// everPaused excuses an answer that takes longer than any engine should.
 	everPaused bool
 }
@@ -44,7 +42,8 @@ func (p *process) Wall() time.Time {
 	return p.trueTime().Add(p.worked() + p.node.skew + p.node.clockError)
 }
 
-// work lets time pass for a log entry. A node's apply loops share one core, in the order in which they ask for it.
+// work lets time pass for a log entry. A node's apply loops share one core, so it takes longer for each other loop
+// that is working now.
 //
 // The function that is running cannot be interrupted. So its own clock goes ahead of the world's, whatever it
 // posts from now on is held back as long, and its loop stays busy until then.
@@ -53,8 +52,13 @@ func (p *process) work(work flow.Work) {
 	if l == nil {
 		return // The process is dead, and is being released.
 	}
-	p.coreFreeAt = max(p.coreFreeAt, p.now) + time.Duration(work)*p.timePerWork
-	l.workedFor = p.coreFreeAt - p.now
+	sharing := 1
+	for _, other := range p.loops {
+		if other != l && other.workingUntil > p.now {
+			sharing++
+		}
+	}
+	l.workingUntil = p.now + p.worked() + time.Duration(work)*p.timePerWork*time.Duration(sharing)
 }
 
 // worked returns how far the running function is ahead of the world's clock.
@@ -62,7 +66,7 @@ func (p *process) worked() time.Duration {
 	if p.running == nil {
 		return 0
 	}
-	return p.running.workedFor
+	return max(0, p.running.workingUntil-p.now)
 }
 
 func (p *process) Send(address string, frame []byte) {
@@ -148,8 +152,8 @@ type serial struct {
 	// A Sync loop runs as a task, which can be busy with the disk in mid-function.
 	task    *task
 	busyFor time.Duration
-	// workedFor is the time that an Apply loop's current function has taken so far; see process.work.
-	workedFor time.Duration
+	// workingUntil is when an Apply loop is done with the work that it has begun; see process.work.
+	workingUntil time.Duration
 }
 
 func (l *serial) Post(f func()) {
@@ -199,7 +203,6 @@ func (l *serial) step() {
 		return
 	}
 	l.running = l
-	l.workedFor = 0
 	l.busyFor = 0
 	trap := l.node.trap
 	if trap != nil && trap.kind == l.kind {
@@ -223,8 +226,8 @@ func (l *serial) step() {
 		trap.spring()
 	case l.busyFor > 0:
 		l.after(l.busyFor, l.stepFunc)
-	case len(l.queue) > 0 || l.workedFor > 0:
-		l.after(l.workedFor+l.latency(), l.stepFunc)
+	case len(l.queue) > 0 || l.workingUntil > l.now:
+		l.after(max(0, l.workingUntil-l.now)+l.latency(), l.stepFunc)
 	default:
 		l.scheduled = false
 	}
