@@ -27,7 +27,7 @@ import (
 // budget of their own, so that they cannot use up that of the clients which may be in doubt.
 const (
 	// These are the budgets, in look-ups a second. One second's worth can be spent at once.
-	lookUpsPerSecond, lookUpsOfNewPerSecond = 1000, 50
+	lookUpsPerSecond, lookUpsOfNewPerSecond = 1000, 10
 	// lookUpTimeout is the longest that a look-up delays a refusal.
 	lookUpTimeout = 500 * time.Millisecond
 )

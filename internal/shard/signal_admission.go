@@ -34,7 +34,7 @@ import (
 // subscribers while its own fan-outs, or its envelopes, are maxSharedWait behind.
 //
 // Everything here is decided from rows and the log's time, after the request id has been looked up.
-// Durations are in microseconds.
+// Durations are in microseconds, and so are costs, except that a fan-out's own row has its cost in the meter's units.
 const (
 	millisecond = 1000
 	// maxSignalWait leaves most of the 5 s to the signal's own deliveries, and to errors of the estimate.
@@ -81,12 +81,12 @@ func (sf *signalFanouts) estimate(f *fanout) {
 	})
 	// The oldest has made the most deliveries, and f may have made none.
 	each := max(deliveryWork, queue[0].Work/max(1, queue[0].Deliveries))
-	sf.open().setCost(f, sf.timeFor(f.Work+left*each), sf.microseconds())
+	sf.open().setCost(f, f.Work+left*each, sf.microseconds())
 }
 
 // delaySince returns how long a fan-out has waited, as far as the backlog can explain that.
 func (sf *signalFanouts) delaySince(at int64) int64 {
-	return min(sf.microseconds()-at, maxSlowdown*sf.open().cost)
+	return min(sf.microseconds()-at, maxSlowdown*sf.timeFor(sf.open().cost))
 }
 
 // roundTime returns how long the name that is next has waited for its turn.
@@ -105,8 +105,8 @@ func (sf *signalFanouts) waitFor(name string) int64 {
 	if len(queue) == 0 {
 		return 0
 	}
-	own := int64(len(queue)) * queue[len(queue)-1].Cost
-	others := min(max(0, open.cost-own), int64(len(open.byName)-1)*own)
+	own := sf.timeFor(int64(len(queue)) * queue[len(queue)-1].Cost)
+	others := min(max(0, sf.timeFor(open.cost)-own), int64(len(open.byName)-1)*own)
 	delay := max(sf.delaySince(queue[0].BegunAt), sf.roundTime())
 	return own + min(max(others, delay), maxReportedDelay)
 }
@@ -117,7 +117,7 @@ func (sf *signalFanouts) backlogOf(name string) *record.SignalBacklog {
 	if len(queue) == 0 {
 		return nil
 	}
-	cost := queue[len(queue)-1].Cost
+	cost := sf.timeFor(queue[len(queue)-1].Cost)
 	wait := sf.waitFor(name)
 	if cost < negligibleCost && wait < maxSignalWait/2 {
 		return nil

@@ -80,7 +80,7 @@ func (t *timerScheduler) poll() {
 		ticket := flow.Ticket{Flow: flow.ID{Class: flow.Due, Source: q.Process}, Late: now-q.Next > flow.MaxLateness.Milliseconds()}
 		t.topUp(ticket, &record.Work{
 			Timers: timersPerBatch, Process: q.Process, TimersFrom: min(q.Next, t.shard.Passed()), PostponeStarts: t.env.NearlyFull(),
-			Slice: int64(pace.Slice),
+			Slice: int64(pace.Slice), DeliverySpeed: int64(pace.Deliveries),
 		})
 	}
 	backlog := t.shard.Backlog()
