@@ -29,8 +29,9 @@ type node struct {
 	// meanwhile, so that only the probe waits on one that has gone silent.
 	down atomic.Bool
 
+	// current is replaced only under mu.
 	mu      sync.Mutex
-	current *stream
+	current atomic.Pointer[stream]
 }
 
 func newNode(open context.Context, address string, o options) (*node, error) {
@@ -72,11 +73,16 @@ func (n *node) probe() {
 	}
 }
 
+// stream returns the current stream, and opens another if that has broken.
 func (n *node) stream() *stream {
+	seen := n.current.Load()
+	if seen != nil && seen.alive.Err() == nil {
+		return seen
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.current == nil || n.current.alive.Err() != nil {
-		n.current = openStream(n)
+	if n.current.Load() == seen {
+		n.current.Store(openStream(n))
 	}
-	return n.current
+	return n.current.Load()
 }

@@ -143,22 +143,33 @@ func (s *stream) releaseAll() {
 }
 
 // send writes the attempts whose callers still wait.
+//
+// It takes the lock once for the whole batch, and so does receive. Were they to queue for it with
+// thousands of callers for each request, the stream would slow down the more callers waited for it.
 func (s *stream) send(w *exchange.Writer, tags []uint64) error {
-	for _, tag := range tags {
-		s.mu.Lock()
-		a := s.pending[tag]
-		if a != nil {
-			a.sent = true
-		}
-		s.mu.Unlock()
+	for i, a := range s.markSent(tags) {
 		if a == nil {
 			continue
 		}
-		if err := w.Add(tag, &a.body); err != nil {
+		if err := w.Add(tags[i], &a.body); err != nil {
 			return err
 		}
 	}
 	return w.Flush()
+}
+
+// markSent returns the attempt of each tag, or nil where its caller has stopped waiting.
+func (s *stream) markSent(tags []uint64) []*attempt {
+	attempts := make([]*attempt, len(tags))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, tag := range tags {
+		if a := s.pending[tag]; a != nil {
+			a.sent = true
+			attempts[i] = a
+		}
+	}
+	return attempts
 }
 
 func (s *stream) receive(rpc api.Millrace_ExchangeClient) error {
@@ -168,10 +179,22 @@ func (s *stream) receive(rpc api.Millrace_ExchangeClient) error {
 			return err
 		}
 		s.asked.Store(batch.LingerMicroseconds)
-		for _, resp := range batch.Responses {
-			if a := s.remove(resp.Tag); a != nil {
-				a.reply <- resp
+		for i, a := range s.removeAnswered(batch.Responses) {
+			if a != nil {
+				a.reply <- batch.Responses[i]
 			}
 		}
 	}
+}
+
+// removeAnswered returns the attempt of each response, or nil where its caller has stopped waiting.
+func (s *stream) removeAnswered(responses []*api.Response) []*attempt {
+	attempts := make([]*attempt, len(responses))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, resp := range responses {
+		attempts[i] = s.pending[resp.Tag]
+		delete(s.pending, resp.Tag)
+	}
+	return attempts
 }

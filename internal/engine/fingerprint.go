@@ -18,8 +18,14 @@ func fingerprint(req *api.Request) uint64 {
 	case *api.Request_Start:
 		f = f.number(1).number(uint64(op.Start.Version)).number(op.Start.DefinitionKey).variables(op.Start.Variables)
 		f = f.texts(op.Start.StartBefore)
+		if len(op.Start.Tags)+len(op.Start.TerminateAfter) > 0 {
+			f = f.encoding(&api.Start{Tags: op.Start.Tags, TerminateAfter: op.Start.TerminateAfter})
+		}
 	case *api.Request_Publish:
 		f = f.number(2).number(uint64(op.Publish.TimeToLive)).variables(op.Publish.Variables)
+		if op.Publish.NeedsReceiver {
+			f = f.number(1)
+		}
 	case *api.Request_Broadcast:
 		f = f.number(3).variables(op.Broadcast.Variables)
 	case *api.Request_SendMessage:
@@ -69,6 +75,12 @@ func fingerprint(req *api.Request) uint64 {
 		f = f.number(170).encoding(op.CreateBatch)
 	case *api.Request_MoveTimer:
 		f = f.number(174).encoding(op.MoveTimer)
+	case *api.Request_Suspend:
+		f = f.number(176).encoding(op.Suspend)
+	case *api.Request_SuspendProcess:
+		f = f.number(177).encoding(op.SuspendProcess)
+	case *api.Request_IndexVariable:
+		f = f.number(178).encoding(op.IndexVariable)
 	case *api.Request_Erase:
 		f = f.number(173)
 	case *api.Request_BeginBackup:

@@ -28,7 +28,11 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		} else {
 			inst.applyResult(inst.addToken(inst.Version, e.element, &inst.root), e.destination, e.variables)
 		}
+	case startOptionsSet:
+		return inst.Version == originEvents && inst.applyStartOptions(e.variables)
 	case instanceModified:
+	case instanceSuspended, instanceResumed, instanceStartedSuspended:
+		return inst.applySuspension(e, now)
 	case instanceMigrated:
 		return inst.applyMigration(e)
 	case instanceCompleted:
@@ -52,7 +56,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		return inst.applyTrigger(e, nil)
 	case conditionFailed, conditionDeferred, conditionResumed:
 		return applyToCondition(inst.Wait(e.subject), e)
-	case signalWaitConfirmed, timerSkipped, waitClosed, childStarted, throwReturned:
+	case signalWaitConfirmed, timerFiredWithoutPath, waitClosed, childStarted, throwReturned:
 		return inst.applyToWait(inst.Wait(e.subject), e)
 	case messageMayHaveBeenMissed:
 		return inst.Wait(e.subject) != nil
@@ -128,7 +132,7 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		return t.element.AdHoc != nil
 	case adHocPathBegun:
 		return inst.applyPath(t, e.element)
-	case scriptEvaluated, childCompleted, decisionEvaluated:
+	case scriptEvaluated, childCompleted, decisionEvaluated, pathResumed:
 		inst.applyResult(t, e.destination, e.variables)
 	case incidentRaised:
 		inst.applyIncident(t, e, now)
@@ -144,7 +148,7 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		inst.applyCompensation(t)
 	case childRequested:
 		inst.takeOwnKey(t, e)
-		inst.openWait(t, ChildWait, e, now)
+		inst.openWait(t, ChildWait, e, now).CallHasDeadline = e.number != 0
 		return t.element.Call != nil
 	case decisionRequested:
 		inst.openWait(t, DecisionWait, e, now)

@@ -54,7 +54,7 @@ const (
 	escalationThrown
 	escalationCaught
 	compensationThrown
-	timerSkipped
+	timerFiredWithoutPath
 	instanceModified
 	instanceEmptied
 	instanceMigrated
@@ -75,7 +75,7 @@ const (
 	decisionRequested
 	decisionEvaluated
 	decisionFailed
-	pathSkipped
+	pathDeferred
 	messageMayHaveBeenMissed
 	listenerJobCreated
 	userTaskCreating
@@ -92,6 +92,11 @@ const (
 	conditionFailed
 	conditionDeferred
 	conditionResumed
+	instanceSuspended
+	instanceResumed
+	instanceStartedSuspended
+	startOptionsSet
+	pathResumed
 )
 
 var eventKinds = [...]struct {
@@ -144,7 +149,7 @@ var eventKinds = [...]struct {
 	escalationThrown:       {name: "ESCALATION_THROWN", named: true},
 	escalationCaught:       {name: "ESCALATION_CAUGHT", named: true},
 	compensationThrown:     {name: "COMPENSATION_THROWN"},
-	timerSkipped:           {name: "TIMER_SKIPPED"},
+	timerFiredWithoutPath:  {name: "TIMER_FIRED"},
 	instanceModified:       {name: "INSTANCE_MODIFIED", request: true},
 	instanceEmptied:        {name: "INSTANCE_TERMINATED"},
 	instanceMigrated:       {name: "INSTANCE_MIGRATED", request: true},
@@ -165,7 +170,8 @@ var eventKinds = [...]struct {
 	decisionRequested:      {name: "DECISION_REQUESTED"},
 	decisionEvaluated:      {name: "DECISION_EVALUATED"},
 	decisionFailed:         {name: "DECISION_FAILED"},
-	pathSkipped:            {name: "PATH_SKIPPED"},
+	pathDeferred:           {name: "PATH_DEFERRED"},
+	pathResumed:            {name: "PATH_RESUMED"},
 
 	messageMayHaveBeenMissed: {name: "MESSAGE_MAY_HAVE_BEEN_MISSED", named: true},
 
@@ -184,6 +190,11 @@ var eventKinds = [...]struct {
 	conditionFailed:     {name: "CONDITION_FAILED"},
 	conditionDeferred:   {name: "CONDITION_CHECK_DEFERRED"},
 	conditionResumed:    {name: "CONDITION_CHECK_RESUMED"},
+
+	instanceSuspended:        {name: "INSTANCE_SUSPENDED", request: true},
+	instanceResumed:          {name: "INSTANCE_RESUMED", request: true},
+	instanceStartedSuspended: {name: "INSTANCE_SUSPENDED"},
+	startOptionsSet:          {name: "START_OPTIONS_SET"},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be
@@ -201,8 +212,9 @@ type event struct {
 	// tokenKey is set by the event that gives the subject its key.
 	tokenKey uint64
 	// number depends on the kind. It is a start's definition key, the 1-based position of the flow
-	// that an exclusive gateway took, 1 for an incident raised while leaving an element, a caller's
-	// wait ID, a listener's stage, withoutPath or unrequested.
+	// that an exclusive gateway took, 1 for an incident raised while leaving an element, 1 for a call
+	// with a deadline, a caller's wait ID, a listener's stage, the key of a decision's DMN file,
+	// withoutPath or unrequested.
 	number               uint64
 	dueAt                int64
 	retries              int32

@@ -60,13 +60,16 @@ type Host interface {
 	Broadcast(inst *Instance, name string, variables []byte)
 	// MustThrottle reports whether so many thrown signals of a name are still on their way that their thrower must wait.
 	MustThrottle(inst *Instance, signal string) bool
-	// Answered reports whether the mailbox of a MessageWait with a deadline has confirmed that no
-	// acknowledged message is still on its way to that wait.
+	// Answered reports whether it is certain that no acknowledged message is still on its way to a
+	// MessageWait with a deadline, or held up between a ChildWait and its child.
 	Answered(inst *Instance, w *Wait) bool
 	// TaskEnded receives the final state of a user task, which the instance does not keep.
 	TaskEnded(task *api.UserTask)
 	// MustStop reports whether the instance is filling a nearly full disk; see stop.go.
 	MustStop(inst *Instance) bool
+	// StartsSuspended reports whether the definition of a new instance is suspended; see suspend.go.
+	StartsSuspended(inst *Instance) bool
+	DeferredPaths
 }
 
 // A Refusal says why a request was not run. The instance is unchanged.
@@ -102,8 +105,10 @@ type Runner struct {
 	brief          bool
 	// throttled ends the step, and has the next one wait for throttleFor.
 	throttled bool
-	// terminatedStopped is what TerminatedStopped reports.
-	terminatedStopped bool
+	// resuming is the ID of the token whose deferred paths the step is running, or zero.
+	resuming uint64
+	// mustTerminate is set once an element has ended after which the start asked for a termination.
+	mustTerminate bool
 
 	scope  expressionScope
 	staged []event
@@ -130,7 +135,8 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.step = beginStep(r.step, inst.Key, c)
 	r.brief = c.Brief
 	r.throttled = false
-	r.terminatedStopped = false
+	r.resuming = 0
+	r.mustTerminate = false
 	r.closings.before = inst.Version
 	inst.closings = &r.closings
 	r.conditions.begin(inst)
@@ -144,6 +150,9 @@ func (r *Runner) emit(e *event) {
 	r.step = e.append(r.step, position{inst.Key, inst.Version + 1, r.now})
 	r.work += eventWork + (len(r.step)-before)/bytesPerWork
 	r.tally[e.kind]++
+	if inst.options != nil && inst.options.terminatesAfter(e) {
+		r.mustTerminate = true
+	}
 	if !inst.apply(e, r.now) {
 		panic(fmt.Sprintf("instance %d: %s of %q does not fit version %d", inst.Key, eventKinds[e.kind].name, e.element.ID, inst.Version))
 	}
@@ -161,6 +170,10 @@ func (r *Runner) finish() []byte {
 	if r.inst.State == api.State_ACTIVE {
 		r.run()
 	}
+	return r.finishWithoutRunning()
+}
+
+func (r *Runner) finishWithoutRunning() []byte {
 	r.checkStep()
 	r.reportWaits()
 	return endStep(r.step)
@@ -171,12 +184,14 @@ func (r *Runner) run() {
 	forgiven := min(r.work, requestWork)
 	r.earlierWork = r.earlierWork + forgiven
 	r.work = r.work - forgiven
+	r.suspendIfNew()
 	mustStop := r.host.MustStop(inst)
-	for len(inst.arrivals) > 0 || r.conditions.outstanding() || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() {
+	for !r.mustTerminate && (len(inst.arrivals) > 0 || r.conditions.outstanding() || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() || r.resuming != 0) {
 		switch {
 		case len(r.conditions.changes) > 0:
 			r.findAffectedConditions()
-		case r.work >= stepWork || r.brief || r.throttled:
+		case r.work >= stepWork || r.brief || r.throttled || inst.Suspended():
+			r.stopResuming()
 			r.deferConditions()
 			r.pause()
 			return
@@ -187,11 +202,16 @@ func (r *Runner) run() {
 		case len(inst.arrivals) > 0:
 			r.noteResumePoint()
 			r.arrive(inst.arrivals[0])
+		case r.resuming != 0:
+			r.resumePath()
 		default:
 			r.drainInbox()
 		}
 	}
-	if inst.root.children == 0 {
+	if r.mustTerminate {
+		r.empty(&inst.root, nil)
+		r.emitAbout(&inst.root, &event{kind: instanceEmptied})
+	} else if inst.root.children == 0 {
 		inst.checkDrained()
 		r.emitAbout(&inst.root, &event{kind: instanceCompleted})
 	}

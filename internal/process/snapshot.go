@@ -19,7 +19,8 @@ func (inst *Instance) Snapshot() []byte {
 // appendState appends the state with some of its tokens and waits. pages is nil for a snapshot.
 func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, pages *pageWriter) []byte {
 	b = appendNumbers(b, formatVersion, inst.DefinitionKey, inst.Version, uint64(inst.State),
-		uint64(inst.StartedAt), uint64(inst.EndedAt), inst.lastKey^inst.Key)
+		uint64(inst.StartedAt), uint64(inst.EndedAt), inst.lastKey^inst.Key, bit(inst.hadIncident))
+	b = appendBytes(b, inst.options.encode())
 	b = appendBytes(appendBytes(appendBytes(b, inst.BusinessID), inst.StartMessage), inst.StartCorrelationKey)
 	b = inst.root.appendScope(b, pages)
 
@@ -39,6 +40,9 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 	for _, t := range tokens {
 		b = t.appendRest(b, nil, pages)
 	}
+	if inst.suspendedAt != 0 || inst.resumedAt != 0 {
+		b = appendNumbers(b, suspensionMark, uint64(inst.suspendedAt), uint64(inst.resumedAt))
+	}
 	if c := inst.Caller; c.Instance != 0 {
 		b = appendNumbers(b, callerMark, c.Instance, c.Wait, c.Element, uint64(c.Depth), bit(c.HasDeadline), c.Top.Instance, c.Top.Wait)
 	}
@@ -55,14 +59,14 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.JobKey)
 		b = appendBytes(appendBytes(b, w.Name), w.CorrelationKey)
 		if w.Kind == ChildWait {
-			b = appendNumbers(b, w.Child)
+			b = appendNumbers(b, w.Child, bit(w.CallHasDeadline))
 		}
 	}
 	return b
 }
 
-// callerMark takes the place of a token's ID before a child's caller.
-const callerMark = math.MaxUint64
+// These take the place of a token's ID before a child's caller, and before the times of a suspension.
+const callerMark, suspensionMark = math.MaxUint64, math.MaxUint64 - 1
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
@@ -143,10 +147,14 @@ func (r *restorer) instance() {
 	}
 	inst.DefinitionKey = r.uint()
 	inst.Version = r.uint()
-	inst.State = api.State(r.below(len(api.State_name)))
+	inst.State = api.State(r.below(int(api.State_TERMINATED) + 1))
 	inst.StartedAt = int64(r.uint())
 	inst.EndedAt = int64(r.uint())
 	inst.lastKey = r.uint() ^ inst.Key
+	inst.hadIncident = r.uint() != 0
+	if options := r.bytes(); options != nil && !inst.applyStartOptions(options) {
+		r.fail()
+	}
 	inst.BusinessID = r.string()
 	inst.StartMessage = r.string()
 	inst.StartCorrelationKey = r.string()
@@ -165,9 +173,13 @@ func (r *restorer) instance() {
 
 func (r *restorer) rests() {
 	for r.more() {
-		if id := r.uint(); id == callerMark {
+		switch id := r.uint(); id {
+		case suspensionMark:
+			r.inst.suspendedAt = int64(r.uint())
+			r.inst.resumedAt = int64(r.uint())
+		case callerMark:
 			r.inst.Caller = Caller{r.uint(), r.uint(), r.uint(), uint32(r.uint()), r.uint() != 0, CallID{r.uint(), r.uint()}}
-		} else {
+		default:
 			r.rest(r.tokenWithID(id))
 		}
 	}
@@ -270,6 +282,7 @@ func (r *restorer) wait() {
 	}
 	if w.Kind == ChildWait {
 		w.Child = r.uint()
+		w.CallHasDeadline = r.uint() != 0
 	}
 	r.inst.addWait(w)
 }

@@ -107,7 +107,6 @@ func (r *Runner) terminateTree(t *token) {
 		r.terminateTree(t.newestChild)
 	}
 	r.work += elementWork
-	r.terminatedStopped = r.terminatedStopped || t.isStopped()
 	if t.task != "" && t.element.Kind == bpmn.HumanTask {
 		r.endTask(t, decodeTask(t.task), api.UserTask_CANCELED, &event{kind: userTaskCanceled})
 	}

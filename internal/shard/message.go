@@ -160,9 +160,17 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 	if op.CorrelationKey == "" && !cmd.Referred && mb.refer(cmd, op, b) {
 		return Result{Receipt: &record.Receipt{Referred: true}}
 	}
+	if op.NeedsReceiver && !mb.hasReceiver(b, cmd.Definitions) {
+		return refuse(api.Code_NOT_FOUND, "no instance waits for a message of this name and correlation key, and it can start none: publish it to have it kept")
+	}
 	if consumer := b.congestedConsumer(); consumer != nil {
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
 			"%d messages of this name and correlation key are already waiting to be taken by process %q; nothing was stored, try again later", maxDelayedAcks, consumer.ProcessId)
+	}
+	if consumer, wait := mb.outpacedConsumer(b, op.TimeToLive); consumer != nil {
+		return refuse(api.Code_RESOURCE_EXHAUSTED,
+			"process %q needs about %d ms for the earlier messages of this name and correlation key, so this one could expire; "+
+				"nothing was stored, try again later or give it a longer time to live", consumer.ProcessId, wait)
 	}
 
 	key := mb.newKey(cmd.Slot)
@@ -188,6 +196,13 @@ func (mb *mailboxTable) wouldStart(cmd *record.Command, op *api.Publish) bool {
 		consumer := b.consumer(mb.models.process(definition).ID)
 		return consumer.First == nil && consumer.Started == 0
 	})
+}
+
+// hasReceiver reports whether a mailbox has a subscription, or one of some definitions is free to start.
+func (mb *mailboxTable) hasReceiver(b *mailbox, starts []uint64) bool {
+	subscribed := func(consumer *record.Consumer) bool { return consumer.First != nil }
+	free := func(definition uint64) bool { return b.consumer(mb.models.process(definition).ID).Started == 0 }
+	return slices.ContainsFunc(b.Consumers, subscribed) || slices.ContainsFunc(starts, free)
 }
 
 // renewIfExpired gives a new time to live to a repeated message that expired without being taken.
@@ -246,7 +261,9 @@ func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.Subscri
 	answersOffer := sameWait(consumer.OfferedTo, update.Subscription) && (update.Closed || update.Took == consumer.OfferedMessage)
 	if answersOffer {
 		mb.endOffer(b, consumer, update)
+		noteDeparture(consumer, update)
 	}
+	mb.measurePace(consumer, update)
 	// An answer does not queue a wait that is not in the queue: the wait's closing has overtaken that
 	// answer.
 	if update.Closed {
@@ -254,7 +271,7 @@ func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.Subscri
 	} else if update.Took == 0 || mb.isSubscribed(b, consumer, update.Subscription) {
 		mb.addSubscription(b, consumer, update.Subscription)
 	}
-	if answersOffer && update.Successor != nil {
+	if update.Successor != nil && (answersOffer || update.Subscription.Reopens) {
 		mb.addSubscription(b, consumer, update.Successor)
 	}
 	mb.advance(b, consumer)
@@ -293,7 +310,7 @@ func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 	if consumer.Cursor > b.Last {
 		panic(fmt.Sprintf("shard: the cursor of %q is at %d, but mailbox %q/%q ends at %d", consumer.ProcessId, consumer.Cursor, b.name, b.correlationKey, b.Last))
 	}
-	if consumer.BarrierFrom != 0 && consumer.WithDeadline == 0 && consumer.Returning == 0 {
+	if consumer.BarrierFrom != 0 && consumer.First == nil {
 		mb.releasePublications(b, consumer)
 	}
 	if consumer.OfferedTo != nil {
@@ -404,7 +421,7 @@ func (mb *mailboxTable) findSubscription(b *mailbox, consumer *record.Consumer, 
 func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, received *record.Subscription) {
 	t := &record.Subscription{
 		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, HasBarrier: received.HasBarrier, BarrierPaths: received.BarrierPaths,
-		HasDeadline: received.HasDeadline, Returns: received.Returns, StaysOpen: received.StaysOpen,
+		HasDeadline: received.HasDeadline, Returns: received.Returns, Reopens: received.Reopens, StaysOpen: received.StaysOpen,
 	}
 	// However the two shards' clocks differ, the wait is open by now.
 	t.Leeway = max(received.Leeway, t.OpenedAt-mb.meta.Now)
@@ -430,13 +447,16 @@ func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, r
 // updateSubscription adds to a queued subscription what a migration has given it. It takes nothing
 // away, because an older update can arrive after a newer one.
 func (mb *mailboxTable) updateSubscription(b *mailbox, consumer *record.Consumer, known, received *record.Subscription) {
-	gained := &record.Subscription{HasDeadline: received.HasDeadline && !known.HasDeadline, Returns: received.Returns && !known.Returns}
-	if !gained.HasDeadline && !gained.Returns {
+	gained := &record.Subscription{
+		HasDeadline: received.HasDeadline && !known.HasDeadline, Returns: received.Returns && !known.Returns, Reopens: received.Reopens && !known.Reopens,
+	}
+	if !gained.HasDeadline && !gained.Returns && !gained.Reopens {
 		return
 	}
 	countSubscription(consumer, gained)
 	known.HasDeadline = known.HasDeadline || gained.HasDeadline
 	known.Returns = known.Returns || gained.Returns
+	known.Reopens = known.Reopens || gained.Reopens
 	if known != consumer.First {
 		mb.rows.Put(messageSubscriptionKey(b, consumer, known), mb.encode(known))
 	}

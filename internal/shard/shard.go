@@ -125,6 +125,8 @@ type state struct {
 	runner *process.Runner
 	// sliceEnd is the meter's reading at which the loops inside inSlice end.
 	sliceEnd int
+	// processSettings is read when it is first needed.
+	processSettings *record.ProcessSettings
 	// effects collects what the current commit asks of the leader.
 	effects Effects
 	// encoded is the buffer that encode reuses.

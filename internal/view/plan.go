@@ -38,8 +38,10 @@ func (v *View) clauses(kind api.Search_Kind, f search.Filter) []clause {
 		// A job's type is not the type of its element, which is what the index knows.
 		withoutType := slices.DeleteFunc(slices.Clone(f), func(c search.Condition) bool { return c.Field == api.FieldType })
 		return v.clause(kind, index.Element, withoutType).narrowed(func(term index.Term) bool { return v.element(term).MayHaveJob() })
+	case api.Search_DECISION_INSTANCES: // The filter admits none of their states.
+		return []clause{{}}
 	case api.Search_MESSAGE_SUBSCRIPTIONS:
-		return v.clause(kind, index.State, f).narrowed(func(term index.Term) bool { return api.State(term.Value()) == api.State_ACTIVE })
+		return v.clause(kind, index.State, f).narrowed(func(term index.Term) bool { return !api.State(term.Value()).Ended() })
 	}
 	return v.instanceClauses(f)
 }
@@ -66,6 +68,9 @@ func (v *View) instanceClauses(f search.Filter) []clause {
 			at.times = at.instances
 			clauses = append(clauses, at)
 		}
+		if byValue, ok := v.variableClause(clauses[0], c); ok {
+			clauses = append(clauses, byValue)
+		}
 	}
 	slices.SortStableFunc(clauses, func(a, b clause) int { return int(a.instances - b.instances) })
 	return clauses
@@ -78,6 +83,8 @@ func withoutIncident(c search.Condition) search.Verdict {
 		return c.Truth(false)
 	case api.FieldErrorMessage:
 		return c.Texts()
+	case api.FieldIncidentKey:
+		return c.Optional(0)
 	}
 	return search.Unknown
 }
@@ -85,7 +92,7 @@ func withoutIncident(c search.Condition) search.Verdict {
 // clause gathers the terms of a kind that do not rule a filter out.
 func (v *View) clause(kind api.Search_Kind, of index.Kind, f search.Filter) clause {
 	c := clause{decisive: true}
-	for _, count := range v.serving.Counts(index.NewTerm(of, 0, 0), index.NewTerm(of+1, 0, 0)) {
+	for _, count := range v.countsOf(of) {
 		verdict := f.Judge(search.OfDefinition(v.shard.Definition(count.Term.Definition())), v.ofTerm(kind, count.Term))
 		if verdict != search.Fails {
 			c.terms = append(c.terms, count.Term)
@@ -101,12 +108,14 @@ func (v *View) clause(kind api.Search_Kind, of index.Kind, f search.Filter) clau
 func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 	return func(c search.Condition) search.Verdict {
 		switch of := term.Kind(); {
+		case c.Field == api.FieldState && of == index.Task && v.element(term).Listeners != nil:
+			return search.Unknown // The task may be waiting for its listeners.
 		case c.Field == api.FieldState && kind != api.Search_INSTANCES:
-			return c.Texts(api.OnlyState[kind])
+			return c.Texts(api.States[kind].Current[0])
 		case c.Field == api.FieldState && of == index.State:
 			return c.Texts(api.State(term.Value()).String())
 		case c.Field == api.FieldState:
-			return c.Texts(api.State_ACTIVE.String())
+			return v.judgeRunning(c, term.Definition())
 		case c.Field == api.FieldHasIncident && (of == index.HasIncident || of == index.Incident):
 			return c.Truth(true)
 		case of == index.State || of == index.HasIncident:
@@ -114,6 +123,16 @@ func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 		}
 		return ofElement(v.element(term))(c)
 	}
+}
+
+// judgeRunning judges a condition on the state of an instance of which it is only known that it has not ended.
+func (v *View) judgeRunning(c search.Condition, definition uint64) search.Verdict {
+	suspended := index.NewTerm(index.State, definition, uint64(api.State_SUSPENDED))
+	ifActive := c.Texts(api.State_ACTIVE.String())
+	if ifActive == c.Texts(api.State_SUSPENDED.String()) || v.serving.Count(suspended).Instances == 0 {
+		return ifActive
+	}
+	return search.Unknown
 }
 
 func (v *View) element(term index.Term) *bpmn.Element {

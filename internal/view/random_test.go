@@ -35,6 +35,10 @@ func TestViewAgreesWithReadingEveryInstance(t *testing.T) {
 				if round == 12 {
 					w.keep([]keys.Range{lowHalf, highHalf}[seed%2])
 				}
+				// The index of a variable is declared for instances that exist, dropped, and declared again.
+				if round%5 == 4 {
+					w.setIndex(uint64(round), round%10 == 4)
+				}
 				w.disturb()
 				w.compare()
 			}
@@ -62,6 +66,12 @@ func (w *walk) step() {
 		w.fail(jobs[0], "broken")
 	case luck == 2:
 		w.Advance()
+	case luck == 3:
+		suspended := w.instance(key).Summary.State == api.State_SUSPENDED
+		w.must(w.command(&api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: key, Resume: suspended}}}))
+	case luck == 4:
+		w.setVariables(key, fmt.Sprintf(`{"size":%d}`, w.rand.IntN(10)))
+	case w.instance(key).Summary.State == api.State_SUSPENDED:
 	default:
 		w.complete(jobs[w.rand.IntN(len(jobs))])
 	}
@@ -101,6 +111,14 @@ func timesAt(i *api.Instance, elements ...string) (times int) {
 	return times
 }
 
+func (w *walk) countEvents(i *api.Instance, eventType string, elements ...string) (n int) {
+	read := &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: i.Summary.InstanceKey}}
+	for _, e := range w.shard.Read(&api.Request{Op: read}, w.now).GetJournal().Events {
+		n += once(e.Type == eventType && slices.Contains(elements, e.ElementId))
+	}
+	return n
+}
+
 func once(truth bool) int { return map[bool]int{true: 1}[truth] }
 
 // A question is a search, and how many items it should find in an instance.
@@ -115,12 +133,22 @@ func (w *walk) questions(moment int64) []question {
 	filter := func(conditions ...*api.Condition) []*api.Condition { return conditions }
 	size := is(api.FieldVariables, "7")
 	size.Variable = "size"
+	active := is(api.FieldState, "ACTIVE")
 	return []question{
 		{instances, nil, func(*api.Instance) int { return 1 }},
 		{instances, filter(is(api.FieldProcessID, "order"), is(api.FieldState, "ACTIVE")), func(i *api.Instance) int {
 			return once(i.Summary.Definition.Key == order && i.Summary.State == api.State_ACTIVE)
 		}},
-		{instances, filter(where(api.FieldState, api.Condition_NOT_IN, "ACTIVE")), func(i *api.Instance) int { return once(i.Summary.EndedAt != 0) }},
+		{instances, filter(where(api.FieldState, api.Condition_NOT_IN, "ACTIVE")), func(i *api.Instance) int { return once(i.Summary.State != api.State_ACTIVE) }},
+		{instances, filter(is(api.FieldState, "SUSPENDED"), is(api.FieldElementID, "pack")), func(i *api.Instance) int {
+			return once(i.Summary.State == api.State_SUSPENDED && timesAt(i, "pack") > 0)
+		}},
+		{instances, filter(is(api.FieldState, "ACTIVE"), is(api.FieldHasIncident, true)), func(i *api.Instance) int {
+			return once(i.Summary.State == api.State_ACTIVE && i.Summary.HasIncident)
+		}},
+		{instances, filter(size, is(api.FieldProcessID, "order")), func(i *api.Instance) int {
+			return once(i.Summary.Definition.Key == order && string(i.Variables) == `{"size":7}`)
+		}},
 		{instances, filter(is(api.FieldHasIncident, true)), func(i *api.Instance) int { return once(i.Summary.HasIncident) }},
 		{instances, filter(is(api.FieldHasIncident, false)), func(i *api.Instance) int { return once(!i.Summary.HasIncident) }},
 		{instances, filter(is(api.FieldElementID, "label")), func(i *api.Instance) int { return min(1, timesAt(i, "label")) }},
@@ -139,8 +167,14 @@ func (w *walk) questions(moment int64) []question {
 			return once(strings.HasSuffix(id[:len(id)-1], "7"))
 		}},
 		{instances, filter(size), func(i *api.Instance) int { return once(string(i.Variables) == `{"size":7}`) }},
-		{api.Search_INCIDENTS, nil, func(i *api.Instance) int { return len(waitsOf(i, "INCIDENT")) }},
-		{api.Search_ELEMENTS, filter(is(api.FieldType, "SEND_TASK")), func(i *api.Instance) int { return timesAt(i, "label") }},
+		{api.Search_INCIDENTS, filter(active), func(i *api.Instance) int { return len(waitsOf(i, "INCIDENT")) }},
+		{api.Search_INCIDENTS, nil, func(i *api.Instance) int { return w.countEvents(i, "INCIDENT_RAISED", "pack", "label") }},
+		{api.Search_ELEMENTS, filter(is(api.FieldType, "SEND_TASK"), is(api.FieldState, "COMPLETED")), func(i *api.Instance) int {
+			return w.countEvents(i, "ELEMENT_COMPLETED", "label")
+		}},
+		{api.Search_JOBS, filter(is(api.FieldType, "pack")), func(i *api.Instance) int { return w.countEvents(i, "JOB_CREATED", "pack") }},
+		{api.Search_JOBS, filter(is(api.FieldState, "CREATED")), func(i *api.Instance) int { return len(waitsOf(i, "JOB")) }},
+		{api.Search_ELEMENTS, filter(is(api.FieldType, "SEND_TASK"), active), func(i *api.Instance) int { return timesAt(i, "label") }},
 		{api.Search_ELEMENTS, filter(is(api.FieldHasIncident, true)), func(i *api.Instance) int { return len(waitsOf(i, "INCIDENT")) }},
 		{api.Search_VARIABLES, filter(is(api.FieldValue, "7")), func(i *api.Instance) int { return once(string(i.Variables) == `{"size":7}`) }},
 	}
@@ -203,7 +237,8 @@ func (w *walk) compareCounts(kept []*api.Instance) {
 	}
 	for _, d := range w.Count(new(api.Count), w.now).Definitions {
 		id := d.Definition.ProcessId
-		got[id+"ACTIVE"] = d.Active
+		got[id+"ACTIVE"] = d.Active - d.Suspended
+		got[id+"SUSPENDED"] = d.Suspended
 		got[id+"COMPLETED"] = d.Completed
 		got[id+"TERMINATED"] = d.Terminated
 		got[id+" with incident"] = d.WithIncident

@@ -10,12 +10,12 @@ import (
 
 const (
 	replicasPerGroup = 3
-	// A replica applies on one core, so a node with more cores leads more shards.
-	coresPerShard, maxShardsPerNode = 4, 4
+	// maxWeight is about as many cores as one control loop can keep busy.
+	maxWeight = 16
 )
 
 // Found returns the first change of a new cluster. It numbers the founders, forms cells, and
-// divides the slots evenly among the shards.
+// divides the slots evenly among the shards, of which each node leads as many as its weight.
 func Found(cluster uint64, founders []*record.Member) *record.Change {
 	founders = slices.Clone(founders)
 	slices.SortFunc(founders, func(a, b *record.Member) int {
@@ -26,15 +26,14 @@ func Found(cluster uint64, founders []*record.Member) *record.Change {
 	}
 
 	change := &record.Change{Cluster: cluster, Members: founders, ClusterVersion: sharedClusterVersion(founders)}
-	cells := formCells(founders)
 	p := newPlacer(founders)
-	perNode := shardsPerNode(founders)
+	cells := p.formCells(founders)
 	sets := p.replicaSets(cells, func(uint64) []*record.Member { return nil })
 	var everyCell []*record.Member
 	for i, c := range cells {
 		for _, node := range c {
 			node.Cell = uint32(i + 1)
-			for range perNode {
+			for range c.weight() {
 				change.Shards = append(change.Shards, &record.Placement{Replicas: sets[node.Id].ids()})
 			}
 		}
@@ -50,14 +49,9 @@ func Found(cluster uint64, founders []*record.Member) *record.Change {
 	return change
 }
 
-// shardsPerNode depends on the smallest node, since all nodes lead the same share of the slots.
-func shardsPerNode(nodes []*record.Member) int {
-	n := uint32(maxShardsPerNode)
-	for _, node := range nodes {
-		n = min(n, max(1, node.Cores/coresPerShard))
-	}
-	return int(n)
-}
+// weightOf returns how many shards a node could lead. A replica applies on one core, so that is one for
+// each core.
+func weightOf(node *record.Member) int { return int(min(max(1, node.Cores), maxWeight)) }
 
 // A replicaSet is the nodes that hold a group, with its preferred leader first.
 type replicaSet []*record.Member

@@ -77,17 +77,26 @@ func (h *plannedCatalog) requireThrottled() {
 	for _, move := range h.Moves {
 		for _, node := range NodesOf(append(slices.Clip(move.To), h.Placement(move.From))...) {
 			busy[node]++
-			require.LessOrEqual(h.t, busy[node], shardsPerNode(h.active()), "moves of node %d", node)
+			require.LessOrEqual(h.t, busy[node], movesAtOnce(h.Member(node)), "moves of node %d", node)
 		}
 	}
 }
 
-// shares returns the least and the most that a node leads, in shares of the mean.
+// shares returns the least and the most that a node leads, as a share of what is fair for its cell's smallest node.
 func (h *plannedCatalog) shares() (least, most float64) {
 	led := map[uint64]float64{}
 	active := h.active()
+	weight := map[uint64]float64{}
+	total := 0.0
+	cells, _ := cellsOf(active)
+	for _, c := range cells {
+		for _, node := range c {
+			weight[node.Id] = float64(c.weight())
+			total += weight[node.Id]
+		}
+	}
 	for _, shard := range h.Shards {
-		led[shard.Replicas[0]] += size(shard) * float64(len(active)) / keys.Slots
+		led[shard.Replicas[0]] += size(shard) * total / weight[shard.Replicas[0]] / keys.Slots
 	}
 	least = float64(len(active))
 	for _, node := range active {
@@ -155,6 +164,27 @@ func TestGrowingANodeAtATimeMakesFewShards(t *testing.T) {
 	}
 }
 
+func TestLargerMachinesThatJoinGetSharesToMatch(t *testing.T) {
+	for _, atOnce := range []int{1, 3} {
+		nodes := founders(9, 2, layouts["no zones"])
+		h := newPlannedCatalog(t, nodes[:6])
+		for large := range slices.Chunk(nodes[6:], atOnce) {
+			for _, node := range large {
+				node.Cores = 8
+			}
+			h.join(large...)
+			h.settle()
+		}
+		ledByLarge := 0.0
+		for _, shard := range h.Shards {
+			if h.Member(shard.Replicas[0]).Cores == 8 {
+				ledByLarge += size(shard) / keys.Slots
+			}
+		}
+		require.InDelta(t, 24.0/36, ledByLarge, 0.1, "%d at once: %s", atOnce, h)
+	}
+}
+
 func TestASpareNodeTakesALostOnesPlace(t *testing.T) {
 	nodes := founders(31, 1, layouts["no zones"])
 	h := newPlannedCatalog(t, nodes[:30])
@@ -177,7 +207,12 @@ func TestEveryLayoutComesToRest(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(12) {
 				random := rand.New(rand.NewPCG(seed, 0))
-				nodes := founders(40, 1+7*uint32(seed%2), where)
+				nodes := founders(40, 1+uint32(seed%2), where)
+				if seed%6 == 5 {
+					for _, node := range nodes {
+						node.Cores = 1 << random.IntN(4)
+					}
+				}
 				random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 				n := 1 + random.IntN(12)
 				h := newPlannedCatalog(t, nodes[:n])

@@ -26,6 +26,8 @@ type Process struct {
 	MessageStarts, SignalStarts []string
 	TimerStarts                 []*Element
 	VersionTag                  string
+	// IndexedVariables are those by whose values a search can find an instance quickly.
+	IndexedVariables []string
 	// Leads has the goals that any of its elements leads to.
 	Leads Goals
 	// Watched has the names of the variables that its conditional events depend on.
@@ -140,6 +142,9 @@ type Element struct {
 	// MayAbort marks a timer event that may lead, without further input, to an element that ends other
 	// paths than its own. AbortedByTimer marks the scopes whose paths such an element may end.
 	MayAbort, AbortedByTimer bool
+	// Reopens marks a message catch whose wait something other than its message may close, in a step that
+	// goes on to open a wait for a message.
+	Reopens bool
 
 	// Start is a subprocess's start event.
 	Start *Element

@@ -39,6 +39,8 @@ type Config struct {
 	Store store.Options
 	// A store is checkpointed at least this often.
 	CheckpointEvery time.Duration
+	// CheckpointLoops is how many checkpoints may be written at once. It is at least one.
+	CheckpointLoops int
 	// WriteSetEvery is how long after a write set's first entry the leader sends it. With zero there are none.
 	WriteSetEvery time.Duration
 	// ScrubEvery is the least time between two scrubs of the same files. With zero there are none.
@@ -82,9 +84,8 @@ type GroupConfig struct {
 type Host struct {
 	Config
 	syncLoop, background loop.Loop
-	// checkpoints is paced, and so is too slow to share with the snapshots on background.
-	checkpoints       loop.Loop
-	checkpointsQueued atomic.Int32
+	// checkpoints are paced, and so are too slow to share with the snapshots on background.
+	checkpoints checkpointWriters
 	// archive writes backups, to a disk that may be far away.
 	archive loop.Loop
 	// verifying reads whole files or ranges of rows, slowly, to look for damage.
@@ -117,7 +118,7 @@ func NewHost(config Config) (*Host, error) {
 		Config:      config,
 		syncLoop:    config.Runtime.NewLoop(loop.Sync),
 		background:  config.Runtime.NewLoop(loop.Background),
-		checkpoints: config.Runtime.NewLoop(loop.Background),
+		checkpoints: newCheckpointWriters(config.Runtime, max(1, config.CheckpointLoops)),
 		verifying:   config.Runtime.NewLoop(loop.Background),
 		archive:     config.Runtime.NewLoop(loop.Background),
 		byID:        map[uint64]*Replica{},
@@ -193,6 +194,8 @@ func (h *Host) Serve(call *wire.Call, reply Reply) {
 		r.node.serve(call, reply)
 	} else if r != nil && r.node != nil && r.node.leading && r.breaker.stopped() && (call.Kind == wire.Call_PING || call.Kind == wire.Call_OVERRIDE) {
 		r.node.serve(call, reply) // The operator must be able to find a leader that serves nobody else.
+	} else if r != nil && r.node != nil {
+		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER, Leader: r.node.leader, Term: r.node.term})
 	} else {
 		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
 	}

@@ -179,6 +179,8 @@ const (
 	State_ACTIVE     State = 0
 	State_COMPLETED  State = 1
 	State_TERMINATED State = 2
+	// Only a View has this. Inside the engine a suspended instance is active.
+	State_SUSPENDED State = 3
 )
 
 // Enum value maps for State.
@@ -187,11 +189,13 @@ var (
 		0: "ACTIVE",
 		1: "COMPLETED",
 		2: "TERMINATED",
+		3: "SUSPENDED",
 	}
 	State_value = map[string]int32{
 		"ACTIVE":     0,
 		"COMPLETED":  1,
 		"TERMINATED": 2,
+		"SUSPENDED":  3,
 	}
 )
 
@@ -329,7 +333,7 @@ func (x Job_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Job_Kind.Descriptor instead.
 func (Job_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61, 0}
 }
 
 type UserTask_State int32
@@ -391,7 +395,7 @@ func (x UserTask_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UserTask_State.Descriptor instead.
 func (UserTask_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63, 0}
 }
 
 type MessageStatus_State int32
@@ -440,7 +444,7 @@ func (x MessageStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MessageStatus_State.Descriptor instead.
 func (MessageStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75, 0}
 }
 
 // These are Camunda's names.
@@ -453,6 +457,8 @@ const (
 	BatchPlan_MIGRATE_PROCESS_INSTANCE BatchPlan_Type = 3
 	BatchPlan_MODIFY_PROCESS_INSTANCE  BatchPlan_Type = 4
 	BatchPlan_DELETE_PROCESS_INSTANCE  BatchPlan_Type = 5
+	BatchPlan_SUSPEND_PROCESS_INSTANCE BatchPlan_Type = 6
+	BatchPlan_RESUME_PROCESS_INSTANCE  BatchPlan_Type = 7
 )
 
 // Enum value maps for BatchPlan_Type.
@@ -464,6 +470,8 @@ var (
 		3: "MIGRATE_PROCESS_INSTANCE",
 		4: "MODIFY_PROCESS_INSTANCE",
 		5: "DELETE_PROCESS_INSTANCE",
+		6: "SUSPEND_PROCESS_INSTANCE",
+		7: "RESUME_PROCESS_INSTANCE",
 	}
 	BatchPlan_Type_value = map[string]int32{
 		"UNSPECIFIED":              0,
@@ -472,6 +480,8 @@ var (
 		"MIGRATE_PROCESS_INSTANCE": 3,
 		"MODIFY_PROCESS_INSTANCE":  4,
 		"DELETE_PROCESS_INSTANCE":  5,
+		"SUSPEND_PROCESS_INSTANCE": 6,
+		"RESUME_PROCESS_INSTANCE":  7,
 	}
 )
 
@@ -499,7 +509,7 @@ func (x BatchPlan_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchPlan_Type.Descriptor instead.
 func (BatchPlan_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{95, 0}
 }
 
 type Batch_State int32
@@ -559,7 +569,7 @@ func (x Batch_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Batch_State.Descriptor instead.
 func (Batch_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{99, 0}
 }
 
 type RequestBatch struct {
@@ -668,6 +678,8 @@ type Request struct {
 	// On a start: the caller knows of no earlier attempt that may have been stored. An overloaded
 	// node then seldom looks for one before it refuses. It never changes what is stored.
 	ProbablyNew bool `protobuf:"varint,90,opt,name=probably_new,json=probablyNew,proto3" json:"probably_new,omitempty"`
+	// Who sent it. The node sets this from the credential, and ignores what a client sends.
+	Actor string `protobuf:"bytes,175,opt,name=actor,proto3" json:"actor,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Start
@@ -707,11 +719,16 @@ type Request struct {
 	//	*Request_Drain
 	//	*Request_EvaluateDecision
 	//	*Request_GetResource
+	//	*Request_EvaluateExpression
 	//	*Request_CreateBatch
 	//	*Request_SteerBatch
 	//	*Request_GetBatches
 	//	*Request_Erase
 	//	*Request_MoveTimer
+	//	*Request_Suspend
+	//	*Request_SuspendProcess
+	//	*Request_IndexVariable
+	//	*Request_GetAuditLog
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -766,6 +783,13 @@ func (x *Request) GetProbablyNew() bool {
 		return x.ProbablyNew
 	}
 	return false
+}
+
+func (x *Request) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -1108,6 +1132,15 @@ func (x *Request) GetGetResource() *GetResource {
 	return nil
 }
 
+func (x *Request) GetEvaluateExpression() *EvaluateExpression {
+	if x != nil {
+		if x, ok := x.Op.(*Request_EvaluateExpression); ok {
+			return x.EvaluateExpression
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCreateBatch() *BatchPlan {
 	if x != nil {
 		if x, ok := x.Op.(*Request_CreateBatch); ok {
@@ -1148,6 +1181,42 @@ func (x *Request) GetMoveTimer() *MoveTimer {
 	if x != nil {
 		if x, ok := x.Op.(*Request_MoveTimer); ok {
 			return x.MoveTimer
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSuspend() *Suspend {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Suspend); ok {
+			return x.Suspend
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSuspendProcess() *SuspendProcess {
+	if x != nil {
+		if x, ok := x.Op.(*Request_SuspendProcess); ok {
+			return x.SuspendProcess
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetIndexVariable() *IndexVariable {
+	if x != nil {
+		if x, ok := x.Op.(*Request_IndexVariable); ok {
+			return x.IndexVariable
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetAuditLog() *GetAuditLog {
+	if x != nil {
+		if x, ok := x.Op.(*Request_GetAuditLog); ok {
+			return x.GetAuditLog
 		}
 	}
 	return nil
@@ -1305,6 +1374,10 @@ type Request_GetResource struct {
 	GetResource *GetResource `protobuf:"bytes,41,opt,name=get_resource,json=getResource,proto3,oneof"`
 }
 
+type Request_EvaluateExpression struct {
+	EvaluateExpression *EvaluateExpression `protobuf:"bytes,42,opt,name=evaluate_expression,json=evaluateExpression,proto3,oneof"`
+}
+
 type Request_CreateBatch struct {
 	CreateBatch *BatchPlan `protobuf:"bytes,170,opt,name=create_batch,json=createBatch,proto3,oneof"`
 }
@@ -1323,6 +1396,22 @@ type Request_Erase struct {
 
 type Request_MoveTimer struct {
 	MoveTimer *MoveTimer `protobuf:"bytes,174,opt,name=move_timer,json=moveTimer,proto3,oneof"`
+}
+
+type Request_Suspend struct {
+	Suspend *Suspend `protobuf:"bytes,176,opt,name=suspend,proto3,oneof"`
+}
+
+type Request_SuspendProcess struct {
+	SuspendProcess *SuspendProcess `protobuf:"bytes,177,opt,name=suspend_process,json=suspendProcess,proto3,oneof"`
+}
+
+type Request_IndexVariable struct {
+	IndexVariable *IndexVariable `protobuf:"bytes,178,opt,name=index_variable,json=indexVariable,proto3,oneof"`
+}
+
+type Request_GetAuditLog struct {
+	GetAuditLog *GetAuditLog `protobuf:"bytes,179,opt,name=get_audit_log,json=getAuditLog,proto3,oneof"`
 }
 
 func (*Request_Start) isRequest_Op() {}
@@ -1399,6 +1488,8 @@ func (*Request_EvaluateDecision) isRequest_Op() {}
 
 func (*Request_GetResource) isRequest_Op() {}
 
+func (*Request_EvaluateExpression) isRequest_Op() {}
+
 func (*Request_CreateBatch) isRequest_Op() {}
 
 func (*Request_SteerBatch) isRequest_Op() {}
@@ -1408,6 +1499,14 @@ func (*Request_GetBatches) isRequest_Op() {}
 func (*Request_Erase) isRequest_Op() {}
 
 func (*Request_MoveTimer) isRequest_Op() {}
+
+func (*Request_Suspend) isRequest_Op() {}
+
+func (*Request_SuspendProcess) isRequest_Op() {}
+
+func (*Request_IndexVariable) isRequest_Op() {}
+
+func (*Request_GetAuditLog) isRequest_Op() {}
 
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1438,7 +1537,9 @@ type Response struct {
 	//	*Response_Backup
 	//	*Response_Evaluation
 	//	*Response_Resource
+	//	*Response_ExpressionResult
 	//	*Response_Batches
+	//	*Response_AuditLog
 	Result        isResponse_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1669,10 +1770,28 @@ func (x *Response) GetResource() *StoredResource {
 	return nil
 }
 
+func (x *Response) GetExpressionResult() *ExpressionResult {
+	if x != nil {
+		if x, ok := x.Result.(*Response_ExpressionResult); ok {
+			return x.ExpressionResult
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetBatches() *Batches {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Batches); ok {
 			return x.Batches
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetAuditLog() *AuditLog {
+	if x != nil {
+		if x, ok := x.Result.(*Response_AuditLog); ok {
+			return x.AuditLog
 		}
 	}
 	return nil
@@ -1751,8 +1870,16 @@ type Response_Resource struct {
 	Resource *StoredResource `protobuf:"bytes,41,opt,name=resource,proto3,oneof"`
 }
 
+type Response_ExpressionResult struct {
+	ExpressionResult *ExpressionResult `protobuf:"bytes,42,opt,name=expression_result,json=expressionResult,proto3,oneof"`
+}
+
 type Response_Batches struct {
 	Batches *Batches `protobuf:"bytes,170,opt,name=batches,proto3,oneof"`
+}
+
+type Response_AuditLog struct {
+	AuditLog *AuditLog `protobuf:"bytes,171,opt,name=audit_log,json=auditLog,proto3,oneof"`
 }
 
 func (*Response_Definition) isResponse_Result() {}
@@ -1789,7 +1916,11 @@ func (*Response_Evaluation) isResponse_Result() {}
 
 func (*Response_Resource) isResponse_Result() {}
 
+func (*Response_ExpressionResult) isResponse_Result() {}
+
 func (*Response_Batches) isResponse_Result() {}
+
+func (*Response_AuditLog) isResponse_Result() {}
 
 type Start struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1803,9 +1934,13 @@ type Start struct {
 	StartBefore []string `protobuf:"bytes,6,rep,name=start_before,json=startBefore,proto3" json:"start_before,omitempty"`
 	// Holds the answer until the instance has completed. If it has not in time, or
 	// was cancelled, the code is UNKNOWN and Response.key names the instance.
-	Await         *Await `protobuf:"bytes,7,opt,name=await,proto3" json:"await,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Await *Await `protobuf:"bytes,7,opt,name=await,proto3" json:"await,omitempty"`
+	// Labels for searches and workers.
+	Tags []string `protobuf:"bytes,8,rep,name=tags,proto3" json:"tags,omitempty"`
+	// The instance is terminated as soon as one of the elements with these ids has ended.
+	TerminateAfter []string `protobuf:"bytes,9,rep,name=terminate_after,json=terminateAfter,proto3" json:"terminate_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Start) Reset() {
@@ -1887,6 +2022,20 @@ func (x *Start) GetAwait() *Await {
 	return nil
 }
 
+func (x *Start) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *Start) GetTerminateAfter() []string {
+	if x != nil {
+		return x.TerminateAfter
+	}
+	return nil
+}
+
 type Await struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero is the default of 10 s.
@@ -1947,8 +2096,10 @@ type Publish struct {
 	CorrelationKey string                 `protobuf:"bytes,2,opt,name=correlation_key,json=correlationKey,proto3" json:"correlation_key,omitempty"`
 	TimeToLive     int64                  `protobuf:"varint,3,opt,name=time_to_live,json=timeToLive,proto3" json:"time_to_live,omitempty"`
 	Variables      []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The message is refused with NOT_FOUND unless its mailbox knows of a wait for it, or it can start an instance.
+	NeedsReceiver bool `protobuf:"varint,5,opt,name=needs_receiver,json=needsReceiver,proto3" json:"needs_receiver,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publish) Reset() {
@@ -2007,6 +2158,13 @@ func (x *Publish) GetVariables() []byte {
 		return x.Variables
 	}
 	return nil
+}
+
+func (x *Publish) GetNeedsReceiver() bool {
+	if x != nil {
+		return x.NeedsReceiver
+	}
+	return false
 }
 
 type Broadcast struct {
@@ -4342,8 +4500,12 @@ type Deployment struct {
 	Requirements   []*Requirements `protobuf:"bytes,10,rep,name=requirements,proto3" json:"requirements,omitempty"`
 	Decisions      []*Decision     `protobuf:"bytes,11,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	Forms          []*Form         `protobuf:"bytes,12,rep,name=forms,proto3" json:"forms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For SuspendProcess: those of the definitions that were in the wanted state already.
+	UnchangedDefinitions []uint64 `protobuf:"varint,170,rep,packed,name=unchanged_definitions,json=unchangedDefinitions,proto3" json:"unchanged_definitions,omitempty"`
+	// For SuspendProcess: the batch operation that changes the instances, if one was asked for.
+	BatchKey      uint64 `protobuf:"varint,171,opt,name=batch_key,json=batchKey,proto3" json:"batch_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Deployment) Reset() {
@@ -4416,6 +4578,20 @@ func (x *Deployment) GetForms() []*Form {
 		return x.Forms
 	}
 	return nil
+}
+
+func (x *Deployment) GetUnchangedDefinitions() []uint64 {
+	if x != nil {
+		return x.UnchangedDefinitions
+	}
+	return nil
+}
+
+func (x *Deployment) GetBatchKey() uint64 {
+	if x != nil {
+		return x.BatchKey
+	}
+	return 0
 }
 
 // Requirements is one version of a DMN file: a graph of decisions.
@@ -4833,6 +5009,114 @@ func (x *EvaluateDecision) GetVariables() []byte {
 	return nil
 }
 
+// EvaluateExpression is answered by the node that gets it, and stores nothing.
+type EvaluateExpression struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// FEEL after a "=", or else a fixed text, as in a model.
+	Expression    string `protobuf:"bytes,1,opt,name=expression,proto3" json:"expression,omitempty"`
+	Variables     []byte `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvaluateExpression) Reset() {
+	*x = EvaluateExpression{}
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvaluateExpression) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvaluateExpression) ProtoMessage() {}
+
+func (x *EvaluateExpression) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvaluateExpression.ProtoReflect.Descriptor instead.
+func (*EvaluateExpression) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *EvaluateExpression) GetExpression() string {
+	if x != nil {
+		return x.Expression
+	}
+	return ""
+}
+
+func (x *EvaluateExpression) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+type ExpressionResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// JSON.
+	Value []byte `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// The names that the evaluation has read as null, because there is no such variable.
+	MissingVariables []string `protobuf:"bytes,2,rep,name=missing_variables,json=missingVariables,proto3" json:"missing_variables,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ExpressionResult) Reset() {
+	*x = ExpressionResult{}
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpressionResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpressionResult) ProtoMessage() {}
+
+func (x *ExpressionResult) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpressionResult.ProtoReflect.Descriptor instead.
+func (*ExpressionResult) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *ExpressionResult) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *ExpressionResult) GetMissingVariables() []string {
+	if x != nil {
+		return x.MissingVariables
+	}
+	return nil
+}
+
 // Evaluation has the code OK even if a decision failed, as in Camunda.
 type Evaluation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -4849,7 +5133,7 @@ type Evaluation struct {
 
 func (x *Evaluation) Reset() {
 	*x = Evaluation{}
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4861,7 +5145,7 @@ func (x *Evaluation) String() string {
 func (*Evaluation) ProtoMessage() {}
 
 func (x *Evaluation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4874,7 +5158,7 @@ func (x *Evaluation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evaluation.ProtoReflect.Descriptor instead.
 func (*Evaluation) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Evaluation) GetDecision() *Decision {
@@ -4926,7 +5210,7 @@ type EvaluatedDecision struct {
 
 func (x *EvaluatedDecision) Reset() {
 	*x = EvaluatedDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4938,7 +5222,7 @@ func (x *EvaluatedDecision) String() string {
 func (*EvaluatedDecision) ProtoMessage() {}
 
 func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4951,7 +5235,7 @@ func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedDecision.ProtoReflect.Descriptor instead.
 func (*EvaluatedDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *EvaluatedDecision) GetDecision() *Decision {
@@ -5001,7 +5285,7 @@ type EvaluatedValue struct {
 
 func (x *EvaluatedValue) Reset() {
 	*x = EvaluatedValue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5013,7 +5297,7 @@ func (x *EvaluatedValue) String() string {
 func (*EvaluatedValue) ProtoMessage() {}
 
 func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5026,7 +5310,7 @@ func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedValue.ProtoReflect.Descriptor instead.
 func (*EvaluatedValue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EvaluatedValue) GetId() string {
@@ -5062,7 +5346,7 @@ type MatchedRule struct {
 
 func (x *MatchedRule) Reset() {
 	*x = MatchedRule{}
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5074,7 +5358,7 @@ func (x *MatchedRule) String() string {
 func (*MatchedRule) ProtoMessage() {}
 
 func (x *MatchedRule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5087,7 +5371,7 @@ func (x *MatchedRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchedRule.ProtoReflect.Descriptor instead.
 func (*MatchedRule) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *MatchedRule) GetId() string {
@@ -5120,7 +5404,7 @@ type Jobs struct {
 
 func (x *Jobs) Reset() {
 	*x = Jobs{}
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5132,7 +5416,7 @@ func (x *Jobs) String() string {
 func (*Jobs) ProtoMessage() {}
 
 func (x *Jobs) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5145,7 +5429,7 @@ func (x *Jobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jobs.ProtoReflect.Descriptor instead.
 func (*Jobs) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Jobs) GetJobs() []*Job {
@@ -5173,14 +5457,16 @@ type Job struct {
 	Kind          Job_Kind      `protobuf:"varint,13,opt,name=kind,proto3,enum=millrace.v1.Job_Kind" json:"kind,omitempty"`
 	ListenerEvent ListenerEvent `protobuf:"varint,14,opt,name=listener_event,json=listenerEvent,proto3,enum=millrace.v1.ListenerEvent" json:"listener_event,omitempty"`
 	// Set for a task listener.
-	TaskChange    *TaskChange `protobuf:"bytes,15,opt,name=task_change,json=taskChange,proto3" json:"task_change,omitempty"`
+	TaskChange *TaskChange `protobuf:"bytes,15,opt,name=task_change,json=taskChange,proto3" json:"task_change,omitempty"`
+	// Those of its instance.
+	Tags          []string `protobuf:"bytes,16,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5192,7 +5478,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5205,7 +5491,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Job) GetKey() uint64 {
@@ -5313,6 +5599,13 @@ func (x *Job) GetTaskChange() *TaskChange {
 	return nil
 }
 
+func (x *Job) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 // TaskChange is a change of a user task that waits for the task's listeners.
 type TaskChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5327,7 +5620,7 @@ type TaskChange struct {
 
 func (x *TaskChange) Reset() {
 	*x = TaskChange{}
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5339,7 +5632,7 @@ func (x *TaskChange) String() string {
 func (*TaskChange) ProtoMessage() {}
 
 func (x *TaskChange) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5352,7 +5645,7 @@ func (x *TaskChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskChange.ProtoReflect.Descriptor instead.
 func (*TaskChange) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *TaskChange) GetTask() *UserTask {
@@ -5406,14 +5699,16 @@ type UserTask struct {
 	CreatedAt     int64  `protobuf:"varint,17,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	EndedAt       int64  `protobuf:"varint,18,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	// Set while the task waits for its listeners.
-	Change        *TaskChange `protobuf:"bytes,19,opt,name=change,proto3" json:"change,omitempty"`
+	Change *TaskChange `protobuf:"bytes,19,opt,name=change,proto3" json:"change,omitempty"`
+	// Those of its instance.
+	Tags          []string `protobuf:"bytes,20,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UserTask) Reset() {
 	*x = UserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5425,7 +5720,7 @@ func (x *UserTask) String() string {
 func (*UserTask) ProtoMessage() {}
 
 func (x *UserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5438,7 +5733,7 @@ func (x *UserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserTask.ProtoReflect.Descriptor instead.
 func (*UserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *UserTask) GetKey() uint64 {
@@ -5588,6 +5883,13 @@ func (x *UserTask) GetChange() *TaskChange {
 	return nil
 }
 
+func (x *UserTask) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 type View struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	InstanceKey    uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
@@ -5601,13 +5903,16 @@ type View struct {
 	// The instance and the call activity that started this one, if one did.
 	ParentInstanceKey        uint64 `protobuf:"varint,30,opt,name=parent_instance_key,json=parentInstanceKey,proto3" json:"parent_instance_key,omitempty"`
 	ParentElementInstanceKey uint64 `protobuf:"varint,31,opt,name=parent_element_instance_key,json=parentElementInstanceKey,proto3" json:"parent_element_instance_key,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Zero unless it is suspended.
+	SuspendedAt   int64    `protobuf:"varint,170,opt,name=suspended_at,json=suspendedAt,proto3" json:"suspended_at,omitempty"`
+	Tags          []string `protobuf:"bytes,32,rep,name=tags,proto3" json:"tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5619,7 +5924,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5632,7 +5937,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *View) GetInstanceKey() uint64 {
@@ -5705,22 +6010,38 @@ func (x *View) GetParentElementInstanceKey() uint64 {
 	return 0
 }
 
+func (x *View) GetSuspendedAt() int64 {
+	if x != nil {
+		return x.SuspendedAt
+	}
+	return 0
+}
+
+func (x *View) GetTags() []string {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 type Found struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	// Where the next page begins. None means that this one is the last.
 	Next *Place `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// How many items meet the conditions; at least so many, unless it is exact.
-	Total         uint64    `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
-	Exact         bool      `protobuf:"varint,4,opt,name=exact,proto3" json:"exact,omitempty"`
-	Coverage      *Coverage `protobuf:"bytes,5,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Total    uint64    `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Exact    bool      `protobuf:"varint,4,opt,name=exact,proto3" json:"exact,omitempty"`
+	Coverage *Coverage `protobuf:"bytes,5,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// Some of the instances whose ended items are left out, because their journals are too long to search.
+	PartialInstances []uint64 `protobuf:"varint,6,rep,packed,name=partial_instances,json=partialInstances,proto3" json:"partial_instances,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5732,7 +6053,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5745,7 +6066,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Found) GetItems() []*Item {
@@ -5783,6 +6104,13 @@ func (x *Found) GetCoverage() *Coverage {
 	return nil
 }
 
+func (x *Found) GetPartialInstances() []uint64 {
+	if x != nil {
+		return x.PartialInstances
+	}
+	return nil
+}
+
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Place *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
@@ -5796,17 +6124,26 @@ type Item struct {
 	// For a DMN file, or for a decision and its file. These have no instance.
 	Requirements *Requirements `protobuf:"bytes,20,opt,name=requirements,proto3" json:"requirements,omitempty"`
 	Decision     *Decision     `protobuf:"bytes,21,opt,name=decision,proto3" json:"decision,omitempty"`
-	// For a job or a message subscription.
+	// For a job, a message subscription or a correlation.
 	Wait *Wait `protobuf:"bytes,22,opt,name=wait,proto3" json:"wait,omitempty"`
 	// For a job, without its variables.
-	Job           *Job `protobuf:"bytes,23,opt,name=job,proto3" json:"job,omitempty"`
+	Job *Job `protobuf:"bytes,23,opt,name=job,proto3" json:"job,omitempty"`
+	// For a definition.
+	Status      *DefinitionStatus `protobuf:"bytes,170,opt,name=status,proto3" json:"status,omitempty"`
+	JobProgress *JobProgress      `protobuf:"bytes,24,opt,name=job_progress,json=jobProgress,proto3" json:"job_progress,omitempty"`
+	// With decision and element.
+	DecisionInstance *DecisionInstance `protobuf:"bytes,25,opt,name=decision_instance,json=decisionInstance,proto3" json:"decision_instance,omitempty"`
+	SequenceFlowId   string            `protobuf:"bytes,26,opt,name=sequence_flow_id,json=sequenceFlowId,proto3" json:"sequence_flow_id,omitempty"`
+	// One of those in States for the kind of search, and when the item reached it if it is final.
+	State         string `protobuf:"bytes,27,opt,name=state,proto3" json:"state,omitempty"`
+	EndedAt       int64  `protobuf:"varint,28,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5818,7 +6155,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5831,7 +6168,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Item) GetPlace() *Place {
@@ -5904,6 +6241,48 @@ func (x *Item) GetJob() *Job {
 	return nil
 }
 
+func (x *Item) GetStatus() *DefinitionStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *Item) GetJobProgress() *JobProgress {
+	if x != nil {
+		return x.JobProgress
+	}
+	return nil
+}
+
+func (x *Item) GetDecisionInstance() *DecisionInstance {
+	if x != nil {
+		return x.DecisionInstance
+	}
+	return nil
+}
+
+func (x *Item) GetSequenceFlowId() string {
+	if x != nil {
+		return x.SequenceFlowId
+	}
+	return ""
+}
+
+func (x *Item) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Item) GetEndedAt() int64 {
+	if x != nil {
+		return x.EndedAt
+	}
+	return 0
+}
+
 type Counts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of keys.
@@ -5917,7 +6296,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5929,7 +6308,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5942,7 +6321,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Counts) GetDefinitions() []*DefinitionCount {
@@ -5974,14 +6353,16 @@ type DefinitionCount struct {
 	Terminated   uint64                 `protobuf:"varint,4,opt,name=terminated,proto3" json:"terminated,omitempty"`
 	WithIncident uint64                 `protobuf:"varint,5,opt,name=with_incident,json=withIncident,proto3" json:"with_incident,omitempty"`
 	// In the order of ids.
-	Elements      []*ElementCount `protobuf:"bytes,6,rep,name=elements,proto3" json:"elements,omitempty"`
+	Elements []*ElementCount `protobuf:"bytes,6,rep,name=elements,proto3" json:"elements,omitempty"`
+	// These count as active too.
+	Suspended     uint64 `protobuf:"varint,170,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DefinitionCount) Reset() {
 	*x = DefinitionCount{}
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5993,7 +6374,7 @@ func (x *DefinitionCount) String() string {
 func (*DefinitionCount) ProtoMessage() {}
 
 func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6006,7 +6387,7 @@ func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DefinitionCount.ProtoReflect.Descriptor instead.
 func (*DefinitionCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *DefinitionCount) GetDefinition() *Definition {
@@ -6051,6 +6432,13 @@ func (x *DefinitionCount) GetElements() []*ElementCount {
 	return nil
 }
 
+func (x *DefinitionCount) GetSuspended() uint64 {
+	if x != nil {
+		return x.Suspended
+	}
+	return 0
+}
+
 type Feed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Steps []*FeedStep            `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
@@ -6066,7 +6454,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6078,7 +6466,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6091,7 +6479,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Feed) GetSteps() []*FeedStep {
@@ -6142,7 +6530,7 @@ type FeedStep struct {
 
 func (x *FeedStep) Reset() {
 	*x = FeedStep{}
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6154,7 +6542,7 @@ func (x *FeedStep) String() string {
 func (*FeedStep) ProtoMessage() {}
 
 func (x *FeedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6167,7 +6555,7 @@ func (x *FeedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStep.ProtoReflect.Descriptor instead.
 func (*FeedStep) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *FeedStep) GetInstanceKey() uint64 {
@@ -6211,7 +6599,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6223,7 +6611,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6236,7 +6624,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Instance) GetSummary() *View {
@@ -6289,7 +6677,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6301,7 +6689,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6314,7 +6702,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Wait) GetKind() string {
@@ -6398,7 +6786,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6410,7 +6798,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6423,7 +6811,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Journal) GetEvents() []*Event {
@@ -6461,14 +6849,16 @@ type Event struct {
 	// Set where the variables went to an element's own scope, not the instance's.
 	Local bool `protobuf:"varint,13,opt,name=local,proto3" json:"local,omitempty"`
 	// On the events of a user task: the task as it is afterwards, without its definition.
-	UserTask      *UserTask `protobuf:"bytes,30,opt,name=user_task,json=userTask,proto3" json:"user_task,omitempty"`
+	UserTask *UserTask `protobuf:"bytes,30,opt,name=user_task,json=userTask,proto3" json:"user_task,omitempty"`
+	// Who sent the request, if the journal records that for its kind.
+	Actor         string `protobuf:"bytes,170,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6480,7 +6870,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6493,7 +6883,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -6601,6 +6991,13 @@ func (x *Event) GetUserTask() *UserTask {
 	return nil
 }
 
+func (x *Event) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
 type MessageStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Key            uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -6619,7 +7016,7 @@ type MessageStatus struct {
 
 func (x *MessageStatus) Reset() {
 	*x = MessageStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6631,7 +7028,7 @@ func (x *MessageStatus) String() string {
 func (*MessageStatus) ProtoMessage() {}
 
 func (x *MessageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6644,7 +7041,7 @@ func (x *MessageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageStatus.ProtoReflect.Descriptor instead.
 func (*MessageStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *MessageStatus) GetKey() uint64 {
@@ -6713,7 +7110,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6725,7 +7122,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6738,7 +7135,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Delivery) GetProcessId() string {
@@ -6771,7 +7168,7 @@ type SignalStatus struct {
 
 func (x *SignalStatus) Reset() {
 	*x = SignalStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6783,7 +7180,7 @@ func (x *SignalStatus) String() string {
 func (*SignalStatus) ProtoMessage() {}
 
 func (x *SignalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6796,7 +7193,7 @@ func (x *SignalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalStatus.ProtoReflect.Descriptor instead.
 func (*SignalStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *SignalStatus) GetKey() uint64 {
@@ -6857,7 +7254,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6869,7 +7266,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6882,7 +7279,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Keys) GetKeys() []uint64 {
@@ -6904,7 +7301,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6916,7 +7313,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6929,7 +7326,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Drain) GetNode() uint64 {
@@ -6963,14 +7360,16 @@ type Cluster struct {
 	// The id of the catalog's group, which changes when it moves.
 	CatalogGroup uint64 `protobuf:"varint,8,opt,name=catalog_group,json=catalogGroup,proto3" json:"catalog_group,omitempty"`
 	// The job types that have waiting jobs or workers. The one with the oldest job comes first.
-	Queues        []*JobQueue `protobuf:"bytes,170,rep,name=queues,proto3" json:"queues,omitempty"`
+	Queues []*JobQueue `protobuf:"bytes,170,rep,name=queues,proto3" json:"queues,omitempty"`
+	// How old the nodes' reports may be, in milliseconds. It is zero in a small cluster.
+	MaxReportAge  int64 `protobuf:"varint,9,opt,name=max_report_age,json=maxReportAge,proto3" json:"max_report_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6982,7 +7381,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6995,7 +7394,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Cluster) GetId() string {
@@ -7068,6 +7467,13 @@ func (x *Cluster) GetQueues() []*JobQueue {
 	return nil
 }
 
+func (x *Cluster) GetMaxReportAge() int64 {
+	if x != nil {
+		return x.MaxReportAge
+	}
+	return 0
+}
+
 // JobQueue describes the jobs of one type that no worker holds.
 type JobQueue struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -7087,7 +7493,7 @@ type JobQueue struct {
 
 func (x *JobQueue) Reset() {
 	*x = JobQueue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7099,7 +7505,7 @@ func (x *JobQueue) String() string {
 func (*JobQueue) ProtoMessage() {}
 
 func (x *JobQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7112,7 +7518,7 @@ func (x *JobQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobQueue.ProtoReflect.Descriptor instead.
 func (*JobQueue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *JobQueue) GetType() string {
@@ -7170,7 +7576,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7182,7 +7588,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7195,7 +7601,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Move) GetFrom() *Shard {
@@ -7247,7 +7653,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7259,7 +7665,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7272,7 +7678,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Node) GetId() uint64 {
@@ -7384,7 +7790,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7396,7 +7802,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7409,7 +7815,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Activity) GetUptime() int64 {
@@ -7477,7 +7883,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7489,7 +7895,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7502,7 +7908,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -7560,7 +7966,7 @@ type MoveTimer struct {
 
 func (x *MoveTimer) Reset() {
 	*x = MoveTimer{}
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7572,7 +7978,7 @@ func (x *MoveTimer) String() string {
 func (*MoveTimer) ProtoMessage() {}
 
 func (x *MoveTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7585,7 +7991,7 @@ func (x *MoveTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTimer.ProtoReflect.Descriptor instead.
 func (*MoveTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *MoveTimer) GetInstanceKey() uint64 {
@@ -7609,6 +8015,424 @@ func (x *MoveTimer) GetDueAt() int64 {
 	return 0
 }
 
+// Suspend suspends an instance, or resumes it.
+type Suspend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InstanceKey   uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	Resume        bool                   `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspend) Reset() {
+	*x = Suspend{}
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspend) ProtoMessage() {}
+
+func (x *Suspend) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspend.ProtoReflect.Descriptor instead.
+func (*Suspend) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
+}
+
+func (x *Suspend) GetInstanceKey() uint64 {
+	if x != nil {
+		return x.InstanceKey
+	}
+	return 0
+}
+
+func (x *Suspend) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
+}
+
+// SuspendProcess suspends process definitions, or resumes them. It is answered by Deployment.
+type SuspendProcess struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Either a process id, with a version or zero for all, or a definition key.
+	ProcessId     string `protobuf:"bytes,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Version       int32  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	DefinitionKey uint64 `protobuf:"varint,3,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
+	Resume        bool   `protobuf:"varint,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	// A batch operation does the same to the definitions' instances.
+	IncludeInstances bool `protobuf:"varint,5,opt,name=include_instances,json=includeInstances,proto3" json:"include_instances,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SuspendProcess) Reset() {
+	*x = SuspendProcess{}
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspendProcess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspendProcess) ProtoMessage() {}
+
+func (x *SuspendProcess) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspendProcess.ProtoReflect.Descriptor instead.
+func (*SuspendProcess) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88}
+}
+
+func (x *SuspendProcess) GetProcessId() string {
+	if x != nil {
+		return x.ProcessId
+	}
+	return ""
+}
+
+func (x *SuspendProcess) GetVersion() int32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SuspendProcess) GetDefinitionKey() uint64 {
+	if x != nil {
+		return x.DefinitionKey
+	}
+	return 0
+}
+
+func (x *SuspendProcess) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
+}
+
+func (x *SuspendProcess) GetIncludeInstances() bool {
+	if x != nil {
+		return x.IncludeInstances
+	}
+	return false
+}
+
+// IndexVariable has the shards index a variable in all versions of a process, or drops that index. It is
+// answered by Deployment.
+type IndexVariable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId     string                 `protobuf:"bytes,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Variable      string                 `protobuf:"bytes,2,opt,name=variable,proto3" json:"variable,omitempty"`
+	Drop          bool                   `protobuf:"varint,3,opt,name=drop,proto3" json:"drop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexVariable) Reset() {
+	*x = IndexVariable{}
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexVariable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexVariable) ProtoMessage() {}
+
+func (x *IndexVariable) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexVariable.ProtoReflect.Descriptor instead.
+func (*IndexVariable) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{89}
+}
+
+func (x *IndexVariable) GetProcessId() string {
+	if x != nil {
+		return x.ProcessId
+	}
+	return ""
+}
+
+func (x *IndexVariable) GetVariable() string {
+	if x != nil {
+		return x.Variable
+	}
+	return ""
+}
+
+func (x *IndexVariable) GetDrop() bool {
+	if x != nil {
+		return x.Drop
+	}
+	return false
+}
+
+// DefinitionStatus is what operators can change about a process definition.
+type DefinitionStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Suspended bool                   `protobuf:"varint,1,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// Those that its model declares, and those that an operator has.
+	IndexedVariables []string `protobuf:"bytes,2,rep,name=indexed_variables,json=indexedVariables,proto3" json:"indexed_variables,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DefinitionStatus) Reset() {
+	*x = DefinitionStatus{}
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DefinitionStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DefinitionStatus) ProtoMessage() {}
+
+func (x *DefinitionStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DefinitionStatus.ProtoReflect.Descriptor instead.
+func (*DefinitionStatus) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90}
+}
+
+func (x *DefinitionStatus) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+func (x *DefinitionStatus) GetIndexedVariables() []string {
+	if x != nil {
+		return x.IndexedVariables
+	}
+	return nil
+}
+
+// GetAuditLog asks who has changed what is deployed.
+type GetAuditLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero means the newest entries.
+	BeforeVersion uint64 `protobuf:"varint,1,opt,name=before_version,json=beforeVersion,proto3" json:"before_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAuditLog) Reset() {
+	*x = GetAuditLog{}
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAuditLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAuditLog) ProtoMessage() {}
+
+func (x *GetAuditLog) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAuditLog.ProtoReflect.Descriptor instead.
+func (*GetAuditLog) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{91}
+}
+
+func (x *GetAuditLog) GetBeforeVersion() uint64 {
+	if x != nil {
+		return x.BeforeVersion
+	}
+	return 0
+}
+
+type AuditLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest comes first.
+	Entries       []*AuditEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditLog) Reset() {
+	*x = AuditLog{}
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditLog) ProtoMessage() {}
+
+func (x *AuditLog) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditLog.ProtoReflect.Descriptor instead.
+func (*AuditLog) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92}
+}
+
+func (x *AuditLog) GetEntries() []*AuditEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type AuditEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the catalog that the change made.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Time    int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Actor   string `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
+	// DEPLOY, DELETE, SUSPEND, RESUME, CREATE_INDEX, DROP_INDEX or BACKUP.
+	Action string `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
+	// What it was done to, in words.
+	Subjects      []string `protobuf:"bytes,5,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditEntry) Reset() {
+	*x = AuditEntry{}
+	mi := &file_millrace_v1_api_proto_msgTypes[93]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditEntry) ProtoMessage() {}
+
+func (x *AuditEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[93]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
+func (*AuditEntry) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{93}
+}
+
+func (x *AuditEntry) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AuditEntry) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *AuditEntry) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *AuditEntry) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
 // Erase deletes an instance that has ended, with its journal and its variables.
 type Erase struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -7619,7 +8443,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7631,7 +8455,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7644,7 +8468,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Erase) GetInstanceKey() uint64 {
@@ -7664,14 +8488,16 @@ type BatchPlan struct {
 	// The target of a migration.
 	DefinitionKey uint64 `protobuf:"varint,3,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
 	// The mappings of a migration, or the moves of a modification.
-	Mappings      []*ElementMapping `protobuf:"bytes,4,rep,name=mappings,proto3" json:"mappings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mappings []*ElementMapping `protobuf:"bytes,4,rep,name=mappings,proto3" json:"mappings,omitempty"`
+	// For a suspension or a resumption: an instance is changed only into the state that its definition has then.
+	FollowsDefinition bool `protobuf:"varint,5,opt,name=follows_definition,json=followsDefinition,proto3" json:"follows_definition,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BatchPlan) Reset() {
 	*x = BatchPlan{}
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7683,7 +8509,7 @@ func (x *BatchPlan) String() string {
 func (*BatchPlan) ProtoMessage() {}
 
 func (x *BatchPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7696,7 +8522,7 @@ func (x *BatchPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPlan.ProtoReflect.Descriptor instead.
 func (*BatchPlan) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *BatchPlan) GetType() BatchPlan_Type {
@@ -7727,6 +8553,13 @@ func (x *BatchPlan) GetMappings() []*ElementMapping {
 	return nil
 }
 
+func (x *BatchPlan) GetFollowsDefinition() bool {
+	if x != nil {
+		return x.FollowsDefinition
+	}
+	return false
+}
+
 // SteerBatch suspends, resumes or cancels a batch operation.
 type SteerBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -7739,7 +8572,7 @@ type SteerBatch struct {
 
 func (x *SteerBatch) Reset() {
 	*x = SteerBatch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7751,7 +8584,7 @@ func (x *SteerBatch) String() string {
 func (*SteerBatch) ProtoMessage() {}
 
 func (x *SteerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7764,7 +8597,7 @@ func (x *SteerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerBatch.ProtoReflect.Descriptor instead.
 func (*SteerBatch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *SteerBatch) GetBatchKey() uint64 {
@@ -7792,7 +8625,7 @@ type GetBatches struct {
 
 func (x *GetBatches) Reset() {
 	*x = GetBatches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	mi := &file_millrace_v1_api_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7804,7 +8637,7 @@ func (x *GetBatches) String() string {
 func (*GetBatches) ProtoMessage() {}
 
 func (x *GetBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	mi := &file_millrace_v1_api_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7817,7 +8650,7 @@ func (x *GetBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatches.ProtoReflect.Descriptor instead.
 func (*GetBatches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *GetBatches) GetBatchKey() uint64 {
@@ -7838,7 +8671,7 @@ type Batches struct {
 
 func (x *Batches) Reset() {
 	*x = Batches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	mi := &file_millrace_v1_api_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7850,7 +8683,7 @@ func (x *Batches) String() string {
 func (*Batches) ProtoMessage() {}
 
 func (x *Batches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	mi := &file_millrace_v1_api_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7863,7 +8696,7 @@ func (x *Batches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batches.ProtoReflect.Descriptor instead.
 func (*Batches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{89}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Batches) GetBatches() []*Batch {
@@ -7896,14 +8729,16 @@ type Batch struct {
 	Completed uint64 `protobuf:"varint,9,opt,name=completed,proto3" json:"completed,omitempty"`
 	Failed    uint64 `protobuf:"varint,10,opt,name=failed,proto3" json:"failed,omitempty"`
 	// The first few of those that refused.
-	Failures      []*BatchFailure `protobuf:"bytes,11,rep,name=failures,proto3" json:"failures,omitempty"`
+	Failures []*BatchFailure `protobuf:"bytes,11,rep,name=failures,proto3" json:"failures,omitempty"`
+	// Who created it.
+	Actor         string `protobuf:"bytes,12,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	mi := &file_millrace_v1_api_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7915,7 +8750,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	mi := &file_millrace_v1_api_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7928,7 +8763,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Batch) GetKey() uint64 {
@@ -8008,6 +8843,13 @@ func (x *Batch) GetFailures() []*BatchFailure {
 	return nil
 }
 
+func (x *Batch) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
 // BatchOrder records one SteerBatch request.
 type BatchOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -8022,7 +8864,7 @@ type BatchOrder struct {
 
 func (x *BatchOrder) Reset() {
 	*x = BatchOrder{}
-	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	mi := &file_millrace_v1_api_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8034,7 +8876,7 @@ func (x *BatchOrder) String() string {
 func (*BatchOrder) ProtoMessage() {}
 
 func (x *BatchOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	mi := &file_millrace_v1_api_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8047,7 +8889,7 @@ func (x *BatchOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchOrder.ProtoReflect.Descriptor instead.
 func (*BatchOrder) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{91}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *BatchOrder) GetId() uint64 {
@@ -8081,7 +8923,7 @@ type BatchFailure struct {
 
 func (x *BatchFailure) Reset() {
 	*x = BatchFailure{}
-	mi := &file_millrace_v1_api_proto_msgTypes[92]
+	mi := &file_millrace_v1_api_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8093,7 +8935,7 @@ func (x *BatchFailure) String() string {
 func (*BatchFailure) ProtoMessage() {}
 
 func (x *BatchFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[92]
+	mi := &file_millrace_v1_api_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8106,7 +8948,7 @@ func (x *BatchFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchFailure.ProtoReflect.Descriptor instead.
 func (*BatchFailure) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *BatchFailure) GetInstanceKey() uint64 {
@@ -8132,12 +8974,13 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"u\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\x12/\n" +
-	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xa6\x14\n" +
+	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\x94\x17\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12!\n" +
-	"\fprobably_new\x18Z \x01(\bR\vprobablyNew\x12*\n" +
+	"\fprobably_new\x18Z \x01(\bR\vprobablyNew\x12\x15\n" +
+	"\x05actor\x18\xaf\x01 \x01(\tR\x05actor\x12*\n" +
 	"\x05start\x18\x03 \x01(\v2\x12.millrace.v1.StartH\x00R\x05start\x120\n" +
 	"\apublish\x18\x04 \x01(\v2\x14.millrace.v1.PublishH\x00R\apublish\x12=\n" +
 	"\fcomplete_job\x18\x05 \x01(\v2\x18.millrace.v1.CompleteJobH\x00R\vcompleteJob\x12@\n" +
@@ -8182,7 +9025,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"get_backup\x18Q \x01(\v2\x16.millrace.v1.GetBackupH\x00R\tgetBackup\x12*\n" +
 	"\x05drain\x18F \x01(\v2\x12.millrace.v1.DrainH\x00R\x05drain\x12L\n" +
 	"\x11evaluate_decision\x18( \x01(\v2\x1d.millrace.v1.EvaluateDecisionH\x00R\x10evaluateDecision\x12=\n" +
-	"\fget_resource\x18) \x01(\v2\x18.millrace.v1.GetResourceH\x00R\vgetResource\x12<\n" +
+	"\fget_resource\x18) \x01(\v2\x18.millrace.v1.GetResourceH\x00R\vgetResource\x12R\n" +
+	"\x13evaluate_expression\x18* \x01(\v2\x1f.millrace.v1.EvaluateExpressionH\x00R\x12evaluateExpression\x12<\n" +
 	"\fcreate_batch\x18\xaa\x01 \x01(\v2\x16.millrace.v1.BatchPlanH\x00R\vcreateBatch\x12;\n" +
 	"\vsteer_batch\x18\xab\x01 \x01(\v2\x17.millrace.v1.SteerBatchH\x00R\n" +
 	"steerBatch\x12;\n" +
@@ -8190,8 +9034,12 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"getBatches\x12+\n" +
 	"\x05erase\x18\xad\x01 \x01(\v2\x12.millrace.v1.EraseH\x00R\x05erase\x128\n" +
 	"\n" +
-	"move_timer\x18\xae\x01 \x01(\v2\x16.millrace.v1.MoveTimerH\x00R\tmoveTimerB\x04\n" +
-	"\x02op\"\xa9\b\n" +
+	"move_timer\x18\xae\x01 \x01(\v2\x16.millrace.v1.MoveTimerH\x00R\tmoveTimer\x121\n" +
+	"\asuspend\x18\xb0\x01 \x01(\v2\x14.millrace.v1.SuspendH\x00R\asuspend\x12G\n" +
+	"\x0fsuspend_process\x18\xb1\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessH\x00R\x0esuspendProcess\x12D\n" +
+	"\x0eindex_variable\x18\xb2\x01 \x01(\v2\x1a.millrace.v1.IndexVariableH\x00R\rindexVariable\x12?\n" +
+	"\rget_audit_log\x18\xb3\x01 \x01(\v2\x18.millrace.v1.GetAuditLogH\x00R\vgetAuditLogB\x04\n" +
+	"\x02op\"\xae\t\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.millrace.v1.CodeR\x04code\x12\x16\n" +
@@ -8221,9 +9069,11 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"evaluation\x18( \x01(\v2\x17.millrace.v1.EvaluationH\x00R\n" +
 	"evaluation\x129\n" +
-	"\bresource\x18) \x01(\v2\x1b.millrace.v1.StoredResourceH\x00R\bresource\x121\n" +
-	"\abatches\x18\xaa\x01 \x01(\v2\x14.millrace.v1.BatchesH\x00R\abatchesB\b\n" +
-	"\x06result\"\xf3\x01\n" +
+	"\bresource\x18) \x01(\v2\x1b.millrace.v1.StoredResourceH\x00R\bresource\x12L\n" +
+	"\x11expression_result\x18* \x01(\v2\x1d.millrace.v1.ExpressionResultH\x00R\x10expressionResult\x121\n" +
+	"\abatches\x18\xaa\x01 \x01(\v2\x14.millrace.v1.BatchesH\x00R\abatches\x125\n" +
+	"\taudit_log\x18\xab\x01 \x01(\v2\x15.millrace.v1.AuditLogH\x00R\bauditLogB\b\n" +
+	"\x06result\"\xb0\x02\n" +
 	"\x05Start\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x18\n" +
@@ -8233,16 +9083,19 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"businessId\x12\x1c\n" +
 	"\tvariables\x18\x05 \x01(\fR\tvariables\x12!\n" +
 	"\fstart_before\x18\x06 \x03(\tR\vstartBefore\x12(\n" +
-	"\x05await\x18\a \x01(\v2\x12.millrace.v1.AwaitR\x05await\"J\n" +
+	"\x05await\x18\a \x01(\v2\x12.millrace.v1.AwaitR\x05await\x12\x12\n" +
+	"\x04tags\x18\b \x03(\tR\x04tags\x12'\n" +
+	"\x0fterminate_after\x18\t \x03(\tR\x0eterminateAfter\"J\n" +
 	"\x05Await\x12\x18\n" +
 	"\atimeout\x18\x01 \x01(\x03R\atimeout\x12'\n" +
-	"\x0ffetch_variables\x18\x02 \x03(\tR\x0efetchVariables\"\x86\x01\n" +
+	"\x0ffetch_variables\x18\x02 \x03(\tR\x0efetchVariables\"\xad\x01\n" +
 	"\aPublish\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12 \n" +
 	"\ftime_to_live\x18\x03 \x01(\x03R\n" +
 	"timeToLive\x12\x1c\n" +
-	"\tvariables\x18\x04 \x01(\fR\tvariables\"=\n" +
+	"\tvariables\x18\x04 \x01(\fR\tvariables\x12%\n" +
+	"\x0eneeds_receiver\x18\x05 \x01(\bR\rneedsReceiver\"=\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\"b\n" +
@@ -8410,7 +9263,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x05R\abinding\x12\x1f\n" +
 	"\vversion_tag\x18\x03 \x01(\tR\n" +
-	"versionTag\"\x9f\x02\n" +
+	"versionTag\"\xf3\x02\n" +
 	"\n" +
 	"Deployment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x129\n" +
@@ -8419,7 +9272,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\frequirements\x18\n" +
 	" \x03(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12'\n" +
-	"\x05forms\x18\f \x03(\v2\x11.millrace.v1.FormR\x05forms\"\x83\x01\n" +
+	"\x05forms\x18\f \x03(\v2\x11.millrace.v1.FormR\x05forms\x124\n" +
+	"\x15unchanged_definitions\x18\xaa\x01 \x03(\x04R\x14unchangedDefinitions\x12\x1c\n" +
+	"\tbatch_key\x18\xab\x01 \x01(\x04R\bbatchKey\"\x83\x01\n" +
 	"\fRequirements\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
@@ -8459,7 +9314,15 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\vdecision_id\x18\x01 \x01(\tR\n" +
 	"decisionId\x12!\n" +
 	"\fdecision_key\x18\x02 \x01(\x04R\vdecisionKey\x12\x1c\n" +
-	"\tvariables\x18\x03 \x01(\fR\tvariables\"\xec\x01\n" +
+	"\tvariables\x18\x03 \x01(\fR\tvariables\"R\n" +
+	"\x12EvaluateExpression\x12\x1e\n" +
+	"\n" +
+	"expression\x18\x01 \x01(\tR\n" +
+	"expression\x12\x1c\n" +
+	"\tvariables\x18\x02 \x01(\fR\tvariables\"U\n" +
+	"\x10ExpressionResult\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\x12+\n" +
+	"\x11missing_variables\x18\x02 \x03(\tR\x10missingVariables\"\xec\x01\n" +
 	"\n" +
 	"Evaluation\x121\n" +
 	"\bdecision\x18\x01 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\x12\x16\n" +
@@ -8482,7 +9345,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x05R\x05index\x125\n" +
 	"\aoutputs\x18\x03 \x03(\v2\x1b.millrace.v1.EvaluatedValueR\aoutputs\",\n" +
 	"\x04Jobs\x12$\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x10.millrace.v1.JobR\x04jobs\"\x91\x05\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x10.millrace.v1.JobR\x04jobs\"\xa5\x05\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12!\n" +
@@ -8504,7 +9367,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x04kind\x18\r \x01(\x0e2\x15.millrace.v1.Job.KindR\x04kind\x12A\n" +
 	"\x0elistener_event\x18\x0e \x01(\x0e2\x1a.millrace.v1.ListenerEventR\rlistenerEvent\x128\n" +
 	"\vtask_change\x18\x0f \x01(\v2\x17.millrace.v1.TaskChangeR\n" +
-	"taskChange\"[\n" +
+	"taskChange\x12\x12\n" +
+	"\x04tags\x18\x10 \x03(\tR\x04tags\"[\n" +
 	"\x04Kind\x12\x10\n" +
 	"\fBPMN_ELEMENT\x10\x00\x12\x16\n" +
 	"\x12EXECUTION_LISTENER\x10\x01\x12\x11\n" +
@@ -8514,7 +9378,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"TaskChange\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.millrace.v1.UserTaskR\x04task\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12-\n" +
-	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\xfb\x06\n" +
+	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\x8f\a\n" +
 	"\bUserTask\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.millrace.v1.UserTask.StateR\x05state\x12!\n" +
@@ -8541,7 +9405,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\x11 \x01(\x03R\tcreatedAt\x12\x19\n" +
 	"\bended_at\x18\x12 \x01(\x03R\aendedAt\x12/\n" +
-	"\x06change\x18\x13 \x01(\v2\x17.millrace.v1.TaskChangeR\x06change\"l\n" +
+	"\x06change\x18\x13 \x01(\v2\x17.millrace.v1.TaskChangeR\x06change\x12\x12\n" +
+	"\x04tags\x18\x14 \x03(\tR\x04tags\"l\n" +
 	"\x05State\x12\v\n" +
 	"\aCREATED\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\f\n" +
@@ -8550,7 +9415,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tASSIGNING\x10\x04\x12\f\n" +
 	"\bUPDATING\x10\x05\x12\x0e\n" +
 	"\n" +
-	"COMPLETING\x10\x06\"\xa2\x03\n" +
+	"COMPLETING\x10\x06\"\xda\x03\n" +
 	"\x04View\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12'\n" +
 	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\x12(\n" +
@@ -8565,13 +9430,16 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\bended_at\x18\a \x01(\x03R\aendedAt\x12!\n" +
 	"\fhas_incident\x18\b \x01(\bR\vhasIncident\x12.\n" +
 	"\x13parent_instance_key\x18\x1e \x01(\x04R\x11parentInstanceKey\x12=\n" +
-	"\x1bparent_element_instance_key\x18\x1f \x01(\x04R\x18parentElementInstanceKey\"\xb7\x01\n" +
+	"\x1bparent_element_instance_key\x18\x1f \x01(\x04R\x18parentElementInstanceKey\x12\"\n" +
+	"\fsuspended_at\x18\xaa\x01 \x01(\x03R\vsuspendedAt\x12\x12\n" +
+	"\x04tags\x18  \x03(\tR\x04tags\"\xe4\x01\n" +
 	"\x05Found\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.millrace.v1.ItemR\x05items\x12&\n" +
 	"\x04next\x18\x02 \x01(\v2\x12.millrace.v1.PlaceR\x04next\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x14\n" +
 	"\x05exact\x18\x04 \x01(\bR\x05exact\x121\n" +
-	"\bcoverage\x18\x05 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xcd\x03\n" +
+	"\bcoverage\x18\x05 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\x12+\n" +
+	"\x11partial_instances\x18\x06 \x03(\x04R\x10partialInstances\"\xe9\x05\n" +
 	"\x04Item\x12(\n" +
 	"\x05place\x18\x01 \x01(\v2\x12.millrace.v1.PlaceR\x05place\x12-\n" +
 	"\binstance\x18\x02 \x01(\v2\x11.millrace.v1.ViewR\binstance\x126\n" +
@@ -8582,11 +9450,17 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\frequirements\x18\x14 \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x121\n" +
 	"\bdecision\x18\x15 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\x12%\n" +
 	"\x04wait\x18\x16 \x01(\v2\x11.millrace.v1.WaitR\x04wait\x12\"\n" +
-	"\x03job\x18\x17 \x01(\v2\x10.millrace.v1.JobR\x03job\"\xa9\x01\n" +
+	"\x03job\x18\x17 \x01(\v2\x10.millrace.v1.JobR\x03job\x126\n" +
+	"\x06status\x18\xaa\x01 \x01(\v2\x1d.millrace.v1.DefinitionStatusR\x06status\x12;\n" +
+	"\fjob_progress\x18\x18 \x01(\v2\x18.millrace.v1.JobProgressR\vjobProgress\x12J\n" +
+	"\x11decision_instance\x18\x19 \x01(\v2\x1d.millrace.v1.DecisionInstanceR\x10decisionInstance\x12(\n" +
+	"\x10sequence_flow_id\x18\x1a \x01(\tR\x0esequenceFlowId\x12\x14\n" +
+	"\x05state\x18\x1b \x01(\tR\x05state\x12\x19\n" +
+	"\bended_at\x18\x1c \x01(\x03R\aendedAt\"\xa9\x01\n" +
 	"\x06Counts\x12>\n" +
 	"\vdefinitions\x18\x01 \x03(\v2\x1c.millrace.v1.DefinitionCountR\vdefinitions\x12,\n" +
 	"\x05hours\x18\x02 \x03(\v2\x16.millrace.v1.HourCountR\x05hours\x121\n" +
-	"\bcoverage\x18\x03 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xfc\x01\n" +
+	"\bcoverage\x18\x03 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\x9b\x02\n" +
 	"\x0fDefinitionCount\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -8597,7 +9471,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"terminated\x18\x04 \x01(\x04R\n" +
 	"terminated\x12#\n" +
 	"\rwith_incident\x18\x05 \x01(\x04R\fwithIncident\x125\n" +
-	"\belements\x18\x06 \x03(\v2\x19.millrace.v1.ElementCountR\belements\"\xbe\x01\n" +
+	"\belements\x18\x06 \x03(\v2\x19.millrace.v1.ElementCountR\belements\x12\x1d\n" +
+	"\tsuspended\x18\xaa\x01 \x01(\x04R\tsuspended\"\xbe\x01\n" +
 	"\x04Feed\x12+\n" +
 	"\x05steps\x18\x01 \x03(\v2\x15.millrace.v1.FeedStepR\x05steps\x12+\n" +
 	"\x04next\x18\x02 \x01(\v2\x17.millrace.v1.FeedCursorR\x04next\x12+\n" +
@@ -8632,7 +9507,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	" \x01(\tR\ferrorMessage\"^\n" +
 	"\aJournal\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.millrace.v1.EventR\x06events\x12'\n" +
-	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\xd7\x03\n" +
+	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\xee\x03\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x12\n" +
@@ -8651,7 +9526,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\rerror_message\x18\f \x01(\tR\ferrorMessage\x12A\n" +
 	"\x0elistener_event\x182 \x01(\x0e2\x1a.millrace.v1.ListenerEventR\rlistenerEvent\x12\x14\n" +
 	"\x05local\x18\r \x01(\bR\x05local\x122\n" +
-	"\tuser_task\x18\x1e \x01(\v2\x15.millrace.v1.UserTaskR\buserTask\"\xe1\x02\n" +
+	"\tuser_task\x18\x1e \x01(\v2\x15.millrace.v1.UserTaskR\buserTask\x12\x15\n" +
+	"\x05actor\x18\xaa\x01 \x01(\tR\x05actor\"\xe1\x02\n" +
 	"\rMessageStatus\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -8686,7 +9562,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\x04R\x04keys\"3\n" +
 	"\x05Drain\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\xee\x02\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x94\x03\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\x04R\x04self\x12'\n" +
@@ -8697,7 +9573,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05moves\x18\x06 \x03(\v2\x11.millrace.v1.MoveR\x05moves\x12\x18\n" +
 	"\asettled\x18\a \x01(\bR\asettled\x12#\n" +
 	"\rcatalog_group\x18\b \x01(\x04R\fcatalogGroup\x12.\n" +
-	"\x06queues\x18\xaa\x01 \x03(\v2\x15.millrace.v1.JobQueueR\x06queues\"\xa1\x01\n" +
+	"\x06queues\x18\xaa\x01 \x03(\v2\x15.millrace.v1.JobQueueR\x06queues\x12$\n" +
+	"\x0emax_report_age\x18\t \x01(\x03R\fmaxReportAge\"\xa1\x01\n" +
 	"\bJobQueue\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\x04R\awaiting\x12\x1a\n" +
@@ -8744,23 +9621,55 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12\x1d\n" +
 	"\n" +
 	"element_id\x18\x02 \x01(\tR\telementId\x12\x15\n" +
-	"\x06due_at\x18\x03 \x01(\x03R\x05dueAt\"*\n" +
+	"\x06due_at\x18\x03 \x01(\x03R\x05dueAt\"D\n" +
+	"\aSuspend\x12!\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12\x16\n" +
+	"\x06resume\x18\x02 \x01(\bR\x06resume\"\xb5\x01\n" +
+	"\x0eSuspendProcess\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x05R\aversion\x12%\n" +
+	"\x0edefinition_key\x18\x03 \x01(\x04R\rdefinitionKey\x12\x16\n" +
+	"\x06resume\x18\x04 \x01(\bR\x06resume\x12+\n" +
+	"\x11include_instances\x18\x05 \x01(\bR\x10includeInstances\"^\n" +
+	"\rIndexVariable\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x1a\n" +
+	"\bvariable\x18\x02 \x01(\tR\bvariable\x12\x12\n" +
+	"\x04drop\x18\x03 \x01(\bR\x04drop\"]\n" +
+	"\x10DefinitionStatus\x12\x1c\n" +
+	"\tsuspended\x18\x01 \x01(\bR\tsuspended\x12+\n" +
+	"\x11indexed_variables\x18\x02 \x03(\tR\x10indexedVariables\"4\n" +
+	"\vGetAuditLog\x12%\n" +
+	"\x0ebefore_version\x18\x01 \x01(\x04R\rbeforeVersion\"=\n" +
+	"\bAuditLog\x121\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.millrace.v1.AuditEntryR\aentries\"\x84\x01\n" +
+	"\n" +
+	"AuditEntry\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x14\n" +
+	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x16\n" +
+	"\x06action\x18\x04 \x01(\tR\x06action\x12\x1a\n" +
+	"\bsubjects\x18\x05 \x03(\tR\bsubjects\"*\n" +
 	"\x05Erase\x12!\n" +
-	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\"\xf9\x02\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\"\xe3\x03\n" +
 	"\tBatchPlan\x12/\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1b.millrace.v1.BatchPlan.TypeR\x04type\x126\n" +
 	"\n" +
 	"conditions\x18\x02 \x03(\v2\x16.millrace.v1.ConditionR\n" +
 	"conditions\x12%\n" +
 	"\x0edefinition_key\x18\x03 \x01(\x04R\rdefinitionKey\x127\n" +
-	"\bmappings\x18\x04 \x03(\v2\x1b.millrace.v1.ElementMappingR\bmappings\"\xa2\x01\n" +
+	"\bmappings\x18\x04 \x03(\v2\x1b.millrace.v1.ElementMappingR\bmappings\x12-\n" +
+	"\x12follows_definition\x18\x05 \x01(\bR\x11followsDefinition\"\xdd\x01\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CANCEL_PROCESS_INSTANCE\x10\x01\x12\x14\n" +
 	"\x10RESOLVE_INCIDENT\x10\x02\x12\x1c\n" +
 	"\x18MIGRATE_PROCESS_INSTANCE\x10\x03\x12\x1b\n" +
 	"\x17MODIFY_PROCESS_INSTANCE\x10\x04\x12\x1b\n" +
-	"\x17DELETE_PROCESS_INSTANCE\x10\x05\"Y\n" +
+	"\x17DELETE_PROCESS_INSTANCE\x10\x05\x12\x1c\n" +
+	"\x18SUSPEND_PROCESS_INSTANCE\x10\x06\x12\x1b\n" +
+	"\x17RESUME_PROCESS_INSTANCE\x10\a\"Y\n" +
 	"\n" +
 	"SteerBatch\x12\x1b\n" +
 	"\tbatch_key\x18\x01 \x01(\x04R\bbatchKey\x12.\n" +
@@ -8770,7 +9679,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tbatch_key\x18\x01 \x01(\x04R\bbatchKey\"j\n" +
 	"\aBatches\x12,\n" +
 	"\abatches\x18\x01 \x03(\v2\x12.millrace.v1.BatchR\abatches\x121\n" +
-	"\bcoverage\x18\x02 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xe5\x03\n" +
+	"\bcoverage\x18\x02 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\"\xfb\x03\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
 	"\x04plan\x18\x02 \x01(\v2\x16.millrace.v1.BatchPlanR\x04plan\x12 \n" +
@@ -8784,7 +9693,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tcompleted\x18\t \x01(\x04R\tcompleted\x12\x16\n" +
 	"\x06failed\x18\n" +
 	" \x01(\x04R\x06failed\x125\n" +
-	"\bfailures\x18\v \x03(\v2\x19.millrace.v1.BatchFailureR\bfailures\"X\n" +
+	"\bfailures\x18\v \x03(\v2\x19.millrace.v1.BatchFailureR\bfailures\x12\x14\n" +
+	"\x05actor\x18\f \x01(\tR\x05actor\"X\n" +
 	"\x05State\x12\v\n" +
 	"\aCREATED\x10\x00\x12\n" +
 	"\n" +
@@ -8823,13 +9733,14 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tASSIGNING\x10\x04\x12\f\n" +
 	"\bUPDATING\x10\x05\x12\x0e\n" +
 	"\n" +
-	"COMPLETING\x10\x06*2\n" +
+	"COMPLETING\x10\x06*A\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\x0e\n" +
 	"\n" +
-	"TERMINATED\x10\x022Q\n" +
+	"TERMINATED\x10\x02\x12\r\n" +
+	"\tSUSPENDED\x10\x032Q\n" +
 	"\bMillrace\x12E\n" +
 	"\bExchange\x12\x19.millrace.v1.RequestBatch\x1a\x1a.millrace.v1.ResponseBatch(\x010\x01B5Z3github.com/millrace-io/millrace/internal/schema/apib\x06proto3"
 
@@ -8846,122 +9757,133 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
 var file_millrace_v1_api_proto_goTypes = []any{
-	(Code)(0),                 // 0: millrace.v1.Code
-	(ListenerEvent)(0),        // 1: millrace.v1.ListenerEvent
-	(State)(0),                // 2: millrace.v1.State
-	(GetResource_Kind)(0),     // 3: millrace.v1.GetResource.Kind
-	(Job_Kind)(0),             // 4: millrace.v1.Job.Kind
-	(UserTask_State)(0),       // 5: millrace.v1.UserTask.State
-	(MessageStatus_State)(0),  // 6: millrace.v1.MessageStatus.State
-	(BatchPlan_Type)(0),       // 7: millrace.v1.BatchPlan.Type
-	(Batch_State)(0),          // 8: millrace.v1.Batch.State
-	(*RequestBatch)(nil),      // 9: millrace.v1.RequestBatch
-	(*ResponseBatch)(nil),     // 10: millrace.v1.ResponseBatch
-	(*Request)(nil),           // 11: millrace.v1.Request
-	(*Response)(nil),          // 12: millrace.v1.Response
-	(*Start)(nil),             // 13: millrace.v1.Start
-	(*Await)(nil),             // 14: millrace.v1.Await
-	(*Publish)(nil),           // 15: millrace.v1.Publish
-	(*Broadcast)(nil),         // 16: millrace.v1.Broadcast
-	(*SendMessage)(nil),       // 17: millrace.v1.SendMessage
-	(*Cancel)(nil),            // 18: millrace.v1.Cancel
-	(*ActivateJobs)(nil),      // 19: millrace.v1.ActivateJobs
-	(*CompleteJob)(nil),       // 20: millrace.v1.CompleteJob
-	(*TaskVerdict)(nil),       // 21: millrace.v1.TaskVerdict
-	(*ActivateAdHoc)(nil),     // 22: millrace.v1.ActivateAdHoc
-	(*AdHocInstruction)(nil),  // 23: millrace.v1.AdHocInstruction
-	(*AdHocActivation)(nil),   // 24: millrace.v1.AdHocActivation
-	(*FailJob)(nil),           // 25: millrace.v1.FailJob
-	(*ThrowError)(nil),        // 26: millrace.v1.ThrowError
-	(*UpdateJob)(nil),         // 27: millrace.v1.UpdateJob
-	(*ResolveIncident)(nil),   // 28: millrace.v1.ResolveIncident
-	(*SetVariables)(nil),      // 29: millrace.v1.SetVariables
-	(*Modify)(nil),            // 30: millrace.v1.Modify
-	(*Activation)(nil),        // 31: millrace.v1.Activation
-	(*ScopedVariables)(nil),   // 32: millrace.v1.ScopedVariables
-	(*Termination)(nil),       // 33: millrace.v1.Termination
-	(*Migrate)(nil),           // 34: millrace.v1.Migrate
-	(*ElementMapping)(nil),    // 35: millrace.v1.ElementMapping
-	(*CompleteUserTask)(nil),  // 36: millrace.v1.CompleteUserTask
-	(*AssignUserTask)(nil),    // 37: millrace.v1.AssignUserTask
-	(*UpdateUserTask)(nil),    // 38: millrace.v1.UpdateUserTask
-	(*Names)(nil),             // 39: millrace.v1.Names
-	(*GetUserTask)(nil),       // 40: millrace.v1.GetUserTask
-	(*DeleteResource)(nil),    // 41: millrace.v1.DeleteResource
-	(*Deploy)(nil),            // 42: millrace.v1.Deploy
-	(*Resource)(nil),          // 43: millrace.v1.Resource
-	(*GetView)(nil),           // 44: millrace.v1.GetView
-	(*GetInstance)(nil),       // 45: millrace.v1.GetInstance
-	(*GetJournal)(nil),        // 46: millrace.v1.GetJournal
-	(*GetMessage)(nil),        // 47: millrace.v1.GetMessage
-	(*GetSignal)(nil),         // 48: millrace.v1.GetSignal
-	(*ListInstances)(nil),     // 49: millrace.v1.ListInstances
-	(*GetCluster)(nil),        // 50: millrace.v1.GetCluster
-	(*BeginBackup)(nil),       // 51: millrace.v1.BeginBackup
-	(*GetBackup)(nil),         // 52: millrace.v1.GetBackup
-	(*Backup)(nil),            // 53: millrace.v1.Backup
-	(*Definition)(nil),        // 54: millrace.v1.Definition
-	(*StartForm)(nil),         // 55: millrace.v1.StartForm
-	(*Deployment)(nil),        // 56: millrace.v1.Deployment
-	(*Requirements)(nil),      // 57: millrace.v1.Requirements
-	(*Decision)(nil),          // 58: millrace.v1.Decision
-	(*Form)(nil),              // 59: millrace.v1.Form
-	(*GetResource)(nil),       // 60: millrace.v1.GetResource
-	(*StoredResource)(nil),    // 61: millrace.v1.StoredResource
-	(*EvaluateDecision)(nil),  // 62: millrace.v1.EvaluateDecision
-	(*Evaluation)(nil),        // 63: millrace.v1.Evaluation
-	(*EvaluatedDecision)(nil), // 64: millrace.v1.EvaluatedDecision
-	(*EvaluatedValue)(nil),    // 65: millrace.v1.EvaluatedValue
-	(*MatchedRule)(nil),       // 66: millrace.v1.MatchedRule
-	(*Jobs)(nil),              // 67: millrace.v1.Jobs
-	(*Job)(nil),               // 68: millrace.v1.Job
-	(*TaskChange)(nil),        // 69: millrace.v1.TaskChange
-	(*UserTask)(nil),          // 70: millrace.v1.UserTask
-	(*View)(nil),              // 71: millrace.v1.View
-	(*Found)(nil),             // 72: millrace.v1.Found
-	(*Item)(nil),              // 73: millrace.v1.Item
-	(*Counts)(nil),            // 74: millrace.v1.Counts
-	(*DefinitionCount)(nil),   // 75: millrace.v1.DefinitionCount
-	(*Feed)(nil),              // 76: millrace.v1.Feed
-	(*FeedStep)(nil),          // 77: millrace.v1.FeedStep
-	(*Instance)(nil),          // 78: millrace.v1.Instance
-	(*Wait)(nil),              // 79: millrace.v1.Wait
-	(*Journal)(nil),           // 80: millrace.v1.Journal
-	(*Event)(nil),             // 81: millrace.v1.Event
-	(*MessageStatus)(nil),     // 82: millrace.v1.MessageStatus
-	(*Delivery)(nil),          // 83: millrace.v1.Delivery
-	(*SignalStatus)(nil),      // 84: millrace.v1.SignalStatus
-	(*Keys)(nil),              // 85: millrace.v1.Keys
-	(*Drain)(nil),             // 86: millrace.v1.Drain
-	(*Cluster)(nil),           // 87: millrace.v1.Cluster
-	(*JobQueue)(nil),          // 88: millrace.v1.JobQueue
-	(*Move)(nil),              // 89: millrace.v1.Move
-	(*Node)(nil),              // 90: millrace.v1.Node
-	(*Activity)(nil),          // 91: millrace.v1.Activity
-	(*Shard)(nil),             // 92: millrace.v1.Shard
-	(*MoveTimer)(nil),         // 93: millrace.v1.MoveTimer
-	(*Erase)(nil),             // 94: millrace.v1.Erase
-	(*BatchPlan)(nil),         // 95: millrace.v1.BatchPlan
-	(*SteerBatch)(nil),        // 96: millrace.v1.SteerBatch
-	(*GetBatches)(nil),        // 97: millrace.v1.GetBatches
-	(*Batches)(nil),           // 98: millrace.v1.Batches
-	(*Batch)(nil),             // 99: millrace.v1.Batch
-	(*BatchOrder)(nil),        // 100: millrace.v1.BatchOrder
-	(*BatchFailure)(nil),      // 101: millrace.v1.BatchFailure
-	(*Search)(nil),            // 102: millrace.v1.Search
-	(*Count)(nil),             // 103: millrace.v1.Count
-	(*GetDefinition)(nil),     // 104: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),          // 105: millrace.v1.ReadFeed
-	(*Place)(nil),             // 106: millrace.v1.Place
-	(*Coverage)(nil),          // 107: millrace.v1.Coverage
-	(*ElementInstance)(nil),   // 108: millrace.v1.ElementInstance
-	(*Variable)(nil),          // 109: millrace.v1.Variable
-	(*HourCount)(nil),         // 110: millrace.v1.HourCount
-	(*ElementCount)(nil),      // 111: millrace.v1.ElementCount
-	(*FeedCursor)(nil),        // 112: millrace.v1.FeedCursor
-	(*Condition)(nil),         // 113: millrace.v1.Condition
+	(Code)(0),                  // 0: millrace.v1.Code
+	(ListenerEvent)(0),         // 1: millrace.v1.ListenerEvent
+	(State)(0),                 // 2: millrace.v1.State
+	(GetResource_Kind)(0),      // 3: millrace.v1.GetResource.Kind
+	(Job_Kind)(0),              // 4: millrace.v1.Job.Kind
+	(UserTask_State)(0),        // 5: millrace.v1.UserTask.State
+	(MessageStatus_State)(0),   // 6: millrace.v1.MessageStatus.State
+	(BatchPlan_Type)(0),        // 7: millrace.v1.BatchPlan.Type
+	(Batch_State)(0),           // 8: millrace.v1.Batch.State
+	(*RequestBatch)(nil),       // 9: millrace.v1.RequestBatch
+	(*ResponseBatch)(nil),      // 10: millrace.v1.ResponseBatch
+	(*Request)(nil),            // 11: millrace.v1.Request
+	(*Response)(nil),           // 12: millrace.v1.Response
+	(*Start)(nil),              // 13: millrace.v1.Start
+	(*Await)(nil),              // 14: millrace.v1.Await
+	(*Publish)(nil),            // 15: millrace.v1.Publish
+	(*Broadcast)(nil),          // 16: millrace.v1.Broadcast
+	(*SendMessage)(nil),        // 17: millrace.v1.SendMessage
+	(*Cancel)(nil),             // 18: millrace.v1.Cancel
+	(*ActivateJobs)(nil),       // 19: millrace.v1.ActivateJobs
+	(*CompleteJob)(nil),        // 20: millrace.v1.CompleteJob
+	(*TaskVerdict)(nil),        // 21: millrace.v1.TaskVerdict
+	(*ActivateAdHoc)(nil),      // 22: millrace.v1.ActivateAdHoc
+	(*AdHocInstruction)(nil),   // 23: millrace.v1.AdHocInstruction
+	(*AdHocActivation)(nil),    // 24: millrace.v1.AdHocActivation
+	(*FailJob)(nil),            // 25: millrace.v1.FailJob
+	(*ThrowError)(nil),         // 26: millrace.v1.ThrowError
+	(*UpdateJob)(nil),          // 27: millrace.v1.UpdateJob
+	(*ResolveIncident)(nil),    // 28: millrace.v1.ResolveIncident
+	(*SetVariables)(nil),       // 29: millrace.v1.SetVariables
+	(*Modify)(nil),             // 30: millrace.v1.Modify
+	(*Activation)(nil),         // 31: millrace.v1.Activation
+	(*ScopedVariables)(nil),    // 32: millrace.v1.ScopedVariables
+	(*Termination)(nil),        // 33: millrace.v1.Termination
+	(*Migrate)(nil),            // 34: millrace.v1.Migrate
+	(*ElementMapping)(nil),     // 35: millrace.v1.ElementMapping
+	(*CompleteUserTask)(nil),   // 36: millrace.v1.CompleteUserTask
+	(*AssignUserTask)(nil),     // 37: millrace.v1.AssignUserTask
+	(*UpdateUserTask)(nil),     // 38: millrace.v1.UpdateUserTask
+	(*Names)(nil),              // 39: millrace.v1.Names
+	(*GetUserTask)(nil),        // 40: millrace.v1.GetUserTask
+	(*DeleteResource)(nil),     // 41: millrace.v1.DeleteResource
+	(*Deploy)(nil),             // 42: millrace.v1.Deploy
+	(*Resource)(nil),           // 43: millrace.v1.Resource
+	(*GetView)(nil),            // 44: millrace.v1.GetView
+	(*GetInstance)(nil),        // 45: millrace.v1.GetInstance
+	(*GetJournal)(nil),         // 46: millrace.v1.GetJournal
+	(*GetMessage)(nil),         // 47: millrace.v1.GetMessage
+	(*GetSignal)(nil),          // 48: millrace.v1.GetSignal
+	(*ListInstances)(nil),      // 49: millrace.v1.ListInstances
+	(*GetCluster)(nil),         // 50: millrace.v1.GetCluster
+	(*BeginBackup)(nil),        // 51: millrace.v1.BeginBackup
+	(*GetBackup)(nil),          // 52: millrace.v1.GetBackup
+	(*Backup)(nil),             // 53: millrace.v1.Backup
+	(*Definition)(nil),         // 54: millrace.v1.Definition
+	(*StartForm)(nil),          // 55: millrace.v1.StartForm
+	(*Deployment)(nil),         // 56: millrace.v1.Deployment
+	(*Requirements)(nil),       // 57: millrace.v1.Requirements
+	(*Decision)(nil),           // 58: millrace.v1.Decision
+	(*Form)(nil),               // 59: millrace.v1.Form
+	(*GetResource)(nil),        // 60: millrace.v1.GetResource
+	(*StoredResource)(nil),     // 61: millrace.v1.StoredResource
+	(*EvaluateDecision)(nil),   // 62: millrace.v1.EvaluateDecision
+	(*EvaluateExpression)(nil), // 63: millrace.v1.EvaluateExpression
+	(*ExpressionResult)(nil),   // 64: millrace.v1.ExpressionResult
+	(*Evaluation)(nil),         // 65: millrace.v1.Evaluation
+	(*EvaluatedDecision)(nil),  // 66: millrace.v1.EvaluatedDecision
+	(*EvaluatedValue)(nil),     // 67: millrace.v1.EvaluatedValue
+	(*MatchedRule)(nil),        // 68: millrace.v1.MatchedRule
+	(*Jobs)(nil),               // 69: millrace.v1.Jobs
+	(*Job)(nil),                // 70: millrace.v1.Job
+	(*TaskChange)(nil),         // 71: millrace.v1.TaskChange
+	(*UserTask)(nil),           // 72: millrace.v1.UserTask
+	(*View)(nil),               // 73: millrace.v1.View
+	(*Found)(nil),              // 74: millrace.v1.Found
+	(*Item)(nil),               // 75: millrace.v1.Item
+	(*Counts)(nil),             // 76: millrace.v1.Counts
+	(*DefinitionCount)(nil),    // 77: millrace.v1.DefinitionCount
+	(*Feed)(nil),               // 78: millrace.v1.Feed
+	(*FeedStep)(nil),           // 79: millrace.v1.FeedStep
+	(*Instance)(nil),           // 80: millrace.v1.Instance
+	(*Wait)(nil),               // 81: millrace.v1.Wait
+	(*Journal)(nil),            // 82: millrace.v1.Journal
+	(*Event)(nil),              // 83: millrace.v1.Event
+	(*MessageStatus)(nil),      // 84: millrace.v1.MessageStatus
+	(*Delivery)(nil),           // 85: millrace.v1.Delivery
+	(*SignalStatus)(nil),       // 86: millrace.v1.SignalStatus
+	(*Keys)(nil),               // 87: millrace.v1.Keys
+	(*Drain)(nil),              // 88: millrace.v1.Drain
+	(*Cluster)(nil),            // 89: millrace.v1.Cluster
+	(*JobQueue)(nil),           // 90: millrace.v1.JobQueue
+	(*Move)(nil),               // 91: millrace.v1.Move
+	(*Node)(nil),               // 92: millrace.v1.Node
+	(*Activity)(nil),           // 93: millrace.v1.Activity
+	(*Shard)(nil),              // 94: millrace.v1.Shard
+	(*MoveTimer)(nil),          // 95: millrace.v1.MoveTimer
+	(*Suspend)(nil),            // 96: millrace.v1.Suspend
+	(*SuspendProcess)(nil),     // 97: millrace.v1.SuspendProcess
+	(*IndexVariable)(nil),      // 98: millrace.v1.IndexVariable
+	(*DefinitionStatus)(nil),   // 99: millrace.v1.DefinitionStatus
+	(*GetAuditLog)(nil),        // 100: millrace.v1.GetAuditLog
+	(*AuditLog)(nil),           // 101: millrace.v1.AuditLog
+	(*AuditEntry)(nil),         // 102: millrace.v1.AuditEntry
+	(*Erase)(nil),              // 103: millrace.v1.Erase
+	(*BatchPlan)(nil),          // 104: millrace.v1.BatchPlan
+	(*SteerBatch)(nil),         // 105: millrace.v1.SteerBatch
+	(*GetBatches)(nil),         // 106: millrace.v1.GetBatches
+	(*Batches)(nil),            // 107: millrace.v1.Batches
+	(*Batch)(nil),              // 108: millrace.v1.Batch
+	(*BatchOrder)(nil),         // 109: millrace.v1.BatchOrder
+	(*BatchFailure)(nil),       // 110: millrace.v1.BatchFailure
+	(*Search)(nil),             // 111: millrace.v1.Search
+	(*Count)(nil),              // 112: millrace.v1.Count
+	(*GetDefinition)(nil),      // 113: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),           // 114: millrace.v1.ReadFeed
+	(*Place)(nil),              // 115: millrace.v1.Place
+	(*Coverage)(nil),           // 116: millrace.v1.Coverage
+	(*ElementInstance)(nil),    // 117: millrace.v1.ElementInstance
+	(*Variable)(nil),           // 118: millrace.v1.Variable
+	(*JobProgress)(nil),        // 119: millrace.v1.JobProgress
+	(*DecisionInstance)(nil),   // 120: millrace.v1.DecisionInstance
+	(*HourCount)(nil),          // 121: millrace.v1.HourCount
+	(*ElementCount)(nil),       // 122: millrace.v1.ElementCount
+	(*FeedCursor)(nil),         // 123: millrace.v1.FeedCursor
+	(*Condition)(nil),          // 124: millrace.v1.Condition
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
 	11,  // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
@@ -8971,10 +9893,10 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	20,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
 	19,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
 	44,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	102, // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	103, // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	104, // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	105, // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	111, // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	112, // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	113, // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	114, // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
 	16,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
 	17,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
 	18,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
@@ -9000,126 +9922,137 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	50,  // 33: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
 	51,  // 34: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
 	52,  // 35: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
-	86,  // 36: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
+	88,  // 36: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
 	62,  // 37: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
 	60,  // 38: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	95,  // 39: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
-	96,  // 40: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
-	97,  // 41: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
-	94,  // 42: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
-	93,  // 43: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
-	0,   // 44: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	54,  // 45: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	70,  // 46: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	67,  // 47: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	71,  // 48: millrace.v1.Response.view:type_name -> millrace.v1.View
-	72,  // 49: millrace.v1.Response.found:type_name -> millrace.v1.Found
-	74,  // 50: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
-	76,  // 51: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
-	56,  // 52: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	78,  // 53: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	80,  // 54: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	82,  // 55: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	84,  // 56: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	85,  // 57: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	87,  // 58: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	53,  // 59: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
-	63,  // 60: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	61,  // 61: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	98,  // 62: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
-	14,  // 63: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	21,  // 64: millrace.v1.CompleteJob.verdict:type_name -> millrace.v1.TaskVerdict
-	23,  // 65: millrace.v1.CompleteJob.ad_hoc:type_name -> millrace.v1.AdHocInstruction
-	38,  // 66: millrace.v1.TaskVerdict.corrections:type_name -> millrace.v1.UpdateUserTask
-	23,  // 67: millrace.v1.ActivateAdHoc.instruction:type_name -> millrace.v1.AdHocInstruction
-	24,  // 68: millrace.v1.AdHocInstruction.activate:type_name -> millrace.v1.AdHocActivation
-	31,  // 69: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	33,  // 70: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	32,  // 71: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	35,  // 72: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	39,  // 73: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	39,  // 74: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	43,  // 75: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	14,  // 76: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	55,  // 77: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
-	54,  // 78: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	57,  // 79: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	58,  // 80: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	59,  // 81: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	3,   // 82: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
-	59,  // 83: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	58,  // 84: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	64,  // 85: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	58,  // 86: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	65,  // 87: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	66,  // 88: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	65,  // 89: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	68,  // 90: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	54,  // 91: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	4,   // 92: millrace.v1.Job.kind:type_name -> millrace.v1.Job.Kind
-	1,   // 93: millrace.v1.Job.listener_event:type_name -> millrace.v1.ListenerEvent
-	69,  // 94: millrace.v1.Job.task_change:type_name -> millrace.v1.TaskChange
-	70,  // 95: millrace.v1.TaskChange.task:type_name -> millrace.v1.UserTask
-	5,   // 96: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	54,  // 97: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	69,  // 98: millrace.v1.UserTask.change:type_name -> millrace.v1.TaskChange
-	2,   // 99: millrace.v1.View.state:type_name -> millrace.v1.State
-	54,  // 100: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	73,  // 101: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	106, // 102: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	107, // 103: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	106, // 104: millrace.v1.Item.place:type_name -> millrace.v1.Place
-	71,  // 105: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	108, // 106: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	109, // 107: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
-	70,  // 108: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
-	57,  // 109: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
-	58,  // 110: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
-	79,  // 111: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
-	68,  // 112: millrace.v1.Item.job:type_name -> millrace.v1.Job
-	75,  // 113: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	110, // 114: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	107, // 115: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	54,  // 116: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	111, // 117: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	77,  // 118: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	112, // 119: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	112, // 120: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	54,  // 121: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	81,  // 122: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	71,  // 123: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	79,  // 124: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	111, // 125: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
-	81,  // 126: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	1,   // 127: millrace.v1.Event.listener_event:type_name -> millrace.v1.ListenerEvent
-	70,  // 128: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	6,   // 129: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	83,  // 130: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	90,  // 131: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	92,  // 132: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	89,  // 133: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	88,  // 134: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
-	92,  // 135: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	92,  // 136: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	91,  // 137: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
-	7,   // 138: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
-	113, // 139: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
-	35,  // 140: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
-	8,   // 141: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
-	99,  // 142: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
-	107, // 143: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
-	95,  // 144: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
-	100, // 145: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
-	8,   // 146: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
-	101, // 147: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
-	8,   // 148: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
-	9,   // 149: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	10,  // 150: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	150, // [150:151] is the sub-list for method output_type
-	149, // [149:150] is the sub-list for method input_type
-	149, // [149:149] is the sub-list for extension type_name
-	149, // [149:149] is the sub-list for extension extendee
-	0,   // [0:149] is the sub-list for field type_name
+	63,  // 39: millrace.v1.Request.evaluate_expression:type_name -> millrace.v1.EvaluateExpression
+	104, // 40: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
+	105, // 41: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
+	106, // 42: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
+	103, // 43: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
+	95,  // 44: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
+	96,  // 45: millrace.v1.Request.suspend:type_name -> millrace.v1.Suspend
+	97,  // 46: millrace.v1.Request.suspend_process:type_name -> millrace.v1.SuspendProcess
+	98,  // 47: millrace.v1.Request.index_variable:type_name -> millrace.v1.IndexVariable
+	100, // 48: millrace.v1.Request.get_audit_log:type_name -> millrace.v1.GetAuditLog
+	0,   // 49: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	54,  // 50: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	72,  // 51: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	69,  // 52: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	73,  // 53: millrace.v1.Response.view:type_name -> millrace.v1.View
+	74,  // 54: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	76,  // 55: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	78,  // 56: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	56,  // 57: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	80,  // 58: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	82,  // 59: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	84,  // 60: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	86,  // 61: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	87,  // 62: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	89,  // 63: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	53,  // 64: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
+	65,  // 65: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	61,  // 66: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	64,  // 67: millrace.v1.Response.expression_result:type_name -> millrace.v1.ExpressionResult
+	107, // 68: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
+	101, // 69: millrace.v1.Response.audit_log:type_name -> millrace.v1.AuditLog
+	14,  // 70: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	21,  // 71: millrace.v1.CompleteJob.verdict:type_name -> millrace.v1.TaskVerdict
+	23,  // 72: millrace.v1.CompleteJob.ad_hoc:type_name -> millrace.v1.AdHocInstruction
+	38,  // 73: millrace.v1.TaskVerdict.corrections:type_name -> millrace.v1.UpdateUserTask
+	23,  // 74: millrace.v1.ActivateAdHoc.instruction:type_name -> millrace.v1.AdHocInstruction
+	24,  // 75: millrace.v1.AdHocInstruction.activate:type_name -> millrace.v1.AdHocActivation
+	31,  // 76: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	33,  // 77: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	32,  // 78: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	35,  // 79: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	39,  // 80: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	39,  // 81: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	43,  // 82: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	14,  // 83: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	55,  // 84: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
+	54,  // 85: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	57,  // 86: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	58,  // 87: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	59,  // 88: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	3,   // 89: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
+	59,  // 90: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	58,  // 91: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	66,  // 92: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	58,  // 93: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	67,  // 94: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	68,  // 95: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	67,  // 96: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	70,  // 97: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	54,  // 98: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	4,   // 99: millrace.v1.Job.kind:type_name -> millrace.v1.Job.Kind
+	1,   // 100: millrace.v1.Job.listener_event:type_name -> millrace.v1.ListenerEvent
+	71,  // 101: millrace.v1.Job.task_change:type_name -> millrace.v1.TaskChange
+	72,  // 102: millrace.v1.TaskChange.task:type_name -> millrace.v1.UserTask
+	5,   // 103: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	54,  // 104: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	71,  // 105: millrace.v1.UserTask.change:type_name -> millrace.v1.TaskChange
+	2,   // 106: millrace.v1.View.state:type_name -> millrace.v1.State
+	54,  // 107: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	75,  // 108: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	115, // 109: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	116, // 110: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	115, // 111: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	73,  // 112: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	117, // 113: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	118, // 114: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	72,  // 115: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	57,  // 116: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
+	58,  // 117: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
+	81,  // 118: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
+	70,  // 119: millrace.v1.Item.job:type_name -> millrace.v1.Job
+	99,  // 120: millrace.v1.Item.status:type_name -> millrace.v1.DefinitionStatus
+	119, // 121: millrace.v1.Item.job_progress:type_name -> millrace.v1.JobProgress
+	120, // 122: millrace.v1.Item.decision_instance:type_name -> millrace.v1.DecisionInstance
+	77,  // 123: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	121, // 124: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	116, // 125: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	54,  // 126: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	122, // 127: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	79,  // 128: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	123, // 129: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	123, // 130: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	54,  // 131: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	83,  // 132: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	73,  // 133: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	81,  // 134: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	122, // 135: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
+	83,  // 136: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	1,   // 137: millrace.v1.Event.listener_event:type_name -> millrace.v1.ListenerEvent
+	72,  // 138: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	6,   // 139: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	85,  // 140: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	92,  // 141: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	94,  // 142: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	91,  // 143: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	90,  // 144: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
+	94,  // 145: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	94,  // 146: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	93,  // 147: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
+	102, // 148: millrace.v1.AuditLog.entries:type_name -> millrace.v1.AuditEntry
+	7,   // 149: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
+	124, // 150: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
+	35,  // 151: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
+	8,   // 152: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
+	108, // 153: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
+	116, // 154: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
+	104, // 155: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
+	109, // 156: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
+	8,   // 157: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
+	110, // 158: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
+	8,   // 159: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
+	9,   // 160: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	10,  // 161: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	161, // [161:162] is the sub-list for method output_type
+	160, // [160:161] is the sub-list for method input_type
+	160, // [160:160] is the sub-list for extension type_name
+	160, // [160:160] is the sub-list for extension extendee
+	0,   // [0:160] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -9166,11 +10099,16 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_Drain)(nil),
 		(*Request_EvaluateDecision)(nil),
 		(*Request_GetResource)(nil),
+		(*Request_EvaluateExpression)(nil),
 		(*Request_CreateBatch)(nil),
 		(*Request_SteerBatch)(nil),
 		(*Request_GetBatches)(nil),
 		(*Request_Erase)(nil),
 		(*Request_MoveTimer)(nil),
+		(*Request_Suspend)(nil),
+		(*Request_SuspendProcess)(nil),
+		(*Request_IndexVariable)(nil),
+		(*Request_GetAuditLog)(nil),
 	}
 	file_millrace_v1_api_proto_msgTypes[3].OneofWrappers = []any{
 		(*Response_Definition)(nil),
@@ -9190,7 +10128,9 @@ func file_millrace_v1_api_proto_init() {
 		(*Response_Backup)(nil),
 		(*Response_Evaluation)(nil),
 		(*Response_Resource)(nil),
+		(*Response_ExpressionResult)(nil),
 		(*Response_Batches)(nil),
+		(*Response_AuditLog)(nil),
 	}
 	file_millrace_v1_api_proto_msgTypes[12].OneofWrappers = []any{}
 	file_millrace_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
@@ -9201,7 +10141,7 @@ func file_millrace_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   93,
+			NumMessages:   102,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,7 +30,8 @@ func Skips(s *api.Search, place *api.Place) bool {
 // part says nothing about what lies beyond its Next, so the page ends there at the latest.
 func MergeFound(s *api.Search, all, part *api.Found) {
 	all.Total = all.Total + part.Total
-	all.Exact = all.Exact && part.Exact
+	all.Exact = all.Exact && part.Exact && len(part.PartialInstances) == 0
+	all.PartialInstances = AddPartial(all.PartialInstances, part.PartialInstances...)
 	if all.Next == nil || part.Next != nil && Compare(s, part.Next, all.Next) < 0 {
 		all.Next = part.Next
 	}
@@ -59,6 +60,7 @@ func MergeCounts(all, part *api.Counts) {
 func addDefinition(to, d *api.DefinitionCount) {
 	to.Active = to.Active + d.Active
 	to.WithIncident = to.WithIncident + d.WithIncident
+	to.Suspended = to.Suspended + d.Suspended
 	to.Completed = to.Completed + d.Completed
 	to.Terminated = to.Terminated + d.Terminated
 	to.Elements = merge(to.Elements, d.Elements, func(e *api.ElementCount) string { return e.ElementId }, func(to, e *api.ElementCount) {
