@@ -55,8 +55,6 @@ type Config struct {
 
 	// Pacer, if set, paces checkpoints, compactions and backups.
 	Pacer store.Pacer
-	// ExpectMemory, if set, is told on any loop that so many more bytes will soon be needed.
-	ExpectMemory func(bytes int)
 
 	// OnWork, if set, is told on an apply loop what each log entry has cost, before its callers are answered.
 	// The simulation lets time pass for it.
@@ -383,7 +381,7 @@ func (e *Engine) makeParts() {
 	e.frontend.parking = &parking{core: &e.core, load: &calls.load, write: e.frontend.write}
 	e.holdings = &holdings{
 		core: &e.core, config: &e.Config, mesh: e.mesh, host: e.host, origin: e.origin, backups: backups, counters: &e.Counters,
-		shardNode: &shardNode{core: &e.core, calls: calls, dispatcher: e.dispatcher, expectMemory: e.ExpectMemory},
+		shardNode: &shardNode{core: &e.core, calls: calls, dispatcher: e.dispatcher},
 	}
 	e.membership = &membership{
 		core: &e.core, mesh: e.mesh, host: e.host, logger: e.Logger, description: e.Self, replaceAfter: e.ReplaceAfter,

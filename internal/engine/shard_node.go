@@ -17,8 +17,6 @@ type shardNode struct {
 	*core
 	calls      *caller
 	dispatcher *dispatch.Dispatcher
-	// expectMemory may be nil.
-	expectMemory func(bytes int)
 }
 
 func (n *shardNode) Owner(slot uint32) keys.Range { return n.catalog.Map().Span(slot) }
@@ -133,10 +131,4 @@ func (n *shardNode) Model(definition uint64) *record.Model {
 
 func (n *shardNode) Supply(shard uint64, jobType string, available bool) {
 	n.loop.Post(func() { n.dispatcher.Supply(shard, jobType, available) })
-}
-
-func (n *shardNode) Expect(bytes int) {
-	if n.expectMemory != nil {
-		n.expectMemory(bytes)
-	}
 }

@@ -8,7 +8,7 @@ const (
 
 	// window is how much unapplied work the log may hold, apart from what covers the disk's delay.
 	// It is about what a request waits behind another flow's backlog.
-	entriesPerWindow = 4
+	window, entriesPerWindow = 30 * time.Millisecond, 4
 	// overfill is how far beyond the window the flows with little in the log may fill it.
 	overfill = 200 * time.Millisecond
 	// The meter's nominal speed counts as so much work beside the speed that was measured. It counts for little
@@ -51,6 +51,3 @@ const (
 	shedFor                         = time.Second
 	shedCut, shedRise, minShedShare = 0.85, 1.0003, 0.01
 )
-
-var window = time.Duration(X("WINDOW", 30)) * time.Millisecond
-var xSlice = X("SLICE", 100)

@@ -345,13 +345,13 @@ func (s *Scheduler[T]) Tick(now, diskDelay time.Duration, refuse func(T)) {
 	s.admission.tick(s.Saturated(now), s.speed.perTick(), mostServed, now)
 }
 
-// Pace returns how the shard's own work is to be sized. A batch takes half of an entry. Deliveries never count
+// Pace returns how the shard's own work is to be sized. A batch takes one entry. Deliveries never count
 // on more than half of the machine, since a rival may appear at any moment.
 func (s *Scheduler[T]) Pace() Pace {
 	own := float64(Deliveries.Class.weight())
 	share := own / (own + max(own, s.rivals))
 	return Pace{
-		Slice:      max(1, Work(float64(window/entriesPerWindow*time.Duration(xSlice)/100)/s.speed.nanosecondsPerUnit(windowPrior))),
+		Slice:      max(1, Work(float64(window/entriesPerWindow)/s.speed.nanosecondsPerUnit(windowPrior))),
 		Deliveries: max(1, Work(share*s.speed.perTick()/float64(Tick.Milliseconds()))),
 	}
 }

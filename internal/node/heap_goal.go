@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	gauges "runtime/metrics"
 	"time"
+	"unsafe"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	leastHeldGoal = 32 << 20
 	// pausePerTouch is how many times as long as a touch took the next one waits.
 	pausePerTouch = 4
+	// touchStep is a huge page.
+	touchStep = 2 << 20
 )
 
 // A heapGoalPolicy decides how large the heap may grow before the next collection.
@@ -75,6 +78,15 @@ func steerHeap(ctx context.Context, base uintptr) {
 			touched = min(touched, goal&^(touchStep-1))
 		}
 	}
+}
+
+// heapProbe makes heapBase's allocation escape to the heap.
+var heapProbe *[64]byte
+
+// heapBase returns the address from which Go grows its heap upwards. It must be called while the heap is still small.
+func heapBase() uintptr {
+	heapProbe = new([64]byte)
+	return uintptr(unsafe.Pointer(heapProbe)) &^ (touchStep - 1)
 }
 
 // watchCollections returns a channel that receives after each collection.

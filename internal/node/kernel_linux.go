@@ -35,7 +35,7 @@ func ShareCores() {
 		return err == nil && time.Duration(slack) >= timerSlack
 	}
 	self, err := os.Executable()
-	if os.Getenv("X_EXEC") == "0" || err != nil || runtime.NumCPU() >= leastThreads || relaxed() {
+	if err != nil || runtime.NumCPU() >= leastThreads || relaxed() {
 		return
 	}
 	// A real-time process keeps a slack of zero, and would start over for ever.

@@ -113,7 +113,7 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 		followClockFile(ctx, c.TestClockFile, system)
 	}
 	config := c.engine(system, network, self, shares.engine, stop)
-	config.ExpectMemory = newHeapWarmer(ctx, c.Cores*standardHeap, system.YieldToLoops).expect
+	go steerHeap(ctx, heapBase())
 	e, err := engine.Start(config)
 	if err != nil {
 		system.Stop()

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -210,26 +209,4 @@ func (s *state) takeDue(table byte, floor *int64, limit int) []rows.Key {
 		return true
 	})
 	return due
-}
-
-// A TimerPlace is a place among the timers. The zero value is before them all.
-type TimerPlace []byte
-
-// CountTimers counts up to limit timers of a process that lie beyond a place, and are due from one time
-// and before another. It also returns the place that it reached.
-func (s *Shard) CountTimers(process uint64, beyond TimerPlace, from, before int64, limit int) (count int, reached TimerPlace) {
-	first := timersOf(process).Time(from)
-	end := timersOf(process).Time(before)
-	if bytes.Compare(beyond, first) > 0 {
-		first = rows.Key(beyond)
-	}
-	reached = TimerPlace(end)
-	s.rows.Scan(first, end, func(key, _ []byte) bool {
-		count++
-		if count == limit {
-			reached = TimerPlace(rows.After(key))
-		}
-		return count < limit
-	})
-	return count, reached
 }

@@ -72,21 +72,3 @@ func TestTimersThatAreOnlyHeldUpAreNoBurst(t *testing.T) {
 	require.Zero(t, r.bursts)
 	require.Equal(t, commits*each, r.work(time.Millisecond))
 }
-
-func TestANodeIsWarnedOfABurstAndOfNothingElse(t *testing.T) {
-	r := newRig(t)
-	for range 100 {
-		r.store(200)
-	}
-	r.clock.Advance(2 * midnight)
-	require.Zero(t, r.expected)
-
-	r.store(burst)
-	r.clock.Advance(midnight - forecastHorizon - time.Second)
-	require.Zero(t, r.expected)
-	r.clock.Advance(forecastHorizon / 2)
-	require.Equal(t, burst/timersPerCount*timersPerCount*bytesPerTimer, r.expected)
-	r.expected = 0
-	r.clock.Advance(midnight)
-	require.Zero(t, r.expected)
-}

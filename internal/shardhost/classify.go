@@ -108,7 +108,7 @@ func bucketOf(message []byte, field protowire.Number) uint64 {
 // known, and the result of a job by the job's type too. The jobs of a fan-out then do not delay the same process's others.
 func (h *Host) Classify(command []byte) flow.Ticket {
 	ticket := Classify(command)
-	if source := h.sources.lookUp(ticket.Subject); source != 0 && flow.XByProcess {
+	if source := h.sources.lookUp(ticket.Subject); source != 0 {
 		ticket.Flow.Source = uint64(source)
 	}
 	return ticket

@@ -46,8 +46,6 @@ type Node interface {
 	Model(definition uint64) *record.Model
 	// Supply says whether a shard that this node leads has jobs of a type to hand out.
 	Supply(shard uint64, jobType string, available bool)
-	// Expect warns that a burst of timers will soon need this many more bytes of memory.
-	Expect(bytes int)
 }
 
 // An Outcome is the result of one attempt to deliver an envelope.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -89,7 +88,7 @@ func (h *Host) jobsChanged(changes []shard.JobChange) {
 			h.leader.jobs.renew(c)
 		default:
 			h.leader.jobs.offer(c.Type, c.Place)
-			if flow.XJobLimit && c.Unasked && h.leader.timers.bursting() {
+			if c.Unasked && h.leader.timers.bursting() {
 				h.leader.jobs.countBurstJob(h.leader.jobs.queues[c.Type])
 			}
 		}

@@ -27,7 +27,6 @@ type leaderState struct {
 
 	barriers       ackBarriers
 	timers         *timerScheduler
-	forecast       *timerForecast
 	outbox         *outboxSender
 	jobs           *jobLeaser
 	versionWaiters *versionWaiters
@@ -43,7 +42,6 @@ type leaderState struct {
 func newLeaderState(s *Host) *leaderState {
 	l := &leaderState{Host: s, barriers: ackBarriers{held: map[uint64][]heldReply{}}}
 	l.timers = newTimerScheduler(l)
-	l.forecast = &timerForecast{leaderState: l}
 	l.outbox = newOutboxSender(l)
 	l.jobs = newJobLeaser(l)
 	l.versionWaiters = &versionWaiters{leaderState: l}
@@ -97,9 +95,6 @@ func (l *leaderState) tick() {
 	l.disk.poll()
 	l.startEvents.poll()
 	l.timers.poll()
-	if flow.XWarm {
-		l.forecast.tick()
-	}
 	l.outbox.tick()
 	l.jobs.expire(now)
 	l.versionWaiters.expire(now)

@@ -40,9 +40,9 @@ type rig struct {
 	replies  []replica.Reply
 	requests int
 
-	crowded          bool
-	bursts, expected int
-	supplied         map[string]bool
+	crowded  bool
+	bursts   int
+	supplied map[string]bool
 }
 
 func newRig(t *testing.T) *rig {
@@ -130,7 +130,5 @@ func (*rig) Schedules(keys.Range, uint64) ([]*record.Schedule, uint64) { return 
 func (*rig) StartEvents(keys.Range, uint64) *record.StartEvents { return nil }
 
 func (*rig) Model(uint64) *record.Model { return nil }
-
-func (r *rig) Expect(bytes int) { r.expected += bytes }
 
 func (r *rig) Supply(_ uint64, jobType string, available bool) { r.supplied[jobType] = available }

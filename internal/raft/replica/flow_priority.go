@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
@@ -73,7 +72,7 @@ func (s *applyScheduler) run(handedAt time.Duration, f func()) {
 	s.handedAt = handedAt
 	s.measureWait()
 	switch priority := s.priority.Load(); {
-	case !flow.XPriority || priority == normalPriority || !s.load.bursting():
+	case priority == normalPriority || !s.load.bursting():
 		f()
 	case priority == highPriority:
 		s.load.runtime.RunHigh(f)

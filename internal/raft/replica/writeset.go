@@ -12,7 +12,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/storage/store"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
@@ -145,14 +144,14 @@ func (w *writeSetRecorder) flush() {
 	}
 }
 
-// take ends the current write set. If that is not worth sending, it returns one for no entries, which
-// tells a follower not to wait. That is so in a burst, when it is the leader that is short of time.
+// take ends the current write set. If that is too large to send, it returns one for no entries, which
+// tells a follower not to wait.
 func (w *writeSetRecorder) take() *writeSet {
 	a := w.applier
 	ws := &writeSet{group: a.replica.ID, after: a.applied.Index, index: a.applied.Index}
 	p := borrowPacker()
 	defer p.release()
-	if p.fill(w.source.TakeIndexDelta(), a.store) && (flow.XWriteSets || !a.host.load.bursting()) {
+	if p.fill(w.source.TakeIndexDelta(), a.store) {
 		ws.after = w.sentTo
 		ws.term = a.applied.Term
 		ws.took = uint64(w.took)
