@@ -24,7 +24,7 @@ The look-up is a linearizable read on the leader, which shares its code with the
 overload, whether the node, its shedding or the leader made it. A start that is not found may still be in the leader's queue, so the refusal says
 "so far", and clients stay in doubt.
 
-With a single budget, a flood of new starts would use it up. The Go client knows when it has no attempt in doubt, and says so. Those starts get 50 look-ups a second,
+With a single budget, a flood of new starts would use it up. The Go client knows when it has no attempt in doubt, and says so. Those starts get 50 look-ups a second (10 [since](2027-01-01-flows-measured.md)),
 and all others, among them every start over REST or Zeebe's protocol, get 1,000.
 
 ## Clients

@@ -12,13 +12,16 @@
 //     of each flow cost, and how fast its own machine works that off.
 //  2. The log holds only a short window of work that has not been applied. Everything else waits
 //     in front of the log, in one queue for each flow. A flow is one class of one source's
-//     commands, such as the timers of one process or the publications of one message name.
+//     commands, such as the timers of one process, the results of one type of its jobs, or the
+//     publications of one message name.
 //  3. The queues share the window by weighted fair queueing. So a flow that asks for little is served
 //     at once, however long the other queues are, and a backlog delays only the flow that has it.
 //  4. A start is charged for all the work that its process has been seen to cause for each start.
 //     Each process may take on work at the same rate, the level. The level falls while requests are
 //     delayed, and rises otherwise. So the heaviest processes are refused first, and alone.
 //  5. Other nodes hear of refusals, and shed the same process's starts before they send them.
+//  6. The shard sizes its batches of timers and deliveries by the leader's Pace, and admits signals
+//     by the share that deliveries are getting.
 //
 // The package has no clock and no goroutine. All its constants are in limits.go.
 package flow

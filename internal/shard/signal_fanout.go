@@ -272,7 +272,7 @@ func (sf *signalFanouts) resultEnvelope(signal *record.Signal, instances uint64)
 // exhausted, but not before its first delivery. Each subscription's row says what that wait has had.
 func (sf *signalFanouts) catchUp(i *instance) bool { return sf.catchUpUntil(i, math.MaxInt) }
 
-// catchUpUntil is catchUp that also stops once the meter's reading has reached some work.
+// catchUpUntil is catchUp that also stops between two signals, once the meter's reading has reached some work.
 func (sf *signalFanouts) catchUpUntil(i *instance, work int) bool {
 	if !sf.open().delivering() || !i.Awaits(process.SignalWait) {
 		return true
@@ -283,13 +283,16 @@ func (sf *signalFanouts) catchUpUntil(i *instance, work int) bool {
 	}
 	delivered := false
 	for f := sf.firstOwed(i); f != nil; f = sf.firstOwed(i) {
+		if delivered && sf.meter.Reading().Work >= work {
+			return false
+		}
 		// The journal needs the variables only once.
 		repeat := false
 		for w := range i.Waits() {
 			if w.Kind != process.SignalWait || w.Name != f.Name || !f.owes(sf.seenBy(i, w)) {
 				continue
 			}
-			if delivered && (sf.meter.Exhausted() || sf.meter.Reading().Work >= work) {
+			if delivered && sf.meter.Exhausted() {
 				return false
 			}
 			sf.deliverSignal(f, i, w, process.Cause{Time: sf.meta.Now, RequestID: f.Signal.RequestId, Brief: sf.batchSpent(since), Repeat: repeat})
