@@ -105,8 +105,8 @@ func commandEntry(index, term uint64) committedEntry {
 
 func TestHowAWriteSetMatchesTheBacklog(t *testing.T) {
 	b := backlog{handed: 10}
-	b.add(commandEntry(11, 2))
-	b.add(commandEntry(12, 3))
+	b.add(commandEntry(11, 2), 0)
+	b.add(commandEntry(12, 3), 0)
 	for _, c := range []struct {
 		name               string
 		after, index, term uint64
@@ -122,15 +122,23 @@ func TestHowAWriteSetMatchesTheBacklog(t *testing.T) {
 	} {
 		require.Equal(t, c.want, b.match(&writeSet{after: c.after, index: c.index, term: c.term}), c.name)
 	}
-	require.Panics(t, func() { b.add(commandEntry(14, 3)) }, "a gap")
+	require.Panics(t, func() { b.add(commandEntry(14, 3), 0) }, "a gap")
 }
 
 func TestAFollowerWaitsForWriteSetsOnlyWhileTheyKeepComing(t *testing.T) {
 	var b backlog
-	b.add(commandEntry(1, 1))
+	b.add(commandEntry(1, 1), 0)
 	b.addWriteSet(new(writeSet), time.Second)
-	b.add(commandEntry(2, 1))
+	b.add(commandEntry(2, 1), 0)
 	require.EqualValues(t, 1, b.due(time.Second, false))
 	require.EqualValues(t, 2, b.due(time.Second, true), "a leader never waits")
 	require.EqualValues(t, 2, b.due(time.Second+writeSetTimeout, false))
+}
+
+func TestAFollowerWaitsForTheWriteSetOfALeaderThatWasIdle(t *testing.T) {
+	b := backlog{handed: 5}
+	b.addWriteSet(&writeSet{after: 4, index: 5}, time.Second)
+	b.add(commandEntry(6, 1), time.Minute)
+	require.Zero(t, b.due(time.Minute, false))
+	require.EqualValues(t, 6, b.due(time.Minute+writeSetTimeout, false))
 }

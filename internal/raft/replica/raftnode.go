@@ -205,7 +205,7 @@ func (rn *raftNode) apply(m *raftpb.Message) {
 			e.lead = true
 			rn.readClock()
 		}
-		rn.backlog.add(e)
+		rn.backlog.add(e, rn.host.Runtime.Now())
 	}
 	rn.backlog.endBatch(m.Responses[0])
 	rn.workOffBacklog()

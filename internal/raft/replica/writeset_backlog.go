@@ -25,6 +25,8 @@ type backlog struct {
 	writeSets []*writeSet
 	// expectedBy is when the next write set will have come, if the leader is healthy.
 	expectedBy time.Duration
+	// covered is the last entry of the latest write set.
+	covered uint64
 }
 
 type waitingEntry struct {
@@ -35,9 +37,13 @@ type waitingEntry struct {
 	response *raftpb.Message
 }
 
-func (b *backlog) add(e committedEntry) {
+func (b *backlog) add(e committedEntry, now time.Duration) {
 	if next := b.handed + uint64(len(b.waiting)) + 1; e.GetIndex() != next {
 		panic(fmt.Sprintf("replica: entry %d is committed where entry %d should be; %d is handed to the apply loop", e.GetIndex(), next, b.handed))
+	}
+	if b.covered != 0 && b.covered+1 == e.GetIndex() {
+		// No write set is overdue, however long ago the last one came. The leader has only been idle.
+		b.expectedBy = now + writeSetTimeout
 	}
 	b.waiting = append(b.waiting, waitingEntry{committedEntry: e, until: b.expectedBy})
 }
@@ -49,6 +55,7 @@ func (b *backlog) addWriteSet(ws *writeSet, now time.Duration) {
 		b.dropWriteSet()
 	}
 	b.writeSets = append(b.writeSets, ws)
+	b.covered = ws.index
 	b.expectedBy = now + writeSetTimeout
 }
 
