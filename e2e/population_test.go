@@ -3,6 +3,7 @@ package e2e
 import (
 	"net"
 	"os/exec"
+	"strings"
 	"sync"
 	"testing"
 
@@ -59,4 +60,18 @@ func TestATinyNightLosesANodeAndNothingElse(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, burstJobs, int64(500))
 	require.Equal(t, report.Accepted, completed)
+}
+
+func TestALoadThatWasKilledCanBeRunAgain(t *testing.T) {
+	t.Parallel()
+	d := found(t, 3).endpoint(0)
+	args := []string{"bench", "residents", "--address", d.address, "--population", "p", "--residents", "5000"}
+	first := exec.CommandContext(t.Context(), binary, args...)
+	require.NoError(t, first.Start())
+	await(t, "a resident is on its timer", func() bool { return strings.Contains(d.must(get("/api/v1/counts")).body, `"hold"`) })
+	_ = first.Process.Kill() // It may just have finished.
+	_ = first.Wait()
+	// Its leases must run out first, which takes longer than a command is usually given.
+	output, err := exec.CommandContext(t.Context(), binary, args...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }

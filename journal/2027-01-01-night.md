@@ -34,6 +34,9 @@ about 21,000 to 19,500. The slack is now 1.25. A spare night adds 3% to the load
 **Loading backs off as a whole.** Starts are spread by a hash, so in a closed loop all callers end up waiting for the slowest shard. With 200,000 callers, one of them would wait longer than
 the 2 minutes after which a run gives up. This follows from the numbers and was not seen. Loading therefore pauses while more than a few hundred refused starts are waiting, and gives up only if no start at all gets through.
 
+A load that was killed and run again left 229 of 22,500 residents short of their timers. Their jobs had been completed, but the worker had died before it sent their messages. A load that finds shipments in the
+cluster now repeats those messages if the counts call for it.
+
 A generator spent 19 to 49 µs of CPU on a resident in five loads. On one core it loaded up to 36,000 a second, which was all that three nodes took. It was not measured on eight cores. Its calls wait on one of 64 contexts, and unmeasured requests
 skip the meter, so that neither lock is shared by all cores.
 
@@ -54,10 +57,13 @@ All ran on three cores of a busy machine, with the generator on a fourth. None h
 | 20, on four cores | 5,000 | 1,000 | 10 | killed | 1.9 | 1.9 | 146 |
 | 6, during a build on their cores | 200,000 | 5,000 | 100 | paused | 2.8 | 4.1 | **408** |
 | 6 | 200,000 | 5,000 | 100 | killed | 3.5 | 2.9 | within 250 |
+| 6, twice, with `verify` beside them | 200,000 | 5,000 | 25 | paused, then rebooted | 2.1, 2.1 | 1.6, 1.8 | 98, 110 |
 | 3 | 800,000 | 41,667 | 208 | killed | **9.5** | **7.9** | **295** |
 | 3 | 1,666,667 | 41,667 | 208 | killed | **32.4** | **25.1** | **13,042** |
 | 3 | 1,666,667 | 41,667 | 208 | killed | **13.4** | **11.2** | **2,245** |
 | 3 | 1,666,667 | 41,667 | 208 | none | 4.6 | 3.8 | **729** |
+
+`verify` found every promise kept in the second of its runs. In the first, our script failed to restart the lost node, which `verify` reported, and all else held.
 
 The last four have the share of the night that each of 48 nodes would get, apart from the residents in the first of them. It is too much for two reasons. After the loss, one node leads two shards, and its core was 94% busy. And each cold timer or delivery
 waits for its own read from the disk on the apply loop: all five goroutine dumps taken in the run of 13.4 s showed that read. Reading the instances ahead, when the timer forecast sees the storm, has not been tried.

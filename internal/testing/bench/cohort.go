@@ -147,6 +147,7 @@ func (r *run) finishResidents(m *meter, forCustoms, onTimers *cohort) {
 	}
 	cleared := forCustoms.part(0, sampleEvery)
 	r.clearResidents(cleared)
+	r.pending.Wait()
 	r.audit(m, cleared, finished, func(int, reading) { m.add(countResidentsEnded, 1) })
 }
 
@@ -154,5 +155,4 @@ func (r *run) finishResidents(m *meter, forCustoms, onTimers *cohort) {
 func (r *run) clearResidents(cleared *cohort) {
 	offClock := unmeasured()
 	r.each("clearing residents", len(cleared.keys), func(i int) { r.clearCustoms(offClock, cleared.item(i), time.Now()) })
-	r.pending.Wait()
 }

@@ -93,6 +93,9 @@ func (r *run) loadPopulation() *LoadReport {
 			spans = slices.Concat(spans, []span{storm, subscribers})
 		}
 		r.startAll(offClock, left)
+		if before[shipmentProcess].Started > 0 {
+			r.repeatMessages(before[shipmentProcess], forCustoms, onTimers)
+		}
 		decided(r, func() totals { return r.awaitLoaded(before, spans) })
 	})
 
@@ -149,6 +152,21 @@ func countOf(spans []span) (count int) {
 		count += s.count
 	}
 	return count
+}
+
+// repeatMessages is for a load that follows an interrupted one, whose workers may have booked a resident and
+// not yet sent the message that takes it to its timer. No message may come before its booking, so it waits for those.
+func (r *run) repeatMessages(before processTotals, forCustoms, onTimers span) {
+	booked := decided(r, func() totals {
+		return r.awaitTotals("the residents' bookings", func(t totals) int {
+			shipments := t[shipmentProcess]
+			unbooked := shipments.At[bookCarrier]
+			return max(excess(forCustoms.count+onTimers.count, shipments.Started-unbooked), excess(unbooked, before.At[bookCarrier]))
+		})
+	})
+	if booked[shipmentProcess].At[onHold] < onTimers.count {
+		r.clearResidents(r.shareOf(onTimers, 1))
+	}
 }
 
 // awaitLoaded returns the totals once they show every instance in its place. Some may have been there before.

@@ -114,6 +114,7 @@ func (r *run) checkPopulation(m *meter, before totals) {
 	m.add(countJournals, int(earlier.Counts[countJournals]))
 	cleared := sample.part(int(r.idSalt%uint64(sampleEvery/step)), sampleEvery/step)
 	r.clearResidents(cleared)
+	r.pending.Wait()
 	r.auditCleared(m, cleared, func() { m.add(countResidentsEnded, 1) })
 
 	acknowledged := r.sum(r.shipmentsAcknowledged())
