@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,17 +17,20 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/security/certs"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
+	"github.com/millrace-io/millrace/internal/transport/router"
 	"github.com/millrace-io/millrace/internal/transport/tcp"
 )
 
 // A collector asks the engine, the network and the disk how they are at each scrape.
 type collector struct {
-	engine   *engine.Engine
-	network  *tcp.Network
-	data     string
-	budget   memory.Bytes
-	clients  *memory.Pool
-	security Security
+	engine      *engine.Engine
+	network     *tcp.Network
+	data        string
+	budget      memory.Bytes
+	clients     *memory.Pool
+	security    Security
+	backupEvery time.Duration
 }
 
 // Describe implements prometheus.Collector. Describing nothing leaves it unchecked.
@@ -40,6 +44,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.with("version", version.Current()).gauge("build_info", "Always 1. The label is the node's version.", 1)
 	s.gauge("groups", "Raft groups that the cluster should have, by this node's catalog: the shards and the catalog itself.", c.groups())
 	s.gauge("certificate_expiry_timestamp_seconds", "When the first of this node's certificates expires. It is infinite without TLS.", c.certificateExpiry())
+	m := c.engine.Catalog()
+	s.gauge("backup_timestamp_seconds", "When the latest whole backup began, or 0 if there is none.", float64(m.BackupTime(m.LastWholeBackup))/1000)
+	s.gauge("backup_interval_seconds", "This node's --backup-every, or 0 if it has no schedule.", c.backupEvery.Seconds())
 	s.gauge("log_bytes", "Size of the Raft log on disk.", float64(h.LogBytes))
 	s.counter("log_syncs_total", "Writes to the Raft log, each with its fsync.", float64(h.Syncs))
 	s.counter("log_sync_seconds_total", "Time spent writing and syncing the Raft log.", h.SyncTime.Seconds())
@@ -61,6 +68,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("survey_reports_total", "Reports sent to nodes that describe the cluster.", float64(h.Reports))
 	s.counter("job_hints_total", "Hints from other nodes that a shard has jobs for this node's workers.", float64(h.JobHints))
 	s.gauge("peers", "Nodes that this one is connected to.", float64(peers))
+	s.timings("all", h.Timings.All)
+	s.timings("slow", h.Timings.Slow)
+	for _, link := range h.Links {
+		s.with("peer", strconv.FormatUint(link.Node, 10)).link(link)
+	}
 	s.queues(c.engine.Counters.Queues(h.Replicas))
 	s.tally(c.engine.Counters.Tally())
 	for _, r := range h.Replicas {
@@ -113,6 +125,19 @@ func (s scrape) gauge(name, help string, value float64) {
 
 func (s scrape) counter(name, help string, value float64) {
 	s.out <- prometheus.MustNewConstMetric(s.describe(name, help), prometheus.CounterValue, value)
+}
+
+func (s scrape) timings(writes string, t router.StageTimes) {
+	s.with("writes", writes).counter("timed_writes_total", "Sampled writes that this node sent to leaders. The slow ones took over 60 ms.", float64(t.Writes))
+	for stage, spent := range t.Stages() {
+		labelled := scrape{s.out, prometheus.Labels{"writes": writes, "stage": stage}}
+		labelled.counter("timed_write_seconds_total", "Where the sampled writes spent their time.", spent.Seconds())
+	}
+}
+
+func (s scrape) link(l mesh.Link) {
+	s.counter("link_round_trips_total", "Round trips that were timed on a link of the overlay.", float64(l.RoundTrips))
+	s.counter("link_round_trip_seconds_total", "Their time in the network and in the two nodes' queues.", l.RoundTripTime.Seconds())
 }
 
 func (s scrape) replica(r replica.Status, viewLag uint64) {

@@ -116,6 +116,7 @@ type Router struct {
 	pingID  uint64
 	ticking bool
 
+	timings       Timings
 	pingsReceived uint64
 }
 
@@ -244,6 +245,7 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 		r.Send(req)
 	case wire.Reply_DONE:
 		req.InDoubt = false // See step 5 in the package's comment.
+		r.recordTiming(req, reply.Timing)
 		req.Done(reply)
 	default:
 		req.Done(reply)

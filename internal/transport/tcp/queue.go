@@ -34,7 +34,7 @@ func newQueue() *queue { return &queue{pushed: make(chan struct{}, 1)} }
 func (q *queue) push(frame []byte, now time.Time) {
 	q.mu.Lock()
 	q.expire(now)
-	if bytes := q.bytes + len(frame) + frameOverheadBytes; bytes <= queueBytes {
+	if bytes := q.bytes + cap(frame) + frameOverheadBytes; bytes <= queueBytes {
 		q.frames = append(q.frames, queued{frame, now})
 		q.bytes = bytes
 	}
@@ -59,16 +59,23 @@ func (q *queue) empty(now time.Time) bool {
 	return len(q.frames) == 0
 }
 
-// wait blocks until a frame is queued. It returns false if ctx ends first.
-func (q *queue) wait(ctx context.Context) bool {
+// wait blocks until a frame is queued. It returns false if ctx has ended or failed has been closed.
+func (q *queue) wait(ctx context.Context, failed <-chan struct{}) bool {
 	for q.empty(time.Now()) {
 		select {
 		case <-q.pushed:
+		case <-failed:
+			return false
 		case <-ctx.Done():
 			return false
 		}
 	}
-	return ctx.Err() == nil
+	select {
+	case <-failed:
+		return false
+	default:
+		return ctx.Err() == nil
+	}
 }
 
 func (q *queue) expire(now time.Time) {
@@ -81,7 +88,7 @@ func (q *queue) removeFirst() []byte {
 	frame := q.frames[0].frame
 	q.frames[0] = queued{}
 	q.frames = q.frames[1:]
-	q.bytes -= len(frame) + frameOverheadBytes
+	q.bytes -= cap(frame) + frameOverheadBytes
 	return frame
 }
 
