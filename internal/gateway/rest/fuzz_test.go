@@ -41,7 +41,9 @@ func FuzzBodies(f *testing.F) {
 		w := answer(h, r)
 		require.Contains(t, []int{200, 204, 400, 413}, w.Code)
 		require.True(t, w.Code == 204 || w.Header().Get("Content-Type") == xmlType || json.Valid(w.Body.Bytes()))
-		require.Equal(t, w.Code < 300, passed != nil)
+		// The gateway knows the caller's name without asking the engine.
+		needsEngine := route.path != "/api/v1/caller"
+		require.Equal(t, w.Code < 300 && needsEngine, passed != nil)
 		if passed != nil {
 			require.NoError(t, protorange.Range(passed.ProtoReflect(), func(path protopath.Values) error {
 				requireSane(t, path.Path.String(), path.Index(-1).Value.Interface())
