@@ -44,8 +44,18 @@ Each run had three nodes with a core each and three cores for the generator, on 
 | `flood-later` | 241 | 95 | 1,559 | 2,955 |
 | `flood-signals` | 276 | 127 | 3,364 | 3,216 |
 | `flood-wide` | 227 | 181 | 6 | 6 |
+| `flood-chains` | 263 | 120 | 58 | 87 |
+| `flood-costly` at 7,000 a second | 135 | 118 | 3,147 | 3,101 |
+| `flood-messages` at 45,000 a second | not run | 99 | not run | 29,933 |
 
-A shipment at 6,000 a second cost 306 and 308 µs before, and 304 to 309 µs after.
+The last three rows, and the figures from here to the next heading, have `0e59326` as "before".
+
+- **Overload,** at 24,000 starts a second, twice: 11,564 and 11,104 completed a second before, and 12,415 and 12,244 after. Refusals took 142 and 128 ms at p99 before, and 106 and 91 ms after.
+  More than one refusal in a hundred used to wait for a look-up of its request id, so starts that are probably new now get 10 look-ups a second instead of 50.
+- **A restart under `flood-later`** at 6,000 a second: after an outage of 1 s, the node was ready in 28.3 s before, and in 2.1 and 2.5 s after. After 5 s it took 5.5 s. After 10 s it took 11.0 s, and before was not ready in 45 s.
+- **24 nodes** are in [performance](../docs/performance.md#storms-and-fan-outs).
+
+Against `deeddd6`, a shipment at 6,000 a second cost 306 and 308 µs before, and 304 to 309 µs after.
 
 ## Which aids still win
 
@@ -85,3 +95,9 @@ two new ones (throttled throwers and early checkpoints), and two constants more.
 
 ## What is left
 
+- A restarted node runs all the entries that it missed, so it needs about as long as it was away. Keeping recent write sets for it would end that.
+- A process whose starts turn costly only after a timer is accepted for too long. `flood-chains` took 19 s to recover, where the aim is 10 s.
+- Under a plain overload, the accepted requests take 400 to 900 ms at p99, and refusals are only around their 100 ms.
+- A signal whose name starts a process is still refused as a whole, as the contract says of a start.
+- `verify` still has only its flood of costly starts. The other shapes are in `bench` and in the simulation.
+- With other seeds than the test's, the simulation's bystander has waited up to 295 ms in the first half second of a flood of costly starts. That was before followers waited for write sets after an idle spell.

@@ -2,7 +2,7 @@
 
 Date: 2027-01-01
 
-Status: built, and partly measured. It replaces the throttle of [admission](admission.md). [What is left](#what-is-left) lists the figures that are still short.
+Status: built, and partly measured. It replaces the throttle of [admission](admission.md). [What is left](#what-is-left) lists the figures that were still short, which [a later entry](2027-01-01-flows-measured.md) takes up.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Storms and fan-outs
 
 Date: 2027-01-01
-Status: current
+Status: current, except that the heap warmer [has been removed](2027-01-01-flows-measured.md#which-aids-still-win)
 
 ## The problem
 
