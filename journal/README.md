@@ -84,6 +84,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [slower-leaders](2027-01-01-slower-leaders.md) | Handing the lead over for a slow disk, and not for load |
 | [slow-requests](slow-requests.md) | The causes of slow requests |
 | [turns](turns.md) | What a wake-up and a packet cost, and how batching saves them |
+| [stalls-on-one-core](2027-01-01-stalls-on-one-core.md) | Comparisons, page faults and collections in the p99, and the bytes that a shipment allocates and sends |
 | [signal-floods](2027-01-01-signal-floods.md) | Refusing signals that could not be delivered in time, and keeping a backlog cheap |
 | [storms](storms.md) | Timer storms and signals with very many subscribers |
 

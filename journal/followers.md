@@ -1,7 +1,7 @@
 # Followers write their leader's rows
 
 Date: 2027-01-01
-Status: current, and extended by [scrubbing and comparing](2027-01-01-scrubbing-and-comparing.md)
+Status: current, and extended by [scrubbing and comparing](2027-01-01-scrubbing-and-comparing.md). Write sets are [now compressed](2027-01-01-stalls-on-one-core.md).
 
 ## Problem
 

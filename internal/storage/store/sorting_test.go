@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -28,4 +29,23 @@ func TestRowsAreSortedHoweverLongTheirKeysAreAlike(t *testing.T) {
 		}
 		require.Equal(t, slices.Sorted(maps.Keys(keys)), got)
 	}
+}
+
+func TestAFrozenTableIsOrderedOnlyWhenScannedAndItsCellsStayAsTheyAre(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	s.Insert(numbered(queue, 2), []byte("gone"))
+	s.Delete(numbered(queue, 2))
+	s.Insert(numbered(queue, 3), []byte("last")) // It reuses the cell, which now waits twice.
+	s.Insert(numbered(queue, 1), []byte("first"))
+	s.Freeze(Position{1, 1})
+	require.Empty(t, s.frozen.tables[queue].order.pages)
+
+	before := s.frozen.arena.clone()
+	var values []string
+	s.Scan([]byte{queue}, nil, func(_, value []byte) bool {
+		values = append(values, string(value))
+		return true
+	})
+	require.Equal(t, []string{"first", "last"}, values)
+	require.Equal(t, before, s.frozen.arena.clone())
 }
