@@ -40,9 +40,9 @@ type rig struct {
 	replies  []replica.Reply
 	requests int
 
-	crowded          bool
-	bursts, expected int
-	supplied         map[string]bool
+	crowded  bool
+	bursts   int
+	supplied map[string]bool
 }
 
 func newRig(t *testing.T) *rig {
@@ -113,6 +113,7 @@ func (r *rig) Now() int64                 { return r.clock.Wall().UnixMilli() }
 func (r *rig) Crowded() bool              { return r.crowded }
 func (r *rig) ReportBurst()               { r.bursts++ }
 func (*rig) ClusterVersion() uint32       { return record.ClusterVersion }
+func (*rig) Pace() flow.Pace              { return flow.Pace{} }
 func (*rig) BackedUp() bool               { return false }
 func (*rig) NearlyFull() bool             { return false }
 func (*rig) Yield()                       {}
@@ -129,7 +130,5 @@ func (*rig) Schedules(keys.Range, uint64) ([]*record.Schedule, uint64) { return 
 func (*rig) StartEvents(keys.Range, uint64) *record.StartEvents { return nil }
 
 func (*rig) Model(uint64) *record.Model { return nil }
-
-func (r *rig) Expect(bytes int) { r.expected += bytes }
 
 func (r *rig) Supply(_ uint64, jobType string, available bool) { r.supplied[jobType] = available }
