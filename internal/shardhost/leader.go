@@ -34,6 +34,7 @@ type leaderState struct {
 	endWaiters     *endWaiters
 	batches        *batchRunner
 	census         *queueCensus
+	readAhead      *readAhead
 
 	startEvents *startEventSync
 	disk        *diskReporter
@@ -48,6 +49,7 @@ func newLeaderState(s *Host) *leaderState {
 	l.reads = newReadScheduler(l)
 	l.endWaiters = &endWaiters{leaderState: l, waiting: map[uint64][]endWaiter{}}
 	l.census = &queueCensus{leader: l, counts: map[string]*queueCount{}}
+	l.readAhead = &readAhead{leader: l}
 	l.batches = &batchRunner{leader: l}
 	l.startEvents = &startEventSync{leader: l}
 	l.disk = &diskReporter{leader: l}
@@ -95,6 +97,7 @@ func (l *leaderState) tick() {
 	l.disk.poll()
 	l.startEvents.poll()
 	l.timers.poll()
+	l.readAhead.poll()
 	l.outbox.tick()
 	l.jobs.expire(now)
 	l.versionWaiters.expire(now)
@@ -133,6 +136,7 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	l.env.ReportLateness(time.Duration(max(0, at.Earliest-l.shard.FirstTimer())) * time.Millisecond)
 	l.startEvents.poll()
 	l.timers.poll()
+	l.readAhead.pollFanouts()
 }
 
 // replyTo turns the result of a command into the reply for the router.

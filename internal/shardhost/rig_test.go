@@ -50,7 +50,7 @@ func newRig(t *testing.T) *rig {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, rows.Close()) })
 	r := &rig{t: t, clock: new(looptest.Manual), rows: rows, latency: roundTrip, supplied: map[string]bool{}}
-	r.host, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Counters: new(Counters)})
+	r.host, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Counters: new(Counters), Readers: NewReaders(r.clock)})
 	require.NoError(t, err)
 	r.host.Lead()
 	r.log(&record.Command{Model: &record.Model{

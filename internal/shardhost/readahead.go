@@ -1,0 +1,108 @@
+package shardhost
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
+)
+
+const (
+	// readAheadBy is how long before its timer an instance is read.
+	readAheadBy = 10 * time.Second
+	// readers is how many reads are under way at once, and rowsPerRead how many rows each takes.
+	readers, rowsPerRead = 8, 32
+	// maxPendingReads bounds the reads that wait for a reader, and so the rows that one poll looks at.
+	maxPendingReads = 64
+	// readAheadNames bounds the signal names for which a poll looks for subscribers.
+	readAheadNames = 4
+)
+
+// A readAhead has the instances that timers and signals are about to move read from the disk beforehand.
+//
+// An instance that has waited for days is in no cache. The apply loop reads one row at a time, so
+// without this a storm would take one disk access for each timer, one after another.
+//
+// Timers that are set within readAheadBy of their due time are passed over. Their instances have just been used.
+type readAhead struct {
+	leader *leaderState
+	// timers has a cursor for each process with timers that are near, and fanouts one for each fan-out.
+	timers, fanouts map[uint64][]byte
+	pending         int
+}
+
+// poll runs at each tick, and when there is room for more reads.
+func (r *readAhead) poll() {
+	r.pollFanouts()
+	s := r.leader.shard
+	horizon := r.leader.env.Now() + readAheadBy.Milliseconds()
+	cursors := map[uint64][]byte{}
+	for _, q := range s.TimerQueues() {
+		if q.Next >= horizon {
+			continue
+		}
+		instances, next := s.UpcomingTimers(q.Process, r.timers[q.Process], horizon, r.room())
+		cursors[q.Process] = next
+		r.read(instances)
+	}
+	r.timers = cursors
+}
+
+// pollFanouts also runs after each commit, because a signal gives no notice.
+func (r *readAhead) pollFanouts() {
+	s := r.leader.shard
+	serials := s.WideFanouts(readAheadNames)
+	if len(serials) == 0 {
+		r.fanouts = nil
+		return
+	}
+	cursors := map[uint64][]byte{}
+	for _, serial := range serials {
+		instances, next := s.UpcomingSubscribers(serial, r.fanouts[serial], r.room())
+		cursors[serial] = next
+		r.read(instances)
+	}
+	r.fanouts = cursors
+}
+
+func (r *readAhead) room() int { return (maxPendingReads - r.pending) * rowsPerRead }
+
+func (r *readAhead) read(instances [][]byte) {
+	l := r.leader
+	for keys := range slices.Chunk(instances, rowsPerRead) {
+		read := l.env.Store().ReadAhead(keys)
+		if read == nil {
+			continue
+		}
+		r.pending++
+		l.Readers.next().Post(func() {
+			read()
+			l.after(0, r.onRead)
+		})
+	}
+}
+
+func (r *readAhead) onRead() {
+	r.pending--
+	if r.pending == maxPendingReads/2 {
+		r.poll()
+	}
+}
+
+// Readers are the loops on which all of a node's leaders read ahead. They are safe on any loop.
+type Readers struct {
+	loops []loop.Loop
+	turn  atomic.Uint32
+}
+
+// NewReaders returns readers that run on a runtime's background loops.
+func NewReaders(runtime loop.Runtime) *Readers {
+	r := new(Readers)
+	for range readers {
+		r.loops = append(r.loops, runtime.NewLoop(loop.Background))
+	}
+	return r
+}
+
+func (r *Readers) next() loop.Loop { return r.loops[r.turn.Add(1)%readers] }
