@@ -206,7 +206,8 @@ func (w *workload) port(it item) string {
 	}
 	draw := rand.New(it.random(w.originOf(it).contentSalt, stepPort)).Float64()
 	rank, _ := slices.BinarySearch(portWeights[:], draw*portWeights[ports-1])
-	return w.originOf(it).name + "-" + strconv.Itoa(rank+1)
+	// Residents and new shipments share the same 200 ports, also if the residents were loaded by an earlier run.
+	return w.population.name + "-" + strconv.Itoa(rank+1)
 }
 
 // signalFor names the signal that a subscriber waits for. A narrow signal and
