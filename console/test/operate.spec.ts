@@ -80,3 +80,17 @@ test("a timer is put off, and then fired now", async ({ page, programs }) => {
   await submit(page, "Move timer", {}, "Move");
   await expect.poll(journal).toContain("TIMER_FIRED");
 });
+
+test("five thousand incidents are seen as one cause, and retried with two clicks", async ({ page, programs }) => {
+  await programs.deploy("test/convoy.bpmn");
+  const convoy = await programs.start("convoy", "V-1", {});
+  await page.goto("/#/incidents");
+  await expect(rows(page, "Where they are")).toHaveText([/5,000\s*crate v1\s*stamp-it/]);
+  await programs.deploy("test/convoy.bpmn", (xml) => xml.replace('id="misnamed"', 'id="stamp"'));
+  await button(page, "Retry all matching").click();
+  await button(page, "Retry incidents").click();
+  await expect(heading(page)).toContainText("Completed");
+  await expect(tile(page, "Changed")).toHaveText("5,000");
+  await page.goto(`/#/instances/${convoy}`);
+  await expect(heading(page)).toContainText("Completed");
+});
