@@ -21,6 +21,8 @@ type Scheduler[T any] struct {
 	virtualTime Work
 	commands    int
 	bytes       int
+	// subjects has the flow of each subject that has commands queued.
+	subjects map[uint64]pin[T]
 
 	// taking is the entry being filled, and logged has those that are not yet applied, oldest first.
 	taking    entry[T]
@@ -29,6 +31,8 @@ type Scheduler[T any] struct {
 
 	speed     speed
 	diskDelay time.Duration
+	// rivals is the recent sum of the weights of the flows with a backlog, apart from Deliveries.
+	rivals float64
 	// promptAt is when a request last came through within the target, or none was under way.
 	promptAt  time.Duration
 	admission admission
@@ -56,6 +60,13 @@ type item[T any] struct {
 	bytes    int
 	cost     Work
 	queuedAt time.Duration
+	subject  uint64
+}
+
+// A pin ties a subject to a flow until its commands have left.
+type pin[T any] struct {
+	flow     *queue[T]
+	commands int
 }
 
 // An entry is the scheduler's record of one log entry.
@@ -74,7 +85,7 @@ type taken[T any] struct {
 
 // NewScheduler returns the scheduler for a term of leadership that begins now.
 func NewScheduler[T any](now time.Duration) *Scheduler[T] {
-	return &Scheduler[T]{flows: map[ID]*queue[T]{}, promptAt: now, admission: newAdmission()}
+	return &Scheduler[T]{flows: map[ID]*queue[T]{}, subjects: map[uint64]pin[T]{}, promptAt: now, admission: newAdmission()}
 }
 
 // Len returns how many commands are queued.
@@ -82,19 +93,26 @@ func (s *Scheduler[T]) Len() int { return s.commands }
 
 // Add queues a command, or says why not.
 func (s *Scheduler[T]) Add(ticket Ticket, value T, now time.Duration) Refusal {
+	pinned := s.subjects[ticket.Subject]
+	if pinned.commands > 0 {
+		ticket.Flow = pinned.flow.id
+	}
 	q := s.queue(ticket.Flow, now)
 	if refusal := s.judge(q, ticket, now); refusal != "" {
 		return refusal
 	}
 	if ticket.Late {
-		s.admission.noteLate(ticket.Flow.Source, now)
+		s.admission.suspend(ticket.Flow.Source, TimersLate, now)
+	}
+	if ticket.Subject != 0 {
+		s.subjects[ticket.Subject] = pin[T]{q, pinned.commands + 1}
 	}
 	if q.empty() {
 		// A flow earns no credit by being idle, and keeps its debt.
 		q.nextServed = max(q.nextServed, s.virtualTime)
 		heap.Push(&s.waiting, q)
 	}
-	q.items = append(q.items, item[T]{value, ticket.Bytes, ticket.Cost, now})
+	q.items = append(q.items, item[T]{value, ticket.Bytes, ticket.Cost, now, ticket.Subject})
 	q.bytes += ticket.Bytes
 	s.bytes += ticket.Bytes
 	s.commands++
@@ -118,7 +136,7 @@ func (s *Scheduler[T]) judge(q *queue[T], ticket Ticket, now time.Duration) Refu
 	case backlog > maxStartWait+s.diskDelay:
 		return OverShare
 	default:
-		return s.admission.admit(ticket.Flow.Source, s.speed.perTick(), s.delay(now), now)
+		return s.admission.admit(ticket, s.speed.perTick(), s.delay(now), now)
 	}
 }
 
@@ -157,7 +175,7 @@ func (s *Scheduler[T]) HasRoom() bool {
 		return true
 	}
 	q := s.waiting[0]
-	return room > -overfill && s.speed.timeFor(q.unapplied+q.nextCost()) < window/entriesPerWindow
+	return room > -overfill && s.speed.timeFor(q.unapplied+q.nextClaim()) < window/entriesPerWindow
 }
 
 // Next returns the command that Take would.
@@ -171,6 +189,7 @@ func (s *Scheduler[T]) Next() T {
 func (s *Scheduler[T]) Take() T {
 	q := s.waiting[0]
 	cost := q.nextCost()
+	claim := q.nextClaim()
 	next := s.pop(q)
 	s.virtualTime = q.nextServed
 	q.nextServed += cost / q.id.Class.weight()
@@ -180,10 +199,10 @@ func (s *Scheduler[T]) Take() T {
 	} else {
 		heap.Fix(&s.waiting, 0)
 	}
-	s.unapplied += cost
-	s.taking.estimate += cost
-	q.unapplied += cost
-	s.taking.commands = append(s.taking.commands, taken[T]{q, cost})
+	s.unapplied += claim
+	s.taking.estimate += claim
+	q.unapplied += claim
+	s.taking.commands = append(s.taking.commands, taken[T]{q, claim})
 	if q.id.Class.refusable() && (!s.taking.hasRequest || next.queuedAt < s.taking.queuedAt) {
 		s.taking.hasRequest = true
 		s.taking.queuedAt = next.queuedAt
@@ -204,7 +223,19 @@ func (s *Scheduler[T]) pop(q *queue[T]) item[T] {
 	q.bytes -= next.bytes
 	s.bytes -= next.bytes
 	s.commands--
+	if next.subject != 0 {
+		s.unpin(next.subject)
+	}
 	return next
+}
+
+func (s *Scheduler[T]) unpin(subject uint64) {
+	if pinned := s.subjects[subject]; pinned.commands > 1 {
+		pinned.commands--
+		s.subjects[subject] = pinned
+	} else {
+		delete(s.subjects, subject)
+	}
 }
 
 // EntryIsFull reports whether the commands taken so far should end an entry. An entry is applied and
@@ -287,10 +318,13 @@ func (s *Scheduler[T]) Tick(now, diskDelay time.Duration, refuse func(T)) {
 	if s.commands == 0 && len(s.logged) == 0 {
 		s.promptAt = now
 	}
-	var mostServed Work
+	var mostServed, rivals Work
 	for _, q := range s.all {
 		if !q.empty() {
 			mostServed = max(mostServed, q.served)
+		}
+		if q.age(now) > window && q.id != Deliveries {
+			rivals += q.id.Class.weight()
 		}
 		q.served = 0
 		for q.id.Class.refusable() && q.age(now) > maxWait {
@@ -306,8 +340,20 @@ func (s *Scheduler[T]) Tick(now, diskDelay time.Duration, refuse func(T)) {
 		}
 		return idle
 	})
+	s.rivals += (float64(rivals) - s.rivals) / 4
 	s.speed.decay()
 	s.admission.tick(s.Saturated(now), s.speed.perTick(), mostServed, now)
+}
+
+// Pace returns how the shard's own work is to be sized. A batch takes one entry. Deliveries never count
+// on more than half of the machine, since a rival may appear at any moment.
+func (s *Scheduler[T]) Pace() Pace {
+	own := float64(Deliveries.Class.weight())
+	share := own / (own + max(own, s.rivals))
+	return Pace{
+		Slice:      max(1, Work(float64(window/entriesPerWindow)/s.speed.nanosecondsPerUnit(windowPrior))),
+		Deliveries: max(1, Work(share*s.speed.perTick()/float64(Tick.Milliseconds()))),
+	}
 }
 
 // Saturated reports whether the shard has had more work than it can do promptly for some time.
@@ -324,6 +370,15 @@ func (s *Scheduler[T]) Drain(take func(T)) {
 }
 
 func (q *queue[T]) nextCost() Work { return cmp.Or(q.items[q.head].cost, q.estimate) }
+
+// nextClaim returns how much of the window the next command takes. While the flow's cost is unknown, each
+// claims twice as much as the one before. So only a few are logged until the first has shown what they cost.
+func (q *queue[T]) nextClaim() Work {
+	if q.learned || q.items[q.head].cost != 0 {
+		return q.nextCost()
+	}
+	return unknownWork + q.unapplied
+}
 
 func (q *queue[T]) empty() bool { return q.head == len(q.items) }
 
@@ -363,13 +418,13 @@ func (s *speed) decay() {
 }
 
 // nanosecondsPerUnit leans towards the meter's nominal 10 ns while there is little to go by.
-func (s *speed) nanosecondsPerUnit() float64 {
+func (s *speed) nanosecondsPerUnit(prior Work) float64 {
 	const nominal = 10
-	return (s.nanoseconds + nominal*float64(Slice)) / (s.work + float64(Slice))
+	return (s.nanoseconds + nominal*float64(prior)) / (s.work + float64(prior))
 }
 
 func (s *speed) timeFor(work Work) time.Duration {
-	return time.Duration(float64(work) * s.nanosecondsPerUnit())
+	return time.Duration(float64(work) * s.nanosecondsPerUnit(windowPrior))
 }
 
-func (s *speed) perTick() float64 { return float64(Tick) / s.nanosecondsPerUnit() }
+func (s *speed) perTick() float64 { return float64(Tick) / s.nanosecondsPerUnit(admissionPrior) }

@@ -124,9 +124,9 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 		followClockFile(ctx, c.TestClockFile, system)
 	}
 	config := c.engine(system, network, self, shares.engine, stop)
+	go steerHeap(ctx, heapBase())
 	config.Backups = backups
 	config.Restore = restore
-	config.ExpectMemory = newHeapWarmer(ctx, c.Cores*standardHeap, system.YieldToLoops).expect
 	e, err := engine.Start(config)
 	if err != nil {
 		system.Stop()
