@@ -30,7 +30,18 @@ but need their own rules for splits.
 
 Three nodes with one core each ran on a machine that was busy with other work. One request resolved 100,000 incidents in 4.3 s, while 200 shipments a second went on. The worst p99 of the
 shipments' requests was 93 ms over those 15 s, against 35 ms without the operation. A second request took 7.0 s, with one node killed after a second and restarted three seconds later.
-Every journal then had exactly the two resolutions. This is one run of each, and nothing has been measured on a larger cluster.
+Every journal then had exactly the two resolutions. This is one run of each.
+
+Later, twelve nodes held two million instances. They were processes on eight cores of one busy machine, so there was no real network. One request resolved 500,000 incidents, and another migrated a million
+instances. Three seconds into each, a node was killed, and it was restarted three seconds later. Meanwhile 200 shipments a second went to three other nodes for 40 s, which is longer than either operation took.
+
+| | first run | second run |
+|---|---|---|
+| the shipments' worst p99 without an operation | 148 ms | 30 ms |
+| resolving: its time, and the shipments' worst p99 | 8.3 s, 123 ms | 8.1 s, 104 ms |
+| migrating: its time, and the shipments' worst p99 | 22.6 s, 188 ms | 13.5 s, 116 ms |
+
+No shipment was refused or wrong, and the latest timer was 1.1 s late. In both runs all 1,500,000 journals were then read, and each had exactly one resolution or migration.
 
 ## What nearly went wrong
 

@@ -237,9 +237,8 @@ export interface ElementInstance {
   elementId: string;
 }
 
-export interface UserTask extends OfDefinition {
+export interface UserTask extends OfInstance {
   userTaskKey: Key;
-  processInstanceKey: Key;
   state: "CREATED" | "COMPLETED" | "CANCELED";
   name: string;
   elementId: string;

@@ -44,7 +44,7 @@ test("the most urgent task is claimed, filled in and completed", async ({ page, 
   await estimate(programs);
   await estimate(programs);
   await page.goto("/#/tasks");
-  await expect(rows(page, "Open tasks")).toHaveText([/80.*ago/, /80.*in /, /50/]);
+  await expect(rows(page, "Open tasks")).toHaveText([/C-3\s*80.*ago/, /C-2\s*80.*in /, /C-1\s*50/]);
   await rows(page, "Open tasks").first().getByRole("link", { name: "Review the claim" }).click();
   await expect(heading(page)).toContainText("C-3");
   await submit(page, "Claim", { "Your name": "ada" }, "Claim it");

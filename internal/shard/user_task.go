@@ -23,6 +23,7 @@ func (it *instanceTable) userTask(key uint64) *api.UserTask {
 	if task != nil {
 		task.Definition = it.models.process(i.DefinitionKey).definition
 		task.Tags = i.Tags()
+		task.BusinessId = i.BusinessID
 	}
 	return task
 }

@@ -86,6 +86,7 @@ func (s *Search) admitsItem(kept shard.Kept, item *api.Item, holder process.Acti
 	case item.UserTask != nil:
 		item.UserTask.Definition = kept.Definition()
 		item.UserTask.Tags = kept.Tags()
+		item.UserTask.BusinessId = kept.BusinessID
 		return s.admits(ofState(item), ofUserTask(item.UserTask), ofTaskVariables(kept.Instance, holder))
 	case item.Job != nil:
 		return s.admits(ofState(item), ofWait(item.Wait), ofJob(item.Job, item.JobProgress))

@@ -6,7 +6,7 @@ import { onRefresh, refresh, useRead } from "../hooks";
 import { Filters, sharedFilter } from "../parts/filters";
 import { Card, Page, Table, type Column } from "../parts/layout";
 import { Empty, Loaded, MissingShards, Notice } from "../parts/states";
-import { Nothing, ProcessLink, When } from "../parts/values";
+import { InstanceLink, Nothing, ProcessLink, When } from "../parts/values";
 import { link, type Query } from "../place";
 import type { UserTask } from "../replies";
 
@@ -30,6 +30,7 @@ export const candidates = (task: UserTask) => [...task.candidateUsers, ...task.c
 
 const columns: Column<UserTask>[] = [
   { name: "Task", cell: (task) => <a href={link(`tasks/${task.userTaskKey}`)}>{task.name || task.elementId}</a> },
+  { name: "Instance", cell: (task) => <InstanceLink to={task} /> },
   { name: "Priority", numeric: true, cell: (task) => task.priority },
   { name: "Due", cell: (task) => <Due task={task} /> },
   { name: "Assignee", cell: (task) => task.assignee ?? <Nothing /> },

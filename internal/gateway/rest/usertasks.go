@@ -34,7 +34,7 @@ type UserTask struct {
 	FormKey                NullableKey     `json:"formKey" doc:"The version of its deployed form."`
 	RootProcessInstanceKey Null            `json:"rootProcessInstanceKey"`
 	ProcessName            Null            `json:"processName"`
-	BusinessID             Null            `json:"businessId"`
+	BusinessID             NullableText    `json:"businessId" doc:"That of its instance."`
 }
 
 func userTaskReply(resp *api.Response) UserTask { return userTaskOf(resp.GetUserTask()) }
@@ -46,7 +46,7 @@ func userTaskOf(u *api.UserTask) UserTask {
 		Assignee: NullableText(u.GetAssignee()), CandidateUsers: append([]string{}, u.GetCandidateUsers()...), CandidateGroups: append([]string{}, u.GetCandidateGroups()...),
 		DueDate: NullableText(u.GetDueDate()), FollowUpDate: NullableText(u.GetFollowUpDate()), Priority: u.GetPriority(),
 		FormID: u.GetFormId(), FormKey: NullableKey(u.GetFormKey()), ExternalFormReference: NullableText(u.GetExternalFormReference()), CustomHeaders: object(u.GetCustomHeaders()),
-		CreationDate: timeOf(u.GetCreatedAt()), CompletionDate: nullableTime(u.GetEndedAt()), Tags: tagsOf(u.GetTags()),
+		CreationDate: timeOf(u.GetCreatedAt()), CompletionDate: nullableTime(u.GetEndedAt()), Tags: tagsOf(u.GetTags()), BusinessID: NullableText(u.GetBusinessId()),
 	}
 }
 

@@ -5698,8 +5698,9 @@ type UserTask struct {
 	EndedAt       int64  `protobuf:"varint,18,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	// Set while the task waits for its listeners.
 	Change *TaskChange `protobuf:"bytes,19,opt,name=change,proto3" json:"change,omitempty"`
-	// Those of its instance.
+	// These two are its instance's.
 	Tags          []string `protobuf:"bytes,20,rep,name=tags,proto3" json:"tags,omitempty"`
+	BusinessId    string   `protobuf:"bytes,21,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5879,6 +5880,13 @@ func (x *UserTask) GetTags() []string {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *UserTask) GetBusinessId() string {
+	if x != nil {
+		return x.BusinessId
+	}
+	return ""
 }
 
 type View struct {
@@ -9386,7 +9394,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"TaskChange\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.millrace.v1.UserTaskR\x04task\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12-\n" +
-	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\xdd\x06\n" +
+	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\xfe\x06\n" +
 	"\bUserTask\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.millrace.v1.UserTask.StateR\x05state\x12!\n" +
@@ -9413,7 +9421,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"created_at\x18\x11 \x01(\x03R\tcreatedAt\x12\x19\n" +
 	"\bended_at\x18\x12 \x01(\x03R\aendedAt\x12/\n" +
 	"\x06change\x18\x13 \x01(\v2\x17.millrace.v1.TaskChangeR\x06change\x12\x12\n" +
-	"\x04tags\x18\x14 \x03(\tR\x04tags\"l\n" +
+	"\x04tags\x18\x14 \x03(\tR\x04tags\x12\x1f\n" +
+	"\vbusiness_id\x18\x15 \x01(\tR\n" +
+	"businessId\"l\n" +
 	"\x05State\x12\v\n" +
 	"\aCREATED\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\f\n" +
