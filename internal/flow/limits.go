@@ -11,6 +11,8 @@ const (
 	window, entriesPerWindow = 30 * time.Millisecond, 4
 	// overfill is how far beyond the window the flows with little in the log may fill it.
 	overfill = 200 * time.Millisecond
+	// maxCommitDelay bounds how far slow commits widen the window for due work.
+	maxCommitDelay = 150 * time.Millisecond
 	// The meter's nominal speed counts as so much work beside the speed that was measured. It counts for little
 	// in sizing the window, where caution is cheap, and for more where a hiccup would get requests refused.
 	windowPrior, admissionPrior Work = 100_000, 1_000_000

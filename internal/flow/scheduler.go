@@ -31,6 +31,8 @@ type Scheduler[T any] struct {
 
 	speed     speed
 	diskDelay time.Duration
+	// commitDelay is the recent time from the proposal of an entry to its commit.
+	commitDelay time.Duration
 	// rivals is the recent sum of the weights of the flows with a backlog, apart from Deliveries.
 	rivals float64
 	// promptAt is when a request last came through within the target, or none was under way.
@@ -170,11 +172,16 @@ func (s *Scheduler[T]) HasRoom() bool {
 	if s.commands == 0 {
 		return false
 	}
-	room := window + s.diskDelay - s.speed.timeFor(s.unapplied)
+	q := s.waiting[0]
+	inTransit := s.diskDelay
+	if q.id.Class == Due {
+		// Work that has a deadline must not leave the apply loop idle while slow followers store it.
+		inTransit = max(inTransit, s.commitDelay)
+	}
+	room := window + inTransit - s.speed.timeFor(s.unapplied)
 	if room > 0 {
 		return true
 	}
-	q := s.waiting[0]
 	return room > -overfill && s.speed.timeFor(q.unapplied+q.nextClaim()) < window/entriesPerWindow
 }
 
@@ -267,6 +274,11 @@ func (s *Scheduler[T]) release(e entry[T]) {
 	for _, c := range e.commands {
 		c.flow.unapplied -= c.estimate
 	}
+}
+
+// Committed says how long an entry took from the moment at which it could have been proposed until it was committed.
+func (s *Scheduler[T]) Committed(took time.Duration) {
+	s.commitDelay += (min(took, maxCommitDelay) - s.commitDelay) / 8
 }
 
 // A Report says what a log entry took.

@@ -12,7 +12,7 @@ const (
 	// A batch is one Work command. It ends at these counts, or when it has cost the slice of flow.Pace.
 	timersPerBatch, deliveriesPerBatch, sweepsPerBatch = 512, 256, 256
 	// A flow with a backlog keeps so many batches on their way, which is more than the scheduler's window holds.
-	backlogBatches = 10
+	backlogBatches = 24
 	// A backlog is no burst until so many batches in a row have left work behind. Fewer follow any hiccup.
 	burstAfter = 4
 )

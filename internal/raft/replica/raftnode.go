@@ -199,7 +199,11 @@ func (rn *raftNode) apply(m *raftpb.Message) {
 		return
 	}
 	for _, entry := range m.Entries {
-		e := committedEntry{Entry: entry, replies: rn.leadership.proposals.onCommitted(entry.GetIndex()).timedReplies(rn.host.Runtime)}
+		proposed := rn.leadership.proposals.onCommitted(entry.GetIndex())
+		if len(proposed.replies) > 0 {
+			rn.leadership.proposals.scheduler.Committed(rn.host.Runtime.Now() - proposed.proposedAt + rn.host.Mesh.BatchInterval()/2)
+		}
+		e := committedEntry{Entry: entry, replies: proposed.timedReplies(rn.host.Runtime)}
 		if rn.leading && !rn.serving && entry.GetTerm() == rn.term {
 			rn.serving = true
 			rn.leadership.firstIndex = entry.GetIndex()

@@ -31,6 +31,8 @@ const (
 	laggingTicks = 20
 	// A period is between these two, and starts again from the shortest after the longest has passed without a loan.
 	shortestLoan, longestLoan = 2 * time.Minute, 16 * time.Minute
+	// A leader whose timers are later than lateForLoan keeps the lead.
+	lateForLoan = 250 * time.Millisecond
 	// workTicks is the time over which a node's work is averaged.
 	workTicks = 10
 )
@@ -118,7 +120,9 @@ func (rn *raftNode) considerLoan() {
 			best = id
 		}
 	})
-	if rn.election.loan.tickLeader(best != 0, h.Runtime.Now()) {
+	// A new leader would begin a burst again with cold caches.
+	inBurst := h.load.bursting() || rn.replica.applier.lateness.Load() > int64(lateForLoan)
+	if rn.election.loan.tickLeader(best != 0 && !inBurst, h.Runtime.Now()) {
 		// A node with several shards lends one at a time, since that may be enough.
 		for _, r := range h.replicas {
 			if r.node != nil {
