@@ -56,6 +56,25 @@ func TestACutLeavesTheOtherDirectionAlone(t *testing.T) {
 	require.Zero(t, o.hits.Load())
 }
 
+func TestACutStopsTheAnswersOnAConnectionThatWasDialedTheOtherWay(t *testing.T) {
+	for reset, afterwards := range map[bool]string{false: "answer", true: ""} {
+		n, sender, receiver := connect(t)
+		o := &obstacle{links: []link{{1, 0}}, reset: reset}
+		heal := n.obstruct(o)
+		say(t, receiver, "answer")
+		for o.hits.Load() == 0 {
+			runtime.Gosched()
+		}
+		for range 100 {
+			say(t, sender, "frame")
+			hear(t, receiver, "frame")
+		}
+		heal()
+		got, _ := io.ReadAll(io.LimitReader(sender, int64(len("answer"))))
+		require.Equal(t, afterwards, string(got))
+	}
+}
+
 func TestAStalledLinkDeliversWhenHealed(t *testing.T) {
 	n, sender, receiver := connect(t)
 	o := &obstacle{links: []link{{0, 1}}}

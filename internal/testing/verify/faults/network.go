@@ -22,7 +22,8 @@ type obstacle struct {
 	// delay holds each frame that long. Without it, the links carry nothing.
 	delay time.Duration
 	// reset breaks the connections, losing what is in flight. Otherwise they
-	// stall, and deliver their stale frames when the obstacle is gone.
+	// stall, and deliver their stale frames when the obstacle is gone. A connection that was dialed
+	// against a one-way reset loses that direction only, and is broken when the obstacle is gone.
 	reset bool
 	// hits counts the reads and connections that it held up or broke.
 	hits atomic.Int64
@@ -92,6 +93,7 @@ func (n *network) proxy(in net.Conn, to int, peer string) {
 	defer n.track(out, l)()
 	go func() {
 		n.carry(in, out, l.reversed())
+		n.awaitEndOfReset(l.reversed()) // To close the connection sooner would cut the other direction too.
 		in.Close()
 	}()
 	n.carry(out, in, l)
@@ -163,13 +165,22 @@ func (n *network) pass(l link) (delay time.Duration, ok bool) {
 	}
 }
 
+// awaitEndOfReset waits while an obstacle resets l.
+func (n *network) awaitEndOfReset(l link) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for slices.ContainsFunc(n.obstacles, func(o *obstacle) bool { return o.reset && slices.Contains(o.links, l) }) {
+		n.changed.Wait()
+	}
+}
+
 // obstruct puts o in force until the returned function is called.
 func (n *network) obstruct(o *obstacle) (heal func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.obstacles = append(n.obstacles, o)
 	for conn, l := range n.open {
-		if o.reset && (slices.Contains(o.links, l) || slices.Contains(o.links, l.reversed())) {
+		if o.reset && slices.Contains(o.links, l) {
 			o.hits.Add(1)
 			conn.Close()
 		}
