@@ -12,9 +12,13 @@ const callShare = 0.08
 var callStories = []func(*actor){(*actor).delegate, (*actor).delegate, (*actor).cancelCaller, (*actor).leaveIdler}
 
 // startCaller starts an instance whose child or grandchild is one of the callees.
-// Its first call is interrupted after the delay, and then it calls again.
+// Its first call is interrupted after the delay, and then it calls again. A timer keeps the child on
+// its parent's shard, so a call that is never interrupted has none, and its envelopes cross shards.
 func (a *actor) startCaller(delay time.Duration, callees ...string) record.Key {
 	r := record.Request{Name: a.prefix + chore, Box: a.fresh("box"), Delay: delay, Callee: a.prefix + oneOf(a, callees...)}
+	if delay == forever {
+		return a.start(oneOf(a, patientPatron, patientPatron, patientGrandPatron), r)
+	}
 	return a.start(oneOf(a, patron, patron, grandPatron), r)
 }
 

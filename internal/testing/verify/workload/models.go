@@ -32,10 +32,13 @@ const (
 
 	patron      = "patron"
 	grandPatron = "grand-patron"
-	agent       = "agent"
-	helper      = "helper"
-	bungler     = "bungler"
-	idler       = "idler"
+	// These two have no timer, so their children are on any shard.
+	patientPatron      = "patient-patron"
+	patientGrandPatron = "patient-grand-patron"
+	agent              = "agent"
+	helper             = "helper"
+	bungler            = "bungler"
+	idler              = "idler"
 
 	chime     = "chime"
 	riser     = "riser"
@@ -102,12 +105,19 @@ func callActivity(id, variable string) string {
 
 // caller calls once, and again if a timer interrupts that. It catches the errors of both.
 func caller(variable string) string {
-	body := start + end + `<boundaryEvent id="delay" attachedToRef="call">` + afterDelay + `</boundaryEvent>` + path("start", "call") + path("delay", "recall")
-	for _, id := range []string{"call", "recall"} {
-		body += callActivity(id, variable) + fmt.Sprintf(`<boundaryEvent id="%s-failed" attachedToRef=%[1]q>%s</boundaryEvent>`, id, onError) +
-			path(id, "end") + path(id+"-failed", "end")
-	}
-	return body
+	timer := `<boundaryEvent id="delay" attachedToRef="call">` + afterDelay + `</boundaryEvent>`
+	return patientCaller(variable) + timer + path("delay", "recall") + lastCall("recall", variable)
+}
+
+// patientCaller calls once, without a deadline.
+func patientCaller(variable string) string {
+	return start + end + path("start", "call") + lastCall("call", variable)
+}
+
+// lastCall is a call whose result and whose error both lead to the end.
+func lastCall(id, variable string) string {
+	failed := fmt.Sprintf(`<boundaryEvent id="%s-failed" attachedToRef=%[1]q>%s</boundaryEvent>`, id, onError)
+	return callActivity(id, variable) + failed + path(id, "end") + path(id+"-failed", "end")
 }
 
 // path joins the given elements by sequence flows.
@@ -139,12 +149,14 @@ var bodies = map[string]string{
 	herald: start + receive + catch("listen", onSignal) + end + path("start", "receive", "listen", "end"),
 	relay:  start + catch("listen", onSignal) + catch(record.Encore, onEncore) + end + path("start", "listen", record.Encore, "end"),
 
-	patron:      caller("callee"),
-	grandPatron: caller("agent"),
-	agent:       start + callActivity("call", "callee") + end + path("start", "call", "end"),
-	helper:      start + work + end + path("start", "work", "end"),
-	bungler:     start + work + `<endEvent id="end">` + onError + `</endEvent>` + path("start", "work", "end"),
-	idler:       start + receive + end + path("start", "receive", "end"),
+	patron:             caller("callee"),
+	grandPatron:        caller("agent"),
+	patientPatron:      patientCaller("callee"),
+	patientGrandPatron: patientCaller("agent"),
+	agent:              start + callActivity("call", "callee") + end + path("start", "call", "end"),
+	helper:             start + work + end + path("start", "work", "end"),
+	bungler:            start + work + `<endEvent id="end">` + onError + `</endEvent>` + path("start", "work", "end"),
+	idler:              start + receive + end + path("start", "receive", "end"),
 
 	riser:     startOn(onReveille) + end + path("start", "end"),
 	copyRiser: startOn(onReveille) + catch("listen", onReveille) + end + path("start", "listen", "end"),
