@@ -96,7 +96,7 @@ func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
 		p.owedEcho = true
 		return false
 	}
-	if p.detectLoss(h, now) && m.usesRelays {
+	if p.detectLoss(h, now) && m.usesRelays && !p.overlayHasTurn(now) {
 		m.bypass(p, now) // The cause may be a relay that cannot reach the next.
 	}
 	if h.asksDirect {

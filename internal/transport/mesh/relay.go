@@ -56,7 +56,7 @@ func (m *Mesh) relay(p *peer) bool {
 		return false
 	}
 	now := m.Runtime.Now()
-	if p.overdue(now, bypassAfter) {
+	if p.overdue(now, bypassAfter) && (p.lastAnsweredDirectly(now) || !p.overlayHasTurn(now)) {
 		m.bypass(p, now)
 	}
 	if len(p.frame) > largestRelayed {
@@ -72,11 +72,23 @@ func (m *Mesh) relay(p *peer) bool {
 	return m.enclose(path, 0, func(outer []byte) []byte { return m.finishFrame(outer, p) })
 }
 
-// bypass has p reached directly for a while, if a bypass is free. After that the overlay gets an
-// equal turn, since it may be the direct connection that is broken.
+// overlayHasTurn reports whether p has lately been reached directly. The overlay then gets an equal
+// turn, since it may be the direct connection that is broken.
+func (p *peer) overlayHasTurn(now time.Duration) bool {
+	return p.directUntil != 0 && now < p.directUntil+directFor
+}
+
+// lastAnsweredDirectly reports whether the latest frame that p has echoed was sent directly, and
+// those since then through the overlay. It is then the overlay that is broken.
+func (p *peer) lastAnsweredDirectly(now time.Duration) bool {
+	began := p.directUntil - directFor
+	ended := max(p.directUntil, p.asksDirectUntil)
+	return began <= p.echoed && p.echoed < ended && ended <= now
+}
+
+// bypass has p reached directly for a while, if a bypass is free.
 func (m *Mesh) bypass(p *peer, now time.Duration) {
-	resting := p.directUntil != 0 && now < p.directUntil+directFor
-	if resting || now < m.bypassesEnd[m.nextBypass] || m.isLink(p.id) {
+	if now < m.bypassesEnd[m.nextBypass] || m.isLink(p.id) {
 		return
 	}
 	p.directUntil = now + directFor

@@ -105,6 +105,30 @@ func TestARelayThatOnlyLosesFramesIsGoneAroundToo(t *testing.T) {
 	require.Equal(t, []string{"again"}, to.got)
 }
 
+func TestALastingCutBehindARelayNeverMakesThePeerSuspect(t *testing.T) {
+	r, from, relay, to := relayingRig()
+	r.count(from, to, time.Second)
+	relay.cutFrom = to.Self
+	to.cutFrom = relay.Self
+	for end := r.Now() + 5*directFor; r.Now() < end; {
+		r.count(from, to, tick/2)
+		require.False(t, from.Suspect(to.Self) || to.Suspect(from.Self), "at %v", r.Now())
+	}
+}
+
+func TestABrokenDirectConnectionIsLeftAgainAfterOneBypass(t *testing.T) {
+	r, from, relay, to := relayingRig()
+	from.cutFrom = to.Self
+	to.cutFrom = from.Self
+	r.count(from, to, time.Second)
+	relay.mute = true
+	r.count(from, to, 2*bypassAfter)
+	relay.mute = false
+	r.count(from, to, 2*directFor)
+	to.got = nil
+	require.Equal(t, r.count(from, to, 3*directFor), to.got)
+}
+
 func TestAFrameCrossesSeveralRelaysAndSoDoItsEchoes(t *testing.T) {
 	r := ringRig(9)
 	from := r.nodes[1]
