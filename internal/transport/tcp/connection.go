@@ -130,16 +130,16 @@ func (c *connection) onAcknowledged(count uint64) {
 	}
 }
 
-// onReceived implements progress. The peer's acknowledgement may be stuck behind a large frame,
-// so the arrival of a part of one counts as a sign of life.
-func (c *connection) onReceived(weight uint64, ofLargeFrame bool) {
+// onReceived implements progress. The peer's acknowledgement may be stuck behind its own frames,
+// so their arrival counts as a sign of life. If only our direction is dead, the peer's watchdog notices.
+func (c *connection) onReceived(weight uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.received == c.reported {
 		c.reminder.Reset(acknowledgeAfter)
 	}
 	c.received += weight
-	if ofLargeFrame && c.sent != c.acknowledged {
+	if c.sent != c.acknowledged {
 		c.watchdog.Reset(ackTimeout)
 	}
 }

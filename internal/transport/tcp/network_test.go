@@ -311,17 +311,28 @@ func TestNodesThatDialedEachOtherKeepOneConnection(t *testing.T) {
 	require.NoError(t, kept.ctx.Err())
 }
 
-// The acknowledgements of the small frames wait behind the large one.
-func TestASlowLargeFrameDoesNotBreakTheOtherDirection(t *testing.T) {
-	from, to := pair(t)
-	const size = 2 << 20
-	r := startProxy(t, to.Address(), func(_ int64, data []byte) []byte {
-		time.Sleep(ackTimeout * 3 / 2 * time.Duration(len(data)) / size)
-		return data
-	})
-	from.Send(r.address, noise(1))
-	next(t, to.inbox)
-	from.Send(r.address, noise(size))
-	to.Send(from.Address(), noise(2))
-	require.Len(t, next(t, to.inbox), size)
+// The acknowledgement of the frame that goes back waits behind all that is on its way there.
+func TestASlowBacklogDoesNotBreakTheOtherDirection(t *testing.T) {
+	t.Parallel()
+	const backlog = 1 << 20
+	for name, size := range map[string]int{"one large frame": backlog, "many small frames": backlog / 32} {
+		t.Run(name, func(t *testing.T) {
+			from, to := pair(t)
+			r := startProxy(t, to.Address(), func(_ int64, data []byte) []byte {
+				time.Sleep(ackTimeout * 3 / 2 * time.Duration(len(data)) / backlog)
+				return data
+			})
+			from.Send(r.address, noise(1))
+			next(t, to.inbox)
+			for range backlog / size {
+				from.Send(r.address, noise(size))
+			}
+			require.Eventually(t, func() bool { frames, _, _ := from.Stats(); return frames > backlog/uint64(size) }, hang, time.Millisecond)
+			to.Send(from.Address(), noise(2))
+			for range backlog / size {
+				require.Len(t, next(t, to.inbox), size)
+			}
+			require.EqualValues(t, 1, r.count.Load())
+		})
+	}
 }

@@ -71,7 +71,7 @@ func appendAcknowledgement(dst []byte, acknowledgement uint64) []byte {
 // progress is told what arrives, even in the middle of a frame.
 type progress interface {
 	onAcknowledged(count uint64)
-	onReceived(weight uint64, ofLargeFrame bool)
+	onReceived(weight uint64)
 }
 
 // readFrame reads records up to the end of the next frame.
@@ -101,7 +101,7 @@ func readFrame(r io.Reader, p progress) ([]byte, error) {
 	if crc32.Checksum(frame, castagnoli) != binary.LittleEndian.Uint32(header[4:]) {
 		return nil, fmt.Errorf("%w: wrong checksum", errCorrupt)
 	}
-	p.onReceived(uint64(uncounted), false)
+	p.onReceived(uint64(uncounted))
 	return frame, nil
 }
 
@@ -114,7 +114,7 @@ type largeFrameReader struct {
 func (r largeFrameReader) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
 	if n > 0 {
-		r.progress.onReceived(uint64(n), true)
+		r.progress.onReceived(uint64(n))
 	}
 	return n, err
 }

@@ -9,8 +9,8 @@ import (
 
 type ignored struct{}
 
-func (ignored) onAcknowledged(uint64)   {}
-func (ignored) onReceived(uint64, bool) {}
+func (ignored) onAcknowledged(uint64) {}
+func (ignored) onReceived(uint64)     {}
 
 func TestMalformedFramesAreRefused(t *testing.T) {
 	for data, problem := range map[string]string{
