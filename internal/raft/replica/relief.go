@@ -64,6 +64,8 @@ type loan struct {
 	// lagging counts the ticks in a row at which the leader was much slower than its rival.
 	lagging int
 	period  time.Duration
+	// outstanding says that the replica has lent the lead, and has not had it back since that was due.
+	outstanding bool
 	// The lead is left with the follower until dueAt, and is not lent again before blockedUntil.
 	dueAt, blockedUntil time.Duration
 }
@@ -83,6 +85,9 @@ func (l *loan) lasts(leaderIsSlower bool) bool {
 
 // tickLeader reports whether to lend the lead now.
 func (l *loan) tickLeader(needsRelief bool, now time.Duration) bool {
+	if now >= l.dueAt {
+		l.outstanding = false
+	}
 	if !l.lasts(needsRelief && now >= l.blockedUntil) {
 		return false
 	}
@@ -91,6 +96,7 @@ func (l *loan) tickLeader(needsRelief bool, now time.Duration) bool {
 		l.period = shortestLoan
 	}
 	l.dueAt = now + l.period
+	l.outstanding = true
 	return true
 }
 
@@ -100,7 +106,7 @@ func (l *loan) tickFollower(own, leader condition, now time.Duration) (over bool
 		l.dueAt = now
 		l.blockedUntil = now + l.period
 	}
-	return now >= l.dueAt && (l.period == 0 || own.lag <= leader.lag+time.Millisecond)
+	return now >= l.dueAt && (!l.outstanding || own.lag <= leader.lag+time.Millisecond)
 }
 
 // considerLoan runs at each tick of a leader.

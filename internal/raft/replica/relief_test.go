@@ -49,3 +49,11 @@ func TestALoanThatMadeThingsWorseEndsEarlyAndIsNotRepeatedAtOnce(t *testing.T) {
 	require.False(t, l.lends(shortestLoan))
 	require.True(t, l.lends(shortestLoan+time.Second))
 }
+
+func TestALoanThatHasEndedDoesNotDelayALaterReturnOfTheLead(t *testing.T) {
+	var l loan
+	require.True(t, l.lends(0))
+	require.False(t, l.tickLeader(false, time.Hour), "it leads again")
+	littleSlower := condition{lag: quickNode.lag + 2*time.Millisecond}
+	require.True(t, l.tickFollower(littleSlower, quickNode, 2*time.Hour), "it lost the lead for another reason")
+}
