@@ -123,7 +123,7 @@ func drawRelayingPlan(seed uint64) plan {
 	p.size = oneOf(r, 9, 11, 14)
 	p.joinList = 3
 	p.cores = 1
-	p.sizes.DirectPeers = oneOf(r, 0, 0, 8)
+	p.sizes.DirectPeers = oneOf(r, 0, 0, min(8, p.size-3)) // A node that may write to all the others never relays.
 	return p
 }
 
