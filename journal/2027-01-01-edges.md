@@ -55,9 +55,9 @@ A test that is named beside "time only" shows the usual course of that edge. The
 | One name and key deliver one message at a time | P2 | **Mended** | Acknowledged messages expired behind that queue. `TestABusyKeyDeliversManyMessagesInEachRoundTrip`, `TestAnInstanceThatLoopsTakesEveryAcknowledgedMessageAcrossShards`; [the decision](2027-01-01-message-deadlines.md) |
 | Instances that share a name and key are served one after another | P2 | Time only | A wait that opened before a message expired keeps its claim. Script `message_time_to_live` |
 | A publication waits for a taker that has a deadline or loops | P2, P7 | Time only | It is unknown, or refused before it is stored. `TestAKeyWhoseTakerIsCutOffRefusesPublicationsAndLosesNone` |
-| A loop loses messages to their time to live if it does other work between its waits | P2: an instance that keeps coming back takes them, or the sender is refused | **Mended** for a steady loop; impossible in general (proof 7) | The sender is [refused by the loop's pace](2027-01-01-message-takers.md#a-loop-that-works-between-its-waits). `TestALoopThatWorksBetweenItsWaitsTakesWhatIsAcknowledged` |
+| A loop loses messages to their time to live if it does other work between its waits | P2: an instance that keeps coming back takes them, or the sender is refused | **Mended** for a steady loop with turns of under 10 s; **open** for slower ones and for [a worker that feeds its own loop](2027-01-01-review-of-changed-tests.md#the-proofs-about-messages); impossible in general (proof 7) | The sender is [refused by the loop's pace](2027-01-01-message-takers.md#a-loop-that-works-between-its-waits). `TestALoopThatWorksBetweenItsWaitsTakesWhatIsAcknowledged` |
 | A message expires on its way to a wait that something else closes and opens again | P2: where a key is stored does not decide | **Mended** once the mailbox knows of the wait | `TestAMessageFollowsAWaitThatIsClosedAndOpenedAgain`; [the decision](2027-01-01-message-takers.md#a-wait-that-is-reopened) |
-| Either of these, for messages that were acknowledged before the mailbox heard of the first wait | the same | Impossible beside another sentence of P2 (proof 6) | Script `message_expiry_depends_on_lag` |
+| Either of these, for messages that were acknowledged before the mailbox heard of the first wait | the same | Impossible beside another sentence of P2 (proof 6); **open** where an acknowledged request opened that wait | Script `message_expiry_depends_on_lag` |
 | A status reads `EXPIRED`, and later `DELIVERED` (not listed before) | P2 | Impossible (proof 8) | The same script |
 | A timer that leads to a terminate end event beats an acknowledged message | P2 | **Mended** | `TestATimerThatLeadsToATerminateEndEventIsADeadline` |
 | A child takes its message in time, and the parent's timer beats its result | P2 | **Mended** | `TestAMessageThatEndsAChildIsAcknowledgedOnlyOnceItHasBeatenTheParentsTimer`, `TestAParentsTimerNeverBeatsAnAcknowledgedMessageWithoutANote`; [the decision](2027-01-01-message-takers.md#a-deadline-on-a-call) |

@@ -85,3 +85,60 @@ A second reader checked the edits above, and three later changes.
 - `TestAFollowerDoesNotExtendARowThatDiffersFromItsLeaders` now keeps its follower down for longer. With one seed, a whole row had mended the planted one, which left nothing to detect.
   With the checksum disabled, the new test fails for every seed.
 - The scheduling of [flows](2027-01-01-flows.md#what-failed) had weakened two tests of bursts, and one of them hid a regression. Both are restored, and the regression is mended.
+
+## A further review, of the changes since `a6d0479`
+
+It was again made by someone who wrote none of them.
+
+### Weaker, and now restored
+
+| test | what had happened | now |
+|---|---|---|
+| One-way cuts in `verify` | Connections now carry frames both ways, so a one-way reset also broke the open direction, every 250 ms. `TestACutLeavesTheOtherDirectionAlone` failed. | That test passes unchanged. Between two real networks the open direction delivered 1,499 or 1,500 of 1,500 frames, with gaps of up to 170 ms, and the cut direction none. Before connections were shared the gaps were 6 ms; what remains is the redialing of a connection that gets no acknowledgements. |
+| Calls in `verify` | Every first call had a timer, even one that never fires, and so stayed on its parent's shard. Cancellations no longer crossed shards, and results only after an interruption. | A call that is never interrupted has no timer. |
+| `TestSeedsWithRelays` | A plan of 9 nodes with 8 direct peers relayed nothing. That was 1 of 32 runs. Of the other 31, 29 relayed more frames than before. | Such a plan has 6 direct peers. |
+| `FuzzFrames` | It had lost its seed with an extreme wall clock. | The seed is back. |
+
+### As strict as before
+
+| change | why it holds |
+|---|---|
+| `spoilTwoDisks` waits before it puts a disk back | The old test was wrong. Its failing seed was replayed: the second node had recovered and led a term, and its former disk was put back while the first was still empty. That is two bad disks for good, and P8 then demands the wait that the test complained of. The disk is still always put back, and no rule changed. |
+| `mesh/relay_test.go` | The same assertions on a rig with an overlay. A cut replaces the wrong address, and loses the same frames. |
+| `TestAMessageThatEndsAChildIsAcknowledged…` | The state that it expected, a child that ends while its parent is cut off, can no longer occur. It now checks all twelve parents instead of some. |
+| Scripts `call_fails` and `call_interrupted` | Other boundary events keep their envelopes crossing shards, in the same order. |
+| Script `message_deadline_of_a_call` | It has two more cases, and keeps the one with the note. |
+| Scripts `message_order` and `message_deadline_behind_another_wait` | Only an acknowledgement comes later. The journals are the same. |
+| `TestFamilies` | "Overtaken" now means that the boundary event `late` completed, by its timer or its message. Before, any fired timer was enough. |
+| The tests of nearly full disks cancel and then erase | They demanded the deletion of a journal, against P1 and P4. They still demand that the space comes back while the disk is nearly full. |
+| Simulated nodes have 2 cores instead of 8 | Both mean two shards for each node to lead. |
+| The simulated network clears a delivered frame | Stricter: it finds a handler that keeps recycled memory. |
+| An entry's measured allocation leaves compactions out | They are not the entry's work, and the bounds are the same. |
+| The catalog's test of relays is gone | The overlay's tests bound links and paths instead. Nothing checks any more that relays are evenly loaded in the map itself. |
+| `verify` waits longer for the cluster's layout | Only before the first answer, and above 100 nodes. No promise is judged by that time. |
+| Searches for what has ended are no longer refused | They are served, and the tests demand the items. |
+
+### The proofs about messages
+
+[Proofs 6 to 8](2027-01-01-edges.md#proofs) are sound, but [the guarantees](../docs/guarantees.md) excused more than they prove. Three cases have moved to the open edges.
+
+- **Proof 6** needs a wait that opens without a request that could be held, such as after a timer. A start or a job result could be acknowledged only once the key's shard has heard of its wait, as for signals.
+  The sentence of P2 that gives way is also a choice, and the other choice would lose no message.
+- **Proof 7** shows that no rule is exact. It does not excuse a steady loop whose turns take over 10 s, which only a constant leaves out.
+  It also takes a refusal for a breach of P2, which the refusal by pace then commits too, for 10 s after a loop has ended.
+- **Proof 8** holds. The contract does not say that a status is final.
+
+The refusal by pace does refuse what Camunda accepts, also for other processes that wait for the same message. P2 allows that for an instance that keeps coming back.
+It cannot deadlock a worker, but it can stall one and so cause the loss that it is meant to prevent. In `TestAWorkerThatIsRefusedByItsOwnLoopIsLetInAgain` a worker publishes 30 messages to its own loop,
+which needs 3 s for them, and they live for 5 s. The 26th is refused, the worker repeats it for 10 s, and the first 25 expire.
+Ending the refusals once a turn is overdue would mend that, but would accept and lose a flood during every change of leader. That was weighed on paper, and the case is left open.
+
+### Defects that the review found in the network and in loans of the lead
+
+| defect | test that failed |
+|---|---|
+| After each bypass the overlay had 2 s for itself, even if only the bypass worked. One cut link behind a relay thus made a healthy peer suspect again and again. | `TestALastingCutBehindARelayNeverMakesThePeerSuspect` |
+| A shared connection was reset if an acknowledgement waited for 2 s behind many small frames, and those frames were lost. | `TestASlowBacklogDoesNotBreakTheOtherDirection` |
+| A replica that had once lent the lead took it back, after any later election, only if its lag was within 1 ms of the leader's. | `TestALoanThatHasEndedDoesNotDelayALaterReturnOfTheLead` |
+
+Two things were only read. A node's lag is its shortest round trip, so a node that is alone in a distant zone looks slow, and lends its lead. And a loan whose transfer fails still doubles the next period.

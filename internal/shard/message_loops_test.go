@@ -164,3 +164,38 @@ func TestALoopThatComesStraightBackHasNoPace(t *testing.T) {
 	}
 	c.mustLeaveNothing()
 }
+
+// The loop's own worker publishes a burst, and repeats a refused message before it completes its job.
+// The queue cannot drain meanwhile, so only the end of the pace's life lets the worker go on.
+func TestAWorkerThatIsRefusedByItsOwnLoopIsLetInAgain(t *testing.T) {
+	const turn, burst = 100, 30
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	instance := c.must("r", "k1", start("p", "", nil))
+	finishTurn := func() {
+		c.now += turn
+		if job := c.latestJob(instance); job != 0 {
+			c.must("done", "", complete(job, nil))
+		}
+		c.settle()
+	}
+	for _, id := range []string{"first", "second", "third"} {
+		finishTurn()
+		c.must(id, "", publish("item", "k2", 5*second, nil))
+		c.settle()
+	}
+	began := c.now
+	for n := range burst {
+		for c.submit(c.command(fmt.Sprint(n), "", publish("item", "k2", 5*second, nil))).Code != api.Code_OK {
+			require.LessOrEqual(t, c.now-began, int64(paceLife))
+			c.now += turn
+		}
+	}
+	require.Greater(t, c.now, began, "the worker was refused")
+	stalled := c.now - began
+	for range burst {
+		finishTurn()
+	}
+	t.Logf("the worker stood still for %d ms, and %d of its %d messages were taken", stalled, len(c.messagesTakenBy(instance))-3, burst)
+	c.mustLeaveNothing()
+}

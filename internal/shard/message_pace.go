@@ -19,7 +19,8 @@ import "github.com/millrace-io/millrace/internal/schema/record"
 //  3. The pace is forgotten once the loop has had no offer for paceLife, because it may have ended.
 //
 // This is an estimate. It cannot protect the messages that come before the first turn has been measured,
-// or that wait behind a turn which is much longer than the last ones.
+// or that wait behind a turn which is much longer than the last ones. A refusal can itself cause such a
+// turn, if the sender is the loop's own worker.
 const (
 	paceLife = 10 * second
 	// paceMargin is how much slower the loop may become without losing a message.
