@@ -109,7 +109,7 @@ It was again made by someone who wrote none of them.
 | Scripts `call_fails` and `call_interrupted` | Other boundary events keep their envelopes crossing shards, in the same order. |
 | Script `message_deadline_of_a_call` | It has two more cases, and keeps the one with the note. |
 | Scripts `message_order` and `message_deadline_behind_another_wait` | Only an acknowledgement comes later. The journals are the same. |
-| `TestFamilies` | "Overtaken" now means that the boundary event `late` completed, by its timer or its message. Before, any fired timer was enough. |
+| `TestFamilies` | "Overtaken" now means that the boundary event `late` completed, by its timer or its message. Before, it meant that this timer had fired. |
 | The tests of nearly full disks cancel and then erase | They demanded the deletion of a journal, against P1 and P4. They still demand that the space comes back while the disk is nearly full. |
 | Simulated nodes have 2 cores instead of 8 | Both mean two shards for each node to lead. |
 | The simulated network clears a delivered frame | Stricter: it finds a handler that keeps recycled memory. |
