@@ -8,14 +8,15 @@ const (
 
 	// window is how much unapplied work the log may hold, apart from what covers the disk's delay.
 	// It is about what a request waits behind another flow's backlog.
-	window, entriesPerWindow = 50 * time.Millisecond, 4
+	window, entriesPerWindow = 30 * time.Millisecond, 4
 	// overfill is how far beyond the window the flows with little in the log may fill it.
 	overfill = 200 * time.Millisecond
-	// Slice is what one command of the shard's own work should cost.
-	Slice Work = 1_000_000
+	// The meter's nominal speed counts as so much work beside the speed that was measured. It counts for little
+	// in sizing the window, where caution is cheap, and for more where a hiccup would get requests refused.
+	windowPrior, admissionPrior Work = 100_000, 1_000_000
 	// commandWork is added to each command, for the proposal and the reply.
 	commandWork Work = 300
-	// unknownWork is taken for a command's cost until one of its flow has been applied.
+	// unknownWork is taken for a command's cost until one of its flow has been applied; see queue.nextClaim.
 	unknownWork Work = 30_000
 
 	// A request that has been queued for maxWait is refused, and none joins a queue that is half as old.

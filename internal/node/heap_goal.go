@@ -8,6 +8,7 @@ import (
 	gauges "runtime/metrics"
 	"slices"
 	"time"
+	"unsafe"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	fragmentationDivisor = 12
 	// pausePerTouch is how many times as long as a touch took the next one waits.
 	pausePerTouch = 4
+	// touchStep is a huge page.
+	touchStep = 2 << 20
 )
 
 // A heapGoalPolicy decides how large the heap may grow before the next collection.
@@ -81,6 +84,15 @@ func steerHeap(ctx context.Context, base uintptr) {
 			touched = min(touched, reach&^(touchStep-1))
 		}
 	}
+}
+
+// heapProbe makes heapBase's allocation escape to the heap.
+var heapProbe *[64]byte
+
+// heapBase returns the address from which Go grows its heap upwards. It must be called while the heap is still small.
+func heapBase() uintptr {
+	heapProbe = new([64]byte)
+	return uintptr(unsafe.Pointer(heapProbe)) &^ (touchStep - 1)
 }
 
 // watchCollections returns a channel that receives after each collection.

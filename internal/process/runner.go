@@ -58,6 +58,8 @@ type Host interface {
 	Throw(inst *Instance, waitID uint64, thrown Thrown)
 	// Broadcast sends the signal that the instance's latest event has thrown.
 	Broadcast(inst *Instance, name string, variables []byte)
+	// MustThrottle reports whether so many thrown signals of a name are still on their way that their thrower must wait.
+	MustThrottle(inst *Instance, signal string) bool
 	// Answered reports whether it is certain that no acknowledged message is still on its way to a
 	// MessageWait with a deadline, or held up between a ChildWait and its child.
 	Answered(inst *Instance, w *Wait) bool
@@ -101,6 +103,8 @@ type Runner struct {
 	// path.
 	inboxNeedsRoom bool
 	brief          bool
+	// throttled ends the step, and has the next one wait for throttleFor.
+	throttled bool
 	// resuming is the ID of the token whose deferred paths the step is running, or zero.
 	resuming uint64
 	// mustTerminate is set once an element has ended after which the start asked for a termination.
@@ -130,6 +134,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.inboxNeedsRoom = inst.overfull()
 	r.step = beginStep(r.step, inst.Key, c)
 	r.brief = c.Brief
+	r.throttled = false
 	r.resuming = 0
 	r.mustTerminate = false
 	r.closings.before = inst.Version
@@ -185,7 +190,7 @@ func (r *Runner) run() {
 		switch {
 		case len(r.conditions.changes) > 0:
 			r.findAffectedConditions()
-		case r.work >= stepWork || r.brief || inst.Suspended():
+		case r.work >= stepWork || r.brief || r.throttled || inst.Suspended():
 			r.stopResuming()
 			r.deferConditions()
 			r.pause()
@@ -212,10 +217,17 @@ func (r *Runner) run() {
 	}
 }
 
-// pause leaves the rest of the work to a later step, by opening a timer that is due at once.
+// throttleFor is in milliseconds.
+const throttleFor = 1000
+
+// pause leaves the rest of the work to a later step, by opening a timer. That is due at once, unless the instance is throttled.
 func (r *Runner) pause() {
+	dueAt := r.now
+	if r.throttled {
+		dueAt += throttleFor
+	}
 	if !r.inst.paused() {
-		r.emitAbout(&r.inst.root, &event{kind: executionPaused, dueAt: r.now})
+		r.emitAbout(&r.inst.root, &event{kind: executionPaused, dueAt: dueAt})
 	}
 }
 

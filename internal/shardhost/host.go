@@ -46,8 +46,6 @@ type Node interface {
 	Model(definition uint64) *record.Model
 	// Supply says whether a shard that this node leads has jobs of a type to hand out.
 	Supply(shard uint64, jobType string, available bool)
-	// Expect warns that a burst of timers will soon need this many more bytes of memory.
-	Expect(bytes int)
 }
 
 // An Outcome is the result of one attempt to deliver an envelope.
@@ -72,6 +70,8 @@ type Config struct {
 	Counters *Counters
 	// Deletions, if set, is how the shard hears of deleted models.
 	Deletions *DeletionListener
+	// OnWork, if set, is told what each entry has cost.
+	OnWork func(flow.Work)
 	// Successor says that a move created the shard, so it began with its predecessor's rows.
 	Successor bool
 	// Inherits has the leases of the shard's predecessor, and is nil unless that was on this node. Leaves is
@@ -96,7 +96,8 @@ type Host struct {
 
 	// leases has the leased jobs by key. It outlives a term, because an election may bring the same leader
 	// back.
-	leases map[uint64]lease
+	leases  map[uint64]lease
+	sources sourceCache
 	// leader is nil on a follower.
 	leader *leaderState
 }
@@ -144,11 +145,14 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 		if err := cmd.UnmarshalVT(command); err != nil {
 			h.results = append(h.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})
 		} else {
-			h.results = append(h.results, h.apply(at, &cmd))
+			h.results = append(h.results, h.apply(&cmd))
 		}
 	}
 	effects := h.shard.Commit()
 	h.usage = effects.Usage
+	if h.OnWork != nil {
+		h.OnWork(flow.Work(effects.Cost.Work))
+	}
 	h.jobsChanged(effects.Jobs)
 	if h.leader != nil {
 		h.leader.committed(at, h.results, replies, effects)
@@ -156,15 +160,22 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	h.scheduleView()
 }
 
-// apply runs one command. On the leader, the timer scheduler measures the batches of the shard's own work.
-func (h *Host) apply(at replica.Stamp, cmd *record.Command) shard.Result {
-	if cmd.Work == nil {
-		return h.shard.Apply(cmd)
+// apply runs one command. The leader learns from the result what its own batches cost, and which process a key belongs to.
+func (h *Host) apply(cmd *record.Command) shard.Result {
+	if cmd.Work != nil {
+		h.env.Yield()
 	}
-	h.env.Yield()
 	result := h.shard.Apply(cmd)
-	if h.leader != nil {
+	switch {
+	case h.leader == nil:
+	case cmd.Work != nil:
 		h.leader.timers.applied(cmd.Work, result.Cost)
+	case cmd.Request.GetStart() != nil && result.Process != 0:
+		h.sources.note(result.Key, result.Process)
+	case cmd.Request != nil && result.Process != 0:
+		if key, _ := cmd.Request.Target(); key != 0 {
+			h.sources.note(key, result.Process)
+		}
 	}
 	return result
 }
@@ -194,10 +205,10 @@ func (h *Host) Query(call *wire.Call, reply replica.Reply) {
 	}
 }
 
-// firstAnswer looks up what a start's request id was answered before, and logs nothing.
+// firstAnswer looks up what a start's request id was answered before, or whether a message would start anything, and logs nothing.
 func (h *Host) firstAnswer(body []byte) *wire.Reply {
 	var cmd record.Command
-	if cmd.UnmarshalVT(body) != nil || cmd.Request.GetStart() == nil {
+	if cmd.UnmarshalVT(body) != nil || cmd.Request.GetStart() == nil && cmd.Request.GetPublish().GetCorrelationKey() == "" {
 		return &wire.Reply{Response: api.Failure(api.Code_INVALID_ARGUMENT, "unreadable query")}
 	}
 	return replyTo(h.shard.FirstAnswer(&cmd))

@@ -61,6 +61,7 @@ type applier struct {
 	// These are shared with the control loop.
 	clockOffset     atomic.Int64
 	lateness        atomic.Int64
+	pace            atomic.Pointer[flow.Pace]
 	writeSetEntries atomic.Uint64
 	// lastRun is the last entry whose commands were run. The control loop hears of that only after a whole batch.
 	lastRun atomic.Uint64
@@ -188,7 +189,11 @@ func (a *applier) openMachine() {
 	guarded := a.findGuardedNode()
 	at := a.applied
 	decision := a.decision
-	a.postToControl(func(r *Replica) { r.onStoreOpened(at, decision, guarded) })
+	classifier, _ := a.machine.(Classifier)
+	a.postToControl(func(r *Replica) {
+		r.classifier = classifier
+		r.onStoreOpened(at, decision, guarded)
+	})
 }
 
 // close runs on the apply loop, or after it has stopped.
@@ -267,7 +272,11 @@ func (a *applier) applyEntry(e committedEntry) error {
 		if len(e.replies) > 0 && len(e.replies) != len(commands) {
 			panic(fmt.Sprintf("replica: entry %d of group %d has %d commands and %d callers", e.GetIndex(), a.replica.ID, len(commands), len(e.replies)))
 		}
+		began := a.host.Runtime.Now()
 		a.machine.Apply(at, commands, e.replies)
+		took := a.host.Runtime.Now() - began
+		a.checkpointer.replayTime += took
+		a.recorder.took += took
 		a.scratch = commands
 	}
 	return nil

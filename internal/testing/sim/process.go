@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -35,9 +36,38 @@ type process struct {
 	everPaused bool
 }
 
-func (p *process) Now() time.Duration { return p.now - p.started }
+func (p *process) Now() time.Duration { return p.now + p.worked() - p.started }
 
-func (p *process) Wall() time.Time { return p.trueTime().Add(p.node.skew + p.node.clockError) }
+func (p *process) Wall() time.Time {
+	return p.trueTime().Add(p.worked() + p.node.skew + p.node.clockError)
+}
+
+// work lets time pass for a log entry. A node's apply loops share one core, so it takes longer for each other loop
+// that is working now.
+//
+// The function that is running cannot be interrupted. So its own clock goes ahead of the world's, whatever it
+// posts from now on is held back as long, and its loop stays busy until then.
+func (p *process) work(work flow.Work) {
+	l := p.running
+	if l == nil {
+		return // The process is dead, and is being released.
+	}
+	sharing := 1
+	for _, other := range p.loops {
+		if other != l && other.workingUntil > p.now {
+			sharing++
+		}
+	}
+	l.workingUntil = p.now + p.worked() + time.Duration(work)*p.timePerWork*time.Duration(sharing)
+}
+
+// worked returns how far the running function is ahead of the world's clock.
+func (p *process) worked() time.Duration {
+	if p.running == nil {
+		return 0
+	}
+	return max(0, p.running.workingUntil-p.now)
+}
 
 func (p *process) Send(address string, frame []byte) {
 	if !p.dead {
@@ -122,10 +152,16 @@ type serial struct {
 	// A Sync loop runs as a task, which can be busy with the disk in mid-function.
 	task    *task
 	busyFor time.Duration
+	// workingUntil is when an Apply loop is done with the work that it has begun; see process.work.
+	workingUntil time.Duration
 }
 
 func (l *serial) Post(f func()) {
 	if l.dead {
+		return
+	}
+	if wait := l.worked(); wait > 0 {
+		l.after(wait, func() { l.Post(f) })
 		return
 	}
 	l.queue = append(l.queue, f)
@@ -135,7 +171,7 @@ func (l *serial) Post(f func()) {
 	}
 }
 
-func (l *serial) After(d time.Duration, f func()) { l.after(d, func() { l.Post(f) }) }
+func (l *serial) After(d time.Duration, f func()) { l.after(l.worked()+d, func() { l.Post(f) }) }
 
 // latency is how long the next function takes. All of it passes before the
 // function runs, so that a crash can fall in between.
@@ -162,6 +198,10 @@ func (l *serial) step() {
 		l.stalled = append(l.stalled, l)
 		return
 	}
+	if len(l.queue) == 0 && l.task == nil {
+		l.scheduled = false // It was only busy with work.
+		return
+	}
 	l.running = l
 	l.busyFor = 0
 	trap := l.node.trap
@@ -186,8 +226,8 @@ func (l *serial) step() {
 		trap.spring()
 	case l.busyFor > 0:
 		l.after(l.busyFor, l.stepFunc)
-	case len(l.queue) > 0:
-		l.after(l.latency(), l.stepFunc)
+	case len(l.queue) > 0 || l.workingUntil > l.now:
+		l.after(max(0, l.workingUntil-l.now)+l.latency(), l.stepFunc)
 	default:
 		l.scheduled = false
 	}
