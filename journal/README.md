@@ -26,6 +26,10 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [decisions](decisions.md) | Choosing the same version of a decision on every replica |
 | [entry-budget](2027-01-01-entry-budget.md) | Bounding the time, memory and bytes of one log entry |
 | [batch-operations](2027-01-01-batch-operations.md) | Changing millions of instances, each once, without a coordinator |
+| [suspension](2027-01-01-suspension.md) | Stopping an instance or a process without losing what arrives |
+| [variable-indexes](2027-01-01-variable-indexes.md) | Finding an instance by the value of a variable |
+| [actors-and-sign-in](2027-01-01-actors-and-sign-in.md) | Recording who changed what, and signing in without sessions |
+| [scheduled-backups](2027-01-01-scheduled-backups.md) | Backups to S3, their schedule and their metric |
 | [queue-census](2027-01-01-queue-census.md) | Counting waiting jobs without a stored counter |
 | [shard-time](shard-time.md) | A shard's time, which one wrong clock cannot move |
 | [cycle-catch-up](2027-01-01-cycle-catch-up.md) | Firing every occurrence of a timer cycle after an outage |
@@ -68,16 +72,20 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [lone-founder](2027-01-01-lone-founder.md) | Detecting a founding node that has served from an older disk |
 | [work-per-node](2027-01-01-work-per-node.md) | Keeping deployments, surveys, pings and job hints from growing with the cluster |
 | [mesh](mesh.md) | Direct links compared with two ways of relaying |
+| [overlay](2027-01-01-overlay.md) | What broke at 400 nodes, and a graph of fixed degree compared with hubs |
+| [slow machines](2027-01-01-slow-machines.md) | Finding a slow machine by its round trips, and lending its lead |
 
 ## Load
 
 | Entry | Subject |
 |---|---|
+| [flows, measured](2027-01-01-flows-measured.md) | What still delayed bystanders and signals under a flood, and which of the older aids are worth keeping. |
 | [flows](2027-01-01-flows.md) | Sharing a leader fairly between processes, and refusing the starts of the heaviest. It supersedes the throttle of [admission](admission.md). |
 | [repeats-under-overload](2027-01-01-repeats-under-overload.md) | Answering the repeat of a stored start while starts are refused |
 | [slower-leaders](2027-01-01-slower-leaders.md) | Handing the lead over for a slow disk, and not for load |
 | [slow-requests](slow-requests.md) | The causes of slow requests |
 | [turns](turns.md) | What a wake-up and a packet cost, and how batching saves them |
+| [stalls-on-one-core](2027-01-01-stalls-on-one-core.md) | Comparisons, page faults and collections in the p99, and the bytes that a shipment allocates and sends |
 | [signal-floods](2027-01-01-signal-floods.md) | Refusing signals that could not be delivered in time, and keeping a backlog cheap |
 | [storms](storms.md) | Timer storms and signals with very many subscribers |
 

@@ -29,6 +29,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/cluster/dispatch"
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/raft/wal"
@@ -36,6 +37,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shardhost"
+	"github.com/millrace-io/millrace/internal/storage/backup"
 	"github.com/millrace-io/millrace/internal/storage/folder"
 	"github.com/millrace-io/millrace/internal/storage/store"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
@@ -54,8 +56,10 @@ type Config struct {
 
 	// Pacer, if set, paces checkpoints, compactions and backups.
 	Pacer store.Pacer
-	// ExpectMemory, if set, is told on any loop that so many more bytes will soon be needed.
-	ExpectMemory func(bytes int)
+
+	// OnWork, if set, is told on an apply loop what each log entry has cost, before its callers are answered.
+	// The simulation lets time pass for it.
+	OnWork func(flow.Work)
 
 	FS  vfs.FS
 	Dir string
@@ -63,9 +67,8 @@ type Config struct {
 	MarkFS     vfs.FS
 	MarkDir    string
 	TrustDisks bool
-	// Backups go to BackupDir. Restore, if set, is the one that the cluster begins from.
-	BackupFS           vfs.FS
-	BackupDir, Restore string
+	// Backups is where backups go, and Restore is the one that the cluster begins from. Either may be nil.
+	Backups, Restore backup.Place
 
 	// Version names the build, for the cluster's status.
 	Version string
@@ -102,8 +105,8 @@ type Sizes struct {
 	// CompareEvery and AuditOneIn say how closely replicas check each other; see replica.Config.
 	CompareEvery time.Duration
 	AuditOneIn   uint64
-	// RelayFrom is how many peers a node must be writing to at once before it uses relays.
-	RelayFrom float64
+	// DirectPeers is how many active peers a node writes to directly, for each of its cores. With more, it relays.
+	DirectPeers int
 }
 
 // slowReplicaFactor is how many times LogSpare is kept for a replica that is slow but in touch.
@@ -116,7 +119,7 @@ const coresPerCheckpointLoop = 2
 var DefaultSizes = Sizes{
 	BlockCache: 128 << 20, InstanceCache: 48 << 20, CheckpointBytes: 240 << 20, CheckpointEvery: 15 * time.Second,
 	FileCache: 64 << 20, ModelCache: 192 << 20,
-	LogSegment: 16 << 20, LogSpare: 256 << 20, WriteSetEvery: 100 * time.Millisecond, RelayFrom: 16,
+	LogSegment: 16 << 20, LogSpare: 256 << 20, WriteSetEvery: 100 * time.Millisecond, DirectPeers: 20,
 	ScrubEvery: time.Minute, CompareEvery: 15 * time.Second, AuditOneIn: 200,
 }
 
@@ -198,6 +201,7 @@ func Start(config Config) (*Engine, error) {
 	if err := e.loadLoneRun(); err != nil {
 		return nil, err
 	}
+	e.warnIfAddressChanged()
 	former := e.formerPeers()
 	e.cache = store.NewCache(int64(e.Sizes.BlockCache))
 	e.loop.Post(func() {
@@ -234,7 +238,7 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 }
 
 // Receive takes a frame from the network. It is safe on any goroutine, and calls
-// done once the frame has been handled.
+// done once the frame has been handled. No part of the frame is used after that.
 func (e *Engine) Receive(frame []byte, done func()) {
 	e.loop.Post(func() {
 		if len(frame) > 0 && frame[0] == catalog.GreetingFrame {
@@ -300,9 +304,7 @@ func clusterName(m *catalog.Map) string { return fmt.Sprintf("%016x", m.Cluster)
 
 // join opens the log, and starts everything that needs the node's id.
 func (e *Engine) join(m *catalog.Map) error {
-	// Logs and stores are filed under who wrote them, so that they cannot be taken
-	// for another node's, or another cluster's.
-	name := fmt.Sprintf("%s-node-%d", clusterName(m), e.self)
+	name := folderName(m, e.self)
 	dir := e.FS.PathJoin(e.Dir, name)
 	err := folder.Make(e.FS, e.FS.PathJoin(dir, "groups"))
 	if err != nil {
@@ -320,7 +322,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Logger: e.Logger,
 		Cluster: m.Cluster, Self: e.self, Boot: e.rand.Uint64(),
 		Address: func(node uint64) string { return e.catalog.Map().Member(node).GetPeerAddress() },
-		Relay:   func(node uint64) uint64 { return e.catalog.Map().Relay(e.self, node) }, RelayFrom: e.Sizes.RelayFrom,
+		Overlay: func() mesh.Overlay { return e.catalog.Map().Overlay }, DirectPeers: e.Sizes.DirectPeers * max(1, int(e.Self.Cores)),
 	})
 	e.host, err = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
@@ -330,7 +332,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Abandoned:       func(move uint64) { e.membership.abandonMove(move) },
 		CheckpointEvery: e.Sizes.CheckpointEvery, CheckpointLoops: 1 + int(e.Self.Cores)/coresPerCheckpointLoop, TrustDisks: e.TrustDisks,
 		WriteSetEvery: e.Sizes.WriteSetEvery, ScrubEvery: e.Sizes.ScrubEvery, CompareEvery: e.Sizes.CompareEvery, AuditOneIn: e.Sizes.AuditOneIn,
-		FenceAfter: e.FenceAfter,
+		FenceAfter: e.FenceAfter, Cores: int(e.Self.Cores),
 	})
 	if err != nil {
 		return err
@@ -365,7 +367,7 @@ func (e *Engine) join(m *catalog.Map) error {
 // makeParts connects the parts that the package's comment lists.
 func (e *Engine) makeParts() {
 	calls := newCaller(&e.core)
-	backups := &backups{core: &e.core, fs: e.BackupFS, dir: e.BackupDir, archive: e.host.Archive}
+	backups := &backups{core: &e.core, place: e.Backups, archive: e.host.Archive}
 	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures, dispatcher: e.dispatcher, version: e.Version}
 	e.surveyor.reports = map[uint64]*wire.Report{}
 	e.surveyor.askedAt = map[uint64]time.Duration{}
@@ -378,7 +380,7 @@ func (e *Engine) makeParts() {
 	e.frontend.parking = &parking{core: &e.core, load: &calls.load, write: e.frontend.write}
 	e.holdings = &holdings{
 		core: &e.core, config: &e.Config, mesh: e.mesh, host: e.host, origin: e.origin, backups: backups, counters: &e.Counters,
-		shardNode: &shardNode{core: &e.core, calls: calls, dispatcher: e.dispatcher, expectMemory: e.ExpectMemory},
+		shardNode: &shardNode{core: &e.core, calls: calls, dispatcher: e.dispatcher},
 	}
 	e.membership = &membership{
 		core: &e.core, mesh: e.mesh, host: e.host, logger: e.Logger, description: e.Self, replaceAfter: e.ReplaceAfter,

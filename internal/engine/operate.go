@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shardhost"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
@@ -22,6 +23,14 @@ var errNoCluster = errors.New("this node has not joined a cluster yet")
 // Catalog returns the latest version that the node has.
 func (e *Engine) Catalog() *catalog.Map { return e.catalog.Map() }
 
+// BatchInterval returns how long the node gathers work before it sends it. It is safe on any goroutine.
+func (e *Engine) BatchInterval() time.Duration {
+	if !e.member.Load() {
+		return e.Runtime.BatchInterval()
+	}
+	return e.mesh.BudgetedInterval()
+}
+
 // Health is a node's readiness and the figures for its metrics.
 type Health struct {
 	// Trouble says why the node is not ready, or is empty.
@@ -30,6 +39,8 @@ type Health struct {
 	LogBytes int64
 	replica.LogWrites
 	Relayed uint64
+	Timings router.Timings
+	Links   []mesh.Link
 	replica.Scrubbed
 	// These count how often other nodes have asked this one who leads a group, asked it for a report, and
 	// told it of jobs.
@@ -46,7 +57,7 @@ func (e *Engine) Health(done func(Health)) {
 		replicas := e.host.Status()
 		done(Health{
 			Trouble: e.surveyor.whyNotReady(replicas), Replicas: replicas, LogBytes: e.log.Bytes(), LogWrites: e.host.LogWrites(),
-			Relayed: e.mesh.Relayed(), Scrubbed: e.host.Scrubbed(),
+			Relayed: e.mesh.Relayed(), Timings: e.router.Timings(), Links: e.mesh.Links(), Scrubbed: e.host.Scrubbed(),
 			Pings: e.router.PingsReceived(), Reports: e.surveyor.reportsSent, JobHints: e.dispatcher.HintsReceived(),
 		})
 	})

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -43,8 +42,8 @@ const Never = math.MaxInt64
 // those have on disk. A date in the past counts as due when it was set, so that no timer appears far
 // behind the ones already fired. A cycle that catches up after an outage therefore joins the end of
 // the queue for each of its repetitions. So does a timer that fell due while its instance was suspended.
-func timerKey(inst *process.Instance, w *process.Wait) rows.Key {
-	return timersOf(inst.FirstDefinition()).Time(queuedFor(inst, w)).Key(inst.Key).Number(w.ID)
+func timerKey(table rows.Key, inst *process.Instance, w *process.Wait) rows.Key {
+	return table.Number(inst.FirstDefinition()).Time(queuedFor(inst, w)).Key(inst.Key).Number(w.ID)
 }
 
 func queuedFor(inst *process.Instance, w *process.Wait) int64 {
@@ -58,7 +57,7 @@ func (tq *timerQueue) set(inst *process.Instance, w *process.Wait) {
 }
 
 func (tq *timerQueue) insert(inst *process.Instance, w *process.Wait) {
-	tq.rows.Insert(timerKey(inst, w), []byte{})
+	tq.rows.Insert(timerKey(rows.In(tableTimer), inst, w), []byte{})
 	tq.floors.lower(inst.FirstDefinition(), queuedFor(inst, w))
 	tq.usageOf(inst.FirstDefinition()).TimersAdded++
 }
@@ -70,7 +69,7 @@ func (tq *timerQueue) cancel(inst *process.Instance, w *process.Wait) {
 }
 
 func (tq *timerQueue) remove(inst *process.Instance, w *process.Wait) {
-	tq.rows.Delete(timerKey(inst, w))
+	tq.rows.Delete(timerKey(rows.In(tableTimer), inst, w))
 	tq.usageOf(inst.FirstDefinition()).TimersAdded--
 }
 
@@ -106,7 +105,7 @@ func (tq *timerQueue) fireDue(process uint64, limit, since int, postponeStarts b
 	due := tq.findDue(process, limit, nil)
 	for len(due) > 0 {
 		row := due[0]
-		if tq.batchSpent(since) {
+		if tq.sliceSpent(since) {
 			firstLeft = min(firstLeft, timerDue(row))
 			break
 		}
@@ -210,26 +209,4 @@ func (s *state) takeDue(table byte, floor *int64, limit int) []rows.Key {
 		return true
 	})
 	return due
-}
-
-// A TimerPlace is a place among the timers. The zero value is before them all.
-type TimerPlace []byte
-
-// CountTimers counts up to limit timers of a process that lie beyond a place, and are due from one time
-// and before another. It also returns the place that it reached.
-func (s *Shard) CountTimers(process uint64, beyond TimerPlace, from, before int64, limit int) (count int, reached TimerPlace) {
-	first := timersOf(process).Time(from)
-	end := timersOf(process).Time(before)
-	if bytes.Compare(beyond, first) > 0 {
-		first = rows.Key(beyond)
-	}
-	reached = TimerPlace(end)
-	s.rows.Scan(first, end, func(key, _ []byte) bool {
-		count++
-		if count == limit {
-			reached = TimerPlace(rows.After(key))
-		}
-		return count < limit
-	})
-	return count, reached
 }

@@ -33,13 +33,16 @@ type Map struct {
 	Cluster uint64
 	Salt    keys.Salt
 	// ClusterVersion is the latest that all nodes know. LastBackup is the id of the latest backup
-	// that was begun.
-	ClusterVersion uint32
-	LastBackup     uint64
+	// that was begun, and LastWholeBackup that of the latest that is known to be whole.
+	ClusterVersion  uint32
+	LastBackup      uint64
+	LastWholeBackup uint64
 	// Members are in order of id, from 1, and Shards in order of slot.
 	Members []*record.Member
 	Shards  []*record.Placement
 	Catalog *record.Placement
+	// Overlay is the graph through which the members relay each other's frames.
+	Overlay *Overlay
 
 	groupIndex
 	// ring has the ids of the members that take part in gossip, and byAddress the id at each peer address.
@@ -103,6 +106,7 @@ func (m *Map) With(changes ...*record.Change) *Map {
 	if changesMembers {
 		next.formRing()
 		next.indexAddresses()
+		next.Overlay = &Overlay{members: next.Members}
 	}
 	next.indexStarts()
 	return &next
@@ -114,6 +118,7 @@ func (m *Map) apply(c *record.Change, version uint64) {
 	}
 	m.applyMoves(c)
 	m.ClusterVersion = max(m.ClusterVersion, c.ClusterVersion)
+	m.LastWholeBackup = max(m.LastWholeBackup, c.WholeBackup)
 	for _, member := range c.Members {
 		if m.Member(member.Id) != nil {
 			m.Members[member.Id-1] = member
@@ -138,6 +143,14 @@ func (m *Map) apply(c *record.Change, version uint64) {
 			m.versions[id] = append(slices.Clip(m.versions[id]), d)
 		}
 	}
+}
+
+// BackupTime returns when a backup began, in milliseconds since the Unix epoch. It returns zero for the id zero.
+func (m *Map) BackupTime(id uint64) int64 {
+	if id == 0 {
+		return 0
+	}
+	return m.Changes[id-1].LoggedAt
 }
 
 // Member returns the node with an id, or nil.

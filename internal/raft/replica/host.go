@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/wal"
 	"github.com/millrace-io/millrace/internal/schema/wire"
@@ -31,6 +30,9 @@ type Config struct {
 	Mesh    *mesh.Mesh
 	Rand    *rand.Rand
 	Logger  *slog.Logger
+
+	// Cores is the node's share of its machine.
+	Cores int
 
 	Log *wal.Log
 	// LogLimit is the size up to which the log is kept for replicas that are slow.
@@ -73,8 +75,6 @@ type GroupConfig struct {
 	Replicas []uint64
 	// Open returns the machine whose state is in the Env's store.
 	Open func(Env) (StateMachine, error)
-	// Classify, if set, says which flow a caller's command belongs to.
-	Classify func(command []byte) flow.ID
 	// Preamble, if set, is the first command of each term that this replica leads.
 	Preamble []byte
 	Origin   Origin
@@ -99,6 +99,7 @@ type Host struct {
 	holdings        holdings
 	checkpointBytes atomic.Int64
 	load            nodeLoad
+	ledWork         workMeter
 	// resigned says that the node is about to stop.
 	resigned bool
 	// logWasReplaced says, until the first Arrangement, that the log is not the one that this node last wrote.
@@ -277,6 +278,7 @@ func (h *Host) tick() {
 		r.comparer.tick()
 	}
 	h.disk.recent.endTick()
+	h.ledWork.tick()
 	h.scrubber.beginPassIfDue()
 	h.wake()
 }

@@ -5,12 +5,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/storage/store"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
@@ -53,12 +55,14 @@ type writeSet struct {
 	group, after, index uint64
 	// term is that of the last entry.
 	term uint64
+	// took is how long the leader needed to run the entries, in nanoseconds.
+	took uint64
 	// packed has the index delta and the rows; see writeset_packing.go. It is nil if there are no entries.
 	packed []byte
 }
 
 func (ws *writeSet) encode(frame []byte) []byte {
-	for _, field := range [...]uint64{ws.group, ws.after, ws.index, ws.term} {
+	for _, field := range [...]uint64{ws.group, ws.after, ws.index, ws.term, ws.took} {
 		frame = binary.AppendUvarint(frame, field)
 	}
 	return append(frame, ws.packed...)
@@ -66,7 +70,7 @@ func (ws *writeSet) encode(frame []byte) []byte {
 
 // decode reports whether the payload is well formed.
 func (ws *writeSet) decode(payload []byte) bool {
-	for _, field := range [...]*uint64{&ws.group, &ws.after, &ws.index, &ws.term} {
+	for _, field := range [...]*uint64{&ws.group, &ws.after, &ws.index, &ws.term, &ws.took} {
 		value, n := binary.Uvarint(payload)
 		if n <= 0 {
 			return false
@@ -74,8 +78,14 @@ func (ws *writeSet) decode(payload []byte) bool {
 		*field = value
 		payload = payload[n:]
 	}
-	ws.packed = bytes.Clone(payload)
+	ws.packed = buffers.Clone(payload)
 	return true
+}
+
+// recycle gives up the packed contents, once they have been sent or unpacked.
+func (ws *writeSet) recycle() {
+	buffers.Put(ws.packed)
+	ws.packed = nil
 }
 
 // A writeSetRecorder makes a leader's write sets. It belongs to the apply loop.
@@ -85,6 +95,8 @@ type writeSetRecorder struct {
 	source WriteSetSource
 	// The next write set is for the entries after sentTo.
 	sentTo uint64
+	// took is how long they have taken to run.
+	took time.Duration
 }
 
 func (w *writeSetRecorder) begin() {
@@ -92,6 +104,7 @@ func (w *writeSetRecorder) begin() {
 	if source, ok := a.machine.(WriteSetSource); ok && a.host.WriteSetEvery > 0 && len(a.replica.Replicas) > 1 {
 		w.source = source
 		w.sentTo = a.applied.Index
+		w.took = 0
 		a.store.Record(true)
 		source.Record(true)
 	}
@@ -138,19 +151,21 @@ func (w *writeSetRecorder) flush() {
 	}
 }
 
-// take ends the current write set. If that is not worth sending, it returns one for no entries, which
-// tells a follower not to wait. That is so in a burst, when it is the leader that is short of time.
+// take ends the current write set. If that is too large to send, it returns one for no entries, which
+// tells a follower not to wait.
 func (w *writeSetRecorder) take() *writeSet {
 	a := w.applier
 	ws := &writeSet{group: a.replica.ID, after: a.applied.Index, index: a.applied.Index}
 	p := borrowPacker()
 	defer p.release()
-	if p.fill(w.source.TakeIndexDelta(), a.store) && !a.host.load.bursting() {
+	if p.fill(w.source.TakeIndexDelta(), a.store) {
 		ws.after = w.sentTo
 		ws.term = a.applied.Term
+		ws.took = uint64(w.took)
 		ws.packed = p.pack()
 	}
 	w.sentTo = a.applied.Index
+	w.took = 0
 	return ws
 }
 
@@ -158,6 +173,7 @@ func (w *writeSetRecorder) send() {
 	a := w.applier
 	ws := w.take()
 	a.postToControl(func(r *Replica) {
+		defer ws.recycle()
 		if r.node == nil || !r.node.leading {
 			return
 		}
@@ -187,6 +203,7 @@ func (a *applier) audit(ws *writeSet) {
 		p := borrowPacker()
 		defer p.release()
 		_, rows, err := p.unpack(ws.packed)
+		ws.recycle()
 		if err != nil {
 			return // The commands have been run here, so only the check is lost.
 		}
@@ -205,6 +222,7 @@ func (a *applier) applyWriteSet(ws *writeSet, done func()) {
 		p := borrowPacker()
 		defer p.release()
 		indexDelta, rows, err := p.unpack(ws.packed)
+		ws.recycle()
 		if err != nil {
 			a.fail(err)
 			return
@@ -223,6 +241,7 @@ func (a *applier) applyWriteSet(ws *writeSet, done func()) {
 			return
 		}
 		a.applied = store.Position{Index: ws.index, Term: ws.term}
+		a.checkpointer.replayTime += time.Duration(ws.took)
 		a.writeSetEntries.Add(ws.index - ws.after)
 		a.postToControl(func(*Replica) { done() })
 		a.checkpointer.beginIfFull()

@@ -5698,8 +5698,9 @@ type UserTask struct {
 	EndedAt       int64  `protobuf:"varint,18,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	// Set while the task waits for its listeners.
 	Change *TaskChange `protobuf:"bytes,19,opt,name=change,proto3" json:"change,omitempty"`
-	// Those of its instance.
+	// These two are its instance's.
 	Tags          []string `protobuf:"bytes,20,rep,name=tags,proto3" json:"tags,omitempty"`
+	BusinessId    string   `protobuf:"bytes,21,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5879,6 +5880,13 @@ func (x *UserTask) GetTags() []string {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *UserTask) GetBusinessId() string {
+	if x != nil {
+		return x.BusinessId
+	}
+	return ""
 }
 
 type View struct {
@@ -6662,8 +6670,11 @@ type Wait struct {
 	DueAt          int64  `protobuf:"varint,8,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
 	Retries        int32  `protobuf:"varint,9,opt,name=retries,proto3" json:"retries,omitempty"`
 	ErrorMessage   string `protobuf:"bytes,10,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set for a job that a worker holds, by the shard's present leader.
+	Worker        string `protobuf:"bytes,170,opt,name=worker,proto3" json:"worker,omitempty"`
+	LeasedUntil   int64  `protobuf:"varint,171,opt,name=leased_until,json=leasedUntil,proto3" json:"leased_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Wait) Reset() {
@@ -6764,6 +6775,20 @@ func (x *Wait) GetErrorMessage() string {
 		return x.ErrorMessage
 	}
 	return ""
+}
+
+func (x *Wait) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *Wait) GetLeasedUntil() int64 {
+	if x != nil {
+		return x.LeasedUntil
+	}
+	return 0
 }
 
 type Journal struct {
@@ -9369,7 +9394,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"TaskChange\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.millrace.v1.UserTaskR\x04task\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12-\n" +
-	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\xdd\x06\n" +
+	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\xfe\x06\n" +
 	"\bUserTask\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.millrace.v1.UserTask.StateR\x05state\x12!\n" +
@@ -9396,7 +9421,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"created_at\x18\x11 \x01(\x03R\tcreatedAt\x12\x19\n" +
 	"\bended_at\x18\x12 \x01(\x03R\aendedAt\x12/\n" +
 	"\x06change\x18\x13 \x01(\v2\x17.millrace.v1.TaskChangeR\x06change\x12\x12\n" +
-	"\x04tags\x18\x14 \x03(\tR\x04tags\"l\n" +
+	"\x04tags\x18\x14 \x03(\tR\x04tags\x12\x1f\n" +
+	"\vbusiness_id\x18\x15 \x01(\tR\n" +
+	"businessId\"l\n" +
 	"\x05State\x12\v\n" +
 	"\aCREATED\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\f\n" +
@@ -9481,7 +9508,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\asummary\x18\x01 \x01(\v2\x11.millrace.v1.ViewR\asummary\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\x12'\n" +
 	"\x05waits\x18\x03 \x03(\v2\x11.millrace.v1.WaitR\x05waits\x125\n" +
-	"\belements\x18Z \x03(\v2\x19.millrace.v1.ElementCountR\belements\"\xa6\x02\n" +
+	"\belements\x18Z \x03(\v2\x19.millrace.v1.ElementCountR\belements\"\xe3\x02\n" +
 	"\x04Wait\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -9494,7 +9521,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x06due_at\x18\b \x01(\x03R\x05dueAt\x12\x18\n" +
 	"\aretries\x18\t \x01(\x05R\aretries\x12#\n" +
 	"\rerror_message\x18\n" +
-	" \x01(\tR\ferrorMessage\"^\n" +
+	" \x01(\tR\ferrorMessage\x12\x17\n" +
+	"\x06worker\x18\xaa\x01 \x01(\tR\x06worker\x12\"\n" +
+	"\fleased_until\x18\xab\x01 \x01(\x03R\vleasedUntil\"^\n" +
 	"\aJournal\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.millrace.v1.EventR\x06events\x12'\n" +
 	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\xee\x03\n" +

@@ -10,6 +10,7 @@ const (
 	InstanceStarted    = "INSTANCE_STARTED"
 	InstanceCompleted  = "INSTANCE_COMPLETED"
 	InstanceTerminated = "INSTANCE_TERMINATED"
+	InstanceModified   = "INSTANCE_MODIFIED"
 	JobCreated         = "JOB_CREATED"
 	JobCompleted       = "JOB_COMPLETED"
 	JobFailed          = "JOB_FAILED"
@@ -25,6 +26,8 @@ const (
 	ThrownToParent     = "THROWN_TO_PARENT"
 	TimerScheduled     = "TIMER_SCHEDULED"
 	TimerFired         = "TIMER_FIRED"
+	UserTaskCreated    = "USER_TASK_CREATED"
+	UserTaskCanceled   = "USER_TASK_CANCELED"
 )
 
 // What the checks need to know about the workload's models. In each, a single
