@@ -71,6 +71,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [join-beside-a-dead-node](2027-01-01-join-beside-a-dead-node.md) | Replacing a dead node quickly, and keeping readiness steady |
 | [lone-founder](2027-01-01-lone-founder.md) | Detecting a founding node that has served from an older disk |
 | [work-per-node](2027-01-01-work-per-node.md) | Keeping deployments, surveys, pings and job hints from growing with the cluster |
+| [whole-machine](2027-01-01-whole-machine.md) | Sizing a node by its cores, shares for unequal machines, and the cost of Zeebe's calls |
 | [mesh](mesh.md) | Direct links compared with two ways of relaying |
 | [overlay](2027-01-01-overlay.md) | What broke at 400 nodes, and a graph of fixed degree compared with hubs |
 | [slow machines](2027-01-01-slow-machines.md) | Finding a slow machine by its round trips, and lending its lead |

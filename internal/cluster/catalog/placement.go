@@ -10,7 +10,7 @@ import (
 
 const (
 	replicasPerGroup = 3
-	// maxWeight is about as many cores as one control loop can keep busy.
+	// maxWeight is more cores than one control loop can keep busy, unless the processes are costly.
 	maxWeight = 16
 )
 
