@@ -268,3 +268,20 @@ func TestDeliveriesExpectLessBesideEachBacklog(t *testing.T) {
 	l.run(5*time.Second, func() {})
 	require.InEpsilon(t, float64(alone)/2, float64(l.Pace().Deliveries), 0.05)
 }
+
+func TestSlowCommitsDoNotLeaveDueWorkWaiting(t *testing.T) {
+	room := func(flow ID) (taken int) {
+		s := NewScheduler[int](0)
+		for range 100 {
+			s.Committed(100 * ms)
+			s.Add(Ticket{Flow: flow, Cost: Work(ms / 10)}, 0, 0)
+			s.Add(Ticket{Flow: flow, Cost: Work(ms / 10)}, 0, 0)
+		}
+		for ; s.HasRoom(); taken++ {
+			s.Take()
+		}
+		return taken
+	}
+	require.InDelta(t, (window + 100*ms).Milliseconds(), room(heavyTimers), 1)
+	require.InDelta(t, window.Milliseconds(), room(ID{Class: Live}), 1)
+}

@@ -96,11 +96,11 @@ type Readers struct {
 	turn  atomic.Uint32
 }
 
-// NewReaders returns readers that run on a runtime's background loops.
+// NewReaders returns readers with loops of their own.
 func NewReaders(runtime loop.Runtime) *Readers {
 	r := new(Readers)
 	for range readers {
-		r.loops = append(r.loops, runtime.NewLoop(loop.Background))
+		r.loops = append(r.loops, runtime.NewLoop(loop.Read))
 	}
 	return r
 }

@@ -42,9 +42,11 @@ const (
 	Sync
 	// Background loops do bulk disk work that nobody waits for.
 	Background
+	// Read loops fetch rows that an apply loop is about to need.
+	Read
 )
 
-func (k Kind) String() string { return [...]string{"control", "apply", "sync", "background"}[k] }
+func (k Kind) String() string { return [...]string{"control", "apply", "sync", "background", "read"}[k] }
 
 // A Loop runs functions one at a time, in the order they were posted. Its
 // methods are safe on any goroutine.

@@ -217,3 +217,26 @@ func TestCellsOfOneClassHaveOneSize(t *testing.T) {
 		sizes[classOf(size)] = size
 	}
 }
+
+func TestRowsThatWereReadAheadNeedNoDiskAccess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const n = 500
+		s := open(t, storeWith(t, generation("a", n, 1000)))
+		var keys [][]byte
+		for i := range n {
+			keys = append(keys, fmt.Appendf([]byte{plain}, "%06d", i))
+		}
+		s.ReadAhead(keys)()
+		before := s.disk.db.Metrics().BlockCache.Misses
+		for _, key := range keys {
+			require.NotNil(t, s.Get(key))
+		}
+		require.Less(t, s.disk.db.Metrics().BlockCache.Misses-before, int64(5))
+
+		s.Put(keys[0], []byte("new"))
+		require.Nil(t, s.ReadAhead(keys[:1]), "the row is in memory")
+		late := s.ReadAhead(keys)
+		require.NoError(t, s.Close())
+		late()
+	})
+}
