@@ -145,6 +145,34 @@ func TestALoopRefusesOnlyWhatItWouldReachTooLate(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
+// The reply to the opening of a wait that leads to a signal wait is provisional, so the mailbox gets that
+// opening again after the wait has taken its message.
+func TestARepeatedOpeningDoesNotHideALoopsPace(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop+"\nnews: boundaryEvent; on work; signal s1")
+	instance := c.must("r", "k1", start("p", "", nil))
+	for n := range 6 {
+		c.must(fmt.Sprint(n), "", publish("item", "k2", minute, nil))
+	}
+	for range 3 {
+		envelopes := c.shards[0].outbox()
+		c.settle()
+		for _, m := range envelopes {
+			if opens(m.Wait) {
+				c.deliver(m)
+			}
+		}
+		c.settle()
+		c.now += second
+		c.must("done", "", complete(c.latestJob(instance), nil))
+	}
+	c.settle()
+	require.Len(t, c.messagesTakenBy(instance), 4)
+	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("short", "", publish("item", "k2", 2*second, nil))).Code)
+	c.must("long", "", publish("item", "k2", minute, nil))
+	c.mustEndEverything()
+}
+
 // A late copy of a wait's opening once passed for the return of a loop.
 func TestALoopThatComesStraightBackHasNoPace(t *testing.T) {
 	c := newDayLongCluster(t)

@@ -28,7 +28,13 @@ const (
 
 // beginTurn notes the offer that a consumer has just made. Most mailboxes get only one message, and store
 // nothing for this.
+//
+// An offer to a wait that the loop has left begins no turn. A repeated opening queues such a wait again,
+// and the opening of a wait that has a barrier is repeated as a rule.
 func (mb *mailboxTable) beginTurn(b *mailbox, consumer *record.Consumer) {
+	if t := consumer.OfferedTo; t.Instance == consumer.LastTaker && t.Wait <= consumer.LeftWait {
+		return
+	}
 	consumer.LeftWait = 0
 	if b.Last == 1 {
 		return
