@@ -60,6 +60,8 @@ A test that is named beside "time only" shows the usual course of that edge. The
 | Either of these, for messages that were acknowledged before the mailbox heard of the first wait | the same | Impossible beside another sentence of P2 (proof 6) | Script `message_expiry_depends_on_lag` |
 | A status reads `EXPIRED`, and later `DELIVERED` (not listed before) | P2 | Impossible (proof 8) | The same script |
 | A timer that leads to a terminate end event beats an acknowledged message | P2 | **Mended** | `TestATimerThatLeadsToATerminateEndEventIsADeadline` |
+| So does a timer that leads to a completion condition (not listed before) | P2 | **Mended** | `TestATimerThatLeadsToACompletionConditionIsADeadline` |
+| A loop whose message leads to a signal wait never refuses its sender (not listed before) | P2 | **Mended** | About 42 of 60 acknowledged messages expired. The opening of such a wait is sent again after its barrier, and the offer to the closed wait restarted the measurement of the pace. `TestARepeatedOpeningDoesNotHideALoopsPace` |
 | A child takes its message in time, and the parent's timer beats its result | P2 | **Mended** | `TestAMessageThatEndsAChildIsAcknowledgedOnlyOnceItHasBeatenTheParentsTimer`, `TestAParentsTimerNeverBeatsAnAcknowledgedMessageWithoutANote`; [the decision](2027-01-01-message-takers.md#a-deadline-on-a-call) |
 | A message without a correlation key either starts instances or meets waits | P2 | **Mended** | `TestAMessageWithoutAKeyBothStartsAndMeetsWaits`, `TestAMessageWithoutAKeyMeetsAWaitWhoseNameIsAnExpression` |
 

@@ -11,8 +11,9 @@ import (
 // on an activity or a scope, a timer after an event-based gateway, or the timer of an interrupting
 // event subprocess. A deadline on a call activity holds for all the waits of the child as well.
 //
-// A timer on another path takes waits away too, if it leads to a terminate end event or to a throw.
-// It may be set long after such a wait has opened, so there the model decides, not the open timers.
+// A timer on another path takes waits away too, if it leads to a terminate end event, a throw, an
+// interrupting conditional event or a completion condition. It may be set long after such a wait has
+// opened, so there the model decides, not the open timers.
 
 // MayAbort reports whether w is a timer whose path may end the instance's other paths.
 func (w *Wait) MayAbort() bool { return w.Kind == TimerWait && w.element.MayAbort }

@@ -44,31 +44,51 @@ func TestATimerThatLeadsToATerminateEndEventIsADeadline(t *testing.T) {
 		"set with the wait":  "start -> late -> stop",
 		"set after the wait": "first: intermediateCatchEvent; duration PT5S\nstart -> first -> late -> stop",
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := newDayLongCluster(t)
-			c.deploy("p", common+path)
-			passDeadline := func() {
-				for range 2 {
-					c.now += 20 * second
-					c.workOff()
-				}
-			}
-
-			known := c.must("known", "k1", start("p", "", nil))
-			c.settle()
-			require.False(t, c.acknowledged("m", publish("paid", "k2", hour, nil)), "the instance has not taken it")
-			passDeadline()
-			require.Equal(t, api.State_COMPLETED, c.describe(known).Summary.State)
-			require.False(t, c.hasEvent(known, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
-			c.settle()
-			require.True(t, c.acknowledged("m", publish("paid", "k2", hour, nil)))
-
-			unknown := c.must("unknown to the mailbox", "k1", start("p", "", nil))
-			passDeadline()
-			require.True(t, c.hasEvent(unknown, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
-			c.mustLeaveNothing()
-		})
+		t.Run(name, func(t *testing.T) { mustHaveDeadline(t, common+path) })
 	}
+}
+
+func TestATimerThatLeadsToACompletionConditionIsADeadline(t *testing.T) {
+	const (
+		paid  = "  paid: receiveTask; message paid k2\n"
+		late  = "  late: intermediateCatchEvent; duration PT20S\n"
+		adHoc = "sub: adHocSubProcess; completes =true; with adHoc activeElementsCollection =[\"paid\",\"late\"]\n"
+	)
+	for name, model := range map[string]string{
+		"of an ad-hoc subprocess": adHoc + paid + late + "start -> sub",
+		"of a multi-instance body": "sub: subProcess; each n =[1,2]; until =true\n" + paid + late +
+			"  choice: exclusiveGateway\n  sub-start -> choice\n  choice -> paid if =n = 1\n  choice -> late by default\nstart -> sub",
+		"through a conditional event": adHoc + paid + "  late: intermediateCatchEvent; when =over = true\n" +
+			"clock: intermediateCatchEvent; duration PT20S; output over =true\nstart -> sub\nstart -> clock",
+	} {
+		t.Run(name, func(t *testing.T) { mustHaveDeadline(t, model) })
+	}
+}
+
+// mustHaveDeadline checks a model that waits for the message "paid", and completes within 40 s without it.
+func mustHaveDeadline(t *testing.T, model string) {
+	c := newDayLongCluster(t)
+	c.deploy("p", model)
+	passDeadline := func() {
+		for range 2 {
+			c.now += 20 * second
+			c.workOff()
+		}
+	}
+
+	known := c.must("known", "k1", start("p", "", nil))
+	c.settle()
+	require.False(t, c.acknowledged("m", publish("paid", "k2", hour, nil)), "the instance has not taken it")
+	passDeadline()
+	require.Equal(t, api.State_COMPLETED, c.describe(known).Summary.State)
+	require.False(t, c.hasEvent(known, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
+	c.settle()
+	require.True(t, c.acknowledged("m", publish("paid", "k2", hour, nil)))
+
+	unknown := c.must("unknown to the mailbox", "k1", start("p", "", nil))
+	passDeadline()
+	require.True(t, c.hasEvent(unknown, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
+	c.mustLeaveNothing()
 }
 
 func TestAMessageThatEndsAChildIsAcknowledgedOnlyOnceItHasBeatenTheParentsTimer(t *testing.T) {

@@ -118,9 +118,15 @@ func markReopenings(p *Process) {
 // markAborts sets MayAbort and AbortedByTimer. Like markGoals, it may mark too much.
 func markAborts(p *Process, causes map[moment][]moment) {
 	var aborts []moment
-	for _, e := range p.Elements {
-		if e.abortedScope() != nil {
+	var aborted []*Element
+	for _, e := range p.Elements[1:] {
+		if scope := e.abortedScope(); scope != nil {
 			aborts = append(aborts, entering(e))
+			aborted = append(aborted, scope)
+		}
+		if e.Scope.cancelsRemaining() {
+			aborts = append(aborts, ending(e))
+			aborted = append(aborted, e.Scope)
 		}
 	}
 	before := leadingTo(aborts, causes)
@@ -133,10 +139,22 @@ func markAborts(p *Process, causes map[moment][]moment) {
 		}
 	}
 	if anyTimer {
-		for _, abort := range aborts {
-			abort.element.abortedScope().AbortedByTimer = true
+		for _, scope := range aborted {
+			scope.AbortedByTimer = true
 		}
 	}
+}
+
+// cancelsRemaining reports whether e has a completion condition, by which the end of one of its
+// children may end the others.
+func (e *Element) cancelsRemaining() bool {
+	switch e.Kind {
+	case MultiInstance:
+		return e.Loop.Until != nil && !e.Loop.Sequential
+	case AdHocSubProcess:
+		return e.AdHoc.Until != nil && e.AdHoc.CancelRemaining
+	}
+	return false
 }
 
 // abortedScope returns the outermost scope whose other paths e may end, or nil. The catchers of errors
