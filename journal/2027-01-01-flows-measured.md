@@ -75,7 +75,8 @@ That is a storm and a fan-out together, each at its share of 24 cores, which is 
 | without the heap warmer | 4,324, 6,729, 5,923 | 197, 180, 216 | 2,853, 3,478, 7,423 | No gain beyond the noise, so it is removed. |
 
 Without the re-execution that sets the timer slack, a shipment cost 363 to 369 µs instead of 304 to 309, so that stays. The heap warmer was measured on memory that earlier runs had touched,
-and beside the steady heap goal, which now touches new memory by itself. On a virtual machine's very first storm it might still have helped.
+and beside the steady heap goal, which now touches new memory by itself. On a virtual machine's very first storm it might still have helped:
+without it, one such storm on 24 nodes took 8.7 s, where later ones took 3 s. Commit `b1abed0` removed it.
 
 The window is a trade. With 50 ms, fewer starts were refused in the bursts, and the goodput under overload was 2 to 3% higher. With 30 ms, views under overload took 333 and 365 ms at p99 instead of 861 and 755,
 and the simulation's bystander waited a third less. A window of 20 ms lost another 3% of the goodput.
