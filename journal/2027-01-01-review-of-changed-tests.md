@@ -88,7 +88,7 @@ A second reader checked the edits above, and three later changes.
 
 ## A further review, of the changes since `a6d0479`
 
-It was again made by someone who wrote none of them.
+It covers the changes up to `df0e39b`, and was again made by someone who wrote none of them.
 
 ### Weaker, and now restored
 
@@ -116,6 +116,9 @@ It was again made by someone who wrote none of them.
 | An entry's measured allocation leaves compactions out | They are not the entry's work, and the bounds are the same. |
 | The catalog's test of relays is gone | The overlay's tests bound links and paths instead. Nothing checks any more that relays are evenly loaded in the map itself. |
 | `verify` waits longer for the cluster's layout | Only before the first answer, and above 100 nodes. No promise is judged by that time. |
+| Work takes time in the simulation | Stricter: no deadline was lengthened for it. |
+| The test of the forecast of timer bursts is gone | So is the forecast. |
+| `TestATimerThatLeadsToATerminateEndEventIsADeadline` | Its assertions have moved unchanged into a function that three more models use. |
 | Searches for what has ended are no longer refused | They are served, and the tests demand the items. |
 
 ### The proofs about messages
