@@ -145,6 +145,8 @@ func (r *Replica) whyNotReady() string {
 		return "waits for its rows, from --restore or from a replica that has read them"
 	case r.node.leader == 0:
 		return "has no leader"
+	case r.fetcher.active():
+		return "is fetching a snapshot"
 	case !r.log.Verified() || !r.node.flow.current():
 		return "catching up"
 	default:

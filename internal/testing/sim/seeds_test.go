@@ -118,6 +118,8 @@ var rulesOutOfReach = []string{
 	"busy-key-loses-nothing", "definitions-name-position", "definitions-never-go-back",
 	"message-starts-deployed", "signal-starts-deployed", "no-false-alarm", "ready-does-not-blink",
 	"disks-back-end-wait", "waiting-says-why", "reboot-beside-dead-goes-on",
+	// These judge verify's batch operations. The simulation checks its own in batch_operations_test.go.
+	"batch-changes-each-once", "batch-ends-with-true-count",
 }
 
 func TestASeedGivesTheSameRunEveryTime(t *testing.T) {
