@@ -71,6 +71,9 @@ func (inst *Instance) HeadsFor(goals bpmn.Goals) bool {
 	if inst.Suspended() {
 		return false // The request that resumes it waits for the rest.
 	}
+	if inst.paused() && inst.root.children == 0 && goals&bpmn.ToParent != 0 {
+		return true // A suspension has put off its completion.
+	}
 	for _, a := range inst.arrivals {
 		if a.flow.Target.EntryLeads&goals != 0 {
 			return true

@@ -208,10 +208,13 @@ func (r *Runner) run() {
 			r.drainInbox()
 		}
 	}
-	if r.mustTerminate {
+	switch {
+	case r.mustTerminate:
 		r.empty(&inst.root, nil)
 		r.emitAbout(&inst.root, &event{kind: instanceEmptied})
-	} else if inst.root.children == 0 {
+	case inst.root.children == 0 && inst.Suspended():
+		r.pause()
+	case inst.root.children == 0:
 		inst.checkDrained()
 		r.emitAbout(&inst.root, &event{kind: instanceCompleted})
 	}

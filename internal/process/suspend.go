@@ -6,7 +6,8 @@ import "github.com/millrace-io/millrace/internal/schema/api"
 //
 // Whatever arrives meanwhile is still recorded, and ends the wait that it was meant for. A sender cannot know
 // of the suspension, and is owed a place in the journal. The token then stays on its sequence flow, just as
-// in a step that was cut short, and the timer of that pause takes it on once the instance is resumed.
+// in a step that was cut short, and the timer of that pause takes it on once the instance is resumed. An
+// instance whose last path ends without a sequence flow puts off its completion in the same way.
 
 // Suspend suspends an active instance, or resumes a suspended one. Its step has only that event, so it
 // neither opens nor closes a wait.

@@ -68,6 +68,24 @@ fork -> hear -> listen -> end`))
 	})
 }
 
+func TestASuspendedInstanceCompletesOnlyOnceItIsResumed(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		w.deploy(sketched("held", "polish: serviceTask; job polish\nstart -> polish"))
+		key := w.startMany("held", 1)[0]
+		leased := w.takeJobs("polish")
+		w.command(suspension(key, false))
+		w.command(&api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: leased[0].Key}}})
+		w.stopAll(record.Reboot, w.nodes...)()
+		w.sleep(time.Minute)
+		w.must(w.describe(key).Summary.State == api.State_SUSPENDED, "it is %v", w.describe(key).Summary)
+
+		w.command(suspension(key, true))
+		w.sleep(time.Second)
+		w.mustEachHave([]uint64{key}, "INSTANCE_COMPLETED", times(1))
+	})
+}
+
 func (w *world) suspendProcess(id string, resume bool) *api.Batch {
 	op := &api.SuspendProcess{ProcessId: id, Resume: resume, IncludeInstances: true}
 	changed := w.sendUntilAnswered(&api.Request{RequestId: w.fresh("id"), Op: &api.Request_SuspendProcess{SuspendProcess: op}}, w.nodes...)
