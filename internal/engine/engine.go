@@ -380,7 +380,6 @@ func (e *Engine) makeParts() {
 	e.frontend.parking = &parking{core: &e.core, load: &calls.load, write: e.frontend.write}
 	e.holdings = &holdings{
 		core: &e.core, config: &e.Config, mesh: e.mesh, host: e.host, origin: e.origin, backups: backups, counters: &e.Counters,
-		readers:   shardhost.NewReaders(e.runtime),
 		shardNode: &shardNode{core: &e.core, calls: calls, dispatcher: e.dispatcher},
 	}
 	e.membership = &membership{

@@ -21,7 +21,6 @@ type holdings struct {
 	origin    *origin
 	backups   *backups
 	counters  *shardhost.Counters
-	readers   *shardhost.Readers
 	shardNode *shardNode
 
 	// held has the groups that this node is a member or an observer of.
@@ -89,7 +88,7 @@ func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes
 		g.Move = replica.Move{ID: catalog.MoveID(move), Nodes: catalog.NodesOf(move.To...)}
 	}
 	config := shardhost.Config{
-		ID: p.Id, Node: h.shardNode, Runtime: h.runtime, Counters: h.counters, Readers: h.readers, Leaves: h.handoffs[p.Id],
+		ID: p.Id, Node: h.shardNode, Runtime: h.runtime, Counters: h.counters, Leaves: h.handoffs[p.Id],
 		Shard:     shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), CacheBytes: cacheBytes, ModelBytes: modelBytes},
 		Deletions: h.listeners[p.Id], OnWork: h.config.OnWork,
 	}

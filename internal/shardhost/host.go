@@ -68,7 +68,6 @@ type Config struct {
 	Node     Node
 	Runtime  loop.Runtime
 	Counters *Counters
-	Readers  *Readers
 	// Deletions, if set, is how the shard hears of deleted models.
 	Deletions *DeletionListener
 	// OnWork, if set, is told what each entry has cost.

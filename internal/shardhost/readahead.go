@@ -2,17 +2,14 @@ package shardhost
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"github.com/millrace-io/millrace/internal/platform/loop"
 )
 
 const (
 	// readAheadBy is how long before its timer an instance is read.
 	readAheadBy = 10 * time.Second
-	// readers is how many reads are under way at once, and rowsPerRead how many rows each takes.
-	readers, rowsPerRead = 8, 32
+	// rowsPerRead is how many rows a reader takes at a time.
+	rowsPerRead = 32
 	// maxPendingReads bounds the reads that wait for a reader, and so the rows that one poll looks at.
 	maxPendingReads = 64
 	// readAheadNames bounds the signal names for which a poll looks for subscribers.
@@ -69,40 +66,16 @@ func (r *readAhead) pollFanouts() {
 func (r *readAhead) room() int { return (maxPendingReads - r.pending) * rowsPerRead }
 
 func (r *readAhead) read(instances [][]byte) {
-	l := r.leader
 	for keys := range slices.Chunk(instances, rowsPerRead) {
-		read := l.env.Store().ReadAhead(keys)
-		if read == nil {
-			continue
+		if r.leader.env.ReadAhead(keys, r.onRead) {
+			r.pending++
 		}
-		r.pending++
-		l.Readers.next().Post(func() {
-			read()
-			l.after(0, r.onRead)
-		})
 	}
 }
 
 func (r *readAhead) onRead() {
 	r.pending--
-	if r.pending == maxPendingReads/2 {
+	if r.pending == maxPendingReads/2 && !r.leader.ended {
 		r.poll()
 	}
 }
-
-// Readers are the loops on which all of a node's leaders read ahead. They are safe on any loop.
-type Readers struct {
-	loops []loop.Loop
-	turn  atomic.Uint32
-}
-
-// NewReaders returns readers with loops of their own.
-func NewReaders(runtime loop.Runtime) *Readers {
-	r := new(Readers)
-	for range readers {
-		r.loops = append(r.loops, runtime.NewLoop(loop.Read))
-	}
-	return r
-}
-
-func (r *Readers) next() loop.Loop { return r.loops[r.turn.Add(1)%readers] }

@@ -23,13 +23,12 @@ func TestEachColdInstanceIsReadOnceShortlyBeforeItsTimer(t *testing.T) {
 	r := newRig(t)
 	r.store(parcels)
 	r.evict()
-	reads := func() int { return int(r.host.Readers.turn.Load()) }
 
 	r.clock.Advance(midnight - readAheadBy - time.Second)
-	require.Zero(t, reads())
+	require.Zero(t, r.reads)
 	r.clock.Advance(2 * time.Second)
-	require.Equal(t, parcels/rowsPerRead, reads())
+	require.Equal(t, parcels/rowsPerRead, r.reads)
 	r.clock.Advance(midnight)
-	require.Equal(t, parcels/rowsPerRead, reads())
+	require.Equal(t, parcels/rowsPerRead, r.reads)
 	require.False(t, r.timersLeft())
 }

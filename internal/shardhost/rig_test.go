@@ -42,6 +42,7 @@ type rig struct {
 
 	crowded  bool
 	bursts   int
+	reads    int
 	supplied map[string]bool
 }
 
@@ -50,7 +51,7 @@ func newRig(t *testing.T) *rig {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, rows.Close()) })
 	r := &rig{t: t, clock: new(looptest.Manual), rows: rows, latency: roundTrip, supplied: map[string]bool{}}
-	r.host, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Counters: new(Counters), Readers: NewReaders(r.clock)})
+	r.host, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Counters: new(Counters)})
 	require.NoError(t, err)
 	r.host.Lead()
 	r.log(&record.Command{Model: &record.Model{
@@ -105,6 +106,15 @@ func (r *rig) commit() {
 	r.commands = nil
 	r.replies = nil
 	r.host.Apply(replica.Stamp{Earliest: r.Now(), Latest: r.Now()}, commands, replies)
+}
+
+func (r *rig) ReadAhead(keys [][]byte, done func()) bool {
+	if r.rows.ReadAhead(keys) == nil {
+		return false
+	}
+	r.reads++
+	r.clock.Post(done)
+	return true
 }
 
 func (r *rig) Loop() loop.Loop            { return r.clock }

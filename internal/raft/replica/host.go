@@ -93,6 +93,7 @@ type Host struct {
 	archive loop.Loop
 	// verifying reads whole files or ranges of rows, slowly, to look for damage.
 	verifying loop.Loop
+	readers   *readers
 
 	replicas        []*Replica
 	byID            map[uint64]*Replica
@@ -127,6 +128,7 @@ func NewHost(config Config) (*Host, error) {
 		archive:     config.Runtime.NewLoop(loop.Background),
 		byID:        map[uint64]*Replica{},
 	}
+	h.readers = newReaders(config.Runtime)
 	h.load.runtime = config.Runtime
 	h.handleReadyFunc = h.handleReady
 	h.scrubber = newScrubber(h)
@@ -134,6 +136,7 @@ func NewHost(config Config) (*Host, error) {
 	h.markRolledBack()
 	h.Mesh.HandleBytes(mesh.Raft, h.receiveRaft)
 	h.Mesh.HandleBytes(mesh.WriteSet, h.receiveWriteSet)
+	h.Mesh.HandleBytes(mesh.ReadAhead, h.receiveReadAhead)
 	mesh.Handle(h.Mesh, mesh.Probe, func(from uint64, p *wire.Probe) {
 		if r := h.sharedWith(from, p.Group); r != nil {
 			r.receiveProbe(from, p)

@@ -29,6 +29,7 @@ const (
 	relayed
 	WriteSet
 	Comparison
+	ReadAhead
 	kinds
 )
 
