@@ -31,6 +31,9 @@ const (
 	laggingTicks = 20
 	// A period is between these two, and starts again from the shortest after the longest has passed without a loan.
 	shortestLoan, longestLoan = 2 * time.Minute, 16 * time.Minute
+	// lendingTicks is how long a leader keeps up one transfer. Raft abandons it after quorumTicks, which
+	// behind very slow links is too soon to learn that the follower has the whole log.
+	lendingTicks = 3 * quorumTicks
 	// workTicks is the time over which a node's work is averaged.
 	workTicks = 10
 )
@@ -68,6 +71,9 @@ type loan struct {
 	outstanding bool
 	// The lead is left with the follower until dueAt, and is not lent again before blockedUntil.
 	dueAt, blockedUntil time.Duration
+	// The transfer to borrower is kept up for transferTicksLeft more ticks, but only in the term in which it began.
+	borrower, term    uint64
+	transferTicksLeft int
 }
 
 // lasts takes a tick's comparison, and reports whether the difference has lasted long enough to act on.
@@ -115,6 +121,9 @@ func (rn *raftNode) considerLoan() {
 	if !rn.election.preferred() || !rn.serving {
 		return
 	}
+	if rn.continueLending() {
+		return
+	}
 	own := h.condition()
 	best := uint64(0)
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
@@ -132,6 +141,24 @@ func (rn *raftNode) considerLoan() {
 			}
 		}
 		rn.logger.Info("this machine is slow; lending the lead", "to", best, "lag", own.lag, "theirLag", rn.peerConditions[best].lag, "for", rn.election.loan.period)
+		rn.election.loan.borrower = best
+		rn.election.loan.term = rn.term
+		rn.election.loan.transferTicksLeft = lendingTicks
 		rn.raft.TransferLeader(best)
 	}
+}
+
+// continueLending reports whether a transfer is under way. It begins that again if Raft has just abandoned
+// it, before a new entry can put the borrower behind.
+func (rn *raftNode) continueLending() bool {
+	l := &rn.election.loan
+	if l.transferTicksLeft == 0 || l.term != rn.term || !rn.canTakeOver(l.borrower) {
+		l.transferTicksLeft = 0
+		return false
+	}
+	l.transferTicksLeft--
+	if rn.raft.BasicStatus().LeadTransferee == raft.None {
+		rn.raft.TransferLeader(l.borrower)
+	}
+	return true
 }

@@ -113,21 +113,23 @@ func TestAPausedOrIsolatedRelayCostsAMoment(t *testing.T) {
 	}
 }
 
+func (n *node) leads(group uint64) bool {
+	health, _ := n.health()
+	for _, r := range health.Replicas {
+		if r.Group == group {
+			return r.Leading
+		}
+	}
+	return false
+}
+
 func TestASlowMachineLendsItsLeadAndTakesItBack(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, reliablePlan(seed, 3), func(w *world) {
 			shard := w.groups()[1]
 			slow := shard.nodes[0]
-			leads := func() bool {
-				health, _ := slow.health()
-				for _, r := range health.Replicas {
-					if r.Group == shard.id {
-						return r.Leading
-					}
-				}
-				return false
-			}
+			leads := func() bool { return slow.leads(shard.id) }
 			w.must(w.eventually(time.Minute, leads), "%s does not lead its shard", slow)
 			slow.lag = 2*w.linkLatency + 5*time.Millisecond
 			w.startThrough(w.nodes, 6*time.Second)
@@ -137,6 +139,30 @@ func TestASlowMachineLendsItsLeadAndTakesItBack(t *testing.T) {
 			w.sleep(30 * time.Second)
 			w.must(!leads(), "%s has taken the lead back before the loan was over", slow)
 			w.must(w.eventually(2*time.Minute, leads), "%s never takes the lead back", slow)
+		})
+	})
+}
+
+// Raft abandons a transfer sooner than this leader can learn that its follower has the whole log.
+func TestALeaderBehindVerySlowLinksLendsItsLeadUnderLoad(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 3), func(w *world) {
+			shard := w.groups()[1]
+			slow := shard.nodes[0]
+			leads := func() bool { return slow.leads(shard.id) }
+			w.must(w.eventually(time.Minute, leads), "%s does not lead its shard", slow)
+			slow.lag = 650 * time.Millisecond
+			// Until the lead has moved, some of these starts are refused.
+			callers := taskGroup{scheduler: &w.scheduler}
+			for end := w.now + 12*time.Second; w.now < end; w.sleep(20 * time.Millisecond) {
+				callers.spawn(func() { w.call(w.others(slow)[0], w.waiter()) })
+			}
+			w.must(!leads(), "%s still leads", slow)
+			w.startThrough(w.others(slow), 2*time.Second)
+			w.eventually(time.Minute, callers.idle)
+			slow.lag = 0
+			w.sleep(5 * time.Second)
 		})
 	})
 }
