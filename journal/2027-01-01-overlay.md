@@ -79,6 +79,10 @@ But a node that misses its slot by a millisecond costs a whole period, and these
 - **That shorter waits would help once packets were cheaper.** Below 7 ms they did not, and a shorter linger made everything slower.
 - **That short probes on a fresh cluster show the steady state.** Their first three seconds held a third of all slow writes.
 
+One transfer was taken to be enough to lend the lead. Raft abandons a transfer after 0.8 s, so under load it failed whenever a round trip took longer. The leader now keeps it up for three times as long.
+On three nodes, with 700 ms each way at one of them for 12 s, 59 attempts through the other two were unknown before, and none afterwards. The slowest reply took 2.7 s instead of 7.1 s, and the latest
+timer was 2.4 s late instead of 1.9 s. Each build ran once.
+
 ## What it costs
 
 A message is sent 2.2 times on average at 48 nodes. Paths grow with the logarithm of the size, so the bytes that a node passes on do too. Beyond three hops the waits exceed the budget, because a node's packets are held constant instead.
