@@ -75,6 +75,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [mesh](mesh.md) | Direct links compared with two ways of relaying |
 | [overlay](2027-01-01-overlay.md) | What broke at 400 nodes, and a graph of fixed degree compared with hubs |
 | [slow machines](2027-01-01-slow-machines.md) | Finding a slow machine by its round trips, and lending its lead |
+| [night at 400](2027-01-01-night-at-400.md) | What broke in the peak night at full size, and reading ahead |
 
 ## Load
 
