@@ -46,7 +46,9 @@ const (
 	Read
 )
 
-func (k Kind) String() string { return [...]string{"control", "apply", "sync", "background", "read"}[k] }
+func (k Kind) String() string {
+	return [...]string{"control", "apply", "sync", "background", "read"}[k]
+}
 
 // A Loop runs functions one at a time, in the order they were posted. Its
 // methods are safe on any goroutine.
