@@ -145,3 +145,47 @@ Ending the refusals once a turn is overdue would mend that, but would accept and
 | A replica that had once lent the lead took it back, after any later election, only if its lag was within 1 ms of the leader's. | `TestALoanThatHasEndedDoesNotDelayALaterReturnOfTheLead` |
 
 Two things were only read. A node's lag is its shortest round trip, so a node that is alone in a distant zone looks slow, and lends its lead. And a loan whose transfer fails still doubles the next period.
+
+## A last review, up to `4bc9398`
+
+It was made by someone who wrote none of these changes, nor the restorations above.
+
+### The test of very slow links shows less than it seems to
+
+`TestALeaderBehindVerySlowLinksLendsItsLeadUnderLoad` is new. Its first draft, which was never committed, demanded that every start succeed. That is more than the contract promises, since a fault may cost time, and
+`verify` applies no deadline during a `delay` fault. What remains can fail: without the mend of `36df325`, the slow node still leads in five of six seeds. But the draft had found a real weakness, which is not mended.
+
+- **Starts are left unknown as well as refused.** In those five seeds, 6 to 29 of 600 starts got 504 after 7 s, and 92 to 122 were refused, the last of them 10 s after the links slowed. The test's comment now says so.
+- **The test passes `failover-ridden-out` only because of when it strikes.** It logs no fault, and its unknown starts are sent in the cluster's first 5 s, which that rule leaves out.
+- **The outcome depends on the moment.** Sometimes the sudden delay costs the leader its quorum, an election replaces it, and every start succeeds. That happens in the sixth seed, which thus tests no loan.
+  If the leader keeps its quorum, it needs about 7 s to lend the lead.
+
+The same load was run after 10 s of calm, still without a logged fault:
+
+| how the links slow to 650 ms each way | runs | runs that broke `failover-ridden-out` | unknown starts in each of those | refused |
+|---|---|---|---|---|
+| at once, at eight moments 100 ms apart | 48 | 12 | 6 to 32 | 81 to 132 |
+| after a second at 325 ms | 12 | 12 | 11 to 32 | 98 to 146 |
+
+A version that forbids refusals passes at a lucky moment, even without the mend, so it was not kept.
+The single run in [the overlay's entry](2027-01-01-overlay.md), which left no write unknown, does not show that the mend prevents unknown writes.
+
+### As strict as before
+
+| change | why it holds |
+|---|---|
+| Two rules of batch operations are out of the simulation's reach | Its clients never record such an operation. Its scripts count each instance's changes and the operation's total through a reboot, kills and splits. The random seeds run no batch operation, so none meets a partition or a bad disk there. A 20 s run of `verify` gave the rules 190 and 10 cases, and both have planted violations. No test planted a wrong count; `TestABatchOperationIsHeldToItsCount` now does. |
+| The four restorations above | Each only adds cases. In that run of `verify`, callers without a timer were started, and every rule of calls had cases. The timer of a call that is never interrupted is no longer exercised there. |
+| `TestASlowBacklogDoesNotBreakTheOtherDirection` | It replaces a test of one large frame. The frame is half as large but takes as long, and the test also demands a single connection. Its small frames fail without the mend, and its large frame fails without the earlier one. The mend relies on the peer to notice a dead direction while the other is busy. Nothing tested that; `TestABlackHoleIsReplacedWhileTheOtherDirectionIsBusy` now does. |
+| `fold-gives-state` knows that a user task is a wait | The old rule was wrong. On the same record it reports 190 violations, where it folds to no wait although the journal has `USER_TASK_CREATED`. The waits must still be equal. |
+| `FuzzBodies` and `/api/v1/caller` | The route is as new as its exemption, and needs no engine. The test demands that it never reach the engine, and holds every other route to the old condition. |
+| Paused compactions, the wait for the layout, and 2 simulated cores | The verdicts above stand. A node used to lead a shard for every four cores, and now leads one for each. |
+
+**`verify --own-only` is a weaker check, and replaces none.** The default run still lists every instance. With the flag, no view is stalled or rebuilt and no batch operation runs, so the nights on 400 nodes say nothing about those.
+An instance that nobody was told of, and that both the feed and the search lack, would escape.
+
+### The benchmark's ports
+
+Since `ed34e23`, shipments use the 200 ports of their residents even if an earlier run loaded those. That is the main job, which has 200 ports and whose residents are full shipments. Runs without `--population` always did so, and are unchanged.
+It is easier than the 400 ports were, because a shipment more often finds that its shard already waits for its port. The first night on 400 nodes had 400 ports and the others 200, so their p99 cannot be compared as a measure of the engine.
+`TestShipmentsAndResidentsShareTwoHundredPorts` now pins the number, and counts 400 without the change.

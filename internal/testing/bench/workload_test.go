@@ -38,6 +38,19 @@ func TestPortsFollowZipf(t *testing.T) {
 	require.InEpsilon(t, 12.59, counts[w.run+"-1"]/counts[w.run+"-10"], 0.06)
 }
 
+func TestShipmentsAndResidentsShareTwoHundredPorts(t *testing.T) {
+	for _, population := range []string{"", "kestrel"} {
+		w := newWorkload(Config{Seed: 1, Generators: 1, Population: population})
+		used := map[string]bool{}
+		for number := range 50_000 {
+			for _, r := range []role{travelling, waiting, parked} {
+				used[w.port(item{r, number})] = true
+			}
+		}
+		require.Equal(t, 200, len(used), "population %q", population)
+	}
+}
+
 func TestGeneratorsOfOneRunAgreeAndRunsDiffer(t *testing.T) {
 	cfg := Config{Seed: 1, Generators: 2, StartAt: time.Unix(1000, 0)}
 	it := item{travelling, 5}

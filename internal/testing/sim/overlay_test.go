@@ -153,7 +153,7 @@ func TestALeaderBehindVerySlowLinksLendsItsLeadUnderLoad(t *testing.T) {
 			leads := func() bool { return slow.leads(shard.id) }
 			w.must(w.eventually(time.Minute, leads), "%s does not lead its shard", slow)
 			slow.lag = 650 * time.Millisecond
-			// Until the lead has moved, some of these starts are refused.
+			// Until the lead has moved, some of these starts are refused, and some are left unknown.
 			callers := taskGroup{scheduler: &w.scheduler}
 			for end := w.now + 12*time.Second; w.now < end; w.sleep(20 * time.Millisecond) {
 				callers.spawn(func() { w.call(w.others(slow)[0], w.waiter()) })

@@ -174,6 +174,26 @@ func TestBlackHoleIsReplaced(t *testing.T) {
 	require.EqualValues(t, 3, r.count.Load())
 }
 
+// Frames that keep arriving hold off the sender's watchdog, so it is the peer that has to notice.
+func TestABlackHoleIsReplacedWhileTheOtherDirectionIsBusy(t *testing.T) {
+	from, to := pair(t)
+	var dead atomic.Bool
+	r := startProxy(t, to.Address(), func(connection int64, data []byte) []byte {
+		if connection == 1 && dead.Load() {
+			return nil
+		}
+		return data
+	})
+	sendUntilHeard(t, from, r.address, to, noise(1))
+	dead.Store(true)
+	require.Eventually(t, func() bool {
+		to.Send(from.Address(), noise(2))
+		from.Send(r.address, noise(3))
+		return len(to.inbox) > 0 && bytes.Equal(<-to.inbox, noise(3))
+	}, hang, 10*time.Millisecond)
+	require.NotEmpty(t, from.inbox)
+}
+
 func TestFrameMayTakeLongerThanTheAckTimeout(t *testing.T) {
 	from, to := pair(t)
 	const size = 2 << 20

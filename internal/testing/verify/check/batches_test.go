@@ -31,3 +31,11 @@ func TestABatchOperationIsHeldToItsInstances(t *testing.T) {
 		require.Contains(t, broken(s), "batch-changes-each-once", name)
 	}
 }
+
+func TestABatchOperationIsHeldToItsCount(t *testing.T) {
+	for _, count := range []int{0, 2} {
+		s := clean()
+		s.status(7777).Delivered = count
+		require.Equal(t, []string{"batch-ends-with-true-count"}, broken(s))
+	}
+}
