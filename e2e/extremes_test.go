@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 )
 
@@ -41,10 +42,13 @@ func TestExtremeModels(t *testing.T) {
 	for range jobs {
 		d.must(post(object{"processDefinitionId": "heavy"}, "/v2/process-instances"))
 	}
-	got := 0
+	// A job is handed out again after a change of leader, which a busy disk can bring about.
+	got := map[rest.Key]bool{}
 	await(t, "every job has been handed out", func() bool {
 		poll := post(object{"type": "heavy", "timeout": 3_600_000, "maxJobsToActivate": jobs, "requestTimeout": -1}, "/v2/jobs/activation")
-		got += len(answer[struct{ Jobs []job }](d, poll).Jobs)
-		return got == jobs
+		for _, j := range answer[struct{ Jobs []job }](d, poll).Jobs {
+			got[j.JobKey] = true
+		}
+		return len(got) == jobs
 	})
 }

@@ -296,13 +296,22 @@ func (a *applier) stopLeading() {
 func (a *applier) query(queries []query) {
 	a.Post(func() {
 		for _, q := range queries {
-			if a.decision.Sealed {
+			switch {
+			case a.decision.Sealed:
 				q.reply(&wire.Reply{Status: wire.Reply_MOVED})
-			} else {
+			case q.staleAt != 0 && a.host.Runtime.Now() > q.staleAt && !releasesLeases(q.call):
+				q.reply(new(wire.Reply))
+			default:
 				a.machine.Query(q.call, q.reply)
 			}
 		}
 	})
+}
+
+// releasesLeases reports whether a call gives jobs back, which is worth doing however late.
+func releasesLeases(call *wire.Call) bool {
+	var lease wire.Lease
+	return lease.UnmarshalVT(call.Body) == nil && len(lease.Release) > 0
 }
 
 // maintain runs once in each maintainEvery.

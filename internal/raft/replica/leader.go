@@ -7,6 +7,10 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
+// leaseStaleAfter is how long a call for jobs may wait for the apply loop. Its sender gives up after twice
+// as long, and jobs that were leased to it then would reach no worker until their leases had run out.
+const leaseStaleAfter = 500 * time.Millisecond
+
 // leadership is all that a leader forgets at the end of its term.
 type leadership struct {
 	// preamble is the term's first command, until it has been proposed.
@@ -41,7 +45,7 @@ func (rn *raftNode) serve(call *wire.Call, reply Reply) {
 	case wire.Call_OVERRIDE:
 		rn.serveOverride(call.Body, reply)
 	case wire.Call_LEASE:
-		rn.replica.applier.query([]query{{call, reply}})
+		rn.replica.applier.query([]query{{call: call, reply: reply, staleAt: rn.host.Runtime.Now() + leaseStaleAfter}})
 	case wire.Call_READ:
 		rn.enqueueRead(call, reply)
 	case wire.Call_FIRST_ANSWER:

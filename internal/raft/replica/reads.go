@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -28,6 +29,8 @@ type readQueue struct {
 type query struct {
 	call  *wire.Call
 	reply Reply
+	// After staleAt, unless that is zero, the query gets an empty reply instead of being run.
+	staleAt time.Duration
 }
 
 type readBatch struct {
@@ -40,7 +43,7 @@ type readBatch struct {
 func (q *readQueue) empty() bool { return len(q.waiting) == 0 }
 
 func (q *readQueue) add(call *wire.Call, reply Reply) {
-	q.waiting = append(q.waiting, query{call, reply})
+	q.waiting = append(q.waiting, query{call: call, reply: reply})
 }
 
 // beginBatch returns the context by which Raft is to confirm the waiting reads. It includes the term,

@@ -144,12 +144,16 @@ type Link struct {
 	RoundTripTime time.Duration
 }
 
-// Links describes the links that have been used.
+// Links describes the links that have been used. A last one, whose Node is zero, adds up all other peers.
 func (m *Mesh) Links() (links []Link) {
-	for _, node := range m.Overlay().Links(m.Self) {
-		if p := m.peers[node]; p != nil {
-			links = append(links, Link{node, p.roundTrips.count, p.roundTrips.total})
+	var others Link
+	for id, p := range m.peers {
+		if m.isLink(id) {
+			links = append(links, Link{id, p.roundTrips.count, p.roundTrips.total})
+		} else {
+			others.RoundTrips += p.roundTrips.count
+			others.RoundTripTime += p.roundTrips.total
 		}
 	}
-	return links
+	return append(links, others)
 }
