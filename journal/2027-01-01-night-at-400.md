@@ -12,7 +12,7 @@ A restart does not keep a node cold, because its scrub reads the store back. So 
 
 ## What broke at this size that had not broken at 48
 
-1. **The old mesh collapsed** before 80,000 instances were loaded. [The overlay](2027-01-01-overlay.md) mended that. With it, 82.5 million instances were loaded in under two minutes.
+1. **The old mesh collapsed** before 80,000 instances were loaded. [The overlay](2027-01-01-overlay.md) mended that. With it, 82.5 million instances were loaded in about two minutes.
 2. **Cold reads came one at a time.** Each timer waited for its own disk access on the apply loop. The first night's latest timer was 7.0 s late.
 3. **Two of each machine's eight cores also handle all its interrupts.** Almost every timer that was over 5 s late in the first night was on a node that was pinned to one of those two.
    The late shards were not those that had lost their leader.
@@ -25,7 +25,7 @@ A restart does not keep a node cold, because its scrub reads the store back. So 
 | night | changed since the one before | latest timer | last delivery | p99 over the whole night |
 |---|---|---|---|---|
 | 1, `47e4311` | | 7.0 s | 5.5 s | 685 ms |
-| 2, `ed34e23` | Leaders read ahead. The scheduler's window fell from 50 to 30 ms, and the heap warmer was removed. | 12.0 s | 11.6 s | 219 ms |
+| 2, `ed34e23` | Leaders read ahead. The scheduler's window fell from 50 to 30 ms, and the heap warmer was removed. The benchmark had 200 ports again. | 12.0 s | 11.6 s | 219 ms |
 | 3, `bc5e641` | Slow commits widen the window for due work, no lead is lent in a burst, and nodes are not pinned. | 10.4 s | 8.2 s | 253 ms |
 
 **The later nights were better for shipments and worse for timers, and each changed several things at once.** That was a mistake made to save machine time, and it leaves the causes unseparated.

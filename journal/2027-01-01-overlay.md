@@ -86,3 +86,13 @@ timer was 2.4 s late instead of 1.9 s. Each build ran once.
 ## What it costs
 
 A message is sent 2.2 times on average at 48 nodes. Paths grow with the logarithm of the size, so the bytes that a node passes on do too. Beyond three hops the waits exceed the budget, because a node's packets are held constant instead.
+
+## The result, and the next bottleneck
+
+On one set of 48 machines in turn, the old mesh had a p99 of 176 to 324 ms at every rate, and the overlay 92 to 109 ms. It loaded residents 2.2 times as fast. But 48 nodes
+[still scored less than 60%](../docs/performance.md#with-the-overlay) of what 12 did on those machines, because a relayed request's p99 is near 100 ms at any rate.
+
+A relaying node first used a shorter interval when it had little load. At 25 shipments a second that cost 1,200 frames a second, so it now always uses its whole budget. That also raised the median at that load
+from 26 ms on 48 nodes to 45 ms on 400, and the two rules have not been compared on the same cluster at a moderate load.
+
+The next bottleneck is the fixed cost: 900 frames and 200 syncs a second keep a slow machine about half busy before any shipment. Flushes in step would cut both, since a cell's three batches would then share their syncs.
