@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io"
 	"os"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 func init() {
 	var c node.Config
-	var logLevel, logFormat string
+	var logLevel, logFormat, freezeFile string
 	cmd := &cobra.Command{
 		Use:   "node --data DIR",
 		Short: "Run one node",
@@ -23,10 +24,17 @@ The same command line bootstraps the cluster, joins it, and restarts a node, eve
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			node.ShareCores()
-			logger, err := newLogger(os.Stderr, logLevel, logFormat)
+			var log io.Writer = os.Stderr
+			if freezeFile != "" {
+				freezer := node.NewFreezer(cmd.Context(), freezeFile)
+				c.FS = freezer.FS()
+				log = freezer.Writer(log)
+			}
+			logger, flush, err := newSpooledLogger(log, logLevel, logFormat)
 			if err != nil {
 				return err
 			}
+			defer flush()
 			c.Logger = logger
 			return node.Run(cmd.Context(), c)
 		},
@@ -72,6 +80,8 @@ The same command line bootstraps the cluster, joins it, and restarts a node, eve
 	f.StringVar(&c.MarkDir, "mark-dir", "/dev/shm/millrace", "the folder for high-water marks; it must outlive the process but not a reboot, and must never be restored with --data")
 	f.Int64Var(&c.LogSpare, "test-log-spare", 0, "for tests: bytes of log kept for replicas that lag")
 	f.StringVar(&c.TestClockFile, "test-clock-file", "", "for tests: a file with a duration to add to the clock")
+	f.StringVar(&freezeFile, "test-freeze-file", "", "for tests: while this file exists, every use of the disk waits")
+	_ = f.MarkHidden("test-freeze-file")
 	_ = f.MarkHidden("test-log-spare")
 	_ = f.MarkHidden("test-clock-file")
 	root.AddCommand(cmd)

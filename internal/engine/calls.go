@@ -175,35 +175,39 @@ func (r *caller) install(c *call, definition uint64) {
 	id := installation{c.Group(), definition}
 	_, underWay := r.installing[id]
 	r.installing[id] = append(r.installing[id], c)
-	if underWay {
-		// The installation runs to the deadline of the call that began it, which may be later than c's.
-		r.loop.After(c.Deadline-r.runtime.Now(), func() {
-			if at := slices.Index(r.installing[id], c); at >= 0 {
-				r.installing[id] = slices.Delete(r.installing[id], at, at+1)
-				c.attempt()
-			}
-		})
-		return
-	}
-	model := r.catalog.Model(definition)
-	if model == nil {
-		// The file is being fetched from another node. The call is tried again until its deadline.
-		delete(r.installing, id)
-		r.loop.After(retryBusyAfter, c.attempt)
-		return
-	}
-	r.router.Send(&router.Request{
-		To: c.To, Deadline: c.Deadline, Body: marshal(&record.Command{Model: model}),
-		Done: func(reply *wire.Reply) {
-			calls := r.installing[id]
-			delete(r.installing, id)
-			for _, c := range calls {
-				if reply.GetStatus() == wire.Reply_OVERLOADED {
-					c.replied(reply)
-				} else {
-					c.attempt()
-				}
-			}
-		},
+	// The installation may outlast c, if it waits for the disk or began with a call whose deadline is later.
+	r.loop.After(c.Deadline-r.runtime.Now(), func() {
+		if at := slices.Index(r.installing[id], c); at >= 0 {
+			r.installing[id] = slices.Delete(r.installing[id], at, at+1)
+			c.attempt()
+		}
 	})
+	if underWay {
+		return
+	}
+	to, deadline := c.To, c.Deadline
+	r.catalog.FetchModel(definition, func(model *record.Model) {
+		if model == nil {
+			// The file is being fetched from another node. The calls are tried again until their deadlines.
+			r.loop.After(retryBusyAfter, func() { r.endInstallation(id, nil) })
+			return
+		}
+		r.router.Send(&router.Request{
+			To: to, Deadline: deadline, Body: marshal(&record.Command{Model: model}),
+			Done: func(reply *wire.Reply) { r.endInstallation(id, reply) },
+		})
+	})
+}
+
+// endInstallation tries the waiting calls again, unless the shard had no room for the model.
+func (r *caller) endInstallation(id installation, reply *wire.Reply) {
+	calls := r.installing[id]
+	delete(r.installing, id)
+	for _, c := range calls {
+		if reply.GetStatus() == wire.Reply_OVERLOADED {
+			c.replied(reply)
+		} else {
+			c.attempt()
+		}
+	}
 }

@@ -194,7 +194,7 @@ func Start(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.catalog, err = catalog.OpenLocalCache(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.Sizes.FileCache, e.loop, e.Runtime.NewLoop(loop.Sync), e.Logger, e.catalogMarks()...)
+	e.catalog, err = catalog.OpenLocalCache(e.FS, e.FS.PathJoin(e.Dir, "catalog"), e.Sizes.FileCache, e.loop, e.Runtime, e.Logger, e.catalogMarks()...)
 	if err != nil {
 		return nil, err
 	}
@@ -236,6 +236,10 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 	}
 	e.frontend.submit(ctx, req, done)
 }
+
+// Joined reports whether the node has joined a cluster. From then on its control loop never uses the
+// data folder. It is safe on any goroutine.
+func (e *Engine) Joined() bool { return e.member.Load() }
 
 // Receive takes a frame from the network. It is safe on any goroutine, and calls
 // done once the frame has been handled. No part of the frame is used after that.

@@ -19,6 +19,8 @@ type loneRunFile struct {
 	path string
 	// current says that the file needs no new id in this run.
 	current bool
+	// writing says that a new id is on its way to the disk.
+	writing bool
 	// failing says that an attempt to write one has failed, and that this has been logged.
 	failing bool
 }
@@ -36,13 +38,12 @@ func (f *loneRunFile) read() (uint64, error) {
 	return loneRunID(string(text)), errors.Join(err, file.Close())
 }
 
-// renew stores a new id durably, and returns it.
+// renew stores a new id durably, and returns it. It runs on the background loop.
 func (f *loneRunFile) renew(random uint64) (uint64, error) {
 	text := fmt.Sprintf("%016x\n", random)
 	if err := replaceFile(f.fs, f.path, text); err != nil {
 		return 0, fmt.Errorf("cannot record that this node serves alone: %w", err)
 	}
-	f.current = true
 	return loneRunID(text), nil
 }
 
@@ -63,15 +64,27 @@ func (e *Engine) pollMembers() (unsure []uint64, mustWait bool) {
 	if mustWait || e.loneRun.current || !e.bootstrap.HoldsCatalogAlone() {
 		return unsure, mustWait
 	}
-	run, err := e.loneRun.renew(e.rand.Uint64())
+	if !e.loneRun.writing {
+		e.loneRun.writing = true
+		random := e.rand.Uint64()
+		e.background.Post(func() {
+			run, err := e.loneRun.renew(random)
+			e.loop.Post(func() { e.onLoneRunWritten(run, err) })
+		})
+	}
+	return nil, true // The replica asks again at its next tick.
+}
+
+func (e *Engine) onLoneRunWritten(run uint64, err error) {
+	e.loneRun.writing = false
 	if err != nil {
-		// The disk may only be full. The replica asks again at its next tick.
+		// The disk may only be full.
 		if !e.loneRun.failing {
 			e.Logger.Error("this node waits for its disk before it serves", "error", err)
 		}
 		e.loneRun.failing = true
-		return nil, true
+		return
 	}
+	e.loneRun.current = true
 	e.Self.LoneRun = run
-	return nil, false
 }

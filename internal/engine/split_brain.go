@@ -18,6 +18,7 @@ func splitBrainError(dir string) error {
 }
 
 func (e *Engine) stopOnSplitBrain(member string) {
+	e.member.Store(false)
 	e.Fatal(errors.Join(
 		fmt.Errorf("%w (%s is a member)", splitBrainError(e.Dir), member),
 		replaceFile(e.FS, e.FS.PathJoin(e.Dir, splitBrainFile), member),

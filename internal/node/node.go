@@ -56,7 +56,9 @@ type Config struct {
 	LogSpare int64
 	// TestClockFile holds a duration by which to falsify the wall clock.
 	TestClockFile string
-	Logger        *slog.Logger
+	// FS holds Data. Nil stands for the machine's file system.
+	FS     vfs.FS
+	Logger *slog.Logger
 }
 
 // Run runs a node until ctx ends or the node cannot go on.
@@ -204,7 +206,7 @@ func (c *Config) check() error {
 func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.Member, sizes engine.Sizes, stop func(error)) engine.Config {
 	config := engine.Config{
 		Runtime: system, Network: network, Logger: c.Logger, Fatal: func(err error) { stop(fatalError{err}) },
-		Pacer: loop.NewPacer(system), FS: vfs.Default, Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
+		Pacer: loop.NewPacer(system), FS: cmp.Or(c.FS, vfs.Default), Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
 		Version: version.Current(), Self: self, Join: c.Join, Expect: c.Expect,
 		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, FenceAfter: c.FenceAfter, Sizes: sizes,
 	}

@@ -218,11 +218,12 @@ func (b *Bootstrap) welcome(newcomer *record.Member, has uint64) {
 	if b.Cache.Map().MemberAt(newcomer.PeerAddress) == nil {
 		b.Admit(newcomer)
 	}
-	gossip := b.Cache.changesAfter(has)
-	gossip.Cluster = b.Cache.Map().Cluster
-	gossip.LoneRun = newcomer.LoneRun
-	gossip.LoneRunListed = b.Cache.Map().everListed(newcomer.LoneRun)
-	b.send(newcomer.PeerAddress, wire.Greeting_WELCOME, "", gossip)
+	b.Cache.pageAfter(has, func(gossip *wire.Gossip) {
+		gossip.Cluster = b.Cache.Map().Cluster
+		gossip.LoneRun = newcomer.LoneRun
+		gossip.LoneRunListed = b.Cache.Map().everListed(newcomer.LoneRun)
+		b.send(newcomer.PeerAddress, wire.Greeting_WELCOME, "", gossip)
+	})
 }
 
 func (b *Bootstrap) recent(s sighting) bool {

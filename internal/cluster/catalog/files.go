@@ -85,7 +85,7 @@ func (c *LocalCache) load(file File) (*cachedFile, error) {
 	return cached, nil
 }
 
-// forget drops from memory the file of a resource that has been deleted.
+// forget drops from memory the file of a resource that has been deleted. It may wait for a read.
 func (c *LocalCache) forget(key uint64) {
 	c.recent.mu.Lock()
 	defer c.recent.mu.Unlock()
@@ -126,7 +126,7 @@ func (c *LocalCache) Graph(r *Resource) (func() (*dmn.Graph, error), error) {
 }
 
 // Model returns what a shard logs in order to use a definition or a DMN file, deleted or not. It
-// returns nil while the file cannot be read. It is safe on any goroutine.
+// returns nil while the file cannot be read. It is safe on any goroutine, and may wait for the disk.
 func (c *LocalCache) Model(key uint64) *record.Model {
 	model, file := c.Map().model(key)
 	if model == nil {
@@ -138,6 +138,14 @@ func (c *LocalCache) Model(key uint64) *record.Model {
 	}
 	model.Xml = content
 	return model
+}
+
+// FetchModel is Model for the control loop, on which it calls done.
+func (c *LocalCache) FetchModel(key uint64, done func(*record.Model)) {
+	c.reader.Post(func() {
+		model := c.Model(key)
+		c.control.Post(func() { done(model) })
+	})
 }
 
 // Intact returns the version up to which the cache is not known to lack anything. It is safe on any

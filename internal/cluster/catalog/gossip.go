@@ -131,10 +131,12 @@ func (g *Gossip) receive(from uint64, gossip *wire.Gossip) {
 		}
 		g.Cache.addGossip(gossip)
 	case gossip.Version < mine:
-		// An empty page would only make the other node ask again at once.
-		if page := g.Cache.changesAfter(gossip.Version); len(page.Changes) > 0 {
-			g.Mesh.Send(from, mesh.Gossip, mesh.Immediate, page)
-		}
+		g.Cache.pageAfter(gossip.Version, func(page *wire.Gossip) {
+			// An empty page would only make the other node ask again at once.
+			if len(page.Changes) > 0 {
+				g.Mesh.Send(from, mesh.Gossip, mesh.Immediate, page)
+			}
+		})
 	case gossip.WantReply:
 		g.sendVersion(from, mesh.Immediate, false)
 	case gossip.Version > mine:

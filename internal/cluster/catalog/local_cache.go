@@ -26,16 +26,19 @@ const (
 	fileFormat = 1
 	// pageBytes is the size at which a page of changes for another node is ended.
 	pageBytes = 1 << 20
+	// maxPagesWaiting bounds the pages that wait for the disk. Nodes that get no answer ask again.
+	maxPagesWaiting = 64
 )
 
 // A LocalCache is one node's copy of the catalog, stored as one file for each change. A version
 // becomes visible only once it is durable. Its methods must be called on the control loop,
 // unless they say otherwise.
 type LocalCache struct {
-	fs            vfs.FS
-	dir           string
-	control, disk loop.Loop
-	logger        *slog.Logger
+	fs  vfs.FS
+	dir string
+	// disk saves changes, and reader reads them for the control loop, which must not wait for the disk.
+	control, disk, reader loop.Loop
+	logger                *slog.Logger
 
 	current atomic.Pointer[Map]
 	// accepted summarizes the catalog as it will be once all pending writes are durable.
@@ -43,15 +46,18 @@ type LocalCache struct {
 	watchers []func()
 	marks    marks
 
-	recent fileCache
+	recent       fileCache
+	pagesWaiting int
 	// damaged is the version of a change that could not be read, or zero.
 	damaged atomic.Uint64
 }
 
 // OpenLocalCache reads the cache in dir, up to the first change that is missing or damaged. Gossip
 // fetches the rest from other nodes. At most fileBytes of deployed files are kept in memory.
-func OpenLocalCache(fs vfs.FS, dir string, fileBytes int, control, disk loop.Loop, logger *slog.Logger, markFiles ...MarkFile) (*LocalCache, error) {
-	c := &LocalCache{fs: fs, dir: dir, control: control, disk: disk, logger: logger, marks: readMarks(markFiles)}
+func OpenLocalCache(fs vfs.FS, dir string, fileBytes int, control loop.Loop, runtime loop.Runtime, logger *slog.Logger, markFiles ...MarkFile) (*LocalCache, error) {
+	c := &LocalCache{fs: fs, dir: dir, control: control, logger: logger, marks: readMarks(markFiles)}
+	c.disk = runtime.NewLoop(loop.Sync)
+	c.reader = runtime.NewLoop(loop.Read)
 	c.recent.files = lru.New[File, *cachedFile](fileBytes)
 	if err := folder.Make(fs, dir); err != nil {
 		return nil, err
@@ -135,7 +141,7 @@ func (c *LocalCache) publish(after uint64, changes []*record.Change) {
 	c.current.Store(c.Map().With(changes...))
 	for _, change := range changes {
 		if change.Deleted != 0 {
-			c.forget(change.Deleted)
+			c.reader.Post(func() { c.forget(change.Deleted) })
 		}
 	}
 	for _, f := range slices.Clone(c.watchers) {
@@ -149,21 +155,47 @@ func (c *LocalCache) versionMessage() *wire.Gossip {
 	return &wire.Gossip{Version: m.Version(), Catalog: m.Catalog.GetId()}
 }
 
-// changesAfter returns gossip with the cache's version and one page of the changes that follow a
-// version. The page ends before a change that cannot be read, and so may be empty.
-func (c *LocalCache) changesAfter(after uint64) *wire.Gossip {
+// pageAfter passes send gossip with the cache's version and one page of the changes that follow a
+// version. It does so at once if those have no files, and never if too many pages wait for the disk.
+func (c *LocalCache) pageAfter(after uint64, send func(*wire.Gossip)) {
+	finish := func(changes []*record.Change) {
+		gossip := c.versionMessage()
+		gossip.After = after
+		gossip.Changes = changes
+		send(gossip)
+	}
 	m := c.Map()
-	gossip := c.versionMessage()
-	gossip.After = after
+	missing := m.Changes[min(after, m.Version()):]
+	if !slices.ContainsFunc(missing, func(change *record.Change) bool { return len(change.Sources) > 0 }) {
+		finish(c.changesAfter(after))
+		return
+	}
+	if c.pagesWaiting == maxPagesWaiting {
+		return
+	}
+	c.pagesWaiting++
+	c.reader.Post(func() {
+		changes := c.changesAfter(after)
+		c.control.Post(func() {
+			c.pagesWaiting--
+			finish(changes)
+		})
+	})
+}
+
+// changesAfter returns one page of the changes that follow a version. The page ends before a change
+// that cannot be read, and so may be empty. It is safe on any goroutine, and may wait for the disk.
+func (c *LocalCache) changesAfter(after uint64) (changes []*record.Change) {
+	m := c.Map()
 	for size := 0; after < m.Version() && size < pageBytes; after++ {
 		change, err := c.Change(after + 1)
 		if err != nil {
 			break
 		}
-		gossip.Changes = append(gossip.Changes, change)
+		changes = append(changes, change)
 		size += change.SizeVT()
 	}
-	return gossip
+	return changes
 }
 
 func (c *LocalCache) path(version uint64) string {

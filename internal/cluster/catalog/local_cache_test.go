@@ -110,7 +110,7 @@ func TestAFileThatIsDamagedWhileTheNodeRunsIsRepaired(t *testing.T) {
 	loops.Advance(0)
 	overwrite(t, c, 3, []byte("long enough to have a checksum"))
 	require.Nil(t, c.Model(2))
-	require.Len(t, c.changesAfter(0).Changes, 2)
+	require.Len(t, c.changesAfter(0), 2)
 	require.EqualValues(t, 2, c.Intact())
 
 	c.Add(2, changes[2:])
@@ -140,7 +140,7 @@ func TestGossipComesInPages(t *testing.T) {
 	c.Add(0, history(t, pageBytes*2/3))
 	loops.Advance(0)
 	for after, want := range map[uint64]int{0: 3, 3: 1, 4: 0, 9: 0} {
-		require.Len(t, c.changesAfter(after).Changes, want)
+		require.Len(t, c.changesAfter(after), want)
 	}
 }
 

@@ -33,8 +33,7 @@ type Runtime interface {
 type Kind int
 
 const (
-	// Control loops handle messages and timers. They do not write to the disk, and read it only
-	// rarely, as when a lagging follower needs old entries of the log.
+	// Control loops handle messages and timers. They keep the node's deadlines, so they never use the disk.
 	Control Kind = iota
 	// Apply loops run a state machine, and may wait for reads.
 	Apply
@@ -42,7 +41,7 @@ const (
 	Sync
 	// Background loops do bulk disk work that nobody waits for.
 	Background
-	// Read loops fetch rows that an apply loop is about to need.
+	// Read loops fetch from the disk what another loop needs.
 	Read
 )
 

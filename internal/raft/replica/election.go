@@ -156,7 +156,9 @@ func (rn *raftNode) mayLead() bool {
 func (rn *raftNode) campaign() {
 	rn.election.onAttempt(rn.host.Rand.IntN(3))
 	if rn.mayLead() && (rn.fit() || rn.election.attempts > unfitAttempts) {
+		rn.campaigning = true
 		_ = rn.raft.Campaign()
+		rn.campaigning = false
 	}
 }
 

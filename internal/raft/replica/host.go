@@ -18,6 +18,8 @@ import (
 
 const (
 	tick = 100 * time.Millisecond
+	// keepReadsFor is how long old entries of the log stay in memory after their last use, at least.
+	keepReadsFor = 500 * time.Millisecond
 	// retryDiskAfter spaces the attempts on a disk that is full or failing.
 	retryDiskAfter = 500 * time.Millisecond
 )
@@ -163,6 +165,7 @@ func NewHost(config Config) (*Host, error) {
 		}
 	})
 	loop.Every(h.Loop, tick, h.tick)
+	loop.Every(h.Loop, keepReadsFor, h.Log.DropIdleReads)
 	h.watchFreeSpace()
 	return h, h.findStrays()
 }
@@ -309,6 +312,24 @@ func (h *Host) handleReady() {
 		batch := h.Log.Take()
 		h.syncLoop.Post(func() { h.write(batch) })
 	}
+	if read := h.Log.TakeRead(); read != nil {
+		h.syncLoop.Post(func() {
+			read.Run()
+			h.Loop.Post(func() { h.finishRead(read) })
+		})
+	}
+}
+
+// finishRead serves those who have asked for old entries of the log. Raft asks again by itself.
+func (h *Host) finishRead(read *wal.Read) {
+	h.Log.FinishRead(read)
+	for _, r := range h.replicas {
+		if r.stopIfLogDamaged() {
+			return
+		}
+		r.answerWaitingObservers()
+	}
+	h.wake()
 }
 
 // write runs on the sync loop.

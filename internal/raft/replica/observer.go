@@ -155,12 +155,18 @@ func (r *Replica) answerObserver(to, after uint64) {
 	r.observers.update(to, after, r.host.Runtime.Now())
 	answer := &wire.LogStream{Group: r.ID, After: after, Answer: true, Leader: r.node.leader}
 	if end := min(r.node.backlog.handed, r.last().Index); after < end {
+		// A snapshot is quicker than a long log. If the group is itself a successor, an empty observer needs one anyway.
+		wantsSnapshot := after == 0 && r.durable.Index > 0
 		entries, err := r.log.Entries(after+1, end+1, logStreamBytes)
+		answer.Released = err != nil || wantsSnapshot
+		if len(entries) == 0 && !answer.Released {
+			r.observers.markWaiting(to)
+			r.host.wake()
+			return
+		}
 		for _, e := range entries {
 			answer.Entries = append(answer.Entries, &wire.Entry{Term: e.GetTerm(), Data: e.Data})
 		}
-		// A snapshot is quicker than a long log. If the group is itself a successor, an empty observer needs one anyway.
-		answer.Released = err != nil || after == 0 && r.durable.Index > 0
 		answer.More = after+uint64(len(entries)) < end
 	}
 	if answer.Released {
@@ -169,17 +175,32 @@ func (r *Replica) answerObserver(to, after uint64) {
 	r.host.Mesh.Send(to, mesh.LogStream, mesh.Immediate, answer)
 }
 
+// answerWaitingObservers tries again to answer the observers whose entries had to be read from the disk.
+func (r *Replica) answerWaitingObservers() {
+	for _, c := range slices.Clone(r.observers.cursors) {
+		if c.waiting && r.node != nil && !r.logOnly {
+			r.answerObserver(c.node, c.after)
+		}
+	}
+}
+
 // observerCursors is what a member knows of the observers that ask it. It keeps its log for them.
 type observerCursors struct{ cursors []observerCursor }
 
 type observerCursor struct {
 	node, after uint64
 	askedAt     time.Duration
+	// waiting says that it has not been answered.
+	waiting bool
+}
+
+func (o *observerCursors) markWaiting(node uint64) {
+	o.cursors[slices.IndexFunc(o.cursors, func(c observerCursor) bool { return c.node == node })].waiting = true
 }
 
 func (o *observerCursors) update(node, after uint64, now time.Duration) {
 	o.cursors = slices.DeleteFunc(o.cursors, func(c observerCursor) bool { return c.node == node })
-	o.cursors = append(o.cursors, observerCursor{node, after, now})
+	o.cursors = append(o.cursors, observerCursor{node: node, after: after, askedAt: now})
 }
 
 // retain lowers the index up to which the log may be released to what the observers need. It

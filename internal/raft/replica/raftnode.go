@@ -44,6 +44,8 @@ type raftNode struct {
 	leading      bool
 	// serving says that it leads and has committed an entry of its own term, and so all earlier entries.
 	serving bool
+	// campaigning is true during a call in which Raft may begin an election; see storage.Entries.
+	campaigning bool
 	// appended is the last index given to the log. On a follower that is behind, committed is greater.
 	appended, committed, applied uint64
 	// forkedAt is an applied entry in whose place a leader has another, or zero; see noticesFork.
@@ -98,8 +100,12 @@ func (rn *raftNode) handleReady() {
 
 // drain does all that Raft asks for now.
 func (rn *raftNode) drain() {
-	for rn.raft.HasReady() {
+	// Raft panics if it is to apply an entry that the log has lost. The node is stopping then.
+	for rn.log.Err() == nil && rn.raft.HasReady() {
 		ready := rn.raft.Ready()
+		if len(ready.Messages) == 0 && len(ready.ReadStates) == 0 && ready.SoftState == nil {
+			return // Committed entries are still on their way from the disk.
+		}
 		handed := rn.backlog.handed
 		rn.observe()
 		for _, m := range ready.Messages {
@@ -271,7 +277,9 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 		rn.replica.replicated = replicated
 	}
 	if rn.admitRaft(msg, traits(payload[0])) {
+		rn.campaigning = msg.GetType() == raftpb.MsgTimeoutNow
 		_ = rn.raft.Step(msg)
+		rn.campaigning = false
 	}
 	h.wake()
 }
@@ -287,6 +295,18 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return &raftpb.HardState{
 		Term: new(hard.GetTerm()), Vote: new(hard.GetVote()), Commit: new(max(hard.GetCommit(), s.replica.durable.Index)),
 	}, s.members(), nil
+}
+
+// Entries may return none, while they are read from the disk. Raft then sends and applies none, and asks again.
+//
+// It cannot wait like that when it campaigns. It then looks through the committed entries that are not applied,
+// but only for changes of membership. A group never has any, so it is shown entries without their data.
+func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if rn := s.replica.node; rn == nil || !rn.campaigning {
+		return s.Group.Entries(lo, hi, maxSize)
+	}
+	term, err := s.Term(lo)
+	return []*raftpb.Entry{{Index: &lo, Term: &term}}, err
 }
 
 func (s storage) members() *raftpb.ConfState {

@@ -94,9 +94,16 @@ func (r *Replica) last() store.Position {
 	return store.Position{Index: index, Term: term}
 }
 
-func (r *Replica) tick() {
-	if err := r.log.Err(); err != nil {
+func (r *Replica) stopIfLogDamaged() (damaged bool) {
+	err := r.log.Err()
+	if err != nil {
 		r.host.Fatal(fmt.Errorf("the log is damaged; a restart rebuilds this node from the others: %w", err))
+	}
+	return err != nil
+}
+
+func (r *Replica) tick() {
+	if r.stopIfLogDamaged() {
 		return
 	}
 	r.tickBreaker()

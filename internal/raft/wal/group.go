@@ -22,6 +22,9 @@ type Group struct {
 	slots []slot
 	// cached holds the entries of the last len(cached) slots.
 	cached []*raftpb.Entry
+	// reads holds older entries that were asked for lately, and stagedReads says which are still to be read.
+	reads       []*Read
+	stagedReads []stagedRead
 	// released is the index up to which entries may be deleted.
 	released   uint64
 	verified   bool
@@ -84,8 +87,8 @@ func (g *Group) idAt(index uint64) entryID {
 
 // Entries returns the entries in [lo, hi), as many as fit in maxSize but at least one.
 //
-// If an entry cannot be read back, the log drops it and those before it and returns
-// raft.ErrCompacted, so that a follower gets a snapshot instead. See Err.
+// It never waits for the disk, and ends before the first entry that is not in memory. If that leaves
+// none, they can be asked for again after a read; see read.go.
 func (g *Group) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if lo <= g.base.index {
 		return nil, raft.ErrCompacted
@@ -96,27 +99,18 @@ func (g *Group) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
 	var size uint64
 	for index := lo; index < hi; index++ {
-		i := int(index - g.base.index - 1)
-		size += uint64(g.slots[i].size)
+		size += uint64(g.slots[index-g.base.index-1].size)
 		if size > maxSize && index > lo {
 			break
 		}
-		entry, err := g.entry(i)
-		if err != nil {
-			g.lose(index, err)
-			return nil, raft.ErrCompacted
+		entry := g.inMemory(index)
+		if entry == nil {
+			g.stageRead(index, maxSize)
+			break
 		}
 		entries = append(entries, entry)
 	}
 	return entries, nil
-}
-
-func (g *Group) entry(i int) (*raftpb.Entry, error) {
-	if uncached := len(g.slots) - len(g.cached); i >= uncached {
-		return g.cached[i-uncached], nil
-	}
-	at := g.slots[i]
-	return g.log.segmentAt(at.position).readEntry(at, g.base.index+1+uint64(i))
 }
 
 func (g *Group) lose(index uint64, cause error) {

@@ -7,7 +7,8 @@
 //  4. Log.Finish makes it visible to the groups' readers.
 //
 // At most one batch is outstanding, and a crash keeps a batch wholly or not at all. Everything but
-// Batch.Write must be called on one goroutine. The package has no goroutine, clock or randomness of
+// Batch.Write and Read.Run must be called on one goroutine, which never waits for the disk once the
+// log is open. The package has no goroutine, clock or randomness of
 // its own.
 package wal
 
@@ -71,6 +72,12 @@ type Log struct {
 	// damagedSegment is the number of the newest segment in which a check has found damage, or zero.
 	damagedSegment uint64
 
+	// readers lists the group of each staged read, oldest first, and reading is the outstanding read.
+	readers []*Group
+	reading *Read
+	// carryWaits says that the entries of a stuck group are being read, in order to be carried forward.
+	carryWaits bool
+
 	pending     bool
 	outstanding *Batch
 	// mark and buffer belong to the outstanding batch while there is one.
@@ -131,6 +138,9 @@ func (l *Log) Take() *Batch {
 		panic(fmt.Sprintf("wal: Take called before the batch at position %d was finished", l.outstanding.start))
 	}
 	b := &Batch{log: l, previous: l.chain, start: l.end}
+	if l.carryWaits {
+		l.carryForward()
+	}
 	b.segment, b.opensSegment = l.segmentFor(l.stagedBytes())
 	if b.opensSegment {
 		l.carryForward()

@@ -124,9 +124,37 @@ func TestOnlyRecentEntriesAreServedFromMemory(t *testing.T) {
 	_, err := r.Group(1).Entries(75, 101, math.MaxUint64)
 	require.NoError(t, err)
 	require.Zero(t, reads)
-	_, err = r.Group(1).Entries(1, 61, math.MaxUint64)
+	entries, err := r.Group(1).Entries(1, 61, math.MaxUint64)
 	require.NoError(t, err)
-	require.Equal(t, 60, reads)
+	require.Empty(t, entries)
+	require.Zero(t, reads)
+
+	require.True(t, runReads(r.Log))
+	require.GreaterOrEqual(t, reads, 60)
+	entries, err = r.Group(1).Entries(1, 61, math.MaxUint64)
+	require.NoError(t, err)
+	require.Len(t, entries, 60)
+
+	r.DropIdleReads()
+	r.DropIdleReads()
+	require.Empty(t, r.Group(1).reads)
+}
+
+func TestAnEntryThatIsReplacedDuringItsReadIsNotServed(t *testing.T) {
+	r := newRig(t)
+	r.grow(1, 100)
+	g := r.Group(1)
+	_, err := g.Entries(1, 61, math.MaxUint64)
+	require.NoError(t, err)
+	read := r.TakeRead()
+	read.Run()
+
+	replacement := testEntry(5, 2, 10)
+	g.Append([]*raftpb.Entry{replacement})
+	r.commit()
+	r.grow(2, 100)
+	r.FinishRead(read)
+	require.True(t, sameEntry(replacement, allEntries(t, g)[4]))
 }
 
 func TestEntryThatRotsIsSkipped(t *testing.T) {
@@ -138,8 +166,9 @@ func TestEntryThatRotsIsSkipped(t *testing.T) {
 	for _, index := range []uint64{10, 11} {
 		require.NoError(t, g.Err())
 		r.spoilEntry(1, index)
+		g.reads = nil
 		first, _ := g.FirstIndex()
-		_, err := g.Entries(first, 20, math.MaxUint64)
+		_, err := readEntries(g, first, 20)
 		require.Equal(t, raft.ErrCompacted, err)
 		require.Equal(t, index+1, allEntries(t, g)[0].GetIndex())
 	}
@@ -183,8 +212,10 @@ func TestRealFilesWithConcurrentWriter(t *testing.T) {
 		go func() { written <- b.Write() }()
 		g.Append([]*raftpb.Entry{testEntry(index, 1, 3000)})
 		g.Release(g.last())
-		allEntries(t, g)
+		_, err := g.Entries(g.base.index+1, g.last()+1, math.MaxUint64)
+		require.NoError(t, err)
 		require.NoError(t, <-written)
+		allEntries(t, g)
 		l.Finish(b)
 	}
 	held := allEntries(t, g)

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"hash/crc32"
-	"math"
 	"slices"
 	"syscall"
 	"testing"
@@ -177,7 +176,7 @@ func FuzzSegment(f *testing.F) {
 			// Each bad entry is skipped, until the rest can be read.
 			for err := raft.ErrCompacted; err != nil; {
 				require.Equal(t, raft.ErrCompacted, err)
-				_, err = g.Entries(g.base.index+1, g.last()+1, math.MaxUint64)
+				_, err = readEntries(g, g.base.index+1, g.last()+1)
 			}
 		}
 		r.grow(1, 1)

@@ -75,6 +75,7 @@ func (r *rig) commit() {
 	b := r.Take()
 	require.NoError(r.t, b.Write())
 	r.Finish(b)
+	runReads(r.Log)
 }
 
 // grow commits a batch of one 1000-byte entry to a group, count times.
@@ -136,8 +137,28 @@ func allEntries(t testing.TB, g *Group) []*raftpb.Entry {
 	t.Helper()
 	first, _ := g.FirstIndex()
 	last, _ := g.LastIndex()
-	entries, err := g.Entries(first, last+1, math.MaxUint64)
+	entries, err := readEntries(g, first, last+1)
 	require.NoError(t, err)
 	require.Len(t, entries, int(last+1-first))
 	return entries
+}
+
+// runReads reports whether any read was staged.
+func runReads(l *Log) (ran bool) {
+	for read := l.TakeRead(); read != nil; read = l.TakeRead() {
+		read.Run()
+		l.FinishRead(read)
+		ran = true
+	}
+	return ran
+}
+
+// readEntries asks for entries until none of them has to be read any more.
+func readEntries(g *Group, lo, hi uint64) ([]*raftpb.Entry, error) {
+	for {
+		entries, err := g.Entries(lo, hi, math.MaxUint64)
+		if !runReads(g.log) {
+			return entries, err
+		}
+	}
 }

@@ -27,6 +27,7 @@ func (f *file) Read(p []byte) (int, error) {
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	f.volume.use(f.name)
 	f.volume.mu.Lock()
 	defer f.volume.mu.Unlock()
 	n := copy(p, f.inode.data[min(int(offset), len(f.inode.data)):])

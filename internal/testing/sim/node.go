@@ -87,7 +87,7 @@ func (n *node) boot() {
 	w.note("starting", n)
 	// A clock that has not moved since it began is beyond any real machine.
 	p := &process{world: w, node: n, started: w.now - time.Millisecond}
-	p.files = &volume{root: n.disk, space: &n.space, before: p.useDisk, skipsSyncs: w.skipLogSyncs}
+	p.files = &volume{root: n.disk, space: &n.space, before: p.useDisk, onUse: p.forbidDiskOnControlLoop, skipsSyncs: w.skipLogSyncs}
 	n.process = p
 	n.disk = nil
 	config := engine.Config{

@@ -3,6 +3,7 @@ package sim
 import (
 	"runtime/debug"
 	"slices"
+	"strings"
 	"testing/synctest"
 	"time"
 
@@ -129,6 +130,13 @@ func (p *process) useDisk(op fileOp) {
 		l.busyFor += p.diskTime(1)
 	}
 	l.task.suspend()
+}
+
+// forbidDiskOnControlLoop fails the run if a node's deadlines could ever wait for its disk. The marks are in memory.
+func (p *process) forbidDiskOnControlLoop(name string) {
+	if l := p.running; l != nil && l.kind == loop.Control && p.engine.Joined() && !strings.HasPrefix(name, markDir) {
+		p.failf("%s used %s on its control loop:\n%s", p.node, name, debug.Stack())
+	}
 }
 
 // diskTime is how long some syncs take. A slow disk finishes them when it recovers.

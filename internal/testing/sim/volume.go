@@ -25,7 +25,9 @@ type volume struct {
 	space *space
 	// before is called ahead of each change, without the lock.
 	before func(fileOp)
-	trap   *trap
+	// onUse, if set, is called ahead of each change and each read.
+	onUse func(name string)
+	trap  *trap
 	// skipsSyncs breaks the Raft log on purpose.
 	skipsSyncs bool
 }
@@ -59,6 +61,7 @@ func (s *space) claim() error {
 
 // change runs one change to the files.
 func (v *volume) change(op fileOp, name string, f func() error) error {
+	v.use(name)
 	v.before(op)
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -85,7 +88,14 @@ func (v *volume) inDir(op fileOp, name string, f func(dir *inode, base string) e
 	})
 }
 
+func (v *volume) use(name string) {
+	if v.onUse != nil {
+		v.onUse(name)
+	}
+}
+
 func (v *volume) find(name string) (*inode, error) {
+	v.use(name)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if found := v.root.find(name); found != nil {

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
 	"github.com/millrace-io/millrace/internal/testing/verify/check"
 	"github.com/millrace-io/millrace/internal/testing/verify/faults"
@@ -67,10 +69,7 @@ func Record(ctx context.Context, cfg Config) (err error) {
 	}
 
 	cluster := localcluster.Config{Nodes: cfg.Nodes, Binary: cfg.Binary, Dir: cfg.Dir}
-	if len(cfg.Episodes) > 0 {
-		cluster.Env = []string{faults.AimedFenceAfter}
-	}
-	injector, err := faults.Start(cluster, log)
+	injector, err := faults.Start(cluster, len(cfg.Episodes) > 0, log)
 	if err != nil {
 		return err
 	}
@@ -80,11 +79,16 @@ func Record(ctx context.Context, cfg Config) (err error) {
 	if err := injector.Cluster.WaitReady(founding); err != nil {
 		return err
 	}
-	var supervisor sync.WaitGroup
-	defer supervisor.Wait()
+	var watchers errgroup.Group
+	defer func() { err = errors.Join(err, watchers.Wait()) }()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	supervisor.Go(func() { injector.Supervise(ctx) })
+	watchers.Go(func() error { return injector.WatchDisk(ctx) })
+	watchers.Go(func() error { return injector.WatchRecorder(ctx) })
+	watchers.Go(func() error {
+		injector.Supervise(ctx)
+		return nil
+	})
 	cfg.Addresses = injector.Cluster.HTTPAddresses()
 	return drive(ctx, cfg, log, injector)
 }

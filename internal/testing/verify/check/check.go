@@ -92,6 +92,8 @@ func (r *Report) measure(h *history) {
 	}
 	r.LostReplies = len(lost)
 	r.countFaults(h, troubled, lost)
+	r.DiskStalls = h.stalls(record.DiskStall)
+	r.RecorderStalls = h.stalls(record.RecorderStall)
 	live, all := greatestLateness(h)
 	r.TimerLateMaxMs = live.Milliseconds()
 	r.TimerLateAfterOutageMaxMs = all.Milliseconds()
@@ -103,7 +105,8 @@ func (r *Report) measure(h *history) {
 // countFaults says that a fault bit if its injector saw it do so, a call failed
 // or took over a second while it was in force, or a leader moved.
 func (r *Report) countFaults(h *history, troubled, lost []record.Time) {
-	for _, faults := range groupBy(h.Faults, func(f *record.Fault) record.Kind { return f.Kind }) {
+	injected := where(h.Faults, func(f *record.Fault) bool { return !f.Kind.Measured() })
+	for _, faults := range groupBy(injected, func(f *record.Fault) record.Kind { return f.Kind }) {
 		count := FaultCount{Kind: faults[0].Kind, Injected: len(faults)}
 		for _, f := range faults {
 			from := record.At(f.From)

@@ -26,6 +26,12 @@ func TestExcusesEndWithTheirReasons(t *testing.T) {
 			s.event(key, 2).Time = at(stamp)
 		}
 	}
+	stalled := func(rule string, from, until int, kind record.Kind) func(script) {
+		return func(s script) {
+			plants[rule](s)
+			s.fault(from, until, kind)
+		}
+	}
 	for _, c := range []struct {
 		name, rule string
 		plant      func(script)
@@ -39,6 +45,11 @@ func TestExcusesEndWithTheirReasons(t *testing.T) {
 			lateTurn(802, 174_510, 178_000)(s)
 			s.event(803, 2).Time = at(179_600)
 		}, false},
+		{"a timer is late during a stall of the disk", "timer-within-5s", stalled("timer-within-5s", 8000, 9000, record.DiskStall), true},
+		{"a timer is late after a stall of the disk", "timer-within-5s", stalled("timer-within-5s", 1000, 2000, record.DiskStall), false},
+		{"an answer is late during a stall of the disk", "answer-within-7s", stalled("answer-within-7s", 60_000, 72_000, record.DiskStall), false},
+		{"an answer is seen late by a stalled recorder", "answer-within-7s", stalled("answer-within-7s", 66_000, 71_000, record.RecorderStall), true},
+		{"an answer is later than the recorder's stall explains", "answer-within-7s", stalled("answer-within-7s", 70_900, 75_000, record.RecorderStall), false},
 		{"a signal is shed before its start event is deployed", "only-starts-shed", func(s script) { s.repeat(42_000, "bugle", 503, 0).Title = exhausted }, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -74,7 +74,7 @@ func (h *history) mayHaveChangedLeader(key record.Key, from, until record.Time) 
 	holdsKey := func(s record.Shard) bool { return s.FirstKey <= key && key <= s.LastKey }
 	since := from.Add(-deadline)
 	harmed := slices.ContainsFunc(h.faultsBetween(since, until), func(f *record.Fault) bool {
-		return h.live.holds(slices.Concat(f.Nodes, f.Peers), key, since, until)
+		return f.Kind.Measured() || h.live.holds(slices.Concat(f.Nodes, f.Peers), key, since, until)
 	})
 	if !harmed {
 		return h.leaderMoved(from.Add(-reportingLag), until.Add(reportingLag), holdsKey)

@@ -106,9 +106,13 @@ func (l *liveness) stop(n string, from, until record.Time) {
 func (l *liveness) apply(f *record.Fault) {
 	from := record.At(f.From)
 	until := record.At(f.Until)
-	for _, n := range f.Nodes {
+	victims := f.Nodes
+	if f.Kind.Measured() {
+		victims = l.nodes
+	}
+	for _, n := range victims {
 		switch f.Kind {
-		case record.Clock, record.SlowDisk:
+		case record.Clock, record.SlowDisk, record.DiskStall, record.RecorderStall:
 			l.mark(l.unfit[n], from, until)
 		case record.Delay:
 			l.mark(l.slowed[n], from, until)

@@ -111,12 +111,14 @@ func clusterCanBeReadBack(h *history, t *tally) {
 	t.expect(h.Audit.Abandoned == "", h.Audit.Began, "the audit was abandoned: %s", h.Audit.Abandoned)
 }
 
-// nodesGiveUpInTime is the figure of docs/guarantees.md, with a second for the answer to travel.
+// nodesGiveUpInTime is the figure of docs/guarantees.md, with a second for the answer to travel. No fault
+// of a disk is an excuse.
 func nodesGiveUpInTime(h *history, t *tally) {
 	const limit = 7*time.Second + time.Second
 	for _, c := range h.Calls {
 		if stopped := h.live.stopped[c.Node]; stopped != nil && !c.Lost && !slices.Contains(h.live.during(stopped, c.Sent, c.Done), true) {
-			t.expect(c.Done.Sub(c.Sent) <= limit, c.Sent, "%s %s was kept waiting by a running node: %s", c.Op, c.Token, &c.Exchange)
+			waited := c.Done.Sub(c.Sent)
+			t.expect(waited <= limit || waited-h.recorderStalled(c.Sent, c.Done) <= limit, c.Sent, "%s %s was kept waiting by a running node: %s", c.Op, c.Token, &c.Exchange)
 		}
 	}
 }

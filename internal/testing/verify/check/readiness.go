@@ -67,7 +67,7 @@ func readinessDoesNotBlink(h *history, t *tally) {
 			since := p.Sent.Add(-deadline)
 			recent := func(moment time.Time) bool { return since <= record.At(moment) && record.At(moment) <= p.Done }
 			excused := slices.ContainsFunc(harms, func(f *record.Fault) bool {
-				harmedSinceReady := slices.Contains(f.Nodes, node) && record.At(f.From) <= p.Done && record.At(f.Until) >= lastReady
+				harmedSinceReady := f.Hits(node) && record.At(f.From) <= p.Done && record.At(f.Until) >= lastReady
 				return harmedSinceReady || recent(f.From) || recent(f.Until)
 			})
 			excused = excused || h.lagsUnderFlood(p)

@@ -28,6 +28,9 @@ type Report struct {
 	Passed   bool         `json:"passed"`
 	Promises []Promise    `json:"promises"`
 	Faults   []FaultCount `json:"faults"`
+	// No replica counts as live during these.
+	DiskStalls     Stalls `json:"diskStalls"`
+	RecorderStalls Stalls `json:"recorderStalls"`
 
 	Seconds     float64 `json:"seconds"`
 	Instances   int     `json:"instances"`
@@ -132,6 +135,7 @@ func (r *Report) String() string {
 		injected = injected + f.Injected
 	}
 	fmt.Fprintf(&text, "Faults that bit: %d of %d (%s)\n", bit, injected, strings.Join(kinds, ", "))
+	fmt.Fprintf(&text, "Measured stalls: of the disk %s, of the recorder %s\n", r.DiskStalls, r.RecorderStalls)
 	fmt.Fprintf(&text, "Greatest timer lateness: %d ms with a live majority, %d ms counting outages\n", r.TimerLateMaxMs, r.TimerLateAfterOutageMaxMs)
 	fmt.Fprintf(&text, "Longest wait with a live majority: %d ms %s\n", r.LongestWaitMs, r.LongestWait)
 	return text.String()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/nap"
+	"github.com/millrace-io/millrace/internal/testing/localcluster"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -36,25 +37,29 @@ type scene struct {
 
 type episode struct {
 	name string
-	play func(*scene) error
+	// stream numbers the stream of choices that it draws from.
+	stream uint64
+	play   func(*scene) error
 }
 
 // episodes are played in this order. The contract gives a replica with a bad disk a minute
 // of grace, during which few deadlines apply, so those come last.
 var episodes = []episode{
-	{"deadline-partition", (*scene).raceDeadlinesAcrossPartition},
-	{"deadline-pause", (*scene).raceDeadlinesDuringPause},
-	{"deploy-pause", (*scene).deployDuringPause},
-	{"deploy-partition", (*scene).deployDuringPartition},
-	{"expired-repeat", withoutFault(Clients.RepeatExpiredMessages)},
-	{"busy-key", (*scene).publishOnBusyKey},
-	{"overload-repeat", withoutFault(Clients.RepeatStartsUnderOverload)},
-	{"join-beside-dead", (*scene).joinBesideDeadNode},
-	{"moves", (*scene).moveShards},
-	{"reboot-beside-dead", (*scene).rebootBesideDeadNode},
-	{"disks-together", (*scene).ruinTwoDisksTogether},
-	{"disks-in-turn", (*scene).ruinTwoDisksInTurn},
-	{"disks-gone", (*scene).loseTwoDisksForGood},
+	{"deadline-partition", firstStream, (*scene).raceDeadlinesAcrossPartition},
+	{"deadline-pause", firstStream, (*scene).raceDeadlinesDuringPause},
+	{"deploy-pause", firstStream, (*scene).deployDuringPause},
+	{"deploy-partition", firstStream, (*scene).deployDuringPartition},
+	{"expired-repeat", firstStream, withoutFault(Clients.RepeatExpiredMessages)},
+	{"busy-key", firstStream, (*scene).publishOnBusyKey},
+	{"overload-repeat", firstStream, withoutFault(Clients.RepeatStartsUnderOverload)},
+	{"frozen-disk", secondStream, (*scene).freezeLeadersDisk},
+	{"frozen-disks", secondStream, (*scene).freezeAllDisks},
+	{"join-beside-dead", firstStream, (*scene).joinBesideDeadNode},
+	{"moves", firstStream, (*scene).moveShards},
+	{"reboot-beside-dead", firstStream, (*scene).rebootBesideDeadNode},
+	{"disks-together", firstStream, (*scene).ruinTwoDisksTogether},
+	{"disks-in-turn", firstStream, (*scene).ruinTwoDisksInTurn},
+	{"disks-gone", firstStream, (*scene).loseTwoDisksForGood},
 }
 
 // Episodes lists the names of the aimed episodes.
@@ -66,8 +71,9 @@ func Episodes() (names []string) {
 }
 
 const (
-	// episodeStream numbers the episodes' stream of choices, which the random rounds never draw from.
-	episodeStream = 101
+	// The random rounds never draw from the episodes' streams. Episodes that were added later have a stream of
+	// their own, so that a seed still plays the earlier ones as it did.
+	firstStream, secondStream = 101, 102
 	// settleLimit is how long an episode waits for the moves of the last one. After that it begins all the same.
 	settleLimit = 30 * time.Second
 	// diskGrace is the contract's time for a replica with a bad disk to count as live again.
@@ -76,14 +82,16 @@ const (
 	calm = 6 * time.Second
 )
 
-// AimedFenceAfter has the nodes fence a silent replica off before they replace it. It is a
-// variable and not a flag, so that a build which lacks the setting can be judged too.
-const AimedFenceAfter = "MILLRACE_FENCE_AFTER=10s"
+// aimedVariables have a node fence a silent replica off before it replaces it, and let its disk be frozen.
+// They are not flags, so that a build which lacks the settings can be judged too.
+func aimedVariables(n *localcluster.Node) []string {
+	return []string{"MILLRACE_FENCE_AFTER=10s", "MILLRACE_TEST_FREEZE_FILE=" + freezeFile(n)}
+}
 
 // Aim plays the named episodes once each, and again for as long as the time until is not over.
 // It returns with all healed, and early if a node fails to recover.
 func (in *Injector) Aim(ctx context.Context, until time.Time, seed uint64, names []string, clients Clients, progress func(*record.Fault)) error {
-	random := rand.New(rand.NewPCG(seed, episodeStream))
+	streams := map[uint64]*rand.PCG{firstStream: rand.NewPCG(seed, firstStream), secondStream: rand.NewPCG(seed, secondStream)}
 	chosen := slices.DeleteFunc(slices.Clone(episodes), func(e episode) bool { return !slices.Contains(names, e.name) })
 	for pass := 0; ; pass++ {
 		for _, e := range chosen {
@@ -91,7 +99,7 @@ func (in *Injector) Aim(ctx context.Context, until time.Time, seed uint64, names
 				return nil
 			}
 			awaitSettled(ctx, clients)
-			s := &strike{in, ctx, rand.New(rand.NewPCG(random.Uint64(), 0)), plan{name: e.name}, clients.Layout(), slices.Clone(in.Cluster.Nodes), clients, progress}
+			s := &strike{in, ctx, rand.New(rand.NewPCG(streams[e.stream].Uint64(), 0)), plan{name: e.name}, clients.Layout(), slices.Clone(in.Cluster.Nodes), clients, progress}
 			if err := e.play(&scene{s, clients}); err != nil {
 				return fmt.Errorf("%s: %w", e.name, err)
 			}

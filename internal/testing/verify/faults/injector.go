@@ -36,12 +36,15 @@ type Injector struct {
 	down map[*localcluster.Node]bool
 }
 
-// Start launches the cluster; see localcluster.Start.
-func Start(cfg localcluster.Config, log *record.Writer) (_ *Injector, err error) {
+// Start launches the cluster; see localcluster.Start. aimed says that it is for Aim, and not for Run.
+func Start(cfg localcluster.Config, aimed bool, log *record.Writer) (_ *Injector, err error) {
 	in := &Injector{network: newNetwork(), log: log, down: map[*localcluster.Node]bool{}}
 	cfg.Spares = spareNodes
 	cfg.Flags = append(cfg.Flags, "--replace-after", replaceAfter.String())
 	cfg.Prepare = func(n *localcluster.Node) (err error) {
+		if aimed {
+			n.Env = append(n.Env, aimedVariables(n)...)
+		}
 		n.Flags = append(n.Flags, "--test-clock-file", clockFile(n), "--zone", fmt.Sprint("zone-", n.Index%zones+1))
 		n.Advertise, err = in.network.front(n.Index, n.Host, n.Peer)
 		return errors.Join(err, setClock(n, 0))

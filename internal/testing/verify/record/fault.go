@@ -13,7 +13,8 @@ import (
 // Kind is a kind of fault; docs/verify.md says what each means for liveness.
 type Kind string
 
-// The kinds of fault. An Exit is not injected: it is a node ending by itself.
+// The kinds of fault. An Exit is not injected: it is a node ending by itself. Nor are
+// the two stalls; see Kind.Measured.
 const (
 	Kill        Kind = "kill"
 	Exit        Kind = "exit"
@@ -37,13 +38,16 @@ const (
 	Join        Kind = "join"
 	Drain       Kind = "drain"
 	Replace     Kind = "replace"
+
+	DiskStall     Kind = "disk-stall"
+	RecorderStall Kind = "recorder-stall"
 )
 
 // Kinds lists every kind of fault.
 var Kinds = []Kind{
 	Kill, Exit, Reboot, Pause, Partition, OneWay, Flap, Delay,
 	Wipe, Rollback, Tear, Corrupt, SlowDisk, Clock, LostReplies, LateReplies, Flood,
-	StallView, RebuildView, Join, Drain, Replace,
+	StallView, RebuildView, Join, Drain, Replace, DiskStall, RecorderStall,
 }
 
 // BadDisk reports whether the nodes return from k with less than they had stored.
@@ -60,6 +64,10 @@ func (k Kind) OfClients() bool {
 // Reshapes reports whether k has shards split and move. That harms no node, and excuses nothing.
 func (k Kind) Reshapes() bool { return k == Join || k == Drain || k == Replace }
 
+// Measured reports whether k is a stall that was measured on the machine under a local cluster. It names
+// no nodes, because it hits them all.
+func (k Kind) Measured() bool { return k == DiskStall || k == RecorderStall }
+
 // A Fault was in force at most from From until Until.
 type Fault struct {
 	From  time.Time `json:"from"`
@@ -72,6 +80,9 @@ type Fault struct {
 	// Effect is the injector's own evidence that the fault bit, if it has any.
 	Effect string `json:"effect,omitempty"`
 }
+
+// Hits reports whether the fault is one of a node's.
+func (f *Fault) Hits(node string) bool { return f.Kind.Measured() || slices.Contains(f.Nodes, node) }
 
 func (f *Fault) String() string {
 	text := fmt.Sprintf("%s to %s %s %s", At(f.From), At(f.Until), f.Kind, strings.Join(f.Nodes, ","))
@@ -111,7 +122,7 @@ func (r *Record) validate(f *Fault) error {
 	if f.From.IsZero() || f.Until.Before(f.From) {
 		return errors.New(`give "from" and a later "until", both in RFC 3339`)
 	}
-	if len(f.Nodes) == 0 && !f.Kind.OfClients() && !f.Kind.Reshapes() {
+	if len(f.Nodes) == 0 && !f.Kind.OfClients() && !f.Kind.Reshapes() && !f.Kind.Measured() {
 		return errors.New(`list the "nodes" that it hit`)
 	}
 	known := r.Addresses()
