@@ -15,6 +15,7 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify"
 	"github.com/millrace-io/millrace/internal/testing/verify/faults"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
+	"github.com/millrace-io/millrace/internal/testing/verify/workload"
 )
 
 func init() { root.AddCommand(verifyCommand()) }
@@ -53,8 +54,8 @@ docs/verify.md lists the checks.`,
 	flags.Float64Var(&o.Rate, "rate", 30, "stories begun each second; a story is about two instances and eight writes")
 	flags.Uint64Var(&o.Seed, "seed", 0, "fixes the faults and the clients' choices (default: a random one)")
 	flags.StringSliceVar(&o.faultKinds, "faults", o.faultKinds, "the kinds of fault to inject into the nodes started")
-	flags.StringVar(&o.schedule, "schedule", "random", "random deals rounds of --faults; aimed plays each of --episodes, and again while --duration lasts")
-	flags.StringSliceVar(&o.episodes, "episodes", faults.Episodes(), "the episodes of the aimed schedule")
+	flags.StringVar(&o.schedule, "schedule", "random", "random deals rounds of --faults; aimed plays each of --episodes, and again while --duration lasts; floods does the same with overloads by a neighbour")
+	flags.StringSliceVar(&o.episodes, "episodes", nil, fmt.Sprintf("some of the episodes %v of the aimed schedule, or of the floods %v (default: all)", faults.Episodes(), workload.FloodShapes()))
 	flags.StringVar(&o.Binary, "node-binary", "", "the millrace `file` that the nodes run (default: this one)")
 	flags.StringVar(&o.Dir, "data", "", "a new folder for the record and the nodes' logs and data (default: a temporary one, kept only after a failure)")
 	flags.DurationVar(&o.Skew, "clock-skew", 0, "how far the clocks of the nodes at --address may be from this machine's")
@@ -121,26 +122,38 @@ func (o *verifyOptions) complete(cmd *cobra.Command) error {
 	return nil
 }
 
-func (o *verifyOptions) chooseSchedule(cmd *cobra.Command) error {
+func (o *verifyOptions) chooseSchedule(cmd *cobra.Command) (err error) {
 	switch {
 	case o.schedule == "random" && cmd.Flags().Changed("episodes"):
-		return errors.New("--episodes needs --schedule aimed")
+		return errors.New("--episodes needs --schedule aimed or floods")
 	case o.schedule == "random":
-		return nil
+	case o.schedule == "floods":
+		o.OwnOnly = true
+		o.Floods, err = o.chooseEpisodes(cmd, workload.FloodShapes())
 	case o.schedule != "aimed":
-		return fmt.Errorf("--schedule is random or aimed, not %q", o.schedule)
+		return fmt.Errorf("--schedule is random, aimed or floods, not %q", o.schedule)
 	case len(o.Addresses) > 0:
 		return errors.New("the aimed schedule must own its nodes: leave out --address")
-	case len(o.episodes) == 0:
-		return fmt.Errorf("--episodes: name some of %v", faults.Episodes())
+	default:
+		o.Episodes, err = o.chooseEpisodes(cmd, faults.Episodes())
+	}
+	return err
+}
+
+// chooseEpisodes returns those of a schedule's episodes that --episodes names, or else all.
+func (o *verifyOptions) chooseEpisodes(cmd *cobra.Command, all []string) ([]string, error) {
+	if !cmd.Flags().Changed("episodes") {
+		return all, nil
+	}
+	if len(o.episodes) == 0 {
+		return nil, fmt.Errorf("--episodes: name some of %v", all)
 	}
 	for _, name := range o.episodes {
-		if !slices.Contains(faults.Episodes(), name) {
-			return fmt.Errorf("--episodes: %q is not one of %v", name, faults.Episodes())
+		if !slices.Contains(all, name) {
+			return nil, fmt.Errorf("--episodes: %q is not one of %v", name, all)
 		}
 	}
-	o.Episodes = o.episodes
-	return nil
+	return o.episodes, nil
 }
 
 func (o *verifyOptions) check(cmd *cobra.Command, recordFile string) error {

@@ -41,6 +41,8 @@ type Config struct {
 	// Episodes names aimed episodes, which then take the place of the random Faults.
 	// Each is played at least once, even if that takes longer than Duration.
 	Episodes []string
+	// Floods names shapes in which a neighbour overloads the cluster, in the place of any faults. They need OwnOnly.
+	Floods []string
 	// OwnOnly keeps the run from reading or disturbing other instances, of which there may be very many.
 	OwnOnly bool
 	// Skew is how far the nodes' right clocks may be from this machine's.
@@ -105,12 +107,17 @@ func drive(ctx context.Context, cfg Config, log *record.Writer, injector *faults
 	until := time.Now().Add(cfg.Duration)
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	if !aimed {
+	if !aimed && len(cfg.Floods) == 0 {
 		defer time.AfterFunc(cfg.Duration, stop).Stop()
 	}
 	progress := func(f *record.Fault) { fmt.Fprintln(cfg.Progress, f) }
 	var injecting sync.WaitGroup
 	switch {
+	case len(cfg.Floods) > 0:
+		injecting.Go(func() {
+			defer stop()
+			err = load.Aim(running).Flood(until, cfg.Floods, progress)
+		})
 	case aimed:
 		injecting.Go(func() {
 			defer stop()

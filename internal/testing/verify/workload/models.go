@@ -206,6 +206,11 @@ func model(prefix string, request record.Request) string {
 	default:
 		body = revisedBody(request)
 	}
+	return definitions(prefix, request, body, roots)
+}
+
+// definitions returns a BPMN file with one process, the usual messages and signals, and any further roots.
+func definitions(prefix string, request record.Request, body, roots string) string {
 	return fmt.Sprintf(`<?xml version="1.0" encoding="UTF-8"?>
 <definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
   xmlns:zeebe="http://camunda.org/schema/zeebe/1.0" id="definitions" targetNamespace="urn:millrace:verify">
