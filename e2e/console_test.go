@@ -24,7 +24,7 @@ func TestTheConsoleInABrowser(t *testing.T) {
 	t.Parallel()
 	configs := map[string]localcluster.Config{
 		"walk.spec.ts": {Nodes: 3}, "faults.spec.ts": {Nodes: 3}, "moves.spec.ts": {Nodes: 4}, "roles.spec.ts": {Nodes: 3, Secure: true},
-		"operate.spec.ts": {Nodes: 3}, "mend.spec.ts": {Nodes: 1}, "sign-in.spec.ts": withSignIn(t),
+		"operate.spec.ts": {Nodes: 3}, "mend.spec.ts": {Nodes: 1}, "backlog.spec.ts": {Nodes: 3}, "sign-in.spec.ts": withSignIn(t),
 	}
 	specs, err := filepath.Glob("../console/test/*.spec.ts")
 	require.NoError(t, err)

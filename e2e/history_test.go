@@ -52,6 +52,8 @@ func useHistoryRoutes(d endpoint) {
 	byVariable := object{"processInstanceVariables": []object{{"name": "urgency", "value": "90"}}}
 	require.Len(t, search[rest.UserTaskPage](d, "user-tasks", byVariable).Items, 2)
 	require.Equal(t, []rest.Key{first}, keysOf(search[rest.InstancePage](d, "process-instances", object{"tags": []string{"audit", "A-0"}}).Items))
+	urgent := object{"variables": []object{{"name": "urgency", "value": "90"}}}
+	require.Len(t, search[rest.InstancePage](d, "process-instances", object{"$or": []object{{"tags": []string{"A-0"}}, urgent}}).Items, 3)
 	pageThroughSortedTasks(d)
 
 	ofFirst := object{"processInstanceKey": first}
@@ -62,6 +64,10 @@ func useHistoryRoutes(d endpoint) {
 	evaluations := search[rest.DecisionInstancePage](d, "decision-instances", object{"decisionDefinitionId": "rate", "state": "EVALUATED"}).Items
 	require.Len(t, evaluations, 5)
 	require.Equal(t, []any{"1", "DECISION_TABLE", int32(1)}, []any{evaluations[0].Result, evaluations[0].DecisionDefinitionType, evaluations[0].DecisionDefinitionVersion})
+	d.must(write("PUT", object{"variables": object{"urgency": 0}}, "/v2/element-instances/%d/variables", evaluations[1].ProcessInstanceKey))
+	explained := read[rest.ExplainedDecisionInstance](d, "/v2/decision-instances/%s", evaluations[1].DecisionEvaluationInstanceKey)
+	require.Equal(t, []any{"2", "90", int32(1)}, []any{explained.Result, explained.EvaluatedInputs[0].InputValue, explained.MatchedRules[0].RuleIndex})
+	require.Equal(t, 404, d.send(get("/v2/decision-instances/%d-1", first)).status)
 	require.Len(t, read[rest.SequenceFlows](d, "/v2/process-instances/%d/sequence-flows", first).Items, 4)
 	require.Equal(t, 404, d.send(get("/v2/process-instances/%d/sequence-flows", first+1)).status)
 

@@ -74,7 +74,13 @@ func lookUpTaskVariables(d endpoint, task rest.Key) {
 	require.Equal(d.t, []string{"amount=1", `ref="R"`, "amount=2", `note="mine"`}, variables("variables", nil))
 	require.Equal(d.t, []string{`ref="R"`, "amount=2", `note="mine"`}, variables("effective-variables", nil))
 	require.Equal(d.t, []string{"amount=2"}, variables("effective-variables", object{"name": "amount"}))
+	all := search[rest.VariablePage](d, fmt.Sprintf("user-tasks/%d/variables", task), nil).Items
 	d.must(post(nil, "/v2/user-tasks/%d/completion", task))
+	for _, v := range all { // Two of them are in scopes that have ended now.
+		byKey := read[rest.Variable](d, "/v2/variables/%d", v.VariableKey)
+		require.Equal(d.t, []any{v.ScopeKey, v.Name, v.Value}, []any{byKey.ScopeKey, byKey.Name, byKey.Value})
+	}
+	require.Equal(d.t, 404, d.send(get("/v2/variables/%d", all[0].VariableKey^1)).status)
 	require.Equal(d.t, 409, d.send(post(nil, "/v2/user-tasks/%d/variables/search", task)).status)
 }
 

@@ -8,6 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
 
 func TestBadInputIsExplainedAndStoresNothing(t *testing.T) {
@@ -108,4 +111,23 @@ func TestIncidentsAreRaisedAndResolved(t *testing.T) {
 	d.awaitState(key, "COMPLETED")
 	require.False(t, d.instance(key).HasIncident)
 	requireFolds(d, key)
+}
+
+func TestANodeCanBeToldToTakeLargerVariables(t *testing.T) {
+	t.Parallel()
+	c := launch(t, localcluster.Config{Nodes: 3, Prepare: func(n *localcluster.Node) error {
+		n.Flags = append(n.Flags, "--max-variables", "1.5MiB")
+		return nil
+	}})
+	d := c.endpoint(0)
+	d.must(deploymentOf(file{"bulk.bpmn", bpmntest.Sketch("bulk", "scan: serviceTask; job scan\nstart -> scan -> end")}))
+	padded := func(name string, size int) object { return object{name: strings.Repeat("x", size-len(`{"":""}`+name))} }
+	start := func(size int) request {
+		return post(object{"processDefinitionId": "bulk", "variables": padded("in", size)}, "/v2/process-instances")
+	}
+	require.Equal(t, 413, d.send(start(api.MaxRequestVariables+1)).status)
+	key := answer[rest.Started](d, start(api.MaxRequestVariables)).ProcessInstanceKey
+	c.endpoint(1).must(post(object{"variables": padded("out", api.MaxRequestVariables)}, "/v2/jobs/%d/completion", c.endpoint(2).nextJob("scan").JobKey))
+	require.Equal(t, "COMPLETED", d.instance(key).State)
+	require.Greater(t, len(d.must(get("/api/v1/instances/%d", key)).body), 2*api.MaxRequestVariables)
 }

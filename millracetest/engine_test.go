@@ -164,7 +164,7 @@ func TestEachAssertionCanFailAndShowsTheJournal(t *testing.T) {
 	}
 }
 
-func TestAStartCycleFromThePastKeepsToItsTimeOfDay(t *testing.T) {
+func TestAStartCycleFromThePastFiresAtOnceAndCountsFromThen(t *testing.T) {
 	deployed := time.Date(2030, time.May, 1, 14, 30, 0, 0, time.UTC)
 	engine := millracetest.NewAt(t, deployed)
 	engine.Deploy(sketch("p", "tick: startEvent; cycle R3/2020-01-01T09:00:00Z/P1D\ntick -> end"))
@@ -173,8 +173,7 @@ func TestAStartCycleFromThePastKeepsToItsTimeOfDay(t *testing.T) {
 	for _, instance := range engine.Instances("p") {
 		starts = append(starts, instance.State().StartedAt.Sub(deployed))
 	}
-	const untilNine = 18*time.Hour + 30*time.Minute
-	require.Equal(t, []time.Duration{untilNine, untilNine + day, untilNine + 2*day}, starts)
+	require.Equal(t, []time.Duration{0, day, 2 * day}, starts)
 }
 
 func TestHandlersJudgeTasksAndSteerAdHocSubProcesses(t *testing.T) {

@@ -34,6 +34,7 @@ Besides the usual APIs it serves these routes, which an ordinary node refuses:
 	f := cmd.Flags()
 	f.StringVar(&c.Listen, "listen", "127.0.0.1:8080", "where to serve HTTP")
 	f.StringVar(&c.GRPCListen, "grpc-listen", "127.0.0.1:26500", "where to serve gRPC")
+	f.Var(&c.MaxVariables, "max-variables", maxVariablesUsage)
 	f.BoolVar(&c.Insecure, "insecure", false, "allow listening on addresses other than loopback, as in a container")
 	root.AddCommand(cmd)
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
+const maxVariablesUsage = "how large the variables of one request may be, up to 1.5MiB (default: 1MiB)"
+
 func init() {
 	var c node.Config
 	var logLevel, logFormat string
@@ -47,6 +49,7 @@ The same command line bootstraps the cluster, joins it, and restarts a node, eve
 	f.DurationVar(&c.ReplaceAfter, "replace-after", 5*time.Minute, "how long a node may be silent before its replicas are rebuilt on other nodes; 0 means never")
 	f.IntVar(&c.Cores, "cores", 0, "how many cores the node is to use, which decides its share of the shards (default: all that it may run on, up to its container's limit and one for each 512MiB of --memory)")
 	f.Var(&c.Memory, "memory", "the node's memory budget, such as 2GiB, apart from the page cache (default: half of its share of the machine's or container's memory, at most 2GiB a core)")
+	f.Var(&c.MaxVariables, "max-variables", maxVariablesUsage)
 	f.StringVar(&c.BackupDir, "backup-dir", "", "where this node writes its parts of backups: s3://BUCKET/PREFIX, or a folder that all nodes share")
 	f.DurationVar(&c.BackupEvery, "backup-every", 0, "how often the cluster backs itself up, the same on every node; 0 means never")
 	f.StringVar(&c.Restore, "restore", "", "the folder or the s3:// URL of a backup, from which a new cluster is to begin")

@@ -12,19 +12,6 @@ test("the queues show a backlog, and then its worker", async ({ page, programs }
   await expect(rows(page, "Job types").locator("td")).toHaveText(["book-carrier", "(no name)", "0", "–"]);
 });
 
-test("a backlog that nobody polls is not healthy", async ({ page }) => {
-  // It takes a node a minute to say so, and the simulation tests that it does.
-  await page.route("**/api/v1/cluster", async (route) => {
-    const cluster = await (await route.fetch()).json();
-    const queues = [{ type: "label", waiting: 1e6, oldestAge: 90_000, idle: 90_000, unserved: true, workers: [] }];
-    await route.fulfill({ json: { ...cluster, queues } });
-  });
-  await page.goto("/");
-  await page.getByRole("link", { name: "1 job type without workers" }).click();
-  await expect(rows(page, "Job types")).toContainText("None for 1.5 min");
-  await page.unrouteAll({ behavior: "ignoreErrors" });
-});
-
 test("more incidents than a page holds are retried at once", async ({ page }) => {
   await page.goto("/#/incidents?message=carrier");
   await button(page, "Retry all matching").click();

@@ -14,6 +14,7 @@ import (
 // A check validates one request and keeps the first error that it finds.
 type check struct {
 	req          *api.Request
+	maxVariables int
 	payloadLimit int
 	refusal      *api.Response
 }
@@ -88,8 +89,8 @@ func (c *check) variables(field *[]byte) {
 		return
 	}
 	doc, id := variables.Take(doc, RequestIDVariable)
-	if len(doc) > api.MaxRequestVariables {
-		c.refuse(api.Code_TOO_LARGE, "the variables are %d bytes and the limit is %d: store large data elsewhere and pass a reference", len(doc), api.MaxRequestVariables)
+	if len(doc) > c.maxVariables {
+		c.refuse(api.Code_TOO_LARGE, "the variables are %d bytes and the limit is %d: store large data elsewhere and pass a reference", len(doc), c.maxVariables)
 	}
 	*field = doc
 	if id != nil && c.req.RequestId == "" && json.Unmarshal(id, &c.req.RequestId) != nil {

@@ -23,17 +23,23 @@ import (
 //
 // A request without an id keeps none. Wrapping twice checks once.
 func Checked(engine api.Backend) api.Backend {
+	return CheckedWithin(engine, api.DefaultRequestVariables)
+}
+
+// CheckedWithin is like Checked, with another limit on the bytes of a request's variables. That must not
+// exceed api.MaxRequestVariables.
+func CheckedWithin(engine api.Backend, maxVariables int) api.Backend {
 	switch engine.(type) {
 	case checked, watched:
 		return engine
 	}
-	return checked{engine}
+	return checked{engine, maxVariables}
 }
 
-// Watched is like Checked, but puts the wrapper that watch returns in front of the checks, so that
+// Watched is like CheckedWithin, but puts the wrapper that watch returns in front of the checks, so that
 // the wrapper sees their refusals too.
-func Watched(engine api.Backend, watch func(api.Backend) api.Backend) api.Backend {
-	return watched{watch(Checked(engine))}
+func Watched(engine api.Backend, maxVariables int, watch func(api.Backend) api.Backend) api.Backend {
+	return watched{watch(CheckedWithin(engine, maxVariables))}
 }
 
 type watched struct{ api.Backend }
@@ -69,7 +75,10 @@ const (
 	maxEnvelope = 2 * maxList * api.MaxName
 )
 
-type checked struct{ engine api.Backend }
+type checked struct {
+	engine       api.Backend
+	maxVariables int
+}
 
 func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
 	if refusal := api.Forbids(ctx, req.Role()); refusal != nil {
@@ -80,7 +89,7 @@ func (b checked) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 	if req.Audited() {
 		req.Actor = api.Actor(ctx)
 	}
-	c := check{req: req, payloadLimit: api.MaxRequestVariables}
+	c := check{req: req, maxVariables: b.maxVariables, payloadLimit: b.maxVariables}
 	c.op()
 	c.optional("request id", req.RequestId)
 	// Only unknown protobuf fields can make a request this large.

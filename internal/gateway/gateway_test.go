@@ -105,7 +105,7 @@ func TestSizeLimitsAreExact(t *testing.T) {
 		files := []*api.Resource{{Name: "a", Content: make([]byte, size-1)}, {Name: "b", Content: []byte{0}}}
 		return &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: files}}}
 	}
-	for limit, build := range map[int]func(int) *api.Request{api.MaxRequestVariables: signal, api.MaxDeployment: deployment} {
+	for limit, build := range map[int]func(int) *api.Request{api.DefaultRequestVariables: signal, api.MaxDeployment: deployment} {
 		_, passed := submit(t, build(limit))
 		require.NotNil(t, passed)
 		requireRefused(t, build(limit+1), api.Code_TOO_LARGE, "the limit is")

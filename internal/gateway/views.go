@@ -29,13 +29,36 @@ func (c *check) search(s *api.Search) {
 		c.oneTask(s.Conditions)
 	}
 	operands := 0
-	for _, condition := range s.Conditions {
+	conditions := c.flatten(s.Kind, s.Conditions)
+	for _, condition := range conditions {
 		operands += len(condition.Operands)
 		c.condition(s.Kind, condition)
 	}
-	if len(s.Conditions) > maxConditions || operands > maxOperands {
-		c.invalid("the filter has %d conditions with %d values: give at most %d with %d", len(s.Conditions), operands, maxConditions, maxOperands)
+	if len(conditions) > maxConditions || operands > maxOperands {
+		c.invalid("the filter has %d conditions with %d values: give at most %d with %d", len(conditions), operands, maxConditions, maxOperands)
 	}
+}
+
+// flatten returns a filter's conditions, with those of its alternatives in the place of "$or".
+func (c *check) flatten(kind api.Search_Kind, conditions []*api.Condition) (flat []*api.Condition) {
+	hasOr := false
+	for _, condition := range conditions {
+		if condition.Field != api.FieldOr || kind != api.Search_INSTANCES {
+			flat = append(flat, condition)
+			continue
+		}
+		if hasOr || len(condition.Alternatives) == 0 {
+			c.invalid("a filter can have $or once, with at least one alternative")
+		}
+		hasOr = true
+		for _, alternative := range condition.Alternatives {
+			if len(alternative.Conditions) == 0 {
+				c.invalid("an alternative of $or is empty, so every instance would match: give it a condition, or leave it out")
+			}
+			flat = append(flat, alternative.Conditions...)
+		}
+	}
+	return flat
 }
 
 // oneTask refuses a search for a task's variables unless it names exactly one task.
@@ -48,7 +71,7 @@ func (c *check) oneTask(conditions []*api.Condition) {
 
 func (c *check) condition(kind api.Search_Kind, condition *api.Condition) {
 	datatype := api.Fields[kind][condition.Field]
-	if datatype == 0 {
+	if datatype == 0 || len(condition.Alternatives) > 0 {
 		c.invalid("this search cannot filter by %.40q: leave it out", condition.Field)
 	}
 	if api.FiltersVariables(condition.Field) {

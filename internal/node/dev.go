@@ -22,6 +22,10 @@ func RunDev(ctx context.Context, c Config, ready func(httpAddress, grpcAddress s
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	maxVariables, err := c.maxVariables()
+	if err != nil {
+		return err
+	}
 	rules, err := c.clientRules(ctx)
 	if err != nil {
 		return err
@@ -37,7 +41,7 @@ func RunDev(ctx context.Context, c Config, ready func(httpAddress, grpcAddress s
 		return err
 	}
 
-	backend := gateway.Checked(box)
+	backend := gateway.CheckedWithin(box, maxVariables)
 	mux := rest.New(backend)
 	rest.HandleSelf(mux, self{box.Engine})
 	rest.HandleSandbox(mux, settling{box})

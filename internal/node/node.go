@@ -25,6 +25,7 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/machine"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/platform/version"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/transport/tcp"
 )
@@ -48,6 +49,8 @@ type Config struct {
 	Cores int
 	// Memory is the node's memory budget. Zero stands for the default.
 	Memory memory.Bytes
+	// MaxVariables bounds the variables of one request. Zero stands for the default.
+	MaxVariables memory.Bytes
 	Security
 	// AllowedHosts are further names under which the node answers HTTP requests.
 	AllowedHosts []string
@@ -68,6 +71,10 @@ func Run(ctx context.Context, c Config) error {
 
 func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	if err := c.check(); err != nil {
+		return err
+	}
+	maxVariables, err := c.maxVariables()
+	if err != nil {
 		return err
 	}
 	backups, err := BackupPlace(c.BackupDir)
@@ -138,7 +145,7 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 		go (&backupKeeper{engine: e, every: c.BackupEvery, logger: c.Logger}).run(ctx)
 	}
 
-	clients.open(e, newMetrics(collector{e, network, c.Data, shares.budget, rules.Memory, c.Security, c.BackupEvery}, &e.Failures), tracer, rules, stop)
+	clients.open(e, newMetrics(collector{e, network, c.Data, shares.budget, rules.Memory, c.Security, c.BackupEvery}, &e.Failures), tracer, rules, maxVariables, stop)
 	opened(clients)
 
 	<-ctx.Done()
@@ -199,6 +206,13 @@ func (c *Config) check() error {
 		return errors.New("--dedup-window must be at least 1s, and --retention cannot be negative")
 	}
 	return c.checkExposure()
+}
+
+func (c *Config) maxVariables() (int, error) {
+	if c.MaxVariables > api.MaxRequestVariables {
+		return 0, errors.New("--max-variables must be at most 1.5MiB")
+	}
+	return cmp.Or(int(c.MaxVariables), api.DefaultRequestVariables), nil
 }
 
 func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.Member, sizes engine.Sizes, stop func(error)) engine.Config {

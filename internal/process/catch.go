@@ -29,7 +29,7 @@ func (r *Runner) stageWaits(t *token, catches []*bpmn.Element) (f *failure) {
 		case bpmn.Conditional:
 			e.kind = conditionWaitOpened
 		case bpmn.Cycle:
-			f = r.awaitCycle(e, trigger, r.now)
+			f = r.awaitCycle(e, trigger)
 			if e.dueAt == 0 {
 				r.staged = r.staged[:len(r.staged)-1]
 			}

@@ -44,11 +44,30 @@ func (r *Runner) decide(t *token, id string, decision *dmn.Decision) ([]byte, *f
 	if decision == nil {
 		return nil, fail(calledDecisionError, "no such version of decision %q is deployed: deploy it, then resolve this", id)
 	}
-	r.scope.reset(t)
-	outcome := decision.Evaluate(r.seededScope(), r.clock())
+	outcome := r.evaluateDecision(t, decision)
 	r.work += expressionWork + outcome.Steps*feelStepWork
 	if outcome.Failure != nil {
 		return nil, fail(decisionEvaluationError, "%v", outcome.Failure)
 	}
 	return document(t.element.Decision.Result, outcome.Output)
+}
+
+// Reevaluate repeats the evaluation of a decision instance from History, because the journal has only its
+// result. The variables, the time and the seed are as they were, and so is the outcome.
+func (inst *Instance) Reevaluate(record *Record, decision *dmn.Decision, journal [][]byte) (dmn.Outcome, error) {
+	then := New(inst.Key, inst.ModelAt(1))
+	then.Models = inst.Models
+	for _, steps := range journal {
+		if err := then.ReplayUntil(steps, record.Item.DecisionInstance.Version-1); err != nil {
+			return dmn.Outcome{}, err
+		}
+	}
+	r := Runner{inst: then, now: record.Item.EndedAt}
+	return r.evaluateDecision(then.token(record.task), decision), nil
+}
+
+// evaluateDecision must come first in its step, so that Reevaluate finds the same seed.
+func (r *Runner) evaluateDecision(t *token, decision *dmn.Decision) dmn.Outcome {
+	r.scope.reset(t)
+	return decision.Evaluate(r.seededScope(), r.clock())
 }

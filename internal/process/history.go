@@ -24,6 +24,8 @@ type Record struct {
 	Item *api.Item
 	// Holder is the element of a scope, a user task or an open job, as it was when that ended or as it is now.
 	Holder ActiveElement
+	// task is the ID of a decision instance's token.
+	task uint64
 }
 
 // HasHolder reports whether Holder is set.
@@ -369,6 +371,7 @@ func (r *recorder) noteDecision(m *moment) {
 		Decision:         &api.Decision{Key: m.key, Id: m.name, RequirementsKey: m.number},
 		DecisionInstance: &api.DecisionInstance{Version: r.inst.Version, Result: null},
 	})
+	record.task = m.subject
 	for _, result := range variables.All(m.variables) {
 		record.Item.DecisionInstance.Result = result
 	}

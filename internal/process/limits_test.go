@@ -13,7 +13,7 @@ import (
 
 // bulk returns a document of one variable, a little under 1 MiB.
 func bulk(name string) []byte {
-	return fmt.Appendf(nil, `{%q:"%s"}`, name, strings.Repeat("x", api.MaxRequestVariables-1000))
+	return fmt.Appendf(nil, `{%q:"%s"}`, name, strings.Repeat("x", api.DefaultRequestVariables-1000))
 }
 
 func count(events []*api.Event, eventType string) (n int) {

@@ -31,20 +31,27 @@ func (r *Runner) startAt(inst *Instance, definitionKey uint64, c Cause, start *b
 
 // FirstStart returns the first due time of a timer start event that is scheduled now, and the
 // remainder of its cycle if it has one. ok is false if it is never due. A cycle with fixed times
-// includes the occurrences from since on.
-func (r *Runner) FirstStart(start *bpmn.Element, since, now int64) (due int64, rest string, ok bool) {
+// includes the occurrences from since on. If it began before it was deployed, it begins at since instead.
+func (r *Runner) FirstStart(start *bpmn.Element, deployedAt, since, now int64) (due int64, rest string, ok bool) {
 	r.earlierWork = r.Work()
 	r.work = 0
 	r.now = now
 	r.scope.reset(nil)
-	var e event
-	var f *failure
-	if start.Trigger.Kind == bpmn.Cycle {
-		f = r.awaitCycle(&e, start.Trigger, since)
-	} else {
-		f = r.awaitTime(&e, start.Trigger)
+	if start.Trigger.Kind != bpmn.Cycle {
+		var e event
+		f := r.awaitTime(&e, start.Trigger)
+		return e.dueAt, "", f == nil && e.dueAt != 0
 	}
-	return e.dueAt, e.name, f == nil && e.dueAt != 0
+	switch c, f := r.evaluateCycle(start.Trigger); {
+	case f != nil:
+		return 0, "", false
+	case c.BeginsBefore(deployedAt):
+		c, ok = c.WithoutStart()
+		return since, c.String(), ok
+	default:
+		due, ok = c.First(since, now)
+		return due, c.String(), ok
+	}
 }
 
 // NextStart is like FirstStart for a timer start event that has just fired for the time due.

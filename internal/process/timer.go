@@ -39,23 +39,31 @@ func (r *Runner) awaitTime(e *event, trigger *bpmn.Trigger) *failure {
 	return nil
 }
 
-// awaitCycle leaves e without a due time if the cycle has none. See Cycle.First for since.
-func (r *Runner) awaitCycle(e *event, trigger *bpmn.Trigger, since int64) *failure {
-	value, f := r.evaluateText(trigger.Time)
+// awaitCycle leaves e without a due time if the cycle has none.
+func (r *Runner) awaitCycle(e *event, trigger *bpmn.Trigger) *failure {
+	c, f := r.evaluateCycle(trigger)
 	if f != nil {
 		return f
 	}
-	c, err := cycle.Parse(textOf(value))
-	if err != nil {
-		return r.wrongType("timer's cycle", trigger.Time.Expression, value, "a cycle such as R5/PT10M or 0 0 9 * * MON-FRI")
-	}
-	r.work += cycleWork
-	if due, ok := c.First(since, r.now); ok {
+	if due, ok := c.First(r.now, r.now); ok {
 		e.kind = timerScheduled
 		e.name = c.String()
 		e.dueAt = due
 	}
 	return nil
+}
+
+func (r *Runner) evaluateCycle(trigger *bpmn.Trigger) (c cycle.Cycle, f *failure) {
+	value, f := r.evaluateText(trigger.Time)
+	if f != nil {
+		return c, f
+	}
+	c, err := cycle.Parse(textOf(value))
+	if err != nil {
+		return c, r.wrongType("timer's cycle", trigger.Time.Expression, value, "a cycle such as R5/PT10M or 0 0 9 * * MON-FRI")
+	}
+	r.work += cycleWork
+	return c, nil
 }
 
 // fireCycle fires a repeating timer and schedules its next occurrence. An occurrence that finds the

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -18,6 +19,32 @@ const maxHistoryEvents, maxHistoryBytes = 50_000, 4 << 20
 // History returns all the items of one kind that the instance has had, in the order of a search. ok is false
 // if its journal is too long for that.
 func (k Kept) History(kind api.Search_Kind) (_ []*process.Record, ok bool) {
+	journal, ok := k.wholeJournal()
+	if !ok {
+		return nil, false
+	}
+	records, err := k.Instance.History(kind, journal)
+	rows.Check(err)
+	return records, true
+}
+
+// Explain returns what a decision instance from History saw, and how many evaluation steps it took to find that.
+func (k Kept) Explain(record *process.Record) (_ *api.EvaluatedDecision, steps int) {
+	journal, _ := k.wholeJournal() // History has read it.
+	deployed := record.Item.Decision
+	file := k.shard.models.dmnFile(deployed.RequirementsKey)
+	outcome, err := k.Reevaluate(record, file.Decision(deployed.Id), journal)
+	rows.Check(err)
+	// A decision comes after those that it requires, and is missing if one of them has failed.
+	evaluated := outcome.Explain(func(id string) *api.Decision { return file.deployed[id] }).Decisions
+	if at := slices.IndexFunc(evaluated, func(e *api.EvaluatedDecision) bool { return e.Decision.GetId() == deployed.Id }); at >= 0 {
+		return evaluated[at], outcome.Steps
+	}
+	return nil, outcome.Steps
+}
+
+// wholeJournal returns the journal in pieces, unless it is too long to replay.
+func (k Kept) wholeJournal() (_ [][]byte, ok bool) {
 	if k.Version > maxHistoryEvents {
 		return nil, false
 	}
@@ -33,9 +60,7 @@ func (k Kept) History(kind api.Search_Kind) (_ []*process.Record, ok bool) {
 	if room < 0 {
 		return nil, false
 	}
-	records, err := k.Instance.History(kind, append(chunks, bytes.Clone(k.stored.tail())))
-	rows.Check(err)
-	return records, true
+	return append(chunks, bytes.Clone(k.stored.tail())), true
 }
 
 // past replays an instance's journal up to a version, which may lie inside a step.

@@ -70,7 +70,7 @@ func (sc *scheduleTable) reschedule(order *record.Schedule) {
 		m := sc.models.process(order.Definition)
 		since := sc.firstTurnFrom(order)
 		for _, start := range m.TimerStarts {
-			if due, cycle, ok := sc.runner.FirstStart(start, since, sc.meta.Now); ok {
+			if due, cycle, ok := sc.runner.FirstStart(start, sc.deployedAt(order), since, sc.meta.Now); ok {
 				order.Timers = append(order.Timers, &record.StartTimer{Element: uint32(start.Index), DueAt: due, Cycle: cycle})
 			}
 		}
@@ -84,7 +84,12 @@ func (sc *scheduleTable) reschedule(order *record.Schedule) {
 // between. But the version before may have gone on firing meanwhile, and those times must not fire
 // twice.
 func (sc *scheduleTable) firstTurnFrom(order *record.Schedule) int64 {
-	return max(min(order.LatestSince, sc.meta.Now), order.LastFired+1)
+	return max(sc.deployedAt(order), order.LastFired+1)
+}
+
+// deployedAt returns when the catalog logged the deployment, but no time that is still to come on this shard.
+func (sc *scheduleTable) deployedAt(order *record.Schedule) int64 {
+	return min(order.LatestSince, sc.meta.Now)
 }
 
 // save writes a schedule and the timer row of its next start, which is no earlier than notBefore.

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"bytes"
+
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -109,4 +111,24 @@ func (s *Shard) StartedAs(processID, businessID string, limit int) (instances []
 		})
 	}
 	return instances
+}
+
+// InstancesOfSlot returns up to limit of a slot's instances, in no order. Some may no longer be kept. from is
+// nil at first, and next is nil once there are no more.
+func (s *Shard) InstancesOfSlot(slot uint32, from []byte, limit int) (instances []uint64, next []byte) {
+	all := rows.In(tableStart).Slot(slot)
+	if from == nil {
+		from = all
+	}
+	s.rows.Scan(from, all.End(), func(key, value []byte) bool {
+		if len(instances) == limit {
+			next = bytes.Clone(key)
+			return false
+		}
+		var answer record.Answer
+		rows.Decode(value, &answer)
+		instances = append(instances, answer.Key)
+		return true
+	})
+	return instances, next
 }

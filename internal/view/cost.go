@@ -23,6 +23,8 @@ const (
 	costOfEvent = time.Microsecond
 	// costOfReplayedEvent is for folding one, and recording what it did.
 	costOfReplayedEvent = 300 * time.Nanosecond
+	// costOfEvaluationStep is for one step of FEEL.
+	costOfEvaluationStep = 100 * time.Nanosecond
 	// costOfLoadedByte is for bringing a byte into memory, and decoding it.
 	costOfLoadedByte = 2 * time.Nanosecond
 )

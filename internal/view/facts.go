@@ -152,6 +152,8 @@ func ofVariable(v *api.Variable) search.Facts {
 			return c.Texts(v.Name)
 		case api.FieldValue:
 			return c.Texts(string(v.Value))
+		case api.FieldVariableKey:
+			return c.Number(int64(v.Key))
 		case api.FieldScopeKey:
 			return c.Optional(int64(v.ScopeKey))
 		}
@@ -207,10 +209,12 @@ func ofJob(job *api.Job, progress *api.JobProgress) search.Facts {
 	}
 }
 
-func ofDecisionInstance(item *api.Item) search.Facts {
+func ofDecisionInstance(instance uint64, item *api.Item) search.Facts {
 	d := item.Decision
 	return func(c search.Condition) search.Verdict {
 		switch c.Field {
+		case api.FieldEvaluationKey:
+			return c.Texts(api.EvaluationKey(instance, item.DecisionInstance.Version))
 		case api.FieldDecisionID:
 			return c.Texts(d.Id)
 		case api.FieldDecisionKey, api.FieldRootDecisionKey:

@@ -167,6 +167,14 @@ func (f *fixture) jobs(key uint64) (jobs []uint64) {
 
 func is(field string, values ...any) *api.Condition { return where(field, api.Condition_IN, values...) }
 
+func either(alternatives ...[]*api.Condition) *api.Condition {
+	c := &api.Condition{Field: api.FieldOr}
+	for _, conditions := range alternatives {
+		c.Alternatives = append(c.Alternatives, &api.Alternative{Conditions: conditions})
+	}
+	return c
+}
+
 func where(field string, operator api.Condition_Operator, values ...any) *api.Condition {
 	c := &api.Condition{Field: field, Operator: operator}
 	for _, value := range values {

@@ -8,6 +8,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/view/index"
 	"github.com/millrace-io/millrace/internal/view/search"
@@ -77,13 +78,24 @@ func canHold(e *bpmn.Element, kind api.Search_Kind) bool {
 func (s *Search) history(kept shard.Kept) (records []*process.Record, ok bool) {
 	s.chargeReads(s.view.shard, func() { records, ok = kept.History(s.req.Kind) })
 	if ok {
-		// Like a load, the replay cannot be divided, and is no part of matching.
-		cost := costOfReplayedEvent * time.Duration(kept.Version)
-		s.Charge(cost)
-		s.Limit += cost
+		s.chargeUndivided(costOfReplayedEvent * time.Duration(kept.Version))
 		s.loadedAt = s.Spent
 	}
 	return records, ok
+}
+
+// chargeUndivided charges for work that, like a load, cannot be divided and is no part of matching.
+func (s *Search) chargeUndivided(cost time.Duration) {
+	s.Charge(cost)
+	s.Limit += cost
+}
+
+// explain returns the inputs of a decision instance, and the rules that matched.
+func (s *Search) explain(kept shard.Kept, record *process.Record) (explanation *api.EvaluatedDecision) {
+	steps := 0
+	s.chargeReads(s.view.shard, func() { explanation, steps = kept.Explain(record) })
+	s.chargeUndivided(costOfReplayedEvent*time.Duration(record.Rank) + costOfEvaluationStep*time.Duration(steps))
+	return explanation
 }
 
 // notePartial says in the answer that an instance's ended items are left out.
@@ -110,6 +122,9 @@ func (s *Search) records(kept shard.Kept, records []*process.Record, emit emitte
 		if item.Job != nil && record.HasHolder() {
 			item.Job = record.Holder.Job()
 		}
+		if item.DecisionInstance != nil && s.req.Explain {
+			item.Explanation = s.explain(kept, record)
+		}
 		if !emit(item, record.Rank, record.Name) {
 			return
 		}
@@ -117,9 +132,9 @@ func (s *Search) records(kept shard.Kept, records []*process.Record, emit emitte
 }
 
 // scopes yields the scopes whose variables a search looks at. Those that have ended are among them only if the
-// filter names one.
+// filter names one, or a variable that may be in one.
 func (s *Search) scopes(kept shard.Kept) iter.Seq[process.ActiveElement] {
-	if !s.namesEndedScope(kept) {
+	if !s.namesEndedScope(kept) && !s.namesEndedVariable(kept) {
 		return kept.Scopes()
 	}
 	records, ok := s.history(kept)
@@ -147,4 +162,24 @@ func (s *Search) namesEndedScope(kept shard.Kept) bool {
 		current[scope.Key()] = true
 	}
 	return slices.ContainsFunc(scopes.Operands, func(o *api.Operand) bool { return !current[uint64(o.Number)] })
+}
+
+// namesEndedVariable reports whether the filter has the key of a variable that the instance may have had, and has no more.
+func (s *Search) namesEndedVariable(kept shard.Kept) bool {
+	named, namesVariable := s.filter.Listed(api.FieldVariableKey)
+	if !namesVariable {
+		return false
+	}
+	missing := map[uint64]bool{}
+	for _, operand := range named.Operands {
+		if key := uint64(operand.Number); keys.MayHaveVariable(kept.Key, key) {
+			missing[key] = true
+		}
+	}
+	for scope := range kept.Scopes() {
+		for name := range scope.Variables() {
+			delete(missing, keys.OfVariable(kept.Key, scope.Version(), name))
+		}
+	}
+	return len(missing) > 0
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/view/search"
 )
@@ -19,7 +20,9 @@ const maxShownValue = 8191
 // items yields what an instance has for the page, in order.
 func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 	return func(yield func(*api.Item) bool) {
-		if s.filter.Judge(search.OfDefinition(kept.Definition()), ofOwner(kept.Instance)) == search.Fails {
+		definition := search.OfDefinition(kept.Definition())
+		owner := ofOwner(kept.Instance)
+		if !s.admits(definition, owner) {
 			return
 		}
 		var summary *api.View
@@ -46,7 +49,8 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 		}
 		switch s.req.Kind {
 		case api.Search_INSTANCES:
-			if s.admits(ofTimes(kept.StartedAt, kept.EndedAt), ofInstance(kept.Instance)) {
+			// An alternative of "$or" needs all its facts at once.
+			if s.admits(ofTimes(kept.StartedAt, kept.EndedAt), ofInstance(kept.Instance), definition, owner) {
 				emit(new(api.Item), 0, "")
 			}
 		case api.Search_VARIABLES:
@@ -65,8 +69,7 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 	}
 }
 
-// admits reports whether the facts do not rule the filter out. It ignores the fields of the
-// instance and its definition, which have been checked already.
+// admits reports whether the facts do not rule the filter out. It ignores the fields that they lack.
 func (s *Search) admits(facts ...search.Facts) bool { return s.filter.Judge(facts...) != search.Fails }
 
 type emitter func(item *api.Item, rank uint64, name string) (more bool)
@@ -80,7 +83,7 @@ func (s *Search) passed(kept shard.Kept, rank uint64) bool {
 func (s *Search) admitsItem(kept shard.Kept, item *api.Item, holder process.ActiveElement) bool {
 	switch {
 	case item.DecisionInstance != nil:
-		return s.admits(ofState(item), ofDecisionInstance(item), ofElementInstance(item.Element))
+		return s.admits(ofState(item), ofDecisionInstance(kept.Key, item), ofElementInstance(item.Element))
 	case item.Element != nil:
 		return s.admits(ofState(item), ofElementInstance(item.Element))
 	case item.UserTask != nil:
@@ -211,7 +214,7 @@ func (s *Search) firstVariables(kept shard.Kept, scope process.ActiveElement, hi
 		if string(name) < first || last != "" && string(name) > last {
 			continue
 		}
-		v := &api.Variable{Name: string(name), Value: value, ScopeKey: scope.Key()}
+		v := &api.Variable{Name: string(name), Value: value, ScopeKey: scope.Key(), Key: keys.OfVariable(kept.Key, scope.Version(), name)}
 		if !s.admits(ofVariable(v)) || hides != nil && hides(scope, v.Name) {
 			continue
 		}

@@ -54,6 +54,9 @@ func (c clause) narrowed(keep func(index.Term) bool) []clause {
 func (v *View) instanceClauses(f search.Filter) []clause {
 	const kind = api.Search_INSTANCES
 	clauses := []clause{v.clause(kind, index.State, f)}
+	if branches := f.Branches(); branches != nil {
+		return []clause{v.unionClause(branches), clauses[0]}
+	}
 	if f.Judge(withoutIncident) == search.Fails {
 		clauses = append(clauses, v.clause(kind, index.HasIncident, f))
 	}
@@ -74,6 +77,16 @@ func (v *View) instanceClauses(f search.Filter) []clause {
 	}
 	slices.SortStableFunc(clauses, func(a, b clause) int { return int(a.instances - b.instances) })
 	return clauses
+}
+
+// unionClause points to the candidates of any of some filters. They may overlap, so it cannot count them.
+func (v *View) unionClause(branches []search.Filter) (union clause) {
+	for _, branch := range branches {
+		union.terms = append(union.terms, v.instanceClauses(branch)[0].terms...)
+	}
+	slices.Sort(union.terms)
+	union.terms = slices.Compact(union.terms)
+	return union
 }
 
 // withoutIncident is the facts of whatever has no incident.

@@ -167,6 +167,19 @@ func (w *walk) questions(moment int64) []question {
 			return once(strings.HasSuffix(id[:len(id)-1], "7"))
 		}},
 		{instances, filter(size), func(i *api.Instance) int { return once(string(i.Variables) == `{"size":7}`) }},
+		{instances, filter(either(filter(is(api.FieldProcessID, "parcel")), filter(is(api.FieldState, "TERMINATED")))), func(i *api.Instance) int {
+			return once(i.Summary.Definition.Key == parcel || i.Summary.State == api.State_TERMINATED)
+		}},
+		{instances, filter(active, either(filter(size, is(api.FieldProcessID, "order")), filter(is(api.FieldHasIncident, true)))), func(i *api.Instance) int {
+			sized := i.Summary.Definition.Key == order && string(i.Variables) == `{"size":7}`
+			return once(i.Summary.State == api.State_ACTIVE && (sized || i.Summary.HasIncident))
+		}},
+		{instances, filter(is(api.FieldElementID, "label"), either(filter(is(api.FieldElementID, "pack")), filter(size))), func(i *api.Instance) int {
+			return once(timesAt(i, "label") > 0 && (timesAt(i, "pack") > 0 || string(i.Variables) == `{"size":7}`))
+		}},
+		{instances, filter(either(filter(where(api.FieldBusinessID, api.Condition_LIKE, "*7")), filter(where(api.FieldStartDate, api.Condition_ABOVE, moment)))), func(i *api.Instance) int {
+			return once(strings.HasSuffix(i.Summary.BusinessId, "7") || i.Summary.StartedAt > moment)
+		}},
 		{api.Search_INCIDENTS, filter(active), func(i *api.Instance) int { return len(waitsOf(i, "INCIDENT")) }},
 		{api.Search_INCIDENTS, nil, func(i *api.Instance) int { return w.countEvents(i, "INCIDENT_RAISED", "pack", "label") }},
 		{api.Search_ELEMENTS, filter(is(api.FieldType, "SEND_TASK"), is(api.FieldState, "COMPLETED")), func(i *api.Instance) int {

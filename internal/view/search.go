@@ -35,6 +35,9 @@ type Search struct {
 	// traced to their instances.
 	lookUp     bool
 	unresolved []uint64
+	// ofVariables says that those are the keys of variables. slotCursor is then how far the first one's slot has been read.
+	ofVariables bool
+	slotCursor  []byte
 	// instances are the next to be examined, in order. Unless the search is a look-up, they come from one
 	// page of the index, and pages are those that follow.
 	instances []uint64
@@ -64,6 +67,7 @@ func (v *View) Search(req *api.Search) *Search {
 func (s *Search) findNamed() bool {
 	state := s.view.shard
 	if c, ok := s.filter.Listed(search.KeyFields...); ok {
+		s.ofVariables = c.Field == api.FieldVariableKey
 		for _, operand := range c.Operands {
 			if key := uint64(operand.Number); keys.Valid(key) && state.Slots.Contains(keys.Slot(key)) {
 				s.unresolved = append(s.unresolved, key)
@@ -123,8 +127,7 @@ func (s *Search) over() bool {
 
 func (s *Search) stepThroughNamed() {
 	for len(s.unresolved) > 0 {
-		s.chargeReads(s.view.shard, func() { s.instances = append(s.instances, s.view.shard.Owner(s.unresolved[0])) })
-		s.unresolved = s.unresolved[1:]
+		s.chargeReads(s.view.shard, s.resolveNext)
 		if s.stepIsOver() {
 			return
 		}
@@ -134,6 +137,25 @@ func (s *Search) stepThroughNamed() {
 		s.found = &api.Found{Coverage: s.view.coverage(s.view.shard.LastChange())}
 	}
 	s.examineInstances()
+}
+
+// rowsPerSlotRead is how many of a slot's instances resolveNext looks at in one go.
+const rowsPerSlotRead = 256
+
+// resolveNext traces the first unresolved key to its instance, or goes on doing so.
+func (s *Search) resolveNext() {
+	key := s.unresolved[0]
+	if s.ofVariables {
+		var inSlot []uint64
+		inSlot, s.slotCursor = s.view.shard.InstancesOfSlot(keys.Slot(key), s.slotCursor, rowsPerSlotRead)
+		s.Charge(costOfItem * time.Duration(len(inSlot)))
+		s.instances = append(s.instances, slices.DeleteFunc(inSlot, func(instance uint64) bool { return !keys.MayHaveVariable(instance, key) })...)
+	} else {
+		s.instances = append(s.instances, s.view.shard.Owner(key))
+	}
+	if s.slotCursor == nil {
+		s.unresolved = s.unresolved[1:]
+	}
 }
 
 func (s *Search) stepThroughIndex() {

@@ -65,6 +65,37 @@ func TestARareInstanceIsFoundInOneStep(t *testing.T) {
 	require.Equal(t, []uint64{stuck}, instancesOf(s.Found().Items))
 }
 
+func TestRareAlternativesAreFoundInOneStep(t *testing.T) {
+	f := newFixture(t)
+	stuck := f.startOrders(5000)[3000]
+	f.fail(f.jobs(stuck)[0], "")
+	other := f.start(parcel, "P-1", "")
+	f.Follow()
+	rare := either([]*api.Condition{is(api.FieldHasIncident, true)}, []*api.Condition{is(api.FieldProcessID, "parcel")})
+	s := f.Search(&api.Search{Conditions: []*api.Condition{rare}, Limit: 10})
+	require.True(t, s.Step())
+	require.Less(t, s.Cost(), 6*costOfFold)
+	require.Equal(t, []uint64{stuck, other}, instancesOf(s.Found().Items))
+}
+
+func TestAVariableIsFoundByItsKeyInACrowdedSlot(t *testing.T) {
+	f := newFixture(t)
+	var started []uint64
+	for n := range 3 * rowsPerSlotRead {
+		cmd := f.startCommand(order, fmt.Sprint("S-", n), fmt.Sprintf(`{"a":%d,"b":0}`, n))
+		cmd.Slot = 5
+		started = append(started, f.must(cmd))
+	}
+	for n := 0; n < len(started); n += 50 {
+		want := f.find(api.Search_VARIABLES, is(api.FieldInstanceKey, started[n]), is(api.FieldName, "a"))[0].Variable
+		req := &api.Search{Kind: api.Search_VARIABLES, Conditions: []*api.Condition{is(api.FieldVariableKey, want.Key)}, Limit: 10}
+		require.False(t, f.Search(req).NeedsIndex())
+		found := f.page(req).Items
+		require.Len(t, found, 1)
+		require.Equal(t, []any{started[n], fmt.Sprint(n)}, []any{found[0].Instance.InstanceKey, string(found[0].Variable.Value)})
+	}
+}
+
 func TestARareIncidentThatIsOverIsFoundInOneStep(t *testing.T) {
 	f := newFixture(t)
 	stuck := f.startOrders(5000)[3000]

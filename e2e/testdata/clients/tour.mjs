@@ -49,7 +49,9 @@ assert.equal((await client.searchProcessInstanceIncidents({ processInstanceKey }
 await client.updateJob({ jobKey, changeset: { retries: 1 } });
 await client.resolveIncident({ incidentKey: incident.incidentKey });
 await client.completeJob({ jobKey: (await activate()).jobKey, variables: { weight: 3 } });
-assert.equal((await search("searchVariables", { processInstanceKey, name: "weight" }))[0].value, "3");
+const [{ variableKey }] = await search("searchVariables", { processInstanceKey, name: "weight" });
+assert.equal((await client.getVariable({ variableKey }, atOnce)).value, "3");
+assert.equal((await search("searchProcessInstances", { $or: [{ processDefinitionId: "none" }, { processInstanceKey }] })).length, 1);
 
 await client.pinClock({ timestamp: Date.now() + 30_000 }); // This waits until the form is looked up.
 const [{ userTaskKey, assignee }] = await search("searchUserTasks", { processInstanceKey, state: "CREATED" });
@@ -86,7 +88,9 @@ await client.completeJob({ jobKey: listener.jobKey, result: { type: "userTask", 
 assert.equal((await client.correlateMessage({ name: "release", correlationKey: "NL" })).processInstanceKey, tagged.processInstanceKey);
 await assert.rejects(client.correlateMessage({ name: "release", correlationKey: "NL" }), { status: 404 });
 assert.deepEqual((await search("searchUserTasks", ofTagged)).map((task) => [task.state, task.assignee]), [["CANCELED", "ada"]]);
-assert.match((await search("searchDecisionInstances", ofTagged))[0].result, /green/);
+const [{ decisionEvaluationInstanceKey, result }] = await search("searchDecisionInstances", ofTagged);
+assert.match(result, /green/);
+assert.equal((await client.getDecisionInstance({ decisionEvaluationInstanceKey }, atOnce)).matchedRules.length, 1);
 assert.equal((await search("searchCorrelatedMessageSubscriptions", ofTagged))[0].elementId, "released");
 
 assert.ok((await client.publishMessage({ name: "unheard", correlationKey: "k" })).messageKey);

@@ -44,8 +44,11 @@ func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
 		UserTask: &api.UserTask{Key: 6, InstanceKey: Key, Definition: instance.Definition, ElementId: "check", CreatedAt: Time},
 		Decision: decision(), Requirements: &api.Requirements{Key: 10, Id: "customs", Version: 4, Name: "Customs", ResourceName: "customs.dmn"},
 		Wait:     &api.Wait{ElementId: "book", ElementInstanceKey: 6, Since: Time, Key: 7, Name: "book", Retries: 3},
-		Variable: &api.Variable{Name: "port", Value: []byte(`"Oslo"`), ScopeKey: Key},
+		Variable: &api.Variable{Name: "port", Value: []byte(`"Oslo"`), ScopeKey: Key, Key: 13},
 	}}}
+	if req.GetSearch().GetExplain() {
+		found.Items[0].Explanation = evaluation().Decisions[0]
+	}
 	if req.GetSearch().GetLimit() == 1 && req.GetSearch().From == nil {
 		found.Next = place
 		found.Exact = false

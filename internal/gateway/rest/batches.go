@@ -29,17 +29,25 @@ type batchModificationRequest struct {
 // plan differs from a search in one way. A search ignores a member that is only an empty $in, but here
 // a client's empty list of keys would then select every instance.
 func (b *batchRequest) plan(c *call, kind api.BatchPlan_Type) *api.BatchPlan {
-	conditions := c.conditions(api.Search_INSTANCES, b.Filter)
-	for _, field := range slices.Sorted(maps.Keys(b.Filter)) {
+	var alternatives []filter
+	_ = json.Unmarshal(b.Filter[api.FieldOr], &alternatives) // conditions reports anything but a list.
+	for _, f := range append(alternatives, b.Filter) {
+		c.refuseEmptyLists(f)
+	}
+	return &api.BatchPlan{Type: kind, Conditions: c.conditions(api.Search_INSTANCES, b.Filter)}
+}
+
+func (c *call) refuseEmptyLists(f filter) {
+	conditions := c.conditions(api.Search_INSTANCES, f)
+	for _, field := range slices.Sorted(maps.Keys(f)) {
 		var member struct {
 			In []json.RawMessage `json:"$in"`
 		}
-		isList := json.Unmarshal(b.Filter[field], &member) == nil && member.In != nil
+		isList := json.Unmarshal(f[field], &member) == nil && member.In != nil
 		if isList && !slices.ContainsFunc(conditions, func(condition *api.Condition) bool { return condition.Field == field }) {
 			c.invalid("filter.%.40s.$in is empty, so it selects nothing: list a value, or leave the member out", field)
 		}
 	}
-	return &api.BatchPlan{Type: kind, Conditions: conditions}
 }
 
 func mappingsOf(instructions []mappingInstruction) []*api.ElementMapping {

@@ -46,8 +46,8 @@ func (c *call) unreadable(err error) {
 	if errors.Is(err, errNoMemory) {
 		c.problem = problemOf(gateway.NoMemory())
 	} else if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		c.fail(api.Code_TOO_LARGE, "the body is over %d bytes: a request may carry %d bytes of variables, and a deployment %d bytes of files",
-			tooLarge.Limit, api.MaxRequestVariables, api.MaxDeployment)
+		c.fail(api.Code_TOO_LARGE, "the body is over %d bytes: a request may carry %d bytes of variables by default, and a deployment %d bytes of files",
+			tooLarge.Limit, api.DefaultRequestVariables, api.MaxDeployment)
 	} else {
 		c.invalid("cannot read the body: %v", err)
 	}

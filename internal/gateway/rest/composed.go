@@ -72,9 +72,16 @@ func (c *call) keyIs(field string) *api.Condition {
 
 // findOne searches for the item whose key is in the path. what names it for a refusal.
 func findOne[Reply any](c *call, kind api.Search_Kind, keyField, what string, convert func(*api.Item) Reply) *Reply {
-	op := &api.Search{Kind: kind, Conditions: []*api.Condition{c.keyIs(keyField)}}
+	return findOnly(c, &api.Search{Kind: kind, Conditions: []*api.Condition{c.keyIs(keyField)}}, what, convert)
+}
+
+// findOnly returns the one item that a search finds.
+func findOnly[Reply any](c *call, op *api.Search, what string, convert func(*api.Item) Reply) *Reply {
+	kind := op.Kind
 	found := c.ask(&api.Request{Op: &api.Request_Search{Search: op}}).GetFound()
 	switch {
+	case kind == api.Search_VARIABLES && len(found.GetItems()) > 1:
+		c.fail(api.Code_INVALID_STATE, "two variables have this key by chance: search by scopeKey and name instead")
 	case len(found.GetItems()) > 0:
 		return new(convert(found.Items[0]))
 	case len(found.GetCoverage().GetMissingShards()) > 0 || found.GetNext() != nil:
@@ -93,6 +100,10 @@ func readIncident(c *call, _ *noBody) *Incident {
 
 func readElement(c *call, _ *noBody) *ElementInstance {
 	return findOne(c, api.Search_ELEMENTS, api.FieldElementInstanceKey, "element instance", elementOf)
+}
+
+func readVariable(c *call, _ *noBody) *Variable {
+	return findOne(c, api.Search_VARIABLES, api.FieldVariableKey, "variable", variableOf)
 }
 
 func readDecision(c *call, _ *noBody) *DecisionDefinition {

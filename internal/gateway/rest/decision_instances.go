@@ -1,7 +1,7 @@
 package rest
 
 import (
-	"fmt"
+	"strings"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -41,11 +41,35 @@ func decisionInstanceOf(item *api.Item) DecisionInstance {
 	d := item.Decision
 	evaluated := item.DecisionInstance
 	return DecisionInstance{
-		DecisionEvaluationInstanceKey: fmt.Sprintf("%d-%d", item.Instance.InstanceKey, evaluated.Version),
+		DecisionEvaluationInstanceKey: api.EvaluationKey(item.Instance.InstanceKey, evaluated.Version),
 		DecisionEvaluationKey:         Key(item.Instance.InstanceKey), State: item.State, EvaluationDate: timeOf(item.EndedAt),
 		EvaluationFailure: NullableText(evaluated.Failure), Result: string(evaluated.Result),
 		DecisionDefinitionID: d.Id, DecisionDefinitionKey: Key(d.Key), DecisionDefinitionName: d.Name, DecisionDefinitionVersion: d.Version,
 		DecisionDefinitionType: evaluated.Type, RootDecisionDefinitionKey: Key(d.Key),
 		ElementInstanceKey: NullableKey(item.Element.Key), Owner: ownerOf(item.Instance),
 	}
+}
+
+// An ExplainedDecisionInstance also says how the decision came about.
+type ExplainedDecisionInstance struct {
+	DecisionInstance
+	EvaluatedInputs []evaluatedInput `json:"evaluatedInputs"`
+	MatchedRules    []matchedRule    `json:"matchedRules"`
+}
+
+// evaluationParameter is the one parameter in a path that is not a number.
+const evaluationParameter = "evaluation"
+
+func readDecisionInstance(c *call, _ *noBody) *ExplainedDecisionInstance {
+	first, second, _ := strings.Cut(c.r.PathValue(evaluationParameter), "-")
+	instance := c.number("instance's key before the hyphen", first)
+	version := c.number("version after the hyphen", second)
+	op := &api.Search{Kind: api.Search_DECISION_INSTANCES, Explain: true, Conditions: []*api.Condition{
+		{Field: api.FieldInstanceKey, Operands: []*api.Operand{{Number: int64(instance)}}},
+		{Field: api.FieldEvaluationKey, Operands: []*api.Operand{{Text: api.EvaluationKey(instance, version)}}},
+	}}
+	return findOnly(c, op, "decision instance", func(item *api.Item) ExplainedDecisionInstance {
+		explanation := item.Explanation
+		return ExplainedDecisionInstance{decisionInstanceOf(item), list(explanation.GetInputs(), evaluatedInputOf), list(explanation.GetRules(), matchedRuleOf)}
+	})
 }

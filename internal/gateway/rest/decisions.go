@@ -90,11 +90,14 @@ func evaluationOf(resp *api.Response) evaluation {
 }
 
 func evaluatedDecisionOf(e *api.EvaluatedDecision) evaluatedDecision {
-	inputs := list(e.Inputs, func(v *api.EvaluatedValue) evaluatedInput { return evaluatedInput{v.Id, v.Name, string(v.Value)} })
 	return evaluatedDecision{
 		DecisionResult: decisionResultOf(e.Decision, e.Output), DecisionDefinitionType: e.Type,
-		EvaluatedInputs: inputs, MatchedRules: list(e.Rules, matchedRuleOf),
+		EvaluatedInputs: list(e.Inputs, evaluatedInputOf), MatchedRules: list(e.Rules, matchedRuleOf),
 	}
+}
+
+func evaluatedInputOf(v *api.EvaluatedValue) evaluatedInput {
+	return evaluatedInput{v.Id, v.Name, string(v.Value)}
 }
 
 func matchedRuleOf(r *api.MatchedRule) matchedRule {

@@ -61,6 +61,8 @@ func (c *call) conditions(kind api.Search_Kind, f filter) (all []*api.Condition)
 	for _, field := range slices.Sorted(maps.Keys(f)) {
 		switch datatype := api.Fields[kind][field]; {
 		case unset(f[field]):
+		case field == api.FieldOr && kind == api.Search_INSTANCES:
+			all = append(all, c.alternatives(kind, f[field]))
 		case datatype == 0:
 			c.invalid("this search cannot filter by %.40q: leave it out", field)
 		case api.FiltersVariables(field):
@@ -72,6 +74,21 @@ func (c *call) conditions(kind api.Search_Kind, f filter) (all []*api.Condition)
 		}
 	}
 	return all
+}
+
+// alternatives reads a list of filters, one of which an item must match.
+func (c *call) alternatives(kind api.Search_Kind, member json.RawMessage) *api.Condition {
+	var filters []filter
+	if json.Unmarshal(member, &filters) != nil {
+		c.invalid("filter.$or must be a list of filters")
+	}
+	return &api.Condition{Field: api.FieldOr, Alternatives: list(filters, func(f filter) *api.Alternative {
+		if !unset(f[api.FieldOr]) {
+			c.invalid("an alternative of filter.$or has $or in turn: list all the alternatives in the outer one")
+			return nil
+		}
+		return &api.Alternative{Conditions: c.conditions(kind, f)}
+	})}
 }
 
 // tagConditions reads a list of tags, all of which an item must have.
@@ -171,6 +188,14 @@ func (c *call) operand(field string, datatype api.Datatype, value json.RawMessag
 }
 
 func filterSchema(kind api.Search_Kind) dict {
+	schema := fieldsSchema(kind)
+	if kind == api.Search_INSTANCES {
+		schema["properties"].(dict)[api.FieldOr] = dict{"type": "array", "items": fieldsSchema(kind)}
+	}
+	return schema
+}
+
+func fieldsSchema(kind api.Search_Kind) dict {
 	properties := dict{}
 	for field, datatype := range api.Fields[kind] {
 		switch value := comparisonSchema(datatype); {

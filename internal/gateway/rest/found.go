@@ -150,7 +150,7 @@ type Variable struct {
 	Value       string `json:"value" doc:"Its JSON text."`
 	IsTruncated bool   `json:"isTruncated"`
 	ScopeKey    Key    `json:"scopeKey" doc:"The key of the instance or the element, or 0 if that has none."`
-	VariableKey Key    `json:"variableKey" doc:"The same as scopeKey."`
+	VariableKey Key    `json:"variableKey" doc:"It follows from the instance, the scope and the name."`
 	Owner
 }
 
@@ -160,5 +160,5 @@ func variablePageOf(resp *api.Response) VariablePage {
 
 func variableOf(item *api.Item) Variable {
 	v := item.Variable
-	return Variable{v.Name, string(v.Value), v.Truncated, Key(v.ScopeKey), Key(v.ScopeKey), ownerOf(item.Instance)}
+	return Variable{v.Name, string(v.Value), v.Truncated, Key(v.ScopeKey), Key(v.Key), ownerOf(item.Instance)}
 }

@@ -160,7 +160,11 @@ func parameters(r route) []dict {
 }
 
 func pathParameter(name string) dict {
-	return dict{"name": name, "in": "path", "required": true, "schema": digits}
+	schema := digits
+	if name == evaluationParameter {
+		schema = dict{"type": "string", "pattern": "^[0-9]+-[0-9]+$"}
+	}
+	return dict{"name": name, "in": "path", "required": true, "schema": schema}
 }
 
 func (s schemas) problem(description string) dict {

@@ -90,7 +90,7 @@ func TestOversizedBodiesAreRefused(t *testing.T) {
 	engine := new(gatewaytest.Script)
 	h := New(engine)
 	for _, excess := range []int{1, 4 << 20} {
-		signal := `{"signalName":"s","variables":{"a":"` + strings.Repeat("x", api.MaxRequestVariables+excess) + `"}}`
+		signal := `{"signalName":"s","variables":{"a":"` + strings.Repeat("x", api.DefaultRequestVariables+excess) + `"}}`
 		require.Equal(t, 413, answer(h, newRequest("POST", "/v2/signals/broadcast", signal)).Code)
 		form := "--part\nContent-Disposition: form-data; name=resources; filename=a\n\n" + strings.Repeat("x", api.MaxDeployment+excess) + "\n--part--"
 		require.Equal(t, 413, answer(h, newRequest("POST", "/v2/deployments", form)).Code)

@@ -107,6 +107,8 @@ var routes = []route{
 	composed("GET", "/v2/decision-requirements/{key}", "Describe a DMN file", readRequirements),
 	composed("GET", "/v2/incidents/{key}", "Read an incident", readIncident),
 	composed("GET", "/v2/element-instances/{key}", "Read an element instance", readElement),
+	composed("GET", "/v2/variables/{key}", "Read a variable", readVariable),
+	composed("GET", "/v2/decision-instances/{"+evaluationParameter+"}", "Read a decision instance", readDecisionInstance),
 	composed("GET", startFormPath, "Read the start form of a definition", readStartForm),
 	composed("GET", "/v2/process-instances/{key}/call-hierarchy", "Read the callers of an instance", readCallHierarchy),
 	composed("GET", "/v2/process-instances/{key}/statistics/element-instances", "Count the elements of an instance", countElementsOfInstance),

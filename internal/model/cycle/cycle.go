@@ -107,6 +107,19 @@ func (c Cycle) First(since, now int64) (due int64, ok bool) {
 	return c.after(now, now)
 }
 
+// BeginsBefore reports whether the cycle has a start, and that is earlier than at.
+func (c Cycle) BeginsBefore(at int64) bool {
+	return c.start != nil && c.start.Before(time.UnixMilli(at))
+}
+
+// WithoutStart returns an interval that counts from its first occurrence, whenever that is. ok is false if
+// it has no occurrence.
+func (c Cycle) WithoutStart() (_ Cycle, ok bool) {
+	c.start = nil
+	c.text = c.text[strings.LastIndexByte(c.text, '/'):]
+	return c, c.repetitions != 0
+}
+
 // Next takes a cycle that has fired for a due time. It returns what remains of the cycle, and when
 // that is due, if ever. No occurrence is skipped, so after an outage that time may have passed.
 func (c Cycle) Next(due int64) (rest Cycle, next int64, ok bool) {

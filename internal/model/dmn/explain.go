@@ -9,15 +9,17 @@ import (
 )
 
 // maxExplained bounds an explanation. Beyond it, values show as null and matched rules are left out.
-const maxExplained = api.MaxRequestVariables
+const maxExplained = maxResult
+
+const maxResult = 1 << 20
 
 var jsonNull = []byte("null")
 
 // storable returns a result as JSON, if a variable can hold it.
 func storable(value feel.Value) ([]byte, error) {
 	json, err := feel.AppendJSON(nil, value)
-	if len(json) > api.MaxRequestVariables {
-		return nil, fmt.Errorf("the result is %d bytes and the limit is %d: return less", len(json), api.MaxRequestVariables)
+	if len(json) > maxResult {
+		return nil, fmt.Errorf("the result is %d bytes and the limit is %d: return less", len(json), maxResult)
 	}
 	return json, err
 }

@@ -9,11 +9,15 @@ import (
 
 // The limits of the contract.
 const (
-	MaxRequestVariables  = 1 << 20
-	MaxInstanceVariables = 4 << 20
-	MaxDeployment        = 4 << 20
-	MaxName              = 256
+	DefaultRequestVariables = 1 << 20
+	MaxInstanceVariables    = 4 << 20
+	MaxDeployment           = 4 << 20
+	MaxName                 = 256
 )
+
+// MaxRequestVariables is the most to which a node can raise DefaultRequestVariables. A shard cannot know
+// which node a request came through, so the bounds on a log entry are derived from this.
+const MaxRequestVariables = 3 << 19
 
 // MaxPriority is the highest priority of a user task.
 const MaxPriority = 100

@@ -6123,6 +6123,8 @@ type Item struct {
 	// For a DMN file, or for a decision and its file. These have no instance.
 	Requirements *Requirements `protobuf:"bytes,20,opt,name=requirements,proto3" json:"requirements,omitempty"`
 	Decision     *Decision     `protobuf:"bytes,21,opt,name=decision,proto3" json:"decision,omitempty"`
+	// For a decision instance, if the search asks for it.
+	Explanation *EvaluatedDecision `protobuf:"bytes,40,opt,name=explanation,proto3" json:"explanation,omitempty"`
 	// For a job, a message subscription or a correlation.
 	Wait *Wait `protobuf:"bytes,22,opt,name=wait,proto3" json:"wait,omitempty"`
 	// For a job, without its variables.
@@ -6222,6 +6224,13 @@ func (x *Item) GetRequirements() *Requirements {
 func (x *Item) GetDecision() *Decision {
 	if x != nil {
 		return x.Decision
+	}
+	return nil
+}
+
+func (x *Item) GetExplanation() *EvaluatedDecision {
+	if x != nil {
+		return x.Explanation
 	}
 	return nil
 }
@@ -9456,7 +9465,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x14\n" +
 	"\x05exact\x18\x04 \x01(\bR\x05exact\x121\n" +
 	"\bcoverage\x18\x05 \x01(\v2\x15.millrace.v1.CoverageR\bcoverage\x12+\n" +
-	"\x11partial_instances\x18\x06 \x03(\x04R\x10partialInstances\"\xe9\x05\n" +
+	"\x11partial_instances\x18\x06 \x03(\x04R\x10partialInstances\"\xab\x06\n" +
 	"\x04Item\x12(\n" +
 	"\x05place\x18\x01 \x01(\v2\x12.millrace.v1.PlaceR\x05place\x12-\n" +
 	"\binstance\x18\x02 \x01(\v2\x11.millrace.v1.ViewR\binstance\x126\n" +
@@ -9465,7 +9474,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tuser_task\x18\x05 \x01(\v2\x15.millrace.v1.UserTaskR\buserTask\x12\x10\n" +
 	"\x03xml\x18\x06 \x01(\fR\x03xml\x12=\n" +
 	"\frequirements\x18\x14 \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x121\n" +
-	"\bdecision\x18\x15 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\x12%\n" +
+	"\bdecision\x18\x15 \x01(\v2\x15.millrace.v1.DecisionR\bdecision\x12@\n" +
+	"\vexplanation\x18( \x01(\v2\x1e.millrace.v1.EvaluatedDecisionR\vexplanation\x12%\n" +
 	"\x04wait\x18\x16 \x01(\v2\x11.millrace.v1.WaitR\x04wait\x12\"\n" +
 	"\x03job\x18\x17 \x01(\v2\x10.millrace.v1.JobR\x03job\x126\n" +
 	"\x06status\x18\xaa\x01 \x01(\v2\x1d.millrace.v1.DefinitionStatusR\x06status\x12;\n" +
@@ -10023,55 +10033,56 @@ var file_millrace_v1_api_proto_depIdxs = []int32{
 	72,  // 115: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
 	57,  // 116: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
 	58,  // 117: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
-	81,  // 118: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
-	70,  // 119: millrace.v1.Item.job:type_name -> millrace.v1.Job
-	99,  // 120: millrace.v1.Item.status:type_name -> millrace.v1.DefinitionStatus
-	119, // 121: millrace.v1.Item.job_progress:type_name -> millrace.v1.JobProgress
-	120, // 122: millrace.v1.Item.decision_instance:type_name -> millrace.v1.DecisionInstance
-	77,  // 123: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	121, // 124: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	116, // 125: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	54,  // 126: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	122, // 127: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	79,  // 128: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	123, // 129: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	123, // 130: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	54,  // 131: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	83,  // 132: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	73,  // 133: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	81,  // 134: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	122, // 135: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
-	83,  // 136: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	1,   // 137: millrace.v1.Event.listener_event:type_name -> millrace.v1.ListenerEvent
-	72,  // 138: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	6,   // 139: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	85,  // 140: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	92,  // 141: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	94,  // 142: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	91,  // 143: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	90,  // 144: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
-	94,  // 145: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	94,  // 146: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	93,  // 147: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
-	102, // 148: millrace.v1.AuditLog.entries:type_name -> millrace.v1.AuditEntry
-	7,   // 149: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
-	124, // 150: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
-	35,  // 151: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
-	8,   // 152: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
-	108, // 153: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
-	116, // 154: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
-	104, // 155: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
-	109, // 156: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
-	8,   // 157: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
-	110, // 158: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
-	8,   // 159: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
-	9,   // 160: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	10,  // 161: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	161, // [161:162] is the sub-list for method output_type
-	160, // [160:161] is the sub-list for method input_type
-	160, // [160:160] is the sub-list for extension type_name
-	160, // [160:160] is the sub-list for extension extendee
-	0,   // [0:160] is the sub-list for field type_name
+	66,  // 118: millrace.v1.Item.explanation:type_name -> millrace.v1.EvaluatedDecision
+	81,  // 119: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
+	70,  // 120: millrace.v1.Item.job:type_name -> millrace.v1.Job
+	99,  // 121: millrace.v1.Item.status:type_name -> millrace.v1.DefinitionStatus
+	119, // 122: millrace.v1.Item.job_progress:type_name -> millrace.v1.JobProgress
+	120, // 123: millrace.v1.Item.decision_instance:type_name -> millrace.v1.DecisionInstance
+	77,  // 124: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	121, // 125: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	116, // 126: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	54,  // 127: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	122, // 128: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	79,  // 129: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	123, // 130: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	123, // 131: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	54,  // 132: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	83,  // 133: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	73,  // 134: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	81,  // 135: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	122, // 136: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
+	83,  // 137: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	1,   // 138: millrace.v1.Event.listener_event:type_name -> millrace.v1.ListenerEvent
+	72,  // 139: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	6,   // 140: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	85,  // 141: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	92,  // 142: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	94,  // 143: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	91,  // 144: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	90,  // 145: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
+	94,  // 146: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	94,  // 147: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	93,  // 148: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
+	102, // 149: millrace.v1.AuditLog.entries:type_name -> millrace.v1.AuditEntry
+	7,   // 150: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
+	124, // 151: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
+	35,  // 152: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
+	8,   // 153: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
+	108, // 154: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
+	116, // 155: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
+	104, // 156: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
+	109, // 157: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
+	8,   // 158: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
+	110, // 159: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
+	8,   // 160: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
+	9,   // 161: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	10,  // 162: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	162, // [162:163] is the sub-list for method output_type
+	161, // [161:162] is the sub-list for method input_type
+	161, // [161:161] is the sub-list for extension type_name
+	161, // [161:161] is the sub-list for extension extendee
+	0,   // [0:161] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }

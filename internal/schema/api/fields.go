@@ -1,6 +1,9 @@
 package api
 
-import "maps"
+import (
+	"fmt"
+	"maps"
+)
 
 // The fields that a Condition can name.
 const (
@@ -33,6 +36,7 @@ const (
 	FieldErrorMessage        = "errorMessage"
 	FieldErrorType           = "errorType"
 	FieldEvaluationDate      = "evaluationDate"
+	FieldEvaluationKey       = "decisionEvaluationInstanceKey"
 	FieldEvaluationFailure   = "evaluationFailure"
 	FieldFollowUpDate        = "followUpDate"
 	FieldHasFailed           = "hasFailedWithRetriesLeft"
@@ -72,9 +76,13 @@ const (
 	FieldType                = "type"
 	FieldUserTaskKey         = "userTaskKey"
 	FieldValue               = "value"
+	FieldVariableKey         = "variableKey"
 	FieldVariables           = "variables"
 	FieldVersion             = "version"
 )
+
+// FieldOr is the field of a condition that has alternatives. As in Camunda, only a filter of instances can have one.
+const FieldOr = "$or"
 
 // DefaultTenant is the only one.
 const DefaultTenant = "<default>"
@@ -106,7 +114,7 @@ var Fields = map[Search_Kind]map[string]Datatype{
 		FieldElementInstanceKey: Key, FieldElementID: Text, FieldElementName: Text, FieldType: Text,
 		FieldHasIncident: Truth, FieldStartDate: Time, FieldState: Text, FieldEndDate: Time, FieldIncidentKey: Key, FieldElementScopeKey: Key,
 	}),
-	Search_VARIABLES: ofInstance(map[string]Datatype{FieldName: Text, FieldValue: Text, FieldScopeKey: Key}),
+	Search_VARIABLES: ofInstance(map[string]Datatype{FieldName: Text, FieldValue: Text, FieldScopeKey: Key, FieldVariableKey: Key}),
 	Search_USER_TASKS: ofInstance(map[string]Datatype{
 		FieldUserTaskKey: Key, FieldElementInstanceKey: Key, FieldElementID: Text, FieldName: Text, FieldAssignee: Text,
 		FieldCandidateUser: Text, FieldCandidateGroup: Text, FieldPriority: Number, FieldCreationDate: Time,
@@ -135,6 +143,7 @@ var Fields = map[Search_Kind]map[string]Datatype{
 	Search_DECISION_INSTANCES: ofInstance(map[string]Datatype{
 		FieldDecisionID: Text, FieldDecisionKey: Key, FieldRootDecisionKey: Key, FieldDecisionName: Text, FieldDecisionVersion: Number, FieldDecisionType: Text,
 		FieldRequirementsKey: Key, FieldState: Text, FieldEvaluationDate: Time, FieldEvaluationFailure: Text, FieldElementInstanceKey: Key,
+		FieldEvaluationKey: Text,
 	}),
 	Search_SEQUENCE_FLOWS:           {FieldInstanceKey: Key},
 	Search_TASK_VARIABLES:           {FieldUserTaskKey: Key, FieldName: Text},
@@ -185,3 +194,6 @@ func ofInstance(fields map[string]Datatype) map[string]Datatype {
 	fields[FieldBusinessID] = Text
 	return ofDefinition(fields)
 }
+
+// EvaluationKey returns the key of a decision instance, given the version of its event in an instance's journal.
+func EvaluationKey(instance, version uint64) string { return fmt.Sprintf("%d-%d", instance, version) }

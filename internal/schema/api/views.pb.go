@@ -197,8 +197,10 @@ type Search struct {
 	Truncate bool `protobuf:"varint,7,opt,name=truncate,proto3" json:"truncate,omitempty"`
 	// For definitions: Response.catalog_version of an earlier answer, which this one must reach.
 	MinCatalogVersion uint64 `protobuf:"varint,8,opt,name=min_catalog_version,json=minCatalogVersion,proto3" json:"min_catalog_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For decision instances: adds the inputs and the rules that matched.
+	Explain       bool `protobuf:"varint,9,opt,name=explain,proto3" json:"explain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Search) Reset() {
@@ -287,14 +289,23 @@ func (x *Search) GetMinCatalogVersion() uint64 {
 	return 0
 }
 
+func (x *Search) GetExplain() bool {
+	if x != nil {
+		return x.Explain
+	}
+	return false
+}
+
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As named in the REST API.
 	Field string `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
 	// With a field that stands for variables: the variable's name.
-	Variable      string             `protobuf:"bytes,2,opt,name=variable,proto3" json:"variable,omitempty"`
-	Operator      Condition_Operator `protobuf:"varint,3,opt,name=operator,proto3,enum=millrace.v1.Condition_Operator" json:"operator,omitempty"`
-	Operands      []*Operand         `protobuf:"bytes,4,rep,name=operands,proto3" json:"operands,omitempty"`
+	Variable string             `protobuf:"bytes,2,opt,name=variable,proto3" json:"variable,omitempty"`
+	Operator Condition_Operator `protobuf:"varint,3,opt,name=operator,proto3,enum=millrace.v1.Condition_Operator" json:"operator,omitempty"`
+	Operands []*Operand         `protobuf:"bytes,4,rep,name=operands,proto3" json:"operands,omitempty"`
+	// Only with the field "$or", which holds if one of these does. They cannot have that field in turn.
+	Alternatives  []*Alternative `protobuf:"bytes,5,rep,name=alternatives,proto3" json:"alternatives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +368,58 @@ func (x *Condition) GetOperands() []*Operand {
 	return nil
 }
 
+func (x *Condition) GetAlternatives() []*Alternative {
+	if x != nil {
+		return x.Alternatives
+	}
+	return nil
+}
+
+// Alternative holds if all its conditions do.
+type Alternative struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Conditions    []*Condition           `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Alternative) Reset() {
+	*x = Alternative{}
+	mi := &file_millrace_v1_views_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Alternative) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Alternative) ProtoMessage() {}
+
+func (x *Alternative) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_views_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Alternative.ProtoReflect.Descriptor instead.
+func (*Alternative) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Alternative) GetConditions() []*Condition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
 // Operand is a text, or else a number, key, time or truth value (0 or 1).
 type Operand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -368,7 +431,7 @@ type Operand struct {
 
 func (x *Operand) Reset() {
 	*x = Operand{}
-	mi := &file_millrace_v1_views_proto_msgTypes[2]
+	mi := &file_millrace_v1_views_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +443,7 @@ func (x *Operand) String() string {
 func (*Operand) ProtoMessage() {}
 
 func (x *Operand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[2]
+	mi := &file_millrace_v1_views_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +456,7 @@ func (x *Operand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operand.ProtoReflect.Descriptor instead.
 func (*Operand) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{2}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Operand) GetText() string {
@@ -426,7 +489,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_millrace_v1_views_proto_msgTypes[3]
+	mi := &file_millrace_v1_views_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +501,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[3]
+	mi := &file_millrace_v1_views_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +514,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{3}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Place) GetStartedAt() int64 {
@@ -501,7 +564,7 @@ type SortValue struct {
 
 func (x *SortValue) Reset() {
 	*x = SortValue{}
-	mi := &file_millrace_v1_views_proto_msgTypes[4]
+	mi := &file_millrace_v1_views_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +576,7 @@ func (x *SortValue) String() string {
 func (*SortValue) ProtoMessage() {}
 
 func (x *SortValue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[4]
+	mi := &file_millrace_v1_views_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +589,7 @@ func (x *SortValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SortValue.ProtoReflect.Descriptor instead.
 func (*SortValue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{4}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SortValue) GetNull() bool {
@@ -562,7 +625,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_millrace_v1_views_proto_msgTypes[5]
+	mi := &file_millrace_v1_views_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +637,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[5]
+	mi := &file_millrace_v1_views_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +650,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{5}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetFirstSlot() uint32 {
@@ -623,7 +686,7 @@ type Coverage struct {
 
 func (x *Coverage) Reset() {
 	*x = Coverage{}
-	mi := &file_millrace_v1_views_proto_msgTypes[6]
+	mi := &file_millrace_v1_views_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +698,7 @@ func (x *Coverage) String() string {
 func (*Coverage) ProtoMessage() {}
 
 func (x *Coverage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[6]
+	mi := &file_millrace_v1_views_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +711,7 @@ func (x *Coverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
 func (*Coverage) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{6}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Coverage) GetPosition() []*Progress {
@@ -684,7 +747,7 @@ type ElementInstance struct {
 
 func (x *ElementInstance) Reset() {
 	*x = ElementInstance{}
-	mi := &file_millrace_v1_views_proto_msgTypes[7]
+	mi := &file_millrace_v1_views_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +759,7 @@ func (x *ElementInstance) String() string {
 func (*ElementInstance) ProtoMessage() {}
 
 func (x *ElementInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[7]
+	mi := &file_millrace_v1_views_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +772,7 @@ func (x *ElementInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElementInstance.ProtoReflect.Descriptor instead.
 func (*ElementInstance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{7}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ElementInstance) GetKey() uint64 {
@@ -774,7 +837,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_millrace_v1_views_proto_msgTypes[8]
+	mi := &file_millrace_v1_views_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +849,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[8]
+	mi := &file_millrace_v1_views_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +862,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{8}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Incident) GetKey() uint64 {
@@ -853,7 +916,7 @@ type JobProgress struct {
 
 func (x *JobProgress) Reset() {
 	*x = JobProgress{}
-	mi := &file_millrace_v1_views_proto_msgTypes[9]
+	mi := &file_millrace_v1_views_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +928,7 @@ func (x *JobProgress) String() string {
 func (*JobProgress) ProtoMessage() {}
 
 func (x *JobProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[9]
+	mi := &file_millrace_v1_views_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +941,7 @@ func (x *JobProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobProgress.ProtoReflect.Descriptor instead.
 func (*JobProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{9}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JobProgress) GetCreatedAt() int64 {
@@ -939,7 +1002,7 @@ type DecisionInstance struct {
 
 func (x *DecisionInstance) Reset() {
 	*x = DecisionInstance{}
-	mi := &file_millrace_v1_views_proto_msgTypes[10]
+	mi := &file_millrace_v1_views_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1014,7 @@ func (x *DecisionInstance) String() string {
 func (*DecisionInstance) ProtoMessage() {}
 
 func (x *DecisionInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[10]
+	mi := &file_millrace_v1_views_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1027,7 @@ func (x *DecisionInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionInstance.ProtoReflect.Descriptor instead.
 func (*DecisionInstance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{10}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DecisionInstance) GetVersion() uint64 {
@@ -1002,13 +1065,14 @@ type Variable struct {
 	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	Truncated     bool   `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	ScopeKey      uint64 `protobuf:"varint,4,opt,name=scope_key,json=scopeKey,proto3" json:"scope_key,omitempty"`
+	Key           uint64 `protobuf:"fixed64,5,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Variable) Reset() {
 	*x = Variable{}
-	mi := &file_millrace_v1_views_proto_msgTypes[11]
+	mi := &file_millrace_v1_views_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1084,7 @@ func (x *Variable) String() string {
 func (*Variable) ProtoMessage() {}
 
 func (x *Variable) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[11]
+	mi := &file_millrace_v1_views_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1097,7 @@ func (x *Variable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variable.ProtoReflect.Descriptor instead.
 func (*Variable) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{11}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Variable) GetName() string {
@@ -1064,6 +1128,13 @@ func (x *Variable) GetScopeKey() uint64 {
 	return 0
 }
 
+func (x *Variable) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
 // Count asks how many instances there are, and where. It is answered by Counts.
 type Count struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1078,7 +1149,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_millrace_v1_views_proto_msgTypes[12]
+	mi := &file_millrace_v1_views_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1161,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[12]
+	mi := &file_millrace_v1_views_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1174,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{12}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Count) GetDefinitionKey() uint64 {
@@ -1138,7 +1209,7 @@ type ElementCount struct {
 
 func (x *ElementCount) Reset() {
 	*x = ElementCount{}
-	mi := &file_millrace_v1_views_proto_msgTypes[13]
+	mi := &file_millrace_v1_views_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1221,7 @@ func (x *ElementCount) String() string {
 func (*ElementCount) ProtoMessage() {}
 
 func (x *ElementCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[13]
+	mi := &file_millrace_v1_views_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1234,7 @@ func (x *ElementCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElementCount.ProtoReflect.Descriptor instead.
 func (*ElementCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{13}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ElementCount) GetElementId() string {
@@ -1198,7 +1269,7 @@ type HourCount struct {
 
 func (x *HourCount) Reset() {
 	*x = HourCount{}
-	mi := &file_millrace_v1_views_proto_msgTypes[14]
+	mi := &file_millrace_v1_views_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1281,7 @@ func (x *HourCount) String() string {
 func (*HourCount) ProtoMessage() {}
 
 func (x *HourCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[14]
+	mi := &file_millrace_v1_views_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1294,7 @@ func (x *HourCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HourCount.ProtoReflect.Descriptor instead.
 func (*HourCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{14}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HourCount) GetHour() int64 {
@@ -1252,7 +1323,7 @@ type GetDefinition struct {
 
 func (x *GetDefinition) Reset() {
 	*x = GetDefinition{}
-	mi := &file_millrace_v1_views_proto_msgTypes[15]
+	mi := &file_millrace_v1_views_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1335,7 @@ func (x *GetDefinition) String() string {
 func (*GetDefinition) ProtoMessage() {}
 
 func (x *GetDefinition) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[15]
+	mi := &file_millrace_v1_views_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1348,7 @@ func (x *GetDefinition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDefinition.ProtoReflect.Descriptor instead.
 func (*GetDefinition) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{15}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetDefinition) GetDefinitionKey() uint64 {
@@ -1311,7 +1382,7 @@ type ReadFeed struct {
 
 func (x *ReadFeed) Reset() {
 	*x = ReadFeed{}
-	mi := &file_millrace_v1_views_proto_msgTypes[16]
+	mi := &file_millrace_v1_views_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1394,7 @@ func (x *ReadFeed) String() string {
 func (*ReadFeed) ProtoMessage() {}
 
 func (x *ReadFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[16]
+	mi := &file_millrace_v1_views_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1407,7 @@ func (x *ReadFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeed.ProtoReflect.Descriptor instead.
 func (*ReadFeed) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{16}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadFeed) GetCursor() *FeedCursor {
@@ -1379,7 +1450,7 @@ type FeedCursor struct {
 
 func (x *FeedCursor) Reset() {
 	*x = FeedCursor{}
-	mi := &file_millrace_v1_views_proto_msgTypes[17]
+	mi := &file_millrace_v1_views_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1462,7 @@ func (x *FeedCursor) String() string {
 func (*FeedCursor) ProtoMessage() {}
 
 func (x *FeedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_views_proto_msgTypes[17]
+	mi := &file_millrace_v1_views_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1475,7 @@ func (x *FeedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedCursor.ProtoReflect.Descriptor instead.
 func (*FeedCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_views_proto_rawDescGZIP(), []int{17}
+	return file_millrace_v1_views_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FeedCursor) GetProgress() *Progress {
@@ -1425,7 +1496,7 @@ var File_millrace_v1_views_proto protoreflect.FileDescriptor
 
 const file_millrace_v1_views_proto_rawDesc = "" +
 	"\n" +
-	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\xf0\x04\n" +
+	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\x8a\x05\n" +
 	"\x06Search\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.millrace.v1.Search.KindR\x04kind\x126\n" +
 	"\n" +
@@ -1436,7 +1507,8 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x04from\x18\x05 \x01(\v2\x12.millrace.v1.PlaceR\x04from\x128\n" +
 	"\fmin_position\x18\x06 \x03(\v2\x15.millrace.v1.ProgressR\vminPosition\x12\x1a\n" +
 	"\btruncate\x18\a \x01(\bR\btruncate\x12.\n" +
-	"\x13min_catalog_version\x18\b \x01(\x04R\x11minCatalogVersion\"\x98\x02\n" +
+	"\x13min_catalog_version\x18\b \x01(\x04R\x11minCatalogVersion\x12\x18\n" +
+	"\aexplain\x18\t \x01(\bR\aexplain\"\x98\x02\n" +
 	"\x04Kind\x12\r\n" +
 	"\tINSTANCES\x10\x00\x12\r\n" +
 	"\tINCIDENTS\x10\x01\x12\f\n" +
@@ -1454,12 +1526,13 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x18EFFECTIVE_TASK_VARIABLES\x10\v\x12\x10\n" +
 	"\fCORRELATIONS\x10\f\x12\x16\n" +
 	"\x12DECISION_INSTANCES\x10\r\x12\x12\n" +
-	"\x0eSEQUENCE_FLOWS\x10\x0e\"\xa0\x02\n" +
+	"\x0eSEQUENCE_FLOWS\x10\x0e\"\xde\x02\n" +
 	"\tCondition\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x1a\n" +
 	"\bvariable\x18\x02 \x01(\tR\bvariable\x12;\n" +
 	"\boperator\x18\x03 \x01(\x0e2\x1f.millrace.v1.Condition.OperatorR\boperator\x120\n" +
-	"\boperands\x18\x04 \x03(\v2\x14.millrace.v1.OperandR\boperands\"r\n" +
+	"\boperands\x18\x04 \x03(\v2\x14.millrace.v1.OperandR\boperands\x12<\n" +
+	"\falternatives\x18\x05 \x03(\v2\x18.millrace.v1.AlternativeR\falternatives\"r\n" +
 	"\bOperator\x12\x06\n" +
 	"\x02IN\x10\x00\x12\n" +
 	"\n" +
@@ -1471,7 +1544,11 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\aAT_MOST\x10\x06\x12\v\n" +
 	"\aPRESENT\x10\a\x12\n" +
 	"\n" +
-	"\x06ABSENT\x10\b\"5\n" +
+	"\x06ABSENT\x10\b\"E\n" +
+	"\vAlternative\x126\n" +
+	"\n" +
+	"conditions\x18\x01 \x03(\v2\x16.millrace.v1.ConditionR\n" +
+	"conditions\"5\n" +
 	"\aOperand\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\"\x99\x01\n" +
@@ -1524,12 +1601,13 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"o\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"\x81\x01\n" +
 	"\bVariable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12\x1b\n" +
-	"\tscope_key\x18\x04 \x01(\x04R\bscopeKey\"\x89\x01\n" +
+	"\tscope_key\x18\x04 \x01(\x04R\bscopeKey\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\x06R\x03key\"\x89\x01\n" +
 	"\x05Count\x12%\n" +
 	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\x12\x1f\n" +
 	"\vtimer_hours\x18\x02 \x01(\rR\n" +
@@ -1571,47 +1649,50 @@ func file_millrace_v1_views_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_views_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_v1_views_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_millrace_v1_views_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_millrace_v1_views_proto_goTypes = []any{
 	(Search_Kind)(0),         // 0: millrace.v1.Search.Kind
 	(Condition_Operator)(0),  // 1: millrace.v1.Condition.Operator
 	(*Search)(nil),           // 2: millrace.v1.Search
 	(*Condition)(nil),        // 3: millrace.v1.Condition
-	(*Operand)(nil),          // 4: millrace.v1.Operand
-	(*Place)(nil),            // 5: millrace.v1.Place
-	(*SortValue)(nil),        // 6: millrace.v1.SortValue
-	(*Progress)(nil),         // 7: millrace.v1.Progress
-	(*Coverage)(nil),         // 8: millrace.v1.Coverage
-	(*ElementInstance)(nil),  // 9: millrace.v1.ElementInstance
-	(*Incident)(nil),         // 10: millrace.v1.Incident
-	(*JobProgress)(nil),      // 11: millrace.v1.JobProgress
-	(*DecisionInstance)(nil), // 12: millrace.v1.DecisionInstance
-	(*Variable)(nil),         // 13: millrace.v1.Variable
-	(*Count)(nil),            // 14: millrace.v1.Count
-	(*ElementCount)(nil),     // 15: millrace.v1.ElementCount
-	(*HourCount)(nil),        // 16: millrace.v1.HourCount
-	(*GetDefinition)(nil),    // 17: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),         // 18: millrace.v1.ReadFeed
-	(*FeedCursor)(nil),       // 19: millrace.v1.FeedCursor
+	(*Alternative)(nil),      // 4: millrace.v1.Alternative
+	(*Operand)(nil),          // 5: millrace.v1.Operand
+	(*Place)(nil),            // 6: millrace.v1.Place
+	(*SortValue)(nil),        // 7: millrace.v1.SortValue
+	(*Progress)(nil),         // 8: millrace.v1.Progress
+	(*Coverage)(nil),         // 9: millrace.v1.Coverage
+	(*ElementInstance)(nil),  // 10: millrace.v1.ElementInstance
+	(*Incident)(nil),         // 11: millrace.v1.Incident
+	(*JobProgress)(nil),      // 12: millrace.v1.JobProgress
+	(*DecisionInstance)(nil), // 13: millrace.v1.DecisionInstance
+	(*Variable)(nil),         // 14: millrace.v1.Variable
+	(*Count)(nil),            // 15: millrace.v1.Count
+	(*ElementCount)(nil),     // 16: millrace.v1.ElementCount
+	(*HourCount)(nil),        // 17: millrace.v1.HourCount
+	(*GetDefinition)(nil),    // 18: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),         // 19: millrace.v1.ReadFeed
+	(*FeedCursor)(nil),       // 20: millrace.v1.FeedCursor
 }
 var file_millrace_v1_views_proto_depIdxs = []int32{
 	0,  // 0: millrace.v1.Search.kind:type_name -> millrace.v1.Search.Kind
 	3,  // 1: millrace.v1.Search.conditions:type_name -> millrace.v1.Condition
-	5,  // 2: millrace.v1.Search.from:type_name -> millrace.v1.Place
-	7,  // 3: millrace.v1.Search.min_position:type_name -> millrace.v1.Progress
+	6,  // 2: millrace.v1.Search.from:type_name -> millrace.v1.Place
+	8,  // 3: millrace.v1.Search.min_position:type_name -> millrace.v1.Progress
 	1,  // 4: millrace.v1.Condition.operator:type_name -> millrace.v1.Condition.Operator
-	4,  // 5: millrace.v1.Condition.operands:type_name -> millrace.v1.Operand
-	6,  // 6: millrace.v1.Place.sort_values:type_name -> millrace.v1.SortValue
-	7,  // 7: millrace.v1.Coverage.position:type_name -> millrace.v1.Progress
-	10, // 8: millrace.v1.ElementInstance.incident:type_name -> millrace.v1.Incident
-	7,  // 9: millrace.v1.Count.min_position:type_name -> millrace.v1.Progress
-	19, // 10: millrace.v1.ReadFeed.cursor:type_name -> millrace.v1.FeedCursor
-	7,  // 11: millrace.v1.FeedCursor.progress:type_name -> millrace.v1.Progress
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 5: millrace.v1.Condition.operands:type_name -> millrace.v1.Operand
+	4,  // 6: millrace.v1.Condition.alternatives:type_name -> millrace.v1.Alternative
+	3,  // 7: millrace.v1.Alternative.conditions:type_name -> millrace.v1.Condition
+	7,  // 8: millrace.v1.Place.sort_values:type_name -> millrace.v1.SortValue
+	8,  // 9: millrace.v1.Coverage.position:type_name -> millrace.v1.Progress
+	11, // 10: millrace.v1.ElementInstance.incident:type_name -> millrace.v1.Incident
+	8,  // 11: millrace.v1.Count.min_position:type_name -> millrace.v1.Progress
+	20, // 12: millrace.v1.ReadFeed.cursor:type_name -> millrace.v1.FeedCursor
+	8,  // 13: millrace.v1.FeedCursor.progress:type_name -> millrace.v1.Progress
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_views_proto_init() }
@@ -1625,7 +1706,7 @@ func file_millrace_v1_views_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_views_proto_rawDesc), len(file_millrace_v1_views_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

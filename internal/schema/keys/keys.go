@@ -81,3 +81,30 @@ func Age(key uint64) uint64 { return bits.RotateLeft64(key, 64-slotShift) }
 
 // OfAge undoes Age.
 func OfAge(age uint64) uint64 { return bits.RotateLeft64(age, slotShift) }
+
+// A variable has no row, so its key is computed:
+//
+//	| slot of its instance: 18 bits | end of that instance's block: 12 bits | hash: 33 bits |
+//
+// The first two parts lead to the instance, among the few of its slot. The hash tells its variables apart.
+const (
+	variableHashBits  = 33
+	variableBlockMask = 1<<(slotShift-variableHashBits) - 1
+)
+
+// OfVariable returns the key of a variable. scope identifies its scope within the instance.
+func OfVariable(instance, scope uint64, name []byte) uint64 {
+	var d xxhash.Digest
+	d.ResetWithSeed(instance + scope<<32)
+	_, _ = d.Write(name)
+	return variablePrefix(instance)<<variableHashBits | max(1, d.Sum64()>>(64-variableHashBits))
+}
+
+// MayHaveVariable reports whether an instance can have a variable with some key.
+func MayHaveVariable(instance, variable uint64) bool {
+	return variable>>variableHashBits == variablePrefix(instance)
+}
+
+func variablePrefix(instance uint64) uint64 {
+	return uint64(Slot(instance))<<(slotShift-variableHashBits) | Block(instance)&variableBlockMask
+}

@@ -21,6 +21,8 @@ type Condition struct {
 	*api.Condition
 	meter   *Meter
 	matcher *textMatcher
+	// anyOf has the alternatives of a condition on api.FieldOr.
+	anyOf []Filter
 }
 
 // A textMatcher is a condition's operands in the form in which texts are compared with them. That is
@@ -40,7 +42,10 @@ func NewFilter(conditions []*api.Condition) Filter {
 func NewMeteredFilter(conditions []*api.Condition, meter *Meter) Filter {
 	f := make(Filter, len(conditions))
 	for i, c := range conditions {
-		f[i] = Condition{c, meter, new(textMatcher)}
+		f[i] = Condition{Condition: c, meter: meter, matcher: new(textMatcher)}
+		for _, alternative := range c.Alternatives {
+			f[i].anyOf = append(f[i].anyOf, NewMeteredFilter(alternative.Conditions, meter))
+		}
 	}
 	return f
 }
@@ -48,7 +53,7 @@ func NewMeteredFilter(conditions []*api.Condition, meter *Meter) Filter {
 // A Verdict is what some facts say about a condition or a filter.
 type Verdict uint8
 
-// A filter's verdict is the least of its conditions'.
+// A filter's verdict is the least of its conditions', and that of "$or" is the greatest of its alternatives'.
 const (
 	Fails Verdict = iota
 	// Unknown says that the facts do not include the field.
@@ -67,16 +72,39 @@ func (f Filter) Judge(facts ...Facts) Verdict {
 		if c.meter.Exceeded() {
 			return Fails
 		}
-		verdict := Unknown
-		for i := 0; i < len(facts) && verdict == Unknown; i++ {
-			verdict = facts[i](c)
-		}
-		all = min(all, verdict)
+		all = min(all, c.judge(facts))
 		if all == Fails {
 			break
 		}
 	}
 	return all
+}
+
+func (c Condition) judge(facts []Facts) Verdict {
+	if c.anyOf != nil {
+		best := Fails
+		for i := 0; i < len(c.anyOf) && best != Passes; i++ {
+			best = max(best, c.anyOf[i].Judge(facts...))
+		}
+		return best
+	}
+	verdict := Unknown
+	for i := 0; i < len(facts) && verdict == Unknown; i++ {
+		verdict = facts[i](c)
+	}
+	return verdict
+}
+
+// Branches returns filters without "$or", of which one holds exactly if f does. It is nil if f has no "$or".
+func (f Filter) Branches() (branches []Filter) {
+	at := slices.IndexFunc(f, func(c Condition) bool { return c.anyOf != nil })
+	if at < 0 {
+		return nil
+	}
+	for _, alternative := range f[at].anyOf {
+		branches = append(branches, slices.Concat(f[:at], alternative, f[at+1:]))
+	}
+	return branches
 }
 
 // Negative reports whether the condition holds for a field without a value.
@@ -199,7 +227,7 @@ func (f Filter) Listed(fields ...string) (c Condition, ok bool) {
 // KeyFields hold keys that lead to an instance, and so to a slot.
 var KeyFields = []string{
 	api.FieldInstanceKey, api.FieldIncidentKey, api.FieldElementInstanceKey, api.FieldJobKey, api.FieldScopeKey, api.FieldUserTaskKey,
-	api.FieldElementScopeKey,
+	api.FieldElementScopeKey, api.FieldVariableKey,
 }
 
 // OfDefinition returns the facts of a definition, which all that belongs to it shares.

@@ -37,6 +37,10 @@ func AsksWhereEndedInstancesWere(s *api.Search) bool {
 		return false
 	}
 	filter := NewFilter(s.Conditions)
+	return asksWhereEndedWere(filter) || slices.ContainsFunc(filter.Branches(), asksWhereEndedWere)
+}
+
+func asksWhereEndedWere(filter Filter) bool {
 	excludesActive := slices.ContainsFunc(filter, func(c Condition) bool {
 		return c.Field == api.FieldState && c.Texts(api.State_ACTIVE.String()) == Fails && c.Texts(api.State_SUSPENDED.String()) == Fails
 	})

@@ -61,10 +61,19 @@ func timersStartOnceATurn(h *history, t *tally) {
 		owed := c.ack != nil && c.next == nil
 		t.expect(len(c.firings) == c.Turns || len(c.firings) < c.Turns && !owed, c.sent, "%s started %d instances: %v", c, len(c.firings), c.firings)
 		for i, s := range c.firings {
-			onBeat := s.DueAt >= c.Due && s.DueAt.Sub(c.Due)%c.Delay == 0
-			t.expect(onBeat && (i == 0 || c.firings[i-1].DueAt.Add(c.Delay) == s.DueAt), s.DueAt, "%s is due at %s, which is not the next turn of %s", s, s.DueAt, c)
+			isNext := i == 0 && h.mayBeginAt(c, s.DueAt) || i > 0 && c.firings[i-1].DueAt.Add(c.Delay) == s.DueAt
+			t.expect(isNext, s.DueAt, "%s is due at %s, which is not the next turn of %s", s, s.DueAt, c)
 		}
 	}
+}
+
+// mayBeginAt reports whether a cycle's first turn may be due at some time. That is its start, or the time of
+// its deployment if the start may have passed by then. A cycle that replaces another may also begin at a later
+// turn, because the other goes on firing until the shard hears of the deployment.
+func (h *history) mayBeginAt(c *cycle, due record.Time) bool {
+	onBeat := due == c.Due || !c.first && due > c.Due && due.Sub(c.Due)%c.Delay == 0
+	mayBeLate := c.Due.Add(-h.slack-lead) < c.acked
+	return onBeat || mayBeLate && due > c.Due && due.Add(h.slack) >= c.sent
 }
 
 func timerStartsAreNeverEarly(h *history, t *tally) {
