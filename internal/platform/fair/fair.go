@@ -3,8 +3,8 @@
 // The problem: a read is a few bytes to send, and may take a thousand times longer to answer. If reads ran
 // as they came, anyone who may read could take all of a loop's time.
 //
-// The invariant: over any period, a Queue takes at most a quarter of its loop's time, plus its burst and one
-// slice. The tasks that wait in it are bounded in number, in bytes and in time.
+// The invariant: over any period, a Queue takes at most a quarter of its loop's time, plus its burst, one
+// slice and any stalls. The tasks that wait in it are bounded in number, in bytes and in time.
 //
 // The steps:
 //
@@ -12,8 +12,8 @@
 //     which are alike share one.
 //  2. The flow that has had the least time goes next. Its first few tasks take turns, one slice
 //     at a time. So a flow that asks for little is served at once, however long the others are.
-//  3. A slice is charged the time that it took, or the cost that it reports if that is more. A token bucket
-//     turns the charges into pauses.
+//  3. A slice is charged the time that it took, up to longestSlice, or the cost that it reports if that is
+//     more. A token bucket turns the charges into pauses.
 package fair
 
 import (
@@ -28,6 +28,9 @@ const (
 	timePerWork = 4
 	// burst is how much work may run at once after a quiet time.
 	burst = 2 * time.Millisecond
+	// A slice that lasts longer than longestSlice has mostly waited for a stalled disk, or its process was
+	// paused. Charging for that would make the tasks wait three times as long again after the stall.
+	longestSlice = 250 * time.Millisecond
 	// maxBegun is how many of a flow's tasks take turns. Each holds a partial result. If all took turns, they would
 	// all time out together, and send those results in one burst.
 	maxBegun = 4
@@ -159,10 +162,12 @@ func (q *Queue) runSlice(f *flow) {
 	if !done {
 		f.insert(min(len(f.tasks), maxBegun-1), task)
 	}
-	cost = max(cost, q.runtime.Now()-began)
+	took := q.runtime.Now() - began
+	stalled := max(0, took-longestSlice)
+	cost = max(cost, took-stalled)
 	q.served = f.served
 	f.served += cost
-	q.paidAt += cost * timePerWork
+	q.paidAt += stalled + cost*timePerWork
 }
 
 func (f *flow) insert(at int, task *Task) {

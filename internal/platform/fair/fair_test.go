@@ -88,3 +88,15 @@ func TestAClosedQueueRunsNothing(t *testing.T) {
 	clock.Advance(time.Second)
 	require.Equal(t, counter{spent: before, dropped: [...]int{fair.Closed: 2}}, c)
 }
+
+func TestAStallInASliceIsNotPaidForAfterwards(t *testing.T) {
+	q, clock := newQueue(10, 1000)
+	q.Add(0, &fair.Task{Slice: func() (time.Duration, bool) {
+		clock.Advance(10 * time.Second)
+		return 0, true
+	}})
+	var c counter
+	q.Add(0, c.task(1, time.Millisecond))
+	clock.Advance(time.Second)
+	require.Equal(t, 1, c.finished)
+}
