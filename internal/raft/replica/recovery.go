@@ -42,7 +42,9 @@ func (r *Replica) newRecovery() recovery.Machine {
 	if !r.isObserver() {
 		config.Peers = r.others()
 	}
-	return recovery.New(config)
+	m := recovery.New(config)
+	r.log.SetAbstaining(!m.MayRun())
+	return m
 }
 
 // recoveryLog describes the durable log to the machine.
@@ -89,6 +91,7 @@ func (r *Replica) saveRecovery() {
 	}
 	r.log.SetRecovery(after.Encode())
 	r.log.SetVerified(m.Phase() == recovery.Verified)
+	r.log.SetAbstaining(!m.MayRun())
 	if term := m.TakeTerm(); term != 0 {
 		r.log.SetHardState(term, h.Self, r.log.HardState().GetCommit())
 	}

@@ -173,7 +173,7 @@ type change struct {
 	reset bool
 	slots []slot
 	// promises says that the change has entries, a reset, a new term or a new vote, on which a peer
-	// may come to rely. It is not stored.
+	// may come to rely because the replica takes part in Raft. It is not stored.
 	promises bool
 	// entries is nil during replay, which leaves them on disk.
 	entries []*raftpb.Entry

@@ -26,6 +26,7 @@ type Group struct {
 	released   uint64
 	verified   bool
 	rolledBack bool
+	abstaining bool
 	err        error
 
 	staged staged
@@ -147,6 +148,10 @@ func (g *Group) Verified() bool { return g.verified }
 // RolledBack reports whether the mark showed, at Open, that the group may have acknowledged entries
 // or cast votes which this log does not hold.
 func (g *Group) RolledBack() bool { return g.rolledBack }
+
+// SetAbstaining says whether the group's replica stays out of Raft. What it writes meanwhile promises
+// nothing to any peer, and so does not make an older copy of a log that this one has displaced.
+func (g *Group) SetAbstaining(abstaining bool) { g.abstaining = abstaining }
 
 // Append stages consecutive entries, which replace any from the same index on.
 // The entries must not be changed afterwards.
@@ -291,7 +296,8 @@ func (g *Group) takeChange() *change {
 	g.staged = staged{hard: s.hard, recovery: s.recovery, verified: s.verified}
 
 	c := &change{group: g.id, hard: s.hard, recovery: s.recovery, after: g.idAt(g.last()), entries: s.entries}
-	c.promises = len(s.entries) > 0 && !s.carried || s.reset != nil || s.hard.term != g.hard.term || s.hard.vote != g.hard.vote
+	advances := len(s.entries) > 0 && !s.carried || s.reset != nil || s.hard.term != g.hard.term || s.hard.vote != g.hard.vote
+	c.promises = advances && !g.abstaining
 	floor := g.base.index
 	if s.reset != nil {
 		c.reset = true

@@ -113,6 +113,31 @@ func TestAReplicaWithADamagedStoreKeepsItsLogAndItsVote(t *testing.T) {
 	})
 }
 
+// A replica that waits can still write to its log: it starts that at its store, or at the fork of its parent.
+// It promises nothing by this, so the disk that it had before is as good as ever.
+func TestAReplicaThatOnlyWaitedDoesNotOutdateItsFormerDisk(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 3), func(w *world) {
+			a := w.nodes[0]
+			b := w.nodes[1]
+			starts := w.startWaiters()
+			w.sleep(2 * w.sizes.CheckpointEvery)
+			restartA := w.stop(record.Corrupt, a)
+			restartB := w.stop(record.Wipe, b)
+			sound := a.backUp()
+			a.disk.find(a.disk.nodeDir()).replace("log", nil)
+			b.disk.replace(dataDir, nil)
+			restartA()
+			restartB()
+			w.mustSay(a, "has lost its data, and so have nodes")
+			w.putBack(a, sound)
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
 func TestAnOnlyReplicaThatLostItsLogWaits(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "1-node", func(t *testing.T, seed uint64) {
@@ -180,7 +205,9 @@ func TestAFencedReplicaIsAdmittedAgainOnlyWithBothOthers(t *testing.T) {
 	t.Parallel()
 	for _, released := range []bool{false, true} {
 		eachSeed(t, fmt.Sprint("released-", released), func(t *testing.T, seed uint64) {
-			mustHold(t, fencingPlan(seed), func(w *world) {
+			p := fencingPlan(seed)
+			p.lostReplies = 0 // The script judges one start by its reply.
+			mustHold(t, p, func(w *world) {
 				a := w.nodes[0]
 				b := w.nodes[1]
 				c := w.nodes[2]

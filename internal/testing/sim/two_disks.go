@@ -54,10 +54,11 @@ func (w *world) spoilTwoDisks() {
 	}
 }
 
-// awaitsRecovery reports whether a running node has no replicas yet, or has one that waits for other nodes.
+// awaitsRecovery reports whether a running node has no replicas yet, or has one that has lost its data and waits.
+// A replica that only waits for answers after a reboot may have gone on since its disk was changed.
 func (n *node) awaitsRecovery() bool {
 	health, ok := n.health()
-	waits := func(r replica.Status) bool { return r.Wait.Reason != "" }
+	waits := func(r replica.Status) bool { return r.Wait.Reason != "" && r.Wait.Lost }
 	return ok && (len(health.Replicas) == 0 || slices.ContainsFunc(health.Replicas, waits))
 }
 
