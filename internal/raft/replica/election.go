@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/millrace-io/millrace/internal/raft/recovery"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
 // Elections.
@@ -57,8 +58,9 @@ type election struct {
 	// transferCooldown counts a leader's ticks down to its next transfer, and then on below zero.
 	transferCooldown int
 
-	// disk and applyLoop watch for the slowness that makes a replica unfit; see slowness.go.
+	// These three watch for the slowness that makes a replica unfit; see slowness.go.
 	disk      diskComparison
+	links     reachComparison
 	applyLoop hangDetector
 	// loan is explained in relief.go.
 	loan loan
@@ -168,7 +170,7 @@ func (rn *raftNode) tickFollower() {
 	if campaign {
 		rn.campaign()
 	}
-	own := rn.host.condition()
+	own := rn.condition()
 	leader := rn.peerConditions[rn.leader]
 	loanIsOver := rn.election.loan.tickFollower(own, leader, rn.host.Runtime.Now())
 	if rn.election.tickReclaim(loanIsOver && rn.replica.whyNotReady() == "" && nearlyAsQuick(own.syncTime, leader.syncTime)) {
@@ -182,6 +184,10 @@ func (rn *raftNode) judgeFitness() {
 		rn.election.disk.tick(rn.host.provenSyncTime(), rn.host.reportedSyncTime(), other)
 	} else if rn.leading {
 		rn.election.disk = diskComparison{}
+	}
+	rn.measureReach()
+	if other := rn.rivalReach(); rn.reach != unknownReach && (rn.leading || other != unknownReach) {
+		rn.election.links.tick(rn.reach, other)
 	}
 	rn.election.applyLoop.tick(rn.applying(), max(rn.applied, rn.replica.applier.lastRun.Load()))
 	rn.election.fit = rn.fit()
@@ -200,6 +206,21 @@ func (rn *raftNode) rivalSyncTime() (quickest time.Duration, known bool) {
 		}
 	}
 	return quickest, known
+}
+
+// rivalReach is rivalSyncTime for the reach. A follower that is heard counts even while it is suspect,
+// which it is for a round trip after the links have become slow.
+func (rn *raftNode) rivalReach() time.Duration {
+	if !rn.leading && rn.leader != 0 {
+		return rn.peerConditions[rn.leader].reach
+	}
+	nearest := unknownReach
+	for _, id := range rn.replica.Replicas {
+		if _, heard := rn.host.Mesh.RoundTrip(id); rn.leading && heard && rn.peerTraits[id]&fitToLead != 0 {
+			nearest = min(nearest, rn.peerConditions[id].reach)
+		}
+	}
+	return nearest
 }
 
 func (rn *raftNode) canTakeOver(follower uint64) bool {
@@ -225,6 +246,8 @@ func (rn *raftNode) whyUnfit() string {
 		return "its node is stopping"
 	case rn.election.disk.slow:
 		return "its disk is much slower than another replica's"
+	case rn.election.links.slow:
+		return "its links are much slower than another replica's"
 	case rn.election.applyLoop.hung():
 		return "it has stopped applying the log"
 	case rn.flow.tooFarBehindToLead() && !rn.fellBehindAsLeader():
@@ -239,6 +262,10 @@ func (rn *raftNode) whyUnfit() string {
 // transferLeadership passes the lead to the fit follower that has most of the log, if that
 // is no less than this replica has on disk itself.
 func (rn *raftNode) transferLeadership() {
+	if rn.election.links.slow {
+		rn.abdicate()
+		return
+	}
 	best := uint64(0)
 	most := rn.replica.last().Index
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
@@ -253,6 +280,31 @@ func (rn *raftNode) transferLeadership() {
 			"syncTime", rn.host.reportedSyncTime(), "theirSyncTime", rn.peerConditions[best].syncTime)
 		rn.election.transferCooldown = transferTicks
 		rn.raft.TransferLeader(best)
+	}
+}
+
+// abdicate has a follower campaign as soon as it has received what is on its way to it. Raft would first
+// wait for the follower to confirm the whole log, which behind slow links takes longer than it keeps a transfer up.
+// A follower that turns out to lack entries loses the election, and the other one wins the next.
+func (rn *raftNode) abdicate() {
+	best := uint64(0)
+	mostSent := uint64(0)
+	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if rn.canTakeOver(id) && !nearlyAsNear(rn.reach, rn.peerConditions[id].reach) && p.Next > mostSent {
+			best = id
+			mostSent = p.Next
+		}
+	})
+	if best == 0 {
+		return
+	}
+	rn.logger.Warn("unfit to lead; giving up the lead", "to", best, "because", rn.whyUnfit(),
+		"roundTrip", rn.reach, "theirRoundTrip", rn.peerConditions[best].reach)
+	rn.election.transferCooldown = transferTicks
+	rn.raft.TransferLeader(best) // This keeps new entries from putting the other follower ahead.
+	rn.drain()
+	if rn.leading {
+		rn.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(rn.host.Self), To: new(best), Term: new(rn.term)}, mesh.Immediate)
 	}
 }
 

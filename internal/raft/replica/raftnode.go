@@ -51,6 +51,8 @@ type raftNode struct {
 	// peerTraits and peerConditions have what each of the others last said about itself.
 	peerTraits     map[uint64]traits
 	peerConditions map[uint64]condition
+	// reach is the shortest round trip to another replica, as of the last tick; see slowness.go.
+	reach time.Duration
 
 	election   election
 	leadership leadership
@@ -78,7 +80,7 @@ func (r *Replica) startRaft() {
 		raft: node, term: status.GetTerm(),
 		appended: r.last().Index, committed: status.GetCommit(), applied: r.durable.Index,
 		peerTraits: map[uint64]traits{}, peerConditions: map[uint64]condition{},
-		backlog: backlog{handed: r.durable.Index},
+		reach: unknownReach, backlog: backlog{handed: r.durable.Index},
 	}
 	r.node.flow.node = r.node
 	r.node.beginElections()
@@ -238,9 +240,10 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	rn.host.Mesh.SendBytes(m.GetTo(), mesh.Raft, priority, func(frame []byte) []byte {
 		frame = binary.AppendUvarint(binary.AppendUvarint(frame, rn.replica.ID), rn.committed)
 		frame = binary.AppendUvarint(frame, rn.replica.replicated)
-		own := rn.host.condition()
+		own := rn.condition()
 		frame = binary.AppendUvarint(frame, uint64(own.syncTime/time.Millisecond))
 		frame = binary.AppendUvarint(frame, uint64(own.lag/time.Microsecond))
+		frame = binary.AppendUvarint(frame, uint64(own.reach/time.Millisecond))
 		frame = binary.AppendUvarint(frame, uint64(own.work))
 		frame = append(frame, byte(rn.ownTraits()))
 		frame, _ = proto.MarshalOptions{}.MarshalAppend(frame, m)
@@ -250,8 +253,8 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 
 func (h *Host) receiveRaft(from uint64, whole []byte) {
 	payload := whole
-	var id, committed, replicated, syncMillis, lagMicros, work uint64
-	for _, field := range [...]*uint64{&id, &committed, &replicated, &syncMillis, &lagMicros, &work} {
+	var id, committed, replicated, syncMillis, lagMicros, reachMillis, work uint64
+	for _, field := range [...]*uint64{&id, &committed, &replicated, &syncMillis, &lagMicros, &reachMillis, &work} {
 		value, n := binary.Uvarint(payload)
 		if n <= 0 || n == len(payload) {
 			return
@@ -266,7 +269,10 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 	}
 	rn := r.node
 	rn.committed = max(rn.committed, committed)
-	rn.peerConditions[from] = condition{time.Duration(syncMillis) * time.Millisecond, time.Duration(lagMicros) * time.Microsecond, flow.Work(work)}
+	rn.peerConditions[from] = condition{
+		syncTime: time.Duration(syncMillis) * time.Millisecond, lag: time.Duration(lagMicros) * time.Microsecond,
+		reach: time.Duration(reachMillis) * time.Millisecond, work: flow.Work(work),
+	}
 	if from == rn.leader && msg.GetType() == raftpb.MsgHeartbeat {
 		rn.replica.replicated = replicated
 	}

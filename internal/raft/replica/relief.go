@@ -31,22 +31,20 @@ const (
 	laggingTicks = 20
 	// A period is between these two, and starts again from the shortest after the longest has passed without a loan.
 	shortestLoan, longestLoan = 2 * time.Minute, 16 * time.Minute
-	// lendingTicks is how long a leader keeps up one transfer. Raft abandons it after quorumTicks, which
-	// behind very slow links is too soon to learn that the follower has the whole log.
-	lendingTicks = 3 * quorumTicks
 	// workTicks is the time over which a node's work is averaged.
 	workTicks = 10
 )
 
-// A condition is what a node says about itself with each Raft message.
+// A condition is what a replica says about itself and its node with each Raft message.
 type condition struct {
-	syncTime, lag time.Duration
-	// work is that of the shards which it leads, in each tick and for each of its cores.
+	syncTime, lag, reach time.Duration
+	// work is that of the shards which the node leads, in each tick and for each of its cores.
 	work flow.Work
 }
 
-func (h *Host) condition() condition {
-	return condition{h.reportedSyncTime(), h.Mesh.Lag(), h.ledWork.average / flow.Work(max(1, h.Cores))}
+func (rn *raftNode) condition() condition {
+	h := rn.host
+	return condition{h.reportedSyncTime(), h.Mesh.Lag(), rn.reach, h.ledWork.average / flow.Work(max(1, h.Cores))}
 }
 
 // needsReliefBy reports whether a node lags behind another for a reason other than its load.
@@ -71,9 +69,6 @@ type loan struct {
 	outstanding bool
 	// The lead is left with the follower until dueAt, and is not lent again before blockedUntil.
 	dueAt, blockedUntil time.Duration
-	// The transfer to borrower is kept up for transferTicksLeft more ticks, but only in the term in which it began.
-	borrower, term    uint64
-	transferTicksLeft int
 }
 
 // lasts takes a tick's comparison, and reports whether the difference has lasted long enough to act on.
@@ -118,13 +113,10 @@ func (l *loan) tickFollower(own, leader condition, now time.Duration) (over bool
 // considerLoan runs at each tick of a leader.
 func (rn *raftNode) considerLoan() {
 	h := rn.host
-	if !rn.election.preferred() || !rn.serving {
+	if !rn.election.preferred() || !rn.serving || rn.election.links.slow {
 		return
 	}
-	if rn.continueLending() {
-		return
-	}
-	own := h.condition()
+	own := rn.condition()
 	best := uint64(0)
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		other := rn.peerConditions[id]
@@ -142,24 +134,6 @@ func (rn *raftNode) considerLoan() {
 			}
 		}
 		rn.logger.Info("this machine is slow; lending the lead", "to", best, "lag", own.lag, "theirLag", rn.peerConditions[best].lag, "for", rn.election.loan.period)
-		rn.election.loan.borrower = best
-		rn.election.loan.term = rn.term
-		rn.election.loan.transferTicksLeft = lendingTicks
 		rn.raft.TransferLeader(best)
 	}
-}
-
-// continueLending reports whether a transfer is under way. It begins that again if Raft has just abandoned
-// it, before a new entry can put the borrower behind.
-func (rn *raftNode) continueLending() bool {
-	l := &rn.election.loan
-	if l.transferTicksLeft == 0 || l.term != rn.term || !rn.canTakeOver(l.borrower) {
-		l.transferTicksLeft = 0
-		return false
-	}
-	l.transferTicksLeft--
-	if rn.raft.BasicStatus().LeadTransferee == raft.None {
-		rn.raft.TransferLeader(l.borrower)
-	}
-	return true
 }

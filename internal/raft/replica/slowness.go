@@ -3,6 +3,9 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
 // Telling a slow node from a busy group.
@@ -21,18 +24,29 @@ import (
 //     notices many syncs late, but not all, so that does not count.
 //  3. It is fit again once it is nearly as quick. The gap between the two thresholds keeps a disk on the
 //     edge from passing the lead to and fro.
+//
+// Slow links are judged in the same way, by a replica's reach: its shortest round trip to another replica of
+// the group, which is what each commit would take if it led. Heartbeats pass such links without a gap, so no
+// election timer notices them.
 const (
 	// syncSamples is how many syncs the median is taken of, so three slow ones in a row do not move it.
 	syncSamples = 7
-	// slowerTicks is how long a disk must be much slower than another.
+	// slowerTicks is how long a replica must be much slower than another.
 	slowerTicks = 10
 	// hungTicks is how long a leader's apply loop may go without finishing any entry.
 	hungTicks = 20
+	// distantReach is the shortest reach that can make a replica unfit.
+	distantReach = 250 * time.Millisecond
 )
 
 // The margins are for the time that a busy node takes to notice the end of a sync.
 func muchSlower(own, other time.Duration) bool    { return own > 3*other+20*time.Millisecond }
 func nearlyAsQuick(own, other time.Duration) bool { return own <= 2*other+10*time.Millisecond }
+
+// The margins are wide, because a node that is short of processor time also reads its frames late.
+// Smaller differences are left to relief.go, which takes the load into account.
+func muchFarther(own, other time.Duration) bool  { return own > 3*other+distantReach }
+func nearlyAsNear(own, other time.Duration) bool { return own <= 2*other+distantReach/2 }
 
 // recentSyncs summarizes the latest sync times.
 type recentSyncs struct {
@@ -56,20 +70,55 @@ func (m *recentSyncs) add(took time.Duration) {
 
 func (m *recentSyncs) endTick() { m.quickest = m.last }
 
-// A diskComparison decides whether a replica's disk is too slow for it to lead.
-type diskComparison struct {
+// A comparison decides whether a replica is too slow to lead, beside its rival.
+type comparison struct {
 	slow bool
-	// slowerFor counts the ticks in a row at which the disk was much slower.
+	// slowerFor counts the ticks in a row at which it was much slower.
 	slowerFor int
 }
 
-// tick takes the best and the usual sync time of the replica, and the usual one of its rival.
-func (c *diskComparison) tick(best, usual, other time.Duration) {
+func (c *comparison) judge(muchSlower, nearlyAsQuick bool) {
 	c.slowerFor++
-	if !muchSlower(best, other) {
+	if !muchSlower {
 		c.slowerFor = 0
 	}
-	c.slow = c.slowerFor >= slowerTicks || c.slow && !nearlyAsQuick(usual, other)
+	c.slow = c.slowerFor >= slowerTicks || c.slow && !nearlyAsQuick
+}
+
+type diskComparison struct{ comparison }
+
+// tick takes the best and the usual sync time of the replica, and the usual one of its rival.
+func (c *diskComparison) tick(best, usual, other time.Duration) {
+	c.judge(muchSlower(best, other), nearlyAsQuick(usual, other))
+}
+
+type reachComparison struct{ comparison }
+
+func (c *reachComparison) tick(own, other time.Duration) {
+	c.judge(muchFarther(own, other), nearlyAsNear(own, other))
+}
+
+// unknownReach is that of a replica which has lately timed no round trip to another.
+const unknownReach = time.Hour
+
+// measureReach runs at each tick.
+func (rn *raftNode) measureReach() {
+	h := rn.host
+	rn.reach = unknownReach
+	for _, id := range rn.replica.Replicas {
+		if roundTrip, known := h.Mesh.RoundTrip(id); known && !rn.replica.recovery.Fences(id) {
+			rn.reach = min(rn.reach, roundTrip)
+		}
+	}
+	if rn.leading || rn.reach < distantReach || rn.reach == unknownReach {
+		return
+	}
+	// Two followers may have nothing to say to each other, and then do not know how near they are.
+	for _, id := range rn.replica.others() {
+		if id != rn.leader {
+			h.Mesh.Send(id, mesh.Probe, mesh.Immediate, &wire.Probe{Group: rn.replica.ID})
+		}
+	}
 }
 
 // A hangDetector tells an apply loop that has stopped from one that has much to do.

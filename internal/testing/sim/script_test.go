@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -10,12 +11,11 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// scriptSeeds is how many timings each script is tried with.
-const scriptSeeds = 3
+var scriptSeeds = flag.Uint64("script-seeds", 3, "how many timings to try each script with, without write sets and with them")
 
 // eachSeed runs a test in parallel for a few seeds, or for the one that -seed names.
 func eachSeed(t *testing.T, name string, test func(t *testing.T, seed uint64)) {
-	for _, seed := range seeds(scriptSeeds) {
+	for _, seed := range seeds(*scriptSeeds) {
 		t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 			t.Parallel()
 			t.Cleanup(func() {

@@ -32,11 +32,16 @@ type roundTrips struct {
 	recentCount, recentTotal time.Duration
 	// average was last updated at averagedAt.
 	average, averagedAt time.Duration
+	// shortest is the least since the last tick, and lastShortest the least in the tick before averagedAt.
+	shortest, lastShortest time.Duration
 }
 
 func (r *roundTrips) add(took time.Duration) {
 	r.count++
 	r.total += took
+	if r.recentCount == 0 || took < r.shortest {
+		r.shortest = took
+	}
 	r.recentCount++
 	r.recentTotal += min(took, longestSample)
 }
@@ -51,6 +56,7 @@ func (r *roundTrips) tick(now time.Duration) {
 	}
 	r.average += (mean - r.average) / lagTicks
 	r.averagedAt = now
+	r.lastShortest = r.shortest
 	r.recentCount = 0
 	r.recentTotal = 0
 }
@@ -61,6 +67,15 @@ func (r *roundTrips) current(now time.Duration) bool {
 
 // Lag returns how long a round trip to this node's quickest peer takes, or zero if it has none.
 func (m *Mesh) Lag() time.Duration { return m.lag }
+
+// RoundTrip returns the shortest of the latest round trips to a node. It is unknown if there has been none for a second.
+func (m *Mesh) RoundTrip(node uint64) (shortest time.Duration, known bool) {
+	p := m.peers[node]
+	if p == nil || !p.roundTrips.current(m.Runtime.Now()) {
+		return 0, false
+	}
+	return p.roundTrips.lastShortest, true
+}
 
 // reviewLag updates the node's lag, and marks the peers that are slow.
 func (m *Mesh) reviewLag(now time.Duration) {

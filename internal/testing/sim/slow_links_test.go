@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// slowLinks delays all that a node sends and receives by so much each way, and keeps it in order.
+func (w *world) slowLinks(n *node, lag time.Duration) (heal func()) {
+	end := w.logFault(record.Delay, "each way "+lag.String(), []*node{n}, nil)
+	n.lag += lag
+	return func() {
+		n.lag -= lag
+		end()
+	}
+}
+
+// From a second of delay on, the followers take the leader for dead. Below that its heartbeats keep them loyal.
+func TestANodeBehindSlowLinksCostsTheOthersNoAnswer(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{200 * time.Millisecond, 700 * time.Millisecond, 900 * time.Millisecond} {
+		eachSeed(t, fmt.Sprint(lag), func(t *testing.T, seed uint64) {
+			p := reliablePlan(seed, 3)
+			p.cores = 3
+			mustHold(t, p, func(w *world) {
+				slow := w.nodes[seed%3]
+				leadsAny := func() bool {
+					return slices.ContainsFunc(w.groups(), func(g group) bool { return slow.leads(g.id) })
+				}
+				w.startWaiters()
+				w.must(w.eventually(time.Minute, leadsAny), "%s leads nothing", slow)
+				heal := w.slowLinks(slow, lag)
+				callers := taskGroup{scheduler: &w.scheduler}
+				for end := w.now + 8*time.Second; w.now < end; w.sleep(25 * time.Millisecond) {
+					callers.spawn(func() {
+						began := w.now
+						c := w.call(oneOf(w.rand, w.others(slow)...), w.waiter())
+						w.must(c.OK() && w.now-began < 5*time.Second, "a start got %s after %s", c.Exchange, w.now-began)
+					})
+				}
+				w.eventually(time.Minute, callers.idle)
+				w.must(!leadsAny(), "%s still leads", slow)
+				heal()
+				w.must(w.eventually(15*time.Second, leadsAny), "%s does not take the lead back", slow)
+			})
+		})
+	}
+}
+
+func TestSeedsWithSlowLinks(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, drawSlowLinksPlan, max(1, *seedCount/20))
+}
+
+// drawSlowLinksPlan makes every third fault a node behind slow links.
+func drawSlowLinksPlan(seed uint64) plan {
+	p := drawPlan(seed)
+	slow := fault{strike: func(w *world) {
+		heal := w.slowLinks(w.anyNode(), w.between(100*time.Millisecond, 1300*time.Millisecond))
+		w.sleep(2 * w.faultDuration())
+		heal()
+	}}
+	p.deck = append(p.deck, slices.Repeat([]fault{slow}, (len(p.deck)+1)/2)...)
+	return p
+}
