@@ -48,6 +48,17 @@ Ten thousand runs and the aimed episodes of `verify` then found more:
 - **A late answer raised a false alarm** of lost writes. The alarm now needs a disk that is known to be bad.
 - **The new fault let a loss of power erase the marks,** which it meant to spare. Five runs in 5,000 so met the case below, or a stale mark.
 
+Two seeds that failed at `b1abed0` looked alike, and had different causes:
+
+- **A replica that only waited made its former disk an older copy** (seed 11 of `TestFamiliesWithMoves`). The wiped node forked a successor from its parent, which reset the successor's log and gave it a term.
+  The mark took that for a promise, although the replica was Blocked and had told nobody. Writes now count only while the replica may take part in Raft. That is safe, because it first moves to a new term, and that write does count.
+  `TestAReplicaThatOnlyWaitedDoesNotOutdateItsFormerDisk` reaches the same reset through a lost log.
+- **The fault spoiled a sound disk** (seed 1000000024 of `TestFamilies`). The second node's older copy happened to equal its disk, so it went on, voted and stored an entry. After a blackout the fault took its wait for answers
+  for a loss, and put back a disk that was by then out of date, while the first node was still catching up. Two replicas had then really forgotten something, and they cannot know that they never formed a quorum, so waiting was right.
+  The fault now puts a disk back only for a replica that says it has lost data. It demands the same of the cluster afterwards.
+
+  A replica could store its floor, and testify with that before it has caught up. That would shorten the time in which a second bad disk makes a shard wait, but not end it. It was weighed on paper only.
+
 ## What cannot be done
 
 P8 says that two bad disks make a shard wait. That holds whenever both nodes can notice: an empty disk, a damaged one, or an older copy after a restart of the
