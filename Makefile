@@ -102,6 +102,7 @@ soak: build
 	go test ./internal/raft/recovery -timeout 0 -deep
 	go test ./internal/testing/sim -timeout 0 -seeds 5000 -nodes 1000 -flat-nodes 1000
 	go test ./internal/testing/sim -timeout 0 -run Backup -backup-seeds 2000
+	go test ./internal/testing/sim -timeout 0 -seeds 1 -script-seeds 50
 	$(MAKE) test-openapi OPENAPI_FLAGS="-timeout 0 -schemathesis-seconds 900"
 	$(MAKE) test-feel test-alerts test-helm test-systemd test-image fuzz
 
