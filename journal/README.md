@@ -60,6 +60,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [scrubbing-and-comparing](2027-01-01-scrubbing-and-comparing.md) | Finding damaged files and diverged replicas before a request does |
 | [halting-on-a-panic](2027-01-01-halting-on-a-panic.md) | Containing a panic, and setting its cause aside |
 | [full-disks](2027-01-01-full-disks.md) | Stopping the instances that fill a disk, and getting their space back |
+| [stalled-disks](2027-01-01-stalled-disks.md) | Keeping the control loop off the disk, and measuring stalls in `verify` |
 | [backup](backup.md) | A consistent backup of all shards |
 
 ## The cluster and its network
