@@ -108,8 +108,11 @@ func (a *admission) observe(usage Usage, now time.Duration) {
 	c.timersAdded += float64(usage.TimersAdded)
 	c.timerWork += float64(usage.TimerWork)
 	c.timersFired += float64(usage.TimersFired)
-	if usage.Throttled {
+	switch {
+	case usage.Throttled:
 		a.suspend(usage.Process, Throttled, now)
+	case usage.Pause > maxPause:
+		a.suspend(usage.Process, OverShare, now)
 	}
 }
 

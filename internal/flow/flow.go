@@ -26,7 +26,10 @@
 // The package has no clock and no goroutine. All its constants are in limits.go.
 package flow
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // Work is processor time as the shard's meter counts it, in units of roughly 10 ns.
 type Work int64
@@ -92,6 +95,8 @@ type Usage struct {
 	TimersAdded int
 	// Throttled says that an instance was slowed, because the signals that it throws are not taken in time.
 	Throttled bool
+	// Pause is the longest that an instance waited for its next step, after it had used up the budget of one.
+	Pause time.Duration
 }
 
 // A Pace tells the shard how to size its own work for this machine, as it is loaded now.

@@ -29,6 +29,9 @@ const (
 	maxFlowBytes, maxBytes = 16 << 20, 64 << 20
 	// MaxLateness is how late a process's timers may be before its starts are refused. It is half of their bound.
 	MaxLateness = 2500 * time.Millisecond
+	// maxPause takes its place for instances that compute for several steps. They take turns, so each waits this long
+	// for every one of its steps, and what a start costs shows only when the first of them has ended.
+	maxPause = 400 * time.Millisecond
 
 	// A shard is saturated once no request has come through within targetDelay, apart from the
 	// disk's delay, for saturatedAfter. A passing hiccup does not bring that about.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
 // Work is counted, not timed, so that every replica pauses a step at the same event. One unit is
@@ -199,6 +200,8 @@ func (r *Runner) run() {
 			r.checkNextCondition()
 		case len(inst.arrivals) > 0 && mustStop:
 			r.stop(inst.arrivals[0])
+		case len(inst.arrivals) > 0 && r.mustWaitToThrow(inst.arrivals[0]):
+			r.throttled = true
 		case len(inst.arrivals) > 0:
 			r.noteResumePoint()
 			r.arrive(inst.arrivals[0])
@@ -220,14 +223,15 @@ func (r *Runner) run() {
 	}
 }
 
-// throttleFor is in milliseconds.
+// throttleFor is the longest pause of a throttled instance, in milliseconds. Each pauses for between half and all of it,
+// so that those which were throttled together do not all return together.
 const throttleFor = 1000
 
 // pause leaves the rest of the work to a later step, by opening a timer. That is due at once, unless the instance is throttled.
 func (r *Runner) pause() {
 	dueAt := r.now
 	if r.throttled {
-		dueAt += throttleFor
+		dueAt += throttleFor - int64((keys.Block(r.inst.Key)+r.inst.Version)%(throttleFor/2))
 	}
 	if !r.inst.paused() {
 		r.emitAbout(&r.inst.root, &event{kind: executionPaused, dueAt: dueAt})

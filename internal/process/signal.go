@@ -96,6 +96,17 @@ func (r *Runner) changesNothing(w *Wait, doc []byte) bool {
 	return true
 }
 
+// mustWaitToThrow reports whether a token is about to throw a signal for which its shard has no room. A name
+// that depends on the event's own input mappings is not known yet, so enterSignalThrow asks again after the throw.
+func (r *Runner) mustWaitToThrow(a arrival) bool {
+	if a.flow.Target.Kind != bpmn.SignalThrow {
+		return false
+	}
+	r.scope.reset(a.scope)
+	name, f := r.evaluateName("signal name", a.flow.Target.Trigger.Name)
+	return f == nil && r.host.MustThrottle(r.inst, name)
+}
+
 // enterSignalThrow sends the event's own variables, and does not wait for them to arrive.
 func (r *Runner) enterSignalThrow(t *token) *failure {
 	name, f := r.evaluateName("signal name", t.element.Trigger.Name)

@@ -148,7 +148,16 @@ func (ct *callTable) startChild(slot uint32, call *record.Call, definitions []ui
 		return 0
 	}
 	c := call.Caller
+	top := callerOf(c).Top
+	if ct.treeIsFull(top) {
+		update.Failure = "the instance at the top has too many active instances below it, as when a process calls itself without end"
+		ct.tellParent(update, 0)
+		return 0
+	}
 	child := ct.instances.blank(slot, m)
+	if sample := ct.treeSampleKey(child.Key, top); sample != nil {
+		ct.rows.Insert(sample, []byte{})
+	}
 	ct.starts.createWithoutRequest(child, ct.runner.StartByCall(child.Instance, m.definition.Key, process.Cause{Time: ct.meta.Now},
 		callerOf(c), call.BusinessId, call.Variables))
 	if child.State == api.State_ACTIVE {
@@ -159,6 +168,9 @@ func (ct *callTable) startChild(slot uint32, call *record.Call, definitions []ui
 
 // childEnded sends a child's result, or word of its termination, to its parent.
 func (ct *callTable) childEnded(child *instance) {
+	if sample := ct.treeSampleKey(child.Key, child.Caller.Top); sample != nil {
+		ct.rows.Delete(sample)
+	}
 	update := &record.ChildUpdate{Caller: callerRecord(child.Caller), Child: child.Key, Completed: child.State == api.State_COMPLETED}
 	if update.Completed {
 		update.Variables = bytes.Clone(child.Variables(nil))

@@ -53,6 +53,9 @@ type Config struct {
 	NewJudge func([]*api.Condition) Judge
 	// ModelBytes bounds the models kept parsed, unless it is zero. It never changes a result either.
 	ModelBytes int
+
+	// treeSampleBits, if set, replaces the constant of that name, so that a test can fill a tree of calls.
+	treeSampleBits int
 }
 
 // A Result answers a command.

@@ -48,18 +48,20 @@ type signalDirectory struct {
 // wins.
 func (sd *signalDirectory) onInterestUpdate(update *record.InterestUpdate) *record.Receipt {
 	next := update.FirstSlot
+	var busyUntil int64
 	for _, known := range sd.overlapping(update) {
+		busyUntil = max(busyUntil, known.BusyUntil)
 		if known.Epoch >= update.Epoch {
-			sd.register(update, next, known.FirstSlot)
+			sd.register(update, next, known.FirstSlot, busyUntil)
 			next = known.LastSlot + 1
 			continue
 		}
 		sd.rows.Delete(directoryKey(known.Name, known.LastSlot))
-		sd.register(known, known.FirstSlot, update.FirstSlot)
-		sd.register(known, update.LastSlot+1, known.LastSlot+1)
+		sd.register(known, known.FirstSlot, update.FirstSlot, known.BusyUntil)
+		sd.register(known, update.LastSlot+1, known.LastSlot+1, known.BusyUntil)
 	}
-	sd.register(update, next, update.LastSlot+1)
-	if update.Withdrawn {
+	sd.register(update, next, update.LastSlot+1, busyUntil)
+	if update.Withdrawn || update.Listening {
 		return nil
 	}
 	return sd.listPast(update.Name)
@@ -82,10 +84,13 @@ func (sd *signalDirectory) overlapping(update *record.InterestUpdate) (found []*
 	return found
 }
 
-// register writes what an update says about the slots in [first, end).
-func (sd *signalDirectory) register(update *record.InterestUpdate, first, end uint32) {
+// register writes what an update says about the slots in [first, end). What their signals
+// cost is learned anew, because the subscribers have changed. The deliveries that they owe remain.
+func (sd *signalDirectory) register(update *record.InterestUpdate, first, end uint32, busyUntil int64) {
 	if first < end && !update.Withdrawn {
-		sd.rows.Put(directoryKey(update.Name, end-1), sd.encode(&record.InterestUpdate{Name: update.Name, FirstSlot: first, LastSlot: end - 1, Epoch: update.Epoch}))
+		sd.saveRow(&record.InterestUpdate{
+			Name: update.Name, FirstSlot: first, LastSlot: end - 1, Epoch: update.Epoch, Subscribers: update.Subscribers, BusyUntil: busyUntil,
+		})
 	}
 }
 
@@ -119,13 +124,13 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 	directory := sd.overlapping(&record.InterestUpdate{Name: op.Name, LastSlot: keys.Slots - 1})
 	// Some shard is delivering a fallback broadcast already, so it can no longer be refused.
 	if isFallback := cmd.GetRequest() == nil && op.Thrower == 0; !isFallback {
-		if refusal := sd.refusal(op.Name, directory); refusal.Code != api.Code_OK {
+		if refusal := sd.refusal(op, directory); refusal.Code != api.Code_OK || refusal.Provisional {
 			return refusal
 		}
 	}
 	key := sd.newKey(slot)
 	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: sd.meta.Now, Repeatable: op.Thrower != 0, StartsDue: cmd.GetPostponeStarts()}
-	b.Charged = sd.charge(directory)
+	sd.charge(b, directory)
 	for _, interest := range directory {
 		b.Delivering = append(b.Delivering, &record.Span{First: interest.FirstSlot, Last: interest.LastSlot})
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -27,6 +28,10 @@ import (
 //     the pace instead, which includes the turns of other names.
 //  3. The time runs out by itself. So a shard that is down gets nothing refused for long, and a
 //     split has no counts to repair.
+//  4. A row that has no cost and has not been used lately says nothing. Its signals are charged a guess
+//     from the number of subscribers (signal_count.go). Once the guesses reach maxSignalWait, further signals
+//     are put off until a receipt has come. They are not refused, since most names turn out to be cheap.
+//  5. A signal's variables are copied into every subscriber's journal. That is charged from the same number.
 //
 // Names take turns on each shard, so a name that is not flooded is neither delayed much nor refused.
 // But a flood can use each name only once. So the name's shard refuses all signals that have
@@ -44,6 +49,16 @@ const (
 	sharedRefusal = 250 * millisecond
 	// A cost below negligibleCost is not worth the writes to the directory.
 	negligibleCost = millisecond
+
+	// guessedDelivery is the guess for each subscriber, of which there may be recountAfter more than reported.
+	guessedDelivery = millisecond
+	// A signal is put off for at most maxReceiptWait, so a shard that is down holds up no other for long.
+	// A name that has had no signal for cheapFor may have got costly subscribers meanwhile.
+	maxReceiptWait, cheapFor = 500 * millisecond, 4000 * millisecond
+	// copiedBytesPerMicrosecond is how fast a shard journals variables, on a core that it shares with two followers.
+	copiedBytesPerMicrosecond = 32
+	// A client's signal with more than smallVariables is too large if copying them alone takes over maxCopyTime.
+	smallVariables, maxCopyTime = 1 << 10, 3000 * millisecond
 
 	// deliveryWork is added to each delivery for loading its instance.
 	deliveryWork = 1000
@@ -124,12 +139,26 @@ func (sf *signalFanouts) backlogOf(name string) *record.SignalBacklog {
 	return &record.SignalBacklog{Wait: wait, Cost: cost, Pace: wait / int64(len(queue))}
 }
 
-// refusal returns why a signal cannot be delivered in time to the shards in its directory, or a Result without a code.
-func (sd *signalDirectory) refusal(name string, directory []*record.InterestUpdate) Result {
+// copyTime returns how long the shard of a directory's row needs to copy a signal's variables.
+func copyTime(row *record.InterestUpdate, variables []byte) int64 {
+	return row.Subscribers * int64(len(variables)) / copiedBytesPerMicrosecond
+}
+
+// refusal returns why a signal cannot be delivered in time to the shards in its directory. If that is not known
+// yet, the Result is provisional. It is empty if the signal is accepted.
+func (sd *signalDirectory) refusal(op *record.BroadcastRequest, directory []*record.InterestUpdate) Result {
+	name := op.Name
 	now := sd.microseconds()
 	wait := sd.fanouts.waitFor(name)
+	awaitsReceipt := false
 	for _, row := range directory {
+		// A thrower cannot be told, and its signal would stay in the outbox for good.
+		if op.Thrower == 0 && len(op.Variables) > smallVariables && copyTime(row, op.Variables) > maxCopyTime {
+			return refuse(api.Code_TOO_LARGE, "signal %q has about %d subscribers on one shard, and its %d bytes of variables cannot be copied to them in time: send at most %d bytes, such as a reference to the data",
+				name, row.Subscribers, len(op.Variables), max(smallVariables, maxCopyTime*copiedBytesPerMicrosecond/row.Subscribers))
+		}
 		wait = max(wait, row.BusyUntil-now)
+		awaitsReceipt = awaitsReceipt || now < row.CheapFrom && row.Guessed >= maxSignalWait
 	}
 	if wait > maxSignalWait {
 		return refuseSignal("earlier signals named %q need about %d ms more to be delivered", name, wait/millisecond)
@@ -137,22 +166,43 @@ func (sd *signalDirectory) refusal(name string, directory []*record.InterestUpda
 	if len(directory) > 0 && (now < sd.meta.SignalsRefusedUntil || sd.fanouts.roundTime() > maxSharedWait) {
 		return refuseSignal("the deliveries of earlier signals are too far behind")
 	}
-	return Result{}
+	return Result{Provisional: awaitsReceipt}
 }
 
-// charge adds an accepted signal to the backlogs of its directory, and reports whether it had any cost.
-func (sd *signalDirectory) charge(directory []*record.InterestUpdate) (charged bool) {
+// charge adds an accepted signal to the backlogs of its directory.
+func (sd *signalDirectory) charge(b *record.Broadcast, directory []*record.InterestUpdate) {
+	now := sd.microseconds()
 	for _, row := range directory {
-		if row.BusyUntil <= sd.microseconds() {
+		if row.BusyUntil <= now {
 			row.Pace = 0
 		}
-		if cost := max(row.Cost, row.Pace); cost > 0 {
-			row.BusyUntil = max(row.BusyUntil, sd.microseconds()) + cost
+		changed := row.Cost == 0 && sd.guess(b, row)
+		if cost := max(row.Cost, row.Pace) + unlessNegligible(copyTime(row, b.Variables)); cost > 0 {
+			row.BusyUntil = max(row.BusyUntil, now) + cost
+			b.Charged = true
+			changed = true
+		}
+		if changed {
 			sd.saveRow(row)
-			charged = true
 		}
 	}
-	return charged
+}
+
+// guess accounts for a signal in a row that has no cost, and reports whether it has changed the row.
+func (sd *signalDirectory) guess(b *record.Broadcast, row *record.InterestUpdate) (changed bool) {
+	now := sd.microseconds()
+	if now > row.CheapUntil {
+		row.CheapFrom = now + maxReceiptWait
+		row.Guessed = 0
+	}
+	if now < row.CheapFrom {
+		row.Guessed += (row.Subscribers + recountAfter) * guessedDelivery
+		b.Awaited = b.Awaited || row.Guessed >= maxSignalWait
+	} else if row.CheapUntil-now > cheapFor/2 {
+		return false
+	}
+	row.CheapUntil = now + cheapFor
+	return true
 }
 
 // noteBacklog takes what the receipt for a signal's envelope says about the way to a shard, and about that shard.
@@ -166,10 +216,14 @@ func (sd *signalDirectory) noteBacklog(b *record.Broadcast, slot uint32, receipt
 			sd.meta.SignalsRefusedUntil = now + sharedRefusal
 		}
 	}
-	if wait == 0 {
+	answered := b.Awaited && !receipt.GetUnsent()
+	if wait == 0 && !answered {
 		return
 	}
 	for _, row := range sd.overlapping(&record.InterestUpdate{Name: b.Name, FirstSlot: slot, LastSlot: slot}) {
+		if answered {
+			row.CheapFrom = 0
+		}
 		row.BusyUntil = max(row.BusyUntil, now+wait)
 		row.Pace = receipt.GetBacklog().GetPace()
 		row.Cost = max(row.Cost, unlessNegligible(receipt.GetBacklog().GetCost()))
@@ -179,11 +233,12 @@ func (sd *signalDirectory) noteBacklog(b *record.Broadcast, slot uint32, receipt
 
 // noteCost takes what a finished fan-out has cost.
 func (sd *signalDirectory) noteCost(b *record.Broadcast, r *record.FanoutResult) {
-	if r.Cost == 0 && !b.Charged {
+	if r.Cost == 0 && !b.Charged && !b.Awaited {
 		return
 	}
 	for _, row := range sd.overlapping(&record.InterestUpdate{Name: b.Name, FirstSlot: r.FirstSlot, LastSlot: r.LastSlot}) {
 		row.Cost = r.Cost
+		row.CheapFrom = 0
 		sd.saveRow(row)
 	}
 }

@@ -179,3 +179,71 @@ func TestAStartCostsTheSameBesideManyFanouts(t *testing.T) {
 	}
 	require.Less(t, cost(300), cost(20)*3/2)
 }
+
+// burst sends signals at one instant, with no envelope moving, and returns how many were accepted before one was put off.
+func (c *cluster) burst(name, idPrefix string) int {
+	for accepted := range 1000 {
+		if c.submit(c.command(fmt.Sprint(idPrefix, accepted), "", broadcast(name, nil))).Provisional {
+			return accepted
+		}
+	}
+	return 1000
+}
+
+func TestTheFirstBurstOfANameWaitsForAReceipt(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.listen("s2", 20)
+	require.Equal(t, 8, c.burst("s2", "r"))
+	c.exchange()
+	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("next", "", broadcast("s2", nil))).Code)
+}
+
+func TestACheapNameIsPutOffOnlyUntilItsReceiptOrForAMoment(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "news: intermediateCatchEvent; signal s2\nstart -> news -> news")
+	c.startMany("p", 1)
+	c.settle()
+	require.Equal(t, 8, c.burst("s2", "first"))
+	c.settle()
+	require.Equal(t, 1000, c.burst("s2", "after the receipt"))
+	c.settle()
+
+	c.now += minute
+	require.Equal(t, 8, c.burst("s2", "after a pause"))
+	c.now += second
+	require.Equal(t, 1000, c.burst("s2", "with the subscriber's shard down"))
+}
+
+func TestTheDirectoryFollowsTheNumberOfSubscribers(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "news: intermediateCatchEvent; signal s2\nstart -> news -> end")
+	c.startMany("p", 1000)
+	c.settle()
+	directory := func() *record.InterestUpdate {
+		return c.shards[1].directory.overlapping(&record.InterestUpdate{Name: "s2"})[0]
+	}
+	require.InEpsilon(t, 1000, directory().Subscribers, 0.25)
+
+	large := broadcast("s2", fmt.Appendf(nil, `{"notice":"%0*d"}`, 500_000, 0))
+	require.Equal(t, api.Code_TOO_LARGE, c.submit(c.command("large", "", large)).Code)
+	require.Equal(t, 1, c.burst("s2", "r"))
+	c.settle()
+	require.Less(t, directory().Subscribers, int64(recountAfter))
+	c.must("large", "", large)
+}
+
+func TestManyInstancesThatThrowOneSignalWaitForRoom(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("thrower", "shout: endEvent; signal s2\nstart -> shout")
+	throwers := c.startMany("thrower", 3*maxThrown)
+	require.Len(t, c.shards[0].outbox(), maxThrown)
+	for range 2 {
+		c.settle()
+		c.now += second
+	}
+	c.settle()
+	for _, key := range throwers {
+		require.Equal(t, 1, c.countEvents(key, "SIGNAL_THROWN"))
+	}
+	c.mustLeaveNothing()
+}

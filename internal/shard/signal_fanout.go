@@ -120,7 +120,7 @@ func (sf *signalFanouts) onSignal(m *record.Envelope) bool {
 	}
 	if sf.signalWaits.interest(signal.Name) == nil {
 		// A late copy of an old registration may have put this shard back in the directory.
-		sf.outbox.send(sf.signalWaits.interestEnvelope(signal.Name, sf.nextSerial(), true))
+		sf.signalWaits.withdraw(signal.Name)
 	}
 	sf.beginSignal(m)
 	return true

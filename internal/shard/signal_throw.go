@@ -40,7 +40,7 @@ func (ph *processHost) MustThrottle(inst *process.Instance, name string) bool {
 func (sd *signalDirectory) onBroadcastRequest(slot uint32, a *record.BroadcastRequest, cmd *record.Command) Result {
 	if !a.Confirmed {
 		result := sd.broadcast(slot, a, cmd)
-		if result.Code == api.Code_RESOURCE_EXHAUSTED {
+		if result.Key == 0 && (result.Code == api.Code_RESOURCE_EXHAUSTED || result.Provisional && result.Barrier == 0) {
 			return result
 		}
 		return Result{Receipt: &record.Receipt{Signal: result.Key}}

@@ -78,17 +78,19 @@ func (sw *signalWaits) open(inst *process.Instance, w *process.Wait) {
 	if interest := sw.interest(w.Name); interest == nil {
 		epoch := sw.nextSerial()
 		sw.saveInterest(w.Name, &record.Interest{Epoch: epoch, LeadsToSignalWait: sw.barriers.leadsToSignalWait(inst, w), BarrierPaths: barrierPaths(inst, w)})
-		sw.outbox.send(sw.interestEnvelope(w.Name, epoch, false))
+		sw.register(w.Name, sw.interest(w.Name), epoch)
 	} else if !interest.LeadsToSignalWait && (sw.barriers.leadsToSignalWait(inst, w) || barrierPaths(inst, w)&^interest.BarrierPaths != 0) {
 		interest.LeadsToSignalWait = sw.barriers.leadsToSignalWait(inst, w)
 		interest.BarrierPaths = interest.BarrierPaths | barrierPaths(inst, w)
 		sw.saveInterest(w.Name, interest)
 	}
+	sw.noteSubscription(inst.Key, w, 1)
 }
 
 func (sw *signalWaits) close(inst *process.Instance, w *process.Wait) {
 	sw.rows.Delete(signalSubscriptionKey(inst.Key, w))
 	sw.scheduleReview(w.Name, sw.interest(w.Name))
+	sw.noteSubscription(inst.Key, w, -1)
 }
 
 func (sw *signalWaits) scheduleReview(name string, interest *record.Interest) {
@@ -104,6 +106,7 @@ func (sw *signalWaits) scheduleReview(name string, interest *record.Interest) {
 func (sw *signalWaits) onInterestConfirmed(update *record.InterestUpdate, past *record.PastSignals) {
 	if interest := sw.interest(update.Name); interest.GetEpoch() == update.Epoch {
 		interest.Listening = true
+		sw.recountIfDrifted(update.Name, interest)
 		sw.saveInterest(update.Name, interest)
 		if past != nil {
 			sw.rows.Put(rows.In(tablePastSignals).Text(update.Name), sw.encode(past))
@@ -131,15 +134,23 @@ func (sw *signalWaits) reviewInterest(name string) {
 	if past := rows.In(tablePastSignals).Text(name); sw.rows.Get(past) != nil {
 		sw.rows.Delete(past)
 	}
-	sw.outbox.send(sw.interestEnvelope(name, sw.nextSerial(), true))
+	sw.withdraw(name)
 }
 
-// interestEnvelope returns the update that registers this shard's slots in a name's directory, or
-// withdraws them.
-func (sw *signalWaits) interestEnvelope(name string, epoch uint64, withdrawn bool) *record.Envelope {
-	return &record.Envelope{Slot: keys.SlotOf(sw.Salt, name), Interest: &record.InterestUpdate{
-		Name: name, FirstSlot: sw.Slots.First, LastSlot: sw.Slots.Last, Epoch: epoch, Withdrawn: withdrawn,
-	}}
+// register puts this shard's slots in a name's directory.
+func (sw *signalWaits) register(name string, interest *record.Interest, epoch uint64) {
+	sw.sendUpdate(&record.InterestUpdate{Name: name, Epoch: epoch, Subscribers: interest.Subscribers, Listening: interest.Listening})
+}
+
+// withdraw takes this shard's slots out of a name's directory.
+func (sw *signalWaits) withdraw(name string) {
+	sw.sendUpdate(&record.InterestUpdate{Name: name, Epoch: sw.nextSerial(), Withdrawn: true})
+}
+
+func (sw *signalWaits) sendUpdate(update *record.InterestUpdate) {
+	update.FirstSlot = sw.Slots.First
+	update.LastSlot = sw.Slots.Last
+	sw.outbox.send(&record.Envelope{Slot: keys.SlotOf(sw.Salt, update.Name), Interest: update})
 }
 
 // dropSubscriptions deletes some subscriptions of an instance that has been set aside, and reports whether that was all.

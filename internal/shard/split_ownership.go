@@ -55,6 +55,7 @@ var tableOwners = map[byte]owner{
 	tableSignalStart:  leadingName,
 
 	tableCancelledTree:   copied,
+	tableTreeSample:      func(_ *Config, key, _ []byte) uint32 { return keys.Slot(keys.FromAge(key[17:])) },
 	tableProcessSettings: copied,
 	tableBatch:           copied, // See BatchPart.slot.
 

@@ -62,9 +62,12 @@ func (sr *splitRepair) reviewInherited(from rows.Key) int {
 		epoch := sr.nextSerial()
 		if !interest.Listening {
 			interest.Epoch = epoch
-			sr.signalWaits.saveInterest(name, interest)
 		}
-		sr.outbox.send(sr.signalWaits.interestEnvelope(name, epoch, false))
+		// About half of the last count were the other successor's.
+		interest.Subscriptions = interest.Subscriptions / 2
+		interest.Subscribers = interest.Subscribers / 2
+		sr.signalWaits.saveInterest(name, interest)
+		sr.signalWaits.register(name, interest, epoch)
 	}
 	if len(found) == rowsPerItem {
 		sr.sweeps.at(sr.meta.Passed-second, sweepInherited, rows.After(found[len(found)-1]))

@@ -46,6 +46,7 @@ const (
 	tableFanoutBarrier       = store.Ordered | 13 // fan-out, instance
 	tableMessageStart        = store.Ordered | 20 // name
 	tableSignalStart         = store.Ordered | 21 // name
+	tableTreeSample          = store.Ordered | 22 // the instance and the wait of a top call, child
 	tableBatch               = store.Ordered | 40 // kind, ...
 )
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -176,7 +177,11 @@ func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
 			panic(fmt.Sprintf("shard: timer %d of instance %d is due at %d, and would fire at %d", waitID, key, w.DueAt, tq.meta.Passed))
 		}
 		tq.effects.Tally.fired(late)
-		tq.usageOf(timerProcess(row)).TimersFired++
+		usage := tq.usageOf(timerProcess(row))
+		usage.TimersFired++
+		if w.Resumes() {
+			usage.Pause = max(usage.Pause, time.Duration(late)*time.Millisecond)
+		}
 		tq.calls.timingOut = w.IsDeadline() || w.MayAbort()
 		tq.instances.record(i, tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now}, waitID))
 		tq.calls.timingOut = false

@@ -2893,7 +2893,16 @@ type InterestUpdate struct {
 	BusyUntil int64 `protobuf:"varint,6,opt,name=busy_until,json=busyUntil,proto3" json:"busy_until,omitempty"`
 	Cost      int64 `protobuf:"varint,7,opt,name=cost,proto3" json:"cost,omitempty"`
 	// What each adds instead while that shard is still busy, if it is more; see SignalBacklog.
-	Pace          int64 `protobuf:"varint,8,opt,name=pace,proto3" json:"pace,omitempty"`
+	Pace int64 `protobuf:"varint,8,opt,name=pace,proto3" json:"pace,omitempty"`
+	// About how many instances wait for the name in these slots. It can be zero while they are few.
+	Subscribers int64 `protobuf:"varint,9,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
+	// The shard is listening already, so the receipt need not list the name's request ids.
+	Listening bool `protobuf:"varint,10,opt,name=listening,proto3" json:"listening,omitempty"`
+	// Only in a directory's row without a cost: the signals between these two Unix times, in microseconds,
+	// are taken to be cheap. For those before, guessed is the sum of what they might cost.
+	CheapFrom     int64 `protobuf:"varint,11,opt,name=cheap_from,json=cheapFrom,proto3" json:"cheap_from,omitempty"`
+	CheapUntil    int64 `protobuf:"varint,12,opt,name=cheap_until,json=cheapUntil,proto3" json:"cheap_until,omitempty"`
+	Guessed       int64 `protobuf:"varint,13,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2980,6 +2989,41 @@ func (x *InterestUpdate) GetCost() int64 {
 func (x *InterestUpdate) GetPace() int64 {
 	if x != nil {
 		return x.Pace
+	}
+	return 0
+}
+
+func (x *InterestUpdate) GetSubscribers() int64 {
+	if x != nil {
+		return x.Subscribers
+	}
+	return 0
+}
+
+func (x *InterestUpdate) GetListening() bool {
+	if x != nil {
+		return x.Listening
+	}
+	return false
+}
+
+func (x *InterestUpdate) GetCheapFrom() int64 {
+	if x != nil {
+		return x.CheapFrom
+	}
+	return 0
+}
+
+func (x *InterestUpdate) GetCheapUntil() int64 {
+	if x != nil {
+		return x.CheapUntil
+	}
+	return 0
+}
+
+func (x *InterestUpdate) GetGuessed() int64 {
+	if x != nil {
+		return x.Guessed
 	}
 	return 0
 }
@@ -4255,7 +4299,12 @@ type Interest struct {
 	// Some subscriber may go straight on to another wait for a signal.
 	LeadsToSignalWait bool `protobuf:"varint,5,opt,name=leads_to_signal_wait,json=leadsToSignalWait,proto3" json:"leads_to_signal_wait,omitempty"`
 	// Those of Meta.barrier_paths that would make it so.
-	BarrierPaths  uint32 `protobuf:"varint,6,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
+	BarrierPaths uint32 `protobuf:"varint,6,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
+	// The subscriptions at the last count, and how many instances they belonged to.
+	Subscriptions int64 `protobuf:"varint,7,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
+	Subscribers   int64 `protobuf:"varint,8,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
+	// About how many subscriptions have opened since, less those that have closed.
+	Drift         int64 `protobuf:"varint,9,opt,name=drift,proto3" json:"drift,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4332,6 +4381,27 @@ func (x *Interest) GetBarrierPaths() uint32 {
 	return 0
 }
 
+func (x *Interest) GetSubscriptions() int64 {
+	if x != nil {
+		return x.Subscriptions
+	}
+	return 0
+}
+
+func (x *Interest) GetSubscribers() int64 {
+	if x != nil {
+		return x.Subscribers
+	}
+	return 0
+}
+
+func (x *Interest) GetDrift() int64 {
+	if x != nil {
+		return x.Drift
+	}
+	return 0
+}
+
 // Broadcast is a signal at its origin, the shard of its name.
 type Broadcast struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -4356,7 +4426,9 @@ type Broadcast struct {
 	Unstarted      []uint64 `protobuf:"varint,140,rep,packed,name=unstarted,proto3" json:"unstarted,omitempty"`
 	StartVariables []byte   `protobuf:"bytes,141,opt,name=start_variables,json=startVariables,proto3" json:"start_variables,omitempty"`
 	// Some row of its directory had a cost.
-	Charged       bool `protobuf:"varint,160,opt,name=charged,proto3" json:"charged,omitempty"`
+	Charged bool `protobuf:"varint,160,opt,name=charged,proto3" json:"charged,omitempty"`
+	// Later signals of its name wait for its receipts.
+	Awaited       bool `protobuf:"varint,161,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4492,6 +4564,13 @@ func (x *Broadcast) GetStartVariables() []byte {
 func (x *Broadcast) GetCharged() bool {
 	if x != nil {
 		return x.Charged
+	}
+	return false
+}
+
+func (x *Broadcast) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
 	}
 	return false
 }
@@ -5300,7 +5379,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x03 \x01(\tR\tprocessId\x12\x1a\n" +
 	"\binstance\x18\x04 \x01(\x06R\binstance\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x03R\x05since\"\xdb\x01\n" +
+	"\x05since\x18\x05 \x01(\x03R\x05since\"\xf5\x02\n" +
 	"\x0eInterestUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -5311,7 +5390,15 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"busy_until\x18\x06 \x01(\x03R\tbusyUntil\x12\x12\n" +
 	"\x04cost\x18\a \x01(\x03R\x04cost\x12\x12\n" +
-	"\x04pace\x18\b \x01(\x03R\x04pace\"\x87\x01\n" +
+	"\x04pace\x18\b \x01(\x03R\x04pace\x12 \n" +
+	"\vsubscribers\x18\t \x01(\x03R\vsubscribers\x12\x1c\n" +
+	"\tlistening\x18\n" +
+	" \x01(\bR\tlistening\x12\x1d\n" +
+	"\n" +
+	"cheap_from\x18\v \x01(\x03R\tcheapFrom\x12\x1f\n" +
+	"\vcheap_until\x18\f \x01(\x03R\n" +
+	"cheapUntil\x12\x18\n" +
+	"\aguessed\x18\r \x01(\x03R\aguessed\"\x87\x01\n" +
 	"\x06Signal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -5449,7 +5536,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\vunconfirmed\x18\n" +
 	" \x03(\v2 .millrace.record.v1.SubscriptionR\vunconfirmed\x12\x1a\n" +
 	"\breferred\x18\v \x01(\bR\breferred\x12%\n" +
-	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\"\xd1\x01\n" +
+	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\"\xaf\x02\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +
@@ -5457,7 +5544,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"review_due\x18\x03 \x01(\bR\treviewDue\x12\x1c\n" +
 	"\tdoublings\x18\x04 \x01(\rR\tdoublings\x12/\n" +
 	"\x14leads_to_signal_wait\x18\x05 \x01(\bR\x11leadsToSignalWait\x12#\n" +
-	"\rbarrier_paths\x18\x06 \x01(\rR\fbarrierPaths\"\xd9\x03\n" +
+	"\rbarrier_paths\x18\x06 \x01(\rR\fbarrierPaths\x12$\n" +
+	"\rsubscriptions\x18\a \x01(\x03R\rsubscriptions\x12 \n" +
+	"\vsubscribers\x18\b \x01(\x03R\vsubscribers\x12\x14\n" +
+	"\x05drift\x18\t \x01(\x03R\x05drift\"\xf4\x03\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -5479,7 +5569,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tcontested\x18! \x01(\bR\tcontested\x12\x1d\n" +
 	"\tunstarted\x18\x8c\x01 \x03(\x04R\tunstarted\x12(\n" +
 	"\x0fstart_variables\x18\x8d\x01 \x01(\fR\x0estartVariables\x12\x19\n" +
-	"\acharged\x18\xa0\x01 \x01(\bR\achargedJ\x04\b\a\x10\b\"0\n" +
+	"\acharged\x18\xa0\x01 \x01(\bR\acharged\x12\x19\n" +
+	"\aawaited\x18\xa1\x01 \x01(\bR\aawaitedJ\x04\b\a\x10\b\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\"\xc8\x03\n" +

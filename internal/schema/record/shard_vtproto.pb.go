@@ -2626,6 +2626,36 @@ func (m *InterestUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Guessed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Guessed))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.CheapUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheapUntil))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.CheapFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheapFrom))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Listening {
+		i--
+		if m.Listening {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Subscribers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Subscribers))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Pace != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pace))
 		i--
@@ -3768,6 +3798,21 @@ func (m *Interest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Drift != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Drift))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.Subscribers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Subscribers))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Subscriptions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Subscriptions))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.BarrierPaths != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierPaths))
 		i--
@@ -3845,6 +3890,18 @@ func (m *Broadcast) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Awaited {
+		i--
+		if m.Awaited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Charged {
 		i--
@@ -5451,6 +5508,21 @@ func (m *InterestUpdate) SizeVT() (n int) {
 	if m.Pace != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pace))
 	}
+	if m.Subscribers != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Subscribers))
+	}
+	if m.Listening {
+		n += 2
+	}
+	if m.CheapFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheapFrom))
+	}
+	if m.CheapUntil != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheapUntil))
+	}
+	if m.Guessed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Guessed))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5923,6 +5995,15 @@ func (m *Interest) SizeVT() (n int) {
 	if m.BarrierPaths != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierPaths))
 	}
+	if m.Subscriptions != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Subscriptions))
+	}
+	if m.Subscribers != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Subscribers))
+	}
+	if m.Drift != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Drift))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5987,6 +6068,9 @@ func (m *Broadcast) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Charged {
+		n += 3
+	}
+	if m.Awaited {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -12862,6 +12946,102 @@ func (m *InterestUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subscribers", wireType)
+			}
+			m.Subscribers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Subscribers |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Listening", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Listening = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheapFrom", wireType)
+			}
+			m.CheapFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheapFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheapUntil", wireType)
+			}
+			m.CheapUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheapUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
+			}
+			m.Guessed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Guessed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15779,6 +15959,63 @@ func (m *Interest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subscriptions", wireType)
+			}
+			m.Subscriptions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Subscriptions |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subscribers", wireType)
+			}
+			m.Subscribers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Subscribers |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Drift", wireType)
+			}
+			m.Drift = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Drift |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16280,6 +16517,26 @@ func (m *Broadcast) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Charged = bool(v != 0)
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Awaited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
