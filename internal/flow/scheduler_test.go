@@ -285,3 +285,11 @@ func TestSlowCommitsDoNotLeaveDueWorkWaiting(t *testing.T) {
 	require.InDelta(t, (window + 100*ms).Milliseconds(), room(heavyTimers), 1)
 	require.InDelta(t, window.Milliseconds(), room(ID{Class: Live}), 1)
 }
+
+func TestInstancesThatWaitLongBetweenStepsStopTheStartsOfTheirProcess(t *testing.T) {
+	s := NewScheduler[int](0)
+	s.admission.observe(Usage{Process: lightStarts.Source, Pause: window}, 0)
+	s.admission.observe(Usage{Process: heavyStarts.Source, Pause: MaxLateness / 2}, 0)
+	require.Equal(t, OverShare, s.Add(Ticket{Flow: heavyStarts}, 0, 0))
+	require.Empty(t, s.Add(Ticket{Flow: lightStarts}, 0, 0))
+}

@@ -21,7 +21,7 @@ func TestAFollowerGetsItsLeadersIndexFromTheNews(t *testing.T) {
 				started := leader.startOrders(100)
 				leader.cancel(started[0])
 				leader.complete(leader.jobs(started[1])[0])
-				rows, ok := leader.store.TakeWriteSet(nil)
+				rows, ok := leader.store.TakeWriteSet(nil, 0)
 				require.True(t, ok)
 				delta := leader.TakeIndexDelta()
 				spoil(leader, delta)

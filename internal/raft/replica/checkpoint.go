@@ -27,9 +27,9 @@ type checkpointer struct {
 	replayTime time.Duration
 }
 
-// Entries that compute much and write little take far longer to run again than to checkpoint. So a checkpoint
-// is also due after maxReplayTime, if that is at least replayTimePerByte for each changed byte.
-const maxReplayTime, replayTimePerByte = time.Second, 500 * time.Nanosecond
+// Entries are costly if they run for more than costlyTimePerByte for each byte that they change. They take far
+// longer to run again than to checkpoint, so a checkpoint is also due after maxReplayTime of them.
+const maxReplayTime, costlyTimePerByte = time.Second, 500 * time.Nanosecond
 
 // intervalWhenNearlyFull is short, because deleted rows give their space back only after a checkpoint.
 const intervalWhenNearlyFull = 2 * time.Second
@@ -49,7 +49,7 @@ func (c *checkpointer) beginIfFull() {
 		c.beginUrgently()
 	case dirty > full+full/4, dirty > full && h.checkpoints.anyIdle():
 		c.begin()
-	case c.replayTime > max(maxReplayTime, replayTimePerByte*time.Duration(dirty)):
+	case c.replayTime > max(maxReplayTime, costlyTimePerByte*time.Duration(dirty)):
 		c.begin()
 	}
 }

@@ -125,9 +125,14 @@ const (
 	fitToLead traits = 1 << iota
 	ableToFastForward
 	hasHalted
+	// keepsWriteSets says that a leader has write sets for entries that the receiver has yet to store.
+	keepsWriteSets
 )
 
-func (rn *raftNode) ownTraits() (t traits) {
+func (rn *raftNode) ownTraits(receiver uint64) (t traits) {
+	if !rn.leadership.keptWriteSets[receiver].empty() {
+		t |= keepsWriteSets
+	}
 	if rn.election.fit {
 		t |= fitToLead
 	}
@@ -278,6 +283,9 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 			return false
 		}
 		rn.election.onLeaderHeard()
+		if sender&keepsWriteSets != 0 {
+			rn.backlog.expectWriteSet(rn.host.Runtime.Now())
+		}
 		rn.replica.fetcher.reportPosition(m)
 	case raftpb.MsgSnap:
 		if m.GetSnapshot().GetMetadata().GetIndex() > rn.raft.BasicStatus().GetCommit() {

@@ -20,7 +20,8 @@ const (
 	// urgentReadDelay is how far behind a leader may be and still look up what a refusal waits for.
 	urgentReadDelay = 400 * time.Millisecond
 
-	// currentDelay is how far behind a replica may be and still count as caught up, and unfitDelay as fit to lead.
+	// A replica has caught up once it is within currentDelay of its leader. It stays so, and fit to lead, up to
+	// unfitDelay, which leaves a follower room to give way in a burst; see spareDelay.
 	currentDelay = time.Second
 	unfitDelay   = 2 * time.Second
 )
@@ -83,7 +84,7 @@ func (f *flowControl) delay() time.Duration {
 	return f.node.host.Runtime.Now() - f.sampledAt
 }
 
-func (f *flowControl) current() bool { return f.caughtUp && f.delay() < currentDelay }
+func (f *flowControl) current() bool { return f.caughtUp && f.delay() < unfitDelay }
 
 func (f *flowControl) tooFarBehindToLead() bool { return f.delay() > unfitDelay && f.node.applying() }
 

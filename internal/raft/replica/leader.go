@@ -18,6 +18,8 @@ type leadership struct {
 	proposals proposalQueue
 	reads     readQueue
 	control   proposedControl
+	// keptWriteSets has those that each follower could not be sent yet.
+	keptWriteSets map[uint64]*writeSetQueue
 
 	// firstIndex is the term's first entry, or zero until that is committed.
 	firstIndex uint64
@@ -188,6 +190,7 @@ func (rn *raftNode) readClock() (Stamp, bool) {
 
 func (rn *raftNode) tickLeader() {
 	rn.updateReplicated()
+	rn.sendWriteSets(nil)
 	rn.raft.Tick()
 	if rn.serving {
 		rn.tickControlEntries()

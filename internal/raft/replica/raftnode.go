@@ -242,7 +242,7 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 		frame = binary.AppendUvarint(frame, uint64(own.syncTime/time.Millisecond))
 		frame = binary.AppendUvarint(frame, uint64(own.lag/time.Microsecond))
 		frame = binary.AppendUvarint(frame, uint64(own.work))
-		frame = append(frame, byte(rn.ownTraits()))
+		frame = append(frame, byte(rn.ownTraits(m.GetTo())))
 		frame, _ = proto.MarshalOptions{}.MarshalAppend(frame, m)
 		return frame
 	})

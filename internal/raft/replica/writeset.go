@@ -8,13 +8,10 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/millrace-io/millrace/internal/platform/buffers"
 	"github.com/millrace-io/millrace/internal/storage/store"
-	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
 // Write sets.
@@ -29,16 +26,12 @@ import (
 //  1. The leader records the rows that its last few entries wrote, and sends them as a write set.
 //  2. A follower keeps committed entries waiting in its backlog. If a write set for them comes, it
 //     writes those rows. If none comes in time, it runs the commands (writeset_backlog.go).
-//  3. A follower checks its leader in two ways. A row that a write set extends must match a checksum,
+//  3. The write sets of costly entries are kept for a follower that is away (writeset_sender.go).
+//  4. A follower checks its leader in two ways. A row that a write set extends must match a checksum,
 //     and for a sample of the write sets it runs the commands after all. compare.go settles any difference.
 
-const (
-	// writeSetBytes ends a write set early, so that it holds up neither a link nor a follower's core.
-	writeSetBytes = 256 << 10
-	// writeSetSlack is how many entries a follower may lack before a write set's first entry, and still
-	// be sent it. One follower is usually about one fsync behind the quorum.
-	writeSetSlack = 16
-)
+// writeSetBytes ends a write set early, so that it holds up neither a link nor a follower's core.
+const writeSetBytes = 256 << 10
 
 // A WriteSetSource is a StateMachine whose followers can take its rows instead of running its commands.
 type WriteSetSource interface {
@@ -158,7 +151,7 @@ func (w *writeSetRecorder) take() *writeSet {
 	ws := &writeSet{group: a.replica.ID, after: a.applied.Index, index: a.applied.Index}
 	p := borrowPacker()
 	defer p.release()
-	if p.fill(w.source.TakeIndexDelta(), a.store) {
+	if p.fill(w.source.TakeIndexDelta(), a.store, w.took) {
 		ws.after = w.sentTo
 		ws.term = a.applied.Term
 		ws.took = uint64(w.took)
@@ -173,16 +166,9 @@ func (w *writeSetRecorder) send() {
 	a := w.applier
 	ws := w.take()
 	a.postToControl(func(r *Replica) {
-		defer ws.recycle()
-		if r.node == nil || !r.node.leading {
-			return
+		if r.node != nil && r.node.leading {
+			r.node.sendWriteSets(ws)
 		}
-		r.node.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			// A follower that is short of entries needs its link for those.
-			if id != r.host.Self && progress.State == tracker.StateReplicate && progress.Match+writeSetSlack >= ws.after {
-				r.host.Mesh.SendBytes(id, mesh.WriteSet, mesh.Piggyback, ws.encode)
-			}
-		})
 	})
 }
 

@@ -8,13 +8,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-const (
-	// writeSetTimeout is how long after the latest write set a follower waits for another. It ends
-	// before an election begins, so that a new leader has little left to apply.
-	writeSetTimeout = 700 * time.Millisecond
-	// maxWriteSets bounds the write sets that wait for their entries.
-	maxWriteSets = 8
-)
+// writeSetTimeout is how long after the latest write set a follower waits for another. It ends
+// before an election begins, so that a new leader has little left to apply.
+const writeSetTimeout = 700 * time.Millisecond
 
 // A backlog has the committed entries that have not been handed to the apply loop, and the write
 // sets that may replace them; see writeset.go. Raft bounds the entries by maxApplyingBytes.
@@ -22,7 +18,7 @@ type backlog struct {
 	// handed is the last index handed to the apply loop. The waiting entries follow it without a gap.
 	handed    uint64
 	waiting   []waitingEntry
-	writeSets []*writeSet
+	writeSets writeSetQueue
 	// expectedBy is when the next write set will have come, if the leader is healthy.
 	expectedBy time.Duration
 	// covered is the last entry of the latest write set.
@@ -43,7 +39,7 @@ func (b *backlog) add(e committedEntry, now time.Duration) {
 	}
 	if b.covered != 0 && b.covered+1 == e.GetIndex() {
 		// No write set is overdue, however long ago the last one came. The leader has only been idle.
-		b.expectedBy = now + writeSetTimeout
+		b.expectWriteSet(now)
 	}
 	b.waiting = append(b.waiting, waitingEntry{committedEntry: e, until: b.expectedBy})
 }
@@ -51,15 +47,12 @@ func (b *backlog) add(e committedEntry, now time.Duration) {
 func (b *backlog) endBatch(response *raftpb.Message) { b.waiting[len(b.waiting)-1].response = response }
 
 func (b *backlog) addWriteSet(ws *writeSet, now time.Duration) {
-	if len(b.writeSets) == maxWriteSets {
-		b.dropWriteSet()
-	}
-	b.writeSets = append(b.writeSets, ws)
+	b.writeSets.add(ws)
 	b.covered = ws.index
-	b.expectedBy = now + writeSetTimeout
+	b.expectWriteSet(now)
 }
 
-func (b *backlog) dropWriteSet() { b.writeSets = slices.Delete(b.writeSets, 0, 1) }
+func (b *backlog) expectWriteSet(now time.Duration) { b.expectedBy = now + writeSetTimeout }
 
 // A writeSetMatch says how a write set relates to the waiting entries.
 type writeSetMatch int
@@ -130,8 +123,8 @@ func (h *Host) receiveWriteSet(from uint64, payload []byte) {
 // workOffBacklog hands the apply loop all entries that have a write set, or are not to wait for one.
 func (rn *raftNode) workOffBacklog() {
 	b := &rn.backlog
-	for len(b.writeSets) > 0 && rn.useWriteSet(b.writeSets[0]) {
-		b.dropWriteSet()
+	for !b.writeSets.empty() && rn.useWriteSet(b.writeSets.oldest()) {
+		b.writeSets.dropOldest()
 	}
 	rn.handThrough(b.due(rn.host.Runtime.Now(), rn.leading))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -31,11 +32,11 @@ func borrowPacker() *packer { return packers.Get().(*packer) }
 
 func (p *packer) release() { packers.Put(p) }
 
-// fill takes a store's write set, and reports whether it is worth sending.
-func (p *packer) fill(indexDelta []byte, s *store.Store) (ok bool) {
+// fill takes a store's write set, and reports whether it is worth sending in place of entries that took so long to run.
+func (p *packer) fill(indexDelta []byte, s *store.Store, took time.Duration) (ok bool) {
 	p.plain = binary.AppendUvarint(p.plain[:0], uint64(len(indexDelta)))
 	p.plain = append(p.plain, indexDelta...)
-	p.plain, ok = s.TakeWriteSet(p.plain)
+	p.plain, ok = s.TakeWriteSet(p.plain, int(took/costlyTimePerByte))
 	return ok && len(p.plain) <= maxUnpackedBytes
 }
 

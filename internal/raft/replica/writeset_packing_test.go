@@ -20,7 +20,7 @@ func TestAWriteSetIsPackedSmallAndDamageIsNoticed(t *testing.T) {
 		leader.Put(fmt.Appendf(nil, "\x01customs-cleared-%d", n), []byte("shipment"))
 	}
 	var sender, receiver packer
-	require.True(t, sender.fill([]byte("delta"), leader))
+	require.True(t, sender.fill([]byte("delta"), leader, 0))
 	packed := sender.pack()
 
 	indexDelta, rows, err := receiver.unpack(packed)

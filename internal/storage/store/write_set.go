@@ -150,10 +150,10 @@ func (row rowWrite) after(before rowWrite) rowWrite {
 }
 
 // TakeWriteSet appends to dst the writes since it or Record was last called. It returns false if they are
-// too large to be worth sending.
-func (s *Store) TakeWriteSet(dst []byte) (writeSet []byte, ok bool) {
+// too large to be worth sending. Writes that were costly to compute are worth extraBytes more.
+func (s *Store) TakeWriteSet(dst []byte, extraBytes int) (writeSet []byte, ok bool) {
 	r := s.recorder
-	ok = len(r.data) <= maxRecorded && r.size <= r.calls*maxBytesPerWrite
+	ok = len(r.data) <= maxRecorded && r.size <= r.calls*maxBytesPerWrite+extraBytes
 	writeSet = dst
 	if ok {
 		writeSet = slices.Grow(writeSet, r.size)

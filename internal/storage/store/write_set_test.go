@@ -17,7 +17,7 @@ func recording(t *testing.T) *Store {
 
 func writeSetOf(t *testing.T, s *Store) []byte {
 	t.Helper()
-	writeSet, ok := s.TakeWriteSet(nil)
+	writeSet, ok := s.TakeWriteSet(nil, 0)
 	require.True(t, ok)
 	return writeSet
 }
@@ -78,14 +78,14 @@ func TestAWriteSetHasOnlyWhatChanged(t *testing.T) {
 func TestLargeRowsMakeNoWriteSet(t *testing.T) {
 	s := recording(t)
 	s.Put(numbered(plain, 1), make([]byte, 10<<10))
-	_, ok := s.TakeWriteSet(nil)
+	_, ok := s.TakeWriteSet(nil, 0)
 	require.False(t, ok)
 
 	for i := range maxRecorded / 50 {
 		s.Put(numbered(plain, i), make([]byte, 100))
 	}
 	require.Less(t, s.RecordedBytes(), maxRecorded+200)
-	_, ok = s.TakeWriteSet(nil)
+	_, ok = s.TakeWriteSet(nil, 0)
 	require.False(t, ok)
 
 	s.Delete(numbered(plain, 1))
@@ -127,6 +127,6 @@ func TestCheckWriteSetNamesARowThatCameOutDifferently(t *testing.T) {
 		wrong[0] ^= 1
 		leader.Put(row.key, wrong[:max(1, len(wrong)-1)])
 		require.Equal(t, row.key, leader.CheckWriteSet(writeSet))
-		leader.TakeWriteSet(nil)
+		leader.TakeWriteSet(nil, 0)
 	}
 }

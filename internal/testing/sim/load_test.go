@@ -246,3 +246,37 @@ func TestANodeThatRestartsUnderAFloodIsSoonReady(t *testing.T) {
 	})
 	require.Empty(t, w.failures)
 }
+
+func TestANodeThatWasAwayDuringAFloodDoesNotRunWhatItMissed(t *testing.T) {
+	t.Parallel()
+	w := simulate(t, slowPlan(), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("heavy", scriptOf10ms+"start -> work -> work"))
+		for range 12 {
+			w.command(startOf("heavy"))
+		}
+		n := w.nodes[0]
+		restart := w.stop(record.Kill, n)
+		w.sleep(15 * time.Second)
+		restart()
+		w.must(w.eventually(10*time.Second, n.ready), "%s is not ready 10 s after its restart", n)
+	})
+	require.Empty(t, w.failures)
+}
+
+func TestNodesStayReadyWhileCostlyTimersWriteLargeRows(t *testing.T) {
+	t.Parallel()
+	w := simulate(t, slowPlan(), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("heavy", `
+nap: intermediateCatchEvent; duration PT2S
+work: scriptTask; script n =sublist(for i in 1..1500 return i, 1, 300)
+start -> nap -> work -> work`))
+		for range 600 {
+			w.meanwhile(time.Second, func() { w.command(startOf("heavy")) })
+		}
+		unready := func() bool { return slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.ready() }) }
+		w.must(!w.eventually(8*time.Second, unready), "a healthy node is not ready")
+	})
+	require.Empty(t, w.failures)
+}

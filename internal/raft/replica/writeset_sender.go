@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/millrace-io/millrace/internal/transport/mesh"
+)
+
+// A follower that comes back has to apply all that it has missed. If the leader was kept busy by costly entries,
+// running them takes about as long as the follower was away. So the leader keeps their write sets, which are
+// small by comparison, and sends them as the follower's log catches up. Its Raft messages say so meanwhile,
+// or the follower would not wait for them.
+
+const (
+	// writeSetSlack is how many entries a follower may lack before a write set's first entry, and still
+	// be sent it. One follower is usually about one fsync behind the quorum.
+	writeSetSlack = 16
+	// maxQueuedWriteSets bounds a writeSetQueue in bytes. Each write set counts for writeSetOverhead more.
+	maxQueuedWriteSets, writeSetOverhead = 8 << 20, 128
+)
+
+// A writeSetQueue has write sets in the order of their entries. When it is full, it drops the oldest.
+type writeSetQueue struct {
+	queued []queuedWriteSet
+	bytes  int
+}
+
+// A queuedWriteSet remembers its size, because the contents may be recycled before it leaves the queue.
+type queuedWriteSet struct {
+	*writeSet
+	bytes int
+}
+
+func (q *writeSetQueue) empty() bool { return q == nil || len(q.queued) == 0 }
+
+func (q *writeSetQueue) oldest() *writeSet { return q.queued[0].writeSet }
+
+func (q *writeSetQueue) add(ws *writeSet) {
+	bytes := cap(ws.packed) + writeSetOverhead
+	for !q.empty() && q.bytes+bytes > maxQueuedWriteSets {
+		q.dropOldest()
+	}
+	q.queued = append(q.queued, queuedWriteSet{ws, bytes})
+	q.bytes += bytes
+}
+
+func (q *writeSetQueue) dropOldest() {
+	q.bytes -= q.queued[0].bytes
+	q.queued[0] = queuedWriteSet{}
+	q.queued = q.queued[1:]
+}
+
+func (ws *writeSet) costly() bool {
+	return ws.packed != nil && time.Duration(ws.took) > costlyTimePerByte*time.Duration(len(ws.packed))
+}
+
+// sendWriteSets gives each follower the write sets that were kept for it and then the latest, as far as it has their
+// entries. A follower that is short of entries needs its link for those. latest may be nil.
+func (rn *raftNode) sendWriteSets(latest *writeSet) {
+	inUse := false
+	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == rn.host.Self {
+			return
+		}
+		send := func(ws *writeSet) bool {
+			hasEntries := progress.State == tracker.StateReplicate && progress.Match+writeSetSlack >= ws.after
+			if hasEntries {
+				rn.host.Mesh.SendBytes(id, mesh.WriteSet, mesh.Piggyback, ws.encode)
+			}
+			return hasEntries
+		}
+		kept := rn.leadership.keptWriteSets[id]
+		for !kept.empty() && send(kept.oldest()) {
+			kept.dropOldest()
+		}
+		if latest != nil && !send(latest) && latest.costly() {
+			rn.leadership.keepWriteSet(id, latest)
+			inUse = true
+		}
+	})
+	if latest != nil && !inUse {
+		latest.recycle()
+	}
+}
+
+func (l *leadership) keepWriteSet(follower uint64, ws *writeSet) {
+	if l.keptWriteSets == nil {
+		l.keptWriteSets = map[uint64]*writeSetQueue{}
+	}
+	if l.keptWriteSets[follower] == nil {
+		l.keptWriteSets[follower] = new(writeSetQueue)
+	}
+	l.keptWriteSets[follower].add(ws)
+}
