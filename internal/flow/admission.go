@@ -84,6 +84,8 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 			return c.suspension
 		case c.spent >= depth, congested && c.rate+c.charged > a.floor:
 			return OverShare
+		case ticket.DiskBehind && c.rate+c.charged > lightLevel*speed:
+			return DiskBehind
 		}
 	}
 	for _, c := range accounts {

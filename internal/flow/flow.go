@@ -82,6 +82,8 @@ type Ticket struct {
 	InDoubt bool
 	// Late says that the source's timers are so far behind that it should take on no more instances.
 	Late bool
+	// DiskBehind says that the disk is not keeping up, so that only a light process may take on more instances.
+	DiskBehind bool
 }
 
 // Usage is what one process's instances did in one log entry.
@@ -115,5 +117,6 @@ const (
 	QueueFull  Refusal = "its queue for such requests is full"
 	TimersLate Refusal = "the timers of this process are running late"
 	Throttled  Refusal = "the instances of this process throw signals faster than they can be delivered"
+	DiskBehind Refusal = "its disk is not keeping up"
 	OverShare  Refusal = "this process brings more work than the shard can do in time"
 )

@@ -293,3 +293,11 @@ func TestInstancesThatWaitLongBetweenStepsStopTheStartsOfTheirProcess(t *testing
 	require.Equal(t, OverShare, s.Add(Ticket{Flow: heavyStarts}, 0, 0))
 	require.Empty(t, s.Add(Ticket{Flow: lightStarts}, 0, 0))
 }
+
+func TestADiskThatIsBehindRefusesOnlyHeavyProcesses(t *testing.T) {
+	l := newLeader()
+	l.run(3*time.Second, func() { l.offer(20, job{flow: heavyStarts, cost: 100 * time.Microsecond}) })
+	require.Empty(t, l.refused)
+	require.Equal(t, DiskBehind, l.Add(Ticket{Flow: heavyStarts, DiskBehind: true}, job{}, l.now))
+	require.Empty(t, l.Add(Ticket{Flow: lightStarts, DiskBehind: true}, job{}, l.now))
+}

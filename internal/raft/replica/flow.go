@@ -13,8 +13,8 @@ import (
 // safety depends on them.
 
 const (
-	// The disk is not keeping up with more sublevels than this, and then takes no starts. While checkpoints
-	// are behind, it takes no large writes either.
+	// The disk is not keeping up with more sublevels than this, or while checkpoints are behind.
+	// In the second case it takes no large writes.
 	startSublevels = 20
 	largeWrite     = 32 << 10
 	// urgentReadDelay is how far behind a leader may be and still look up what a refusal waits for.
@@ -91,14 +91,13 @@ func (f *flowControl) tooFarBehindToLead() bool { return f.delay() > unfitDelay 
 // admitsUrgentRead is for a read that a refusal waits for, which must be answered promptly or not at all.
 func (f *flowControl) admitsUrgentRead() bool { return f.delay() <= urgentReadDelay }
 
-// admit queues a write, or refuses it. The disk is shared by all processes, so it is judged here, and
-// the scheduler judges the processor.
+// admit queues a write, or refuses it.
 func (rn *raftNode) admit(call *wire.Call, reply Reply) {
 	r := rn.replica
 	isStart := call.Kind == wire.Call_START
 	switch {
-	case r.vitals.backedUp && (isStart || len(call.Body) > largeWrite), isStart && r.vitals.L0Sublevels > startSublevels:
-		refuse(reply, "its disk is not keeping up")
+	case r.vitals.backedUp && len(call.Body) > largeWrite:
+		refuse(reply, flow.DiskBehind)
 	case isStart && r.host.disk.nearlyFull.Load():
 		refuse(reply, "its disk is nearly full")
 	default:
@@ -107,6 +106,7 @@ func (rn *raftNode) admit(call *wire.Call, reply Reply) {
 			ticket = r.classifier.Classify(call.Body)
 		}
 		ticket.InDoubt = !isStart
+		ticket.DiskBehind = r.vitals.backedUp || r.vitals.L0Sublevels > startSublevels
 		rn.enqueue(ticket, call.Body, reply)
 	}
 }
