@@ -12,7 +12,7 @@ import (
 type UserTask struct {
 	Key int64
 	// State is CREATED, COMPLETED or CANCELED. While the task waits for its listeners, it is CREATING,
-	// ASSIGNING, UPDATING or COMPLETING.
+	// ASSIGNING, UPDATING, COMPLETING or CANCELING.
 	State              string
 	InstanceKey        int64
 	Definition         Definition

@@ -10,6 +10,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/model/dmn/dmntest"
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
@@ -33,7 +34,7 @@ func TestStockClientsMakeEveryCall(t *testing.T) {
 		r.throwToAPerson()
 		r.repairAndDelete(first)
 		r.steerAndJudge()
-		r.refused("conditional", nil, "not implemented")
+		r.startByConditionAndCancel()
 	})
 }
 
@@ -111,6 +112,16 @@ func (r tour) repairAndDelete(first rest.Key) {
 	r.refused("start", object{"process": "parcel"}, "has been deleted")
 	r.must("complete", object{"key": job.Key})
 	r.requireCompleted(key, `{"again": true}`)
+}
+
+func (r tour) startByConditionAndCancel() {
+	r.deploy(map[string]string{"alarm.bpmn": string(bpmntest.Sketch("alarm", alarmSketch))})
+	key := r.must("conditional", object{"variables": object{"heat": 31}}).Key
+	r.must("cancel", object{"key": key})
+	job := r.insist("activate", object{"type": "stand-down"})
+	require.Equal(r.t, "TASK_LISTENER CANCELING", job.Facts[4])
+	r.must("complete", object{"key": job.Key, "variables": object{}})
+	r.witness.awaitState(key, "TERMINATED")
 }
 
 func (r tour) steerAndJudge() {

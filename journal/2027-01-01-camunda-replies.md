@@ -1,7 +1,7 @@
 # Replies that generated clients accept
 
 Date: 2027-01-01
-Status: current
+Status: current, except that a node can [now be told to take larger variables](2027-01-01-last-gaps-to-camunda.md)
 
 ## The problem
 

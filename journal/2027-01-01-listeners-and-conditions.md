@@ -1,7 +1,7 @@
 # Listeners, ad-hoc subprocesses and conditional events
 
 Date: 2027-01-01
-Status: current
+Status: current, except that `canceling` listeners and conditional starts [are now served](2027-01-01-last-gaps-to-camunda.md)
 
 ## The problem
 

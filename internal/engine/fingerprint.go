@@ -28,6 +28,8 @@ func fingerprint(req *api.Request) uint64 {
 		}
 	case *api.Request_Broadcast:
 		f = f.number(3).variables(op.Broadcast.Variables)
+	case *api.Request_EvaluateConditions:
+		f = f.number(20).number(op.EvaluateConditions.DefinitionKey).variables(op.EvaluateConditions.Variables)
 	case *api.Request_SendMessage:
 		f = f.number(4).text(op.SendMessage.Name).variables(op.SendMessage.Variables)
 	case *api.Request_Cancel:

@@ -138,6 +138,17 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		kind = wire.Call_START
 		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Start.BusinessId, req.RequestId))
 		done = f.unlessRepeat(m, req, cmd, deadline, done)
+	case *api.Request_EvaluateConditions:
+		cmd.Definitions = m.StartedByConditions()
+		if want := wantedDefinition(req); want != nil && !bindDefinition(cmd, m, want, fresh) || !f.settled.Load() {
+			f.parking.park(req, deadline, done)
+			return
+		}
+		// Even without a definition it goes to its shard, which may owe it a first answer.
+		if len(cmd.Definitions) > 0 {
+			kind = wire.Call_START
+		}
+		cmd.Slot = keys.SlotOf(m.Salt, req.RequestId)
 	case *api.Request_Migrate:
 		if !bindDefinition(cmd, m, wantedDefinition(req), fresh) {
 			f.parking.park(req, deadline, done)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -133,13 +134,13 @@ func (p *parked) end() (*api.Request, func(*api.Response)) {
 	return req, done
 }
 
-// wantedDefinition returns the definition that a start or a migration needs, in the form of a start. It is nil for
-// other requests.
+// wantedDefinition returns the definition that a request names, in the form of a start. It is nil if the request
+// needs none.
 func wantedDefinition(req *api.Request) *api.Start {
 	if migrate := req.GetMigrate(); migrate != nil {
 		return &api.Start{DefinitionKey: migrate.DefinitionKey}
 	}
-	if target := req.GetCreateBatch().GetDefinitionKey(); target != 0 {
+	if target := cmp.Or(req.GetCreateBatch().GetDefinitionKey(), req.GetEvaluateConditions().GetDefinitionKey()); target != 0 {
 		return &api.Start{DefinitionKey: target}
 	}
 	return req.GetStart()

@@ -115,6 +115,9 @@ func (c *check) op() {
 	case *api.Request_Broadcast:
 		c.required("signal name", op.Broadcast.Name)
 		c.variables(&op.Broadcast.Variables)
+	case *api.Request_EvaluateConditions:
+		c.position("process definition key", op.EvaluateConditions.DefinitionKey)
+		c.variables(&op.EvaluateConditions.Variables)
 	case *api.Request_SendMessage:
 		c.key("instance key", op.SendMessage.InstanceKey)
 		c.required("message name", op.SendMessage.Name)

@@ -129,7 +129,7 @@ func (r *Runner) leaveAdHocChild(t *token, writes []write) (f *failure) {
 		r.emitAbout(subprocess, &event{kind: completionConditionMet})
 	}
 	if done && model.CancelRemaining {
-		r.empty(subprocess, nil)
+		r.empty(subprocess)
 	}
 	if needsJob {
 		r.replaceJob(subprocess, &created)
@@ -266,7 +266,7 @@ func (inst *Instance) checkInstruction(subprocess *token, instruction *api.AdHoc
 func (r *Runner) followInstruction(subprocess *token, instruction *api.AdHocInstruction) {
 	cancels := instruction.GetCancelRemaining() && subprocess.children > 0
 	if cancels {
-		r.empty(subprocess, nil)
+		r.empty(subprocess)
 	}
 	for _, a := range instruction.GetActivate() {
 		r.beginPath(subprocess, subprocess.element.AdHoc.Activatable[a.ElementId], a.Variables)

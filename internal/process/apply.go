@@ -39,6 +39,13 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		inst.end(api.State_COMPLETED, now)
 	case instanceTerminated, instanceEmptied:
 		inst.end(api.State_TERMINATED, now)
+	case instanceTerminating, instanceEmptying:
+		inst.applyTerminatingInstance()
+	case startConditionMet:
+		if !inst.startedBy(e) {
+			return false
+		}
+		inst.put(inst.newestToken(), e.destination, e.variables)
 	case elementActivated, joinReached, activationDeferred:
 		return inst.applyArrival(e)
 	case messageReceived, messageConsumed:
@@ -123,7 +130,10 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 	case elementCompleted:
 		return inst.applyCompletion(t, e)
 	case elementTerminated:
+		inst.setSuccessor(t, 0)
 		return inst.removeToken(t)
+	case elementTerminating:
+		return inst.applyTerminating(t, e.number)
 	case jobCompleted:
 		inst.applyJobResult(t, e)
 	case listenerJobCreated:
@@ -162,7 +172,7 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 	case thrownToParent:
 		inst.openWait(t, ParentWait, e, now)
 	case userTaskCreated, userTaskAssigned, userTaskUpdated, userTaskCompleted, userTaskCanceled,
-		userTaskCreating, userTaskAssigning, userTaskUpdating, userTaskCompleting, userTaskCorrected, userTaskDenied:
+		userTaskCreating, userTaskAssigning, userTaskUpdating, userTaskCompleting, userTaskCanceling, userTaskCorrected, userTaskDenied:
 		inst.applyToTask(t, e, now)
 		return t.element.UserTask != nil
 	case errorThrown, escalationThrown, signalThrown:

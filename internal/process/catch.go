@@ -72,9 +72,9 @@ func (r *Runner) react(t *token, catch *bpmn.Element, e *event, doc []byte, free
 		r.emitAbout(t, &event{kind: elementCompleted})
 	case catch.NonInterrupting:
 	case catch.Kind == bpmn.StartEvent:
-		r.empty(t, caught.parent)
+		r.emptyFor(t, caught.parent, caught)
 	default:
-		r.terminate(t)
+		r.terminate(t, caught)
 	}
 	if e.kind == conditionMet && r.host.MustStop(r.inst) {
 		// Conditional events can trigger each other without end, and without passing a flow.

@@ -106,8 +106,14 @@ func (r *Runner) completeWith(t *token, result destination) {
 	}
 }
 
-// complete moves on from an element that has its result.
+// complete moves on from an element that has its result, unless that has to wait for a termination.
 func (r *Runner) complete(t *token) {
+	if t.termination.awaited > 0 {
+		if f := r.keepLoan(t); f != nil {
+			r.raise(t, f)
+		}
+		return
+	}
 	// A process or event subprocess is opened this late so that it sees its trigger's variables.
 	if t.element.Kind == bpmn.StartEvent && t.parent.element.Kind != bpmn.SubProcess {
 		if f := r.open(t); f != nil {

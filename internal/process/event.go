@@ -99,6 +99,11 @@ const (
 	formRequested
 	userTaskNotCreated
 	pathResumed
+	elementTerminating
+	instanceTerminating
+	instanceEmptying
+	userTaskCanceling
+	startConditionMet
 )
 
 var eventKinds = [...]struct {
@@ -199,6 +204,12 @@ var eventKinds = [...]struct {
 	instanceResumed:          {name: "INSTANCE_RESUMED", request: true},
 	instanceStartedSuspended: {name: "INSTANCE_SUSPENDED"},
 	startOptionsSet:          {name: "START_OPTIONS_SET"},
+
+	elementTerminating:  {name: "ELEMENT_TERMINATING"},
+	instanceTerminating: {name: "INSTANCE_TERMINATING", request: true},
+	instanceEmptying:    {name: "INSTANCE_TERMINATING"},
+	userTaskCanceling:   {name: "USER_TASK_CANCELING"},
+	startConditionMet:   {name: "CONDITION_MET", request: true},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be
@@ -210,7 +221,7 @@ type event struct {
 	// subject is the ID of the token or wait that the event is about.
 	subject uint64
 	// key depends on the kind. It is the key of a job, an incident, a message, a signal, a user task,
-	// a decision or a new scope; of the other instance in a call; or of the target definition of a
+	// a decision, an evaluation of start conditions or a new scope; of the other instance in a call; or of the target definition of a
 	// migration.
 	key uint64
 	// tokenKey is set by the event that gives the subject its key.
@@ -218,7 +229,7 @@ type event struct {
 	// number depends on the kind. It is a start's definition key, the 1-based position of the flow
 	// that an exclusive gateway took, 1 for an incident raised while leaving an element, 1 for a call
 	// with a deadline, a caller's wait ID, a listener's stage, the key of a decision's DMN file,
-	// withoutPath or unrequested.
+	// the ID of a termination's successor, withoutPath or unrequested.
 	number               uint64
 	dueAt                int64
 	retries              int32
@@ -371,7 +382,7 @@ func (e *event) shown(at position, requestID []byte) *api.Event {
 		shown.ErrorMessage = e.name // The text holds the task, so the name holds the reason.
 		shown.Name = ""
 	case userTaskCreated, userTaskAssigned, userTaskUpdated, userTaskCompleted, userTaskCanceled,
-		userTaskCreating, userTaskAssigning, userTaskUpdating, userTaskCompleting, userTaskCorrected:
+		userTaskCreating, userTaskAssigning, userTaskUpdating, userTaskCompleting, userTaskCanceling, userTaskCorrected:
 		shown.UserTask = describeTask(e.text, at.instanceKey, e.element, e.key)
 		if e.number == unrequested {
 			return shown

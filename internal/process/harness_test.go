@@ -346,7 +346,14 @@ func (h *harness) checkTree(t *token) {
 	check(t.id == 0 || t.key == 0 || inst.tokenWith(t.key) == t, "is not found by its key")
 	check(t.job.key == 0 || t.incident != nil || t.waitFor(JobWait) != nil || t.waitFor(TimerWait) != nil || t.waitFor(ParentWait) != nil, "has a job that nothing will offer")
 	check(!t.listeners.stage.changesTask() || t.job.key != 0 || t.incident != nil, "has a change of its task that nothing will make")
+	awaited := 0
+	for _, u := range inst.tokens {
+		awaited += int(bit(t.id != 0 && u.termination.successor == t.id))
+	}
+	check(awaited == int(t.termination.awaited), "has miscounted the terminations that it waits for")
+	check(t.parent == nil || !t.parent.termination.begun || t.termination.begun, "is running in a scope that is terminating")
 	for w := t.waits; w != nil; w = w.next {
+		check(!t.termination.begun || t.listeners.stage == cancelingTask && w.element == t.element || w == inst.pause, "is terminating and still waits for an event")
 		check(w.Kind != ConditionWait || !w.Pending || inst.paused(), "has a deferred condition that nothing will check")
 	}
 	if t.element.IsScope() || t.spawns() {
@@ -354,7 +361,7 @@ func (h *harness) checkTree(t *token) {
 		isIdle := t.element.AdHoc != nil && !t.interrupted
 		check(inside > 0 || t.job.key != 0 || isIdle || t.incident != nil || t.id == 0 && (inst.paused() || inst.State != api.State_ACTIVE), "is empty and has not ended")
 	} else {
-		check(t.waits != nil || t.incident != nil, "waits for nothing")
+		check(t.waits != nil || t.incident != nil || t.termination.awaited > 0, "waits for nothing")
 	}
 	for _, gateway := range t.element.Joins {
 		// Its completion will let the next token through.

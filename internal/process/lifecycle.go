@@ -24,10 +24,16 @@ func (r *Runner) Start(inst *Instance, definitionKey uint64, c Cause, req *api.S
 	return r.finish(), nil
 }
 
-// Cancel terminates an instance that has no parent.
+// Cancel terminates an instance that has no parent. If any instance is terminating already, it ends that without
+// waiting for its listeners, so that no worker can keep an operator from stopping it.
 func (r *Runner) Cancel(inst *Instance, c Cause) ([]byte, *Refusal) {
 	if inst.State != api.State_ACTIVE {
 		return nil, inst.hasEnded()
+	}
+	if inst.Terminating() {
+		r.begin(inst, &c)
+		r.skipCancelingListeners()
+		return r.finishByTerminating(), nil
 	}
 	if parent := inst.Caller.Instance; parent != 0 {
 		return nil, refuse(api.Code_INVALID_STATE, "instance %d was called by instance %d: cancel the one at the top, which ends all below it", inst.Key, parent)
@@ -35,10 +41,10 @@ func (r *Runner) Cancel(inst *Instance, c Cause) ([]byte, *Refusal) {
 	return r.Terminate(inst, c), nil
 }
 
-// Terminate ends an instance, which must be active.
+// Terminate ends an instance, which must be active and not terminating.
 func (r *Runner) Terminate(inst *Instance, c Cause) []byte {
 	r.begin(inst, &c)
-	return r.terminateInstance()
+	return r.finishByTerminating()
 }
 
 // TimeOut is Terminate for a child whose call was ended by a timer.
@@ -51,13 +57,11 @@ func (r *Runner) TimeOut(inst *Instance, c Cause) []byte {
 			r.reportIfUnanswered(w)
 		}
 	}
-	return r.terminateInstance()
+	return r.finishByTerminating()
 }
 
-func (r *Runner) terminateInstance() []byte {
-	inst := r.inst
-	r.empty(&inst.root, nil)
-	r.emitAbout(&inst.root, &event{kind: instanceTerminated})
+func (r *Runner) finishByTerminating() []byte {
+	r.terminateInstance(instanceTerminated, instanceTerminating)
 	return r.finish()
 }
 

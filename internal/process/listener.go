@@ -28,6 +28,7 @@ const (
 	assigningTask
 	updatingTask
 	completingTask
+	cancelingTask
 	stageCount
 )
 
@@ -35,7 +36,7 @@ var stageEvents = [stageCount]api.ListenerEvent{
 	starting: api.ListenerEvent_START, startingScope: api.ListenerEvent_START,
 	ending: api.ListenerEvent_END, endingProcess: api.ListenerEvent_END,
 	creatingTask: api.ListenerEvent_CREATING, assigningTask: api.ListenerEvent_ASSIGNING,
-	updatingTask: api.ListenerEvent_UPDATING, completingTask: api.ListenerEvent_COMPLETING,
+	updatingTask: api.ListenerEvent_UPDATING, completingTask: api.ListenerEvent_COMPLETING, cancelingTask: api.ListenerEvent_CANCELING,
 }
 
 func (s stage) event() api.ListenerEvent {

@@ -266,7 +266,7 @@ func (r *Runner) leaveItem(t *token, writes []write) (f *failure) {
 	}
 	r.emitAbout(t, &event{kind: elementCompleted})
 	if done {
-		r.empty(body, nil)
+		r.empty(body)
 	}
 	return nil
 }

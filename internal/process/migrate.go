@@ -39,6 +39,9 @@ func (r *Runner) Migrate(inst *Instance, c Cause, req *api.Migrate) ([]byte, *Re
 		return nil, inst.hasEnded()
 	}
 	inst.loadAll()
+	if at := slices.IndexFunc(inst.tokens, func(t *token) bool { return t.listeners.stage == cancelingTask }); at >= 0 {
+		return nil, refuse(api.Code_INVALID_STATE, "user task %d is being cancelled: try again when its listeners are done", inst.tokens[at].key)
+	}
 	p, refusal := inst.planMigration(req)
 	if refusal != nil {
 		return nil, refusal

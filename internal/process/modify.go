@@ -13,6 +13,9 @@ func (r *Runner) Modify(inst *Instance, c Cause, req *api.Modify) ([]byte, *Refu
 	if inst.State != api.State_ACTIVE {
 		return nil, inst.hasEnded()
 	}
+	if inst.Terminating() {
+		return nil, refuse(api.Code_INVALID_STATE, "instance %d is terminating, and only waits for its canceling listeners", inst.Key)
+	}
 	return r.withDryRun(inst, c, func(r *Runner) ([]uint64, *Refusal) {
 		r.emitAbout(&r.inst.root, &event{kind: instanceModified})
 		toTerminate, refusal := r.inst.terminations(req.Terminate)
@@ -157,6 +160,8 @@ func (r *Runner) place(a *api.Activation) *Refusal {
 		switch {
 		case t.element.Kind == bpmn.MultiInstance:
 			return refuse(api.Code_INVALID_ARGUMENT, "that would add an instance to the multi-instance %q: name a running one as the ancestor", t.element.ID)
+		case t.termination.begun:
+			return refuse(api.Code_INVALID_STATE, "%q around it is terminating: give an ancestor further out, to get a new scope", t.element.ID)
 		case t.incident != nil:
 			return refuse(api.Code_INVALID_STATE, "%q around it has incident %d: resolve that first", t.element.ID, t.incident.key)
 		case t.hasListenerJob():
@@ -214,7 +219,7 @@ func (inst *Instance) ancestor(e *bpmn.Element, key uint64) (*token, *Refusal) {
 		}
 		found := []*token(nil)
 		for t := scope.newestChild; t != nil && len(found) < 2; t = t.older {
-			if t.element == next {
+			if t.element == next && !t.termination.begun {
 				found = append(found, t)
 			}
 		}
@@ -292,14 +297,14 @@ func (r *Runner) terminateAll(toTerminate, placed []uint64) *Refusal {
 	for _, id := range toTerminate {
 		t := inst.token(id)
 		if t == &inst.root {
-			r.empty(t, nil)
+			r.empty(t)
 			continue
 		}
-		for t != nil && t != &inst.root {
+		for t != nil && t != &inst.root && !t.termination.begun {
 			scope := t.parent
-			r.terminate(t)
+			r.terminate(t, nil)
 			t = scope
-			if scope.children > 0 {
+			if !inst.hasOnlyTerminating(scope) {
 				scopes = append(scopes, scope.id)
 				break
 			}
@@ -308,11 +313,11 @@ func (r *Runner) terminateAll(toTerminate, placed []uint64) *Refusal {
 	if slices.ContainsFunc(placed, func(id uint64) bool { return inst.token(id) == nil }) {
 		return refuse(api.Code_INVALID_ARGUMENT, "an element would be activated inside one that is terminated: give an ancestor further out, to get a new scope")
 	}
-	if len(toTerminate) > 0 && inst.root.children == 0 {
+	if len(toTerminate) > 0 && inst.hasOnlyTerminating(&inst.root) {
 		if parent := inst.Caller.Instance; parent != 0 {
 			return refuse(api.Code_INVALID_ARGUMENT, "that would terminate an instance that instance %d waits for: terminate the call activity there instead", parent)
 		}
-		r.emitAbout(&inst.root, &event{kind: instanceEmptied})
+		r.terminateInstance(instanceEmptied, instanceEmptying)
 		return nil
 	}
 	slices.Sort(scopes)

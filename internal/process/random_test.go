@@ -147,6 +147,13 @@ func wander(t testing.TB, seed uint64) *harness {
 	if d.IntN(8) == 0 {
 		h.start(d.document(), d.elementID(h.model), d.elementID(h.model))
 	}
+	if starts := h.model.ConditionalStarts; h.live == nil && len(starts) > 0 && seed%4 == 0 {
+		doc := d.document()
+		h.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
+			inst := h.blank()
+			return inst, r.StartByCondition(inst, testDefinition, c, starts[0], 5, doc), nil
+		})
+	}
 	if h.live == nil {
 		h.start(d.document())
 	}
@@ -161,7 +168,7 @@ func wander(t testing.TB, seed uint64) *harness {
 // instance. The kinds left out need a full one.
 func TestRandomModelsReachEverything(t *testing.T) {
 	unseen := map[string]bool{}
-	for _, kind := range slices.Concat(eventKinds[:waitClosed+1], eventKinds[listenerJobCreated:conditionDeferred]) {
+	for _, kind := range slices.Concat(eventKinds[:waitClosed+1], eventKinds[listenerJobCreated:conditionDeferred], eventKinds[elementTerminating:]) {
 		unseen[kind.name] = true
 	}
 	for seed := uint64(0); seed < randomModels && len(unseen) > len(outOfReach); seed++ {

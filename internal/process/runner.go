@@ -210,7 +210,8 @@ func (r *Runner) run() {
 	}
 	switch {
 	case r.mustTerminate:
-		r.empty(&inst.root, nil)
+		r.terminateInstance(instanceEmptied, instanceEmptying)
+	case inst.root.children == 0 && inst.Terminating():
 		r.emitAbout(&inst.root, &event{kind: instanceEmptied})
 	case inst.root.children == 0 && inst.Suspended():
 		r.pause()

@@ -30,7 +30,7 @@ func shipment(t testing.TB) *bpmn.Process {
 //
 //	model | shipment            a sketch of a model, or the example
 //	target [process=]           a sketch of the model to migrate to
-//	start [message=] [before=] [anonymous] [tags=] [until=] [depth=]    with a depth, it is a child
+//	start [message=] [before=] [anonymous] [tags=] [until=] [depth=] [condition=]    with a depth, it is a child
 //	assign task= [to=] [claim] | amend task= [groups=] [due=] [priority=] | task task=
 //	bind at= form=              the key of a user task's form arrives, or 0
 //	call at=                    what a call activity passes down
@@ -121,6 +121,15 @@ func (s *scenario) step(doc []byte) ([]*api.Event, *Refusal) {
 		return s.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
 			inst := s.blank()
 			return inst, r.StartByCall(inst, testDefinition, c, Caller{testParent, 7, testParent + 1, uint32(arg[int](s, "depth")), false, CallID{5, 6}}, "", doc), nil
+		})
+	}
+	if start := s.model.Element(arg[string](s, "condition")); s.d.HasArg("condition") {
+		return s.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
+			if !r.StartConditionHolds(start, 5, c.Time, doc) {
+				return nil, nil, refuse(api.Code_OK, "the condition does not hold")
+			}
+			inst := s.blank()
+			return inst, r.StartByCondition(inst, testDefinition, c, start, 5, doc), nil
 		})
 	}
 	if !s.d.HasArg("message") {

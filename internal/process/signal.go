@@ -2,6 +2,7 @@ package process
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/variables"
@@ -60,19 +61,27 @@ type loan struct {
 // endLoan is called after an attempt to leave t. If the attempt failed, resolving the incident will
 // need the variables, so they are journalled after all. It returns the failure to raise, if any.
 func (r *Runner) endLoan(t *token, f *failure) *failure {
+	if f != nil {
+		return cmp.Or(r.keepLoan(t), f)
+	}
+	if t.element == r.loan.catch {
+		r.loan = loan{}
+	}
+	return nil
+}
+
+// keepLoan journals the variables that t has been lent, if any, because it will be left in a later step.
+func (r *Runner) keepLoan(t *token) *failure {
 	if t.element != r.loan.catch {
-		return f
+		return nil
 	}
 	doc := r.loan.doc
 	r.loan = loan{}
-	if f == nil {
-		return nil
-	}
 	if r.inst.localBytes+len(doc) > api.MaxInstanceVariables {
 		return resultDropped()
 	}
 	r.write([]write{{t, doc}})
-	return f
+	return nil
 }
 
 // minOmitted is the size from which a signal's variables are left out of an event that would only repeat them.

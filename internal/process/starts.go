@@ -22,6 +22,30 @@ func (r *Runner) StartByTimer(inst *Instance, definitionKey uint64, c Cause, sta
 	return r.startAt(inst, definitionKey, c, start, event{kind: timerFired, dueAt: dueAt})
 }
 
+// StartByCondition is like StartByMessage for one of the model's ConditionalStarts, whose condition holds.
+func (r *Runner) StartByCondition(inst *Instance, definitionKey uint64, c Cause, start *bpmn.Element, evaluationKey uint64, variables []byte) []byte {
+	return r.startAt(inst, definitionKey, c, start, event{kind: startConditionMet, key: evaluationKey, variables: variables})
+}
+
+// StartConditionHolds reports whether some variables make the condition of one of a model's ConditionalStarts
+// true. One that cannot be evaluated does not hold. evaluationKey seeds FEEL's random functions.
+func (r *Runner) StartConditionHolds(start *bpmn.Element, evaluationKey uint64, now int64, variables []byte) bool {
+	r.beginWithoutInstance(evaluationKey+uint64(start.Index)<<32, now)
+	r.scope.lent.set(variables)
+	value, _ := r.evaluate(start.Trigger.Condition.Expression)
+	r.work += len(variables) / bytesPerWork
+	return value == true
+}
+
+// beginWithoutInstance prepares for the expressions of a process's start events.
+func (r *Runner) beginWithoutInstance(seed uint64, now int64) {
+	r.earlierWork = r.Work()
+	r.work = 0
+	r.now = now
+	r.inst = &Instance{Key: seed}
+	r.scope.reset(nil)
+}
+
 func (r *Runner) startAt(inst *Instance, definitionKey uint64, c Cause, start *bpmn.Element, trigger event) []byte {
 	r.begin(inst, &c)
 	r.emit(&event{kind: instanceStarted, element: start, number: definitionKey})
@@ -33,10 +57,7 @@ func (r *Runner) startAt(inst *Instance, definitionKey uint64, c Cause, start *b
 // remainder of its cycle if it has one. ok is false if it is never due. A cycle with fixed times
 // includes the occurrences from since on. If it began before it was deployed, it begins at since instead.
 func (r *Runner) FirstStart(start *bpmn.Element, deployedAt, since, now int64) (due int64, rest string, ok bool) {
-	r.earlierWork = r.Work()
-	r.work = 0
-	r.now = now
-	r.scope.reset(nil)
+	r.beginWithoutInstance(uint64(deployedAt), now)
 	if start.Trigger.Kind != bpmn.Cycle {
 		var e event
 		f := r.awaitTime(&e, start.Trigger)

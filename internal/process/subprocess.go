@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
-	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // activate makes a token that did not arrive by a flow. The caller enters it.
@@ -75,42 +74,8 @@ func (r *Runner) settle(scope *token) {
 
 func (r *Runner) enterTerminateEnd(t *token) {
 	r.emitStaged()
-	r.empty(t.parent, t)
+	r.emptyFor(t.parent, t, t)
 	r.complete(t)
-}
-
-// terminate ends t and everything inside it. That always happens in one step, because a remnant
-// could otherwise still take a message. maxLoad bounds the work.
-func (r *Runner) terminate(t *token) {
-	if t.children > 0 {
-		r.discardFlows(t)
-	}
-	r.terminateTree(t)
-}
-
-// empty terminates everything in a scope, except for one child if that is not nil.
-func (r *Runner) empty(scope, except *token) {
-	r.discardFlows(scope)
-	r.inst.loadChildren(scope)
-	for child := scope.newestChild; child != nil; {
-		older := child.older
-		if child != except {
-			r.terminateTree(child)
-		}
-		child = older
-	}
-}
-
-func (r *Runner) terminateTree(t *token) {
-	r.inst.loadChildren(t)
-	for t.newestChild != nil {
-		r.terminateTree(t.newestChild)
-	}
-	r.work += elementWork
-	if t.task != "" && t.element.Kind == bpmn.HumanTask {
-		r.endTask(t, decodeTask(t.task), api.UserTask_CANCELED, &event{kind: userTaskCanceled})
-	}
-	r.emitAbout(t, &event{kind: elementTerminated})
 }
 
 func (r *Runner) discardFlows(scope *token) {

@@ -24,6 +24,7 @@ var taskChanges = map[stage]struct {
 	assigningTask:  {api.UserTask_ASSIGNING, userTaskAssigning, userTaskAssigned},
 	updatingTask:   {api.UserTask_UPDATING, userTaskUpdating, userTaskUpdated},
 	completingTask: {api.UserTask_COMPLETING, userTaskCompleting, userTaskCompleted},
+	cancelingTask:  {api.UserTask_CANCELING, userTaskCanceling, userTaskCanceled},
 }
 
 func (t *token) hasTaskListeners(at stage) bool { return len(t.element.Listeners.On(at.event())) > 0 }
@@ -54,6 +55,17 @@ func (r *Runner) proposeChange(inst *Instance, c Cause, t *token, at stage, chan
 func (r *Runner) proposeCreation(t *token, task *api.UserTask) {
 	e := r.withOwnKey(t, proposal(creatingTask, withoutAssignee(task), &api.TaskChange{Task: task, Action: "create"}))
 	e.key = max(t.key, e.tokenKey)
+	r.emitAbout(t, e)
+	r.continueTaskChange(t)
+}
+
+// proposeCancellation begins the listeners of a task that is terminating. Any change that was under way is dropped.
+func (r *Runner) proposeCancellation(t *token) {
+	unchanged := decodeTask(t.task)
+	unchanged.State = api.UserTask_CREATED
+	unchanged.Change = nil
+	e := proposal(cancelingTask, decodeTask(t.task), &api.TaskChange{Task: unchanged, Action: "cancel"})
+	e.key = t.key
 	r.emitAbout(t, e)
 	r.continueTaskChange(t)
 }
@@ -91,6 +103,9 @@ func (r *Runner) makeTaskChange(t *token) {
 		e.destination, _ = r.route(t.element, t, e.variables, t.localBytes())
 		r.endTask(t, task, api.UserTask_COMPLETED, &e)
 		r.completeWith(t, e.destination)
+	case at == cancelingTask:
+		r.endTask(t, task, api.UserTask_CANCELED, &e)
+		r.concludeTermination(t)
 	case at == creatingTask && task.Assignee != "" && t.hasTaskListeners(assigningTask):
 		unassigned := withoutAssignee(task)
 		e.text = encodeTask(unassigned)
@@ -117,6 +132,8 @@ func (r *Runner) completeTaskListener(inst *Instance, c Cause, t *token, req *ap
 		return nil, refuse(api.Code_INVALID_ARGUMENT, "a listener cannot both deny a change and correct it: do one of the two")
 	case verdict.Denied && t.listeners.stage == creatingTask:
 		return nil, refuse(api.Code_INVALID_ARGUMENT, "the creation of a task cannot be denied: complete job %d without denying, or fail it", req.JobKey)
+	case verdict.Denied && t.listeners.stage == cancelingTask:
+		return nil, refuse(api.Code_INVALID_ARGUMENT, "the cancellation of a task cannot be denied: complete job %d without denying, or fail it", req.JobKey)
 	}
 	task := decodeTask(t.task)
 	if corrects {

@@ -49,6 +49,8 @@ type token struct {
 	// held is a result that could not go straight to the instance's variables.
 	held []byte
 
+	termination termination
+
 	loop *loop
 	// undo is what a scope could compensate, or what a throw event has yet to compensate.
 	undo undoList

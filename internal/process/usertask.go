@@ -45,6 +45,7 @@ func (inst *Instance) setTask(t *token, task string) {
 // stageAfter has the stages that a task's events begin. Its other events end the stage.
 var stageAfter = map[eventKind]stage{
 	userTaskCreating: creatingTask, userTaskAssigning: assigningTask, userTaskUpdating: updatingTask, userTaskCompleting: completingTask,
+	userTaskCanceling: cancelingTask,
 }
 
 func (inst *Instance) applyToTask(t *token, e *event, now int64) {
@@ -62,6 +63,9 @@ func (inst *Instance) applyToTask(t *token, e *event, now int64) {
 		}
 	case userTaskCompleting:
 		inst.put(t, toHeld, e.variables)
+	case userTaskCanceling:
+		inst.put(t, toHeld, nil)
+		inst.openWait(t, UserTaskWait, e, now) // The termination has closed all its waits.
 	case userTaskDenied:
 		inst.put(t, toHeld, nil)
 	case userTaskCompleted, userTaskCanceled:

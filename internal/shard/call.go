@@ -234,6 +234,9 @@ func (ct *callTable) forgetCall(key rows.Key) {
 
 // terminateChild terminates the child of a cancelled call, which cancels the child's own calls in turn.
 func (ct *callTable) terminateChild(child *instance, call *record.Call) {
+	if child.Terminating() {
+		return // This is a repeat, and the child still waits for its canceling listeners.
+	}
 	if call.TopCancelled && child.Awaits(process.ChildWait) {
 		ct.trees.markCancelled(child.Caller.TopCall())
 	}

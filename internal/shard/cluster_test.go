@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -256,6 +257,8 @@ func (c *cluster) command(id, place string, req *api.Request) *record.Command {
 		place = cmp.Or(op.Publish.CorrelationKey, id)
 	case *api.Request_Broadcast:
 		place = op.Broadcast.Name
+	case *api.Request_EvaluateConditions:
+		cmd.Definitions = slices.Sorted(maps.Values(c.definitions))
 	}
 	cmd.Slot = keys.SlotOf(testSalt, place)
 	if key, _ := req.Target(); key != 0 {

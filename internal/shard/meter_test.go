@@ -207,6 +207,7 @@ func TestOneMessageOrSignalStartsManyProcessesOverSeveralEntries(t *testing.T) {
 		"message":         {"message item", func() *api.Request { return publish("item", "k1", 0, doc) }},
 		"keyless message": {"message item", func() *api.Request { return publish("item", "", 0, doc) }},
 		"signal":          {"signal s1", func() *api.Request { return broadcast("s1", doc) }},
+		"condition":       {"when =v != null", func() *api.Request { return evaluateConditions(doc) }},
 	} {
 		for _, repeated := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, "/repeated=", repeated), func(t *testing.T) {
@@ -230,6 +231,19 @@ func TestOneMessageOrSignalStartsManyProcessesOverSeveralEntries(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestCancellingManyTasksWithListenersIsBounded(t *testing.T) {
+	const tasks = 15_000
+	c := newBoundedCluster(t)
+	c.deploy("p", "vote: userTask; with userTask; listen canceling tell; each n =items\nstart -> vote -> end")
+	key := c.must("r", "k1", start("p", "", []byte(`{"items":[0`+strings.Repeat(",0", tasks-1)+`]}`)))
+	c.settle()
+	c.must("first", "", cancel(key))
+	require.Equal(t, tasks, c.home(key).instances.get(key).Count(process.JobWait))
+	c.must("second", "", cancel(key))
+	require.Equal(t, api.State_TERMINATED, c.describe(key).Summary.State)
+	c.mustLeaveNothing()
 }
 
 func TestAnEntryOfManyCostlyRequestsPutsSomeOffAndStillFiresTimers(t *testing.T) {

@@ -11,6 +11,7 @@ type parts struct {
 	host         processHost
 	starts       startTable
 	startEvents  startEventTable
+	conditionals conditionalStarts
 	schedules    scheduleTable
 	timers       timerQueue
 	jobs         jobQueues
@@ -54,6 +55,10 @@ func (s *Shard) connectParts() {
 	}
 	s.starts = startTable{state: &s.state, models: &s.models, instances: &s.instances, barriers: &s.barriers}
 	s.startEvents = startEventTable{state: &s.state, models: &s.models}
+	s.conditionals = conditionalStarts{
+		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
+		outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
+	}
 	s.schedules = scheduleTable{state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts, timers: &s.timers}
 	s.timers = timerQueue{
 		state: &s.state, instances: &s.instances, schedules: &s.schedules, calls: &s.calls,
@@ -101,7 +106,7 @@ func (s *Shard) connectParts() {
 	s.sweeper = sweeper{
 		state: &s.state, instances: &s.instances, changes: &s.changes, starts: &s.starts,
 		calls: &s.calls, mailboxes: &s.mailboxes, directory: &s.directory, signalWaits: &s.signalWaits,
-		fanouts: &s.fanouts, sweeps: &s.sweeps, splitRepair: &s.splitRepair, batches: &s.batches,
+		fanouts: &s.fanouts, sweeps: &s.sweeps, splitRepair: &s.splitRepair, batches: &s.batches, conditionals: &s.conditionals,
 	}
 	s.suspensions = suspensions{state: &s.state, jobs: &s.jobs, timers: &s.timers}
 	s.eraser = eraser{state: &s.state, instances: &s.instances, sweeper: &s.sweeper}

@@ -61,6 +61,8 @@ type Result struct {
 	Detail     string
 	Key        uint64
 	Definition *api.Definition
+	// Started answers an evaluation of conditional start events.
+	Started *api.StartedInstances
 	// Barrier, if set, is a key that must appear in Effects.Released before the
 	// result may be passed on.
 	Barrier uint64
@@ -324,6 +326,8 @@ func (s *Shard) request(cmd *record.Command) Result {
 		return s.starts.start(cmd, op.Start)
 	case *api.Request_Publish:
 		return s.mailboxes.publish(cmd, op.Publish)
+	case *api.Request_EvaluateConditions:
+		return s.conditionals.evaluate(cmd, op.EvaluateConditions)
 	case *api.Request_Erase:
 		return s.eraser.apply(cmd)
 	case *api.Request_Broadcast:

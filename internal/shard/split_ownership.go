@@ -25,15 +25,16 @@ var tableOwners = map[byte]owner{
 	tableChange: copied, // Its readers skip the instances of other slots.
 	tableSweep:  copied, // Item by item; see sweepOwners.
 
-	tableInstance: leadingKey,
-	tableAnnex:    leadingKey,
-	tableAlias:    leadingKey,
-	tableErased:   leadingKey,
-	tableStart:    leadingSlot,
-	tableCall:     leadingSlot,
-	tableSchedule: leadingSlot,
-	tableTimer:    waitingInstance,
-	tableJob:      func(_ *Config, _, value []byte) uint32 { return keys.Slot(rows.Number(value)) },
+	tableInstance:   leadingKey,
+	tableAnnex:      leadingKey,
+	tableAlias:      leadingKey,
+	tableErased:     leadingKey,
+	tableStart:      leadingSlot,
+	tableCall:       leadingSlot,
+	tableSchedule:   leadingSlot,
+	tableEvaluation: leadingSlot,
+	tableTimer:      waitingInstance,
+	tableJob:        func(_ *Config, _, value []byte) uint32 { return keys.Slot(rows.Number(value)) },
 
 	tableMessage:             leadingKey,
 	tableMailbox:             leadingSlot,
@@ -75,6 +76,7 @@ var sweepOwners = map[byte]owner{
 	sweepBatch:      copied,
 	sweepCall:       argumentRow,
 	sweepReferral:   argumentRow,
+	sweepEvaluation: argumentRow,
 	sweepSubscription: func(c *Config, _, argument []byte) uint32 {
 		var update record.SubscriptionUpdate
 		rows.Decode(argument, &update)
@@ -84,6 +86,8 @@ var sweepOwners = map[byte]owner{
 	sweepMessageStarts: argumentKey,
 	sweepSignalStarts:  argumentKey,
 	sweepCancelledTree: copied,
+
+	sweepConditionalStarts: argumentRow,
 }
 
 // sender returns the slot on whose behalf an envelope in the outbox is sent.

@@ -147,7 +147,7 @@ func (st *startTable) startByMessage(m *model, key uint64, msg *record.Message) 
 	return st.createWithoutRequest(inst, step)
 }
 
-// createWithoutRequest stores an instance that a message, a signal, a timer or a call has started, and that
+// createWithoutRequest stores an instance that a message, a signal, a timer, a condition or a call has started, and that
 // therefore has no request id.
 func (st *startTable) createWithoutRequest(i *instance, step []byte) *instance {
 	st.rows.Insert(rows.In(tableStart).Slot(keys.Slot(i.Key)).Kind(startByInstanceKey).Key(i.Key), st.encode(&record.Answer{Key: i.Key}))

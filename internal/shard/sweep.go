@@ -37,10 +37,13 @@ const (
 	sweepBatch        = 'O' // batch operation
 	sweepCall         = 'k' // its row
 	sweepReferral     = 'r' // its row
+	sweepEvaluation   = 'e' // its row
 
 	sweepMessageStarts = 'M' // a message of the mailbox; see start_many.go
 	sweepSignalStarts  = 'B' // signal
 	sweepCancelledTree = 'T' // its row
+
+	sweepConditionalStarts = 'E' // the row of their evaluation
 )
 
 const (

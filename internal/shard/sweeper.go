@@ -12,17 +12,18 @@ import (
 // concerns. After a split both successors have every item, and each skips those of the other's slots.
 type sweeper struct {
 	*state
-	instances   *instanceTable
-	changes     *changeLog
-	starts      *startTable
-	calls       *callTable
-	mailboxes   *mailboxTable
-	directory   *signalDirectory
-	signalWaits *signalWaits
-	fanouts     *signalFanouts
-	sweeps      *sweepQueue
-	splitRepair *splitRepair
-	batches     *batchOperations
+	instances    *instanceTable
+	changes      *changeLog
+	starts       *startTable
+	calls        *callTable
+	mailboxes    *mailboxTable
+	directory    *signalDirectory
+	signalWaits  *signalWaits
+	fanouts      *signalFanouts
+	sweeps       *sweepQueue
+	splitRepair  *splitRepair
+	batches      *batchOperations
+	conditionals *conditionalStarts
 }
 
 // runBatch works through due rows until it has deleted about limit things.
@@ -77,6 +78,10 @@ func (sp *sweeper) sweep(kind byte, argument []byte) (deleted int) {
 		if left := sp.directory.continueSignalStarts(signal, sp.directory.broadcastRow(signal)).GetUnstarted(); len(left) > 0 {
 			sp.sweeps.soon(kind, argument)
 		}
+	case sweepConditionalStarts:
+		if !sp.conditionals.resume(argument) {
+			sp.sweeps.soon(kind, argument)
+		}
 	case sweepSeenSignal:
 		sp.fanouts.forgetSeen(rows.Number(argument), argument[8:])
 	case sweepInterest:
@@ -89,7 +94,7 @@ func (sp *sweeper) sweep(kind byte, argument []byte) (deleted int) {
 		sp.batches.forget(rows.Number(argument))
 	case sweepCall:
 		sp.calls.forgetCall(argument)
-	case sweepCancelledTree:
+	case sweepCancelledTree, sweepEvaluation:
 		sp.rows.Delete(argument)
 	case sweepReferral:
 		sp.mailboxes.forgetReferral(argument)

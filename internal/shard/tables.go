@@ -25,6 +25,7 @@ const (
 	tableInstance    = 12 // instance
 	tableCall        = 30 // slot, parent, wait
 	tableSchedule    = 31 // slot, process
+	tableEvaluation  = 33 // slot, request id
 	tableErased      = 40 // instance
 
 	tableProcessSettings = 41 //

@@ -150,6 +150,8 @@ func replyTo(r shard.Result) *wire.Reply {
 	response := &api.Response{Code: r.Code, Detail: r.Detail, Key: r.Key}
 	if r.Definition != nil {
 		response.Result = &api.Response_Definition{Definition: r.Definition}
+	} else if r.Started != nil {
+		response.Result = &api.Response_StartedInstances{StartedInstances: r.Started}
 	}
 	return &wire.Reply{Response: response, Receipt: r.Receipt}
 }

@@ -59,6 +59,8 @@ public class Driver {
           .correlationKey(text("correlationKey")).messageId(text("id")).execute().getMessageKey());
       case "broadcast" -> Map.of("key",
           client.newBroadcastSignalCommand().signalName(text("name")).variables(variables()).execute().getKey());
+      case "conditional" -> Map.of("key",
+          client.newEvaluateConditionalCommand().variables(variables()).execute().getProcessInstances().get(0).getProcessInstanceKey());
       case "activate" -> describe(client.newActivateJobsCommand().jobType(text("type")).maxJobsToActivate(1)
           .timeout(LEASE).execute().getJobs().get(0));
       case "stream" -> stream();
@@ -97,7 +99,6 @@ public class Driver {
       case "deny" -> client.newCompleteCommand(key).withResult(r -> r.forUserTask().deny(true, "not on the team")).execute();
       case "correct" -> client.newCompleteCommand(key).withResult(r -> r.forUserTask().correctAssignee(text("assignee"))
           .correctCandidateGroups(List.of(text("group"))).correctPriority(90)).execute();
-      case "conditional" -> client.newEvaluateConditionalCommand().variables(variables()).execute();
       default -> throw new AssertionError("there is no call " + text("call"));
     }
   }

@@ -93,6 +93,11 @@ assert.match(result, /green/);
 assert.equal((await client.getDecisionInstance({ decisionEvaluationInstanceKey }, atOnce)).matchedRules.length, 1);
 assert.equal((await search("searchCorrelatedMessageSubscriptions", ofTagged))[0].elementId, "released");
 
+const alarmed = await client.evaluateConditionals({ variables: { ...inputs, heat: 31 } });
+assert.equal(alarmed.processInstances.length, 1);
+assert.deepEqual((await client.evaluateConditionals({ variables: { heat: 3 } })).processInstances, []);
+await client.cancelProcessInstance({ processInstanceKey: alarmed.processInstances[0].processInstanceKey });
+
 assert.ok((await client.publishMessage({ name: "unheard", correlationKey: "k" })).messageKey);
 assert.ok((await client.broadcastSignal({ signalName: "unheard" })).signalKey);
 const { batchOperationKey } = await client.resolveProcessInstanceIncidents({ processInstanceKey });

@@ -79,6 +79,7 @@ func (m *Map) binds(b *record.Binding, deployment *record.Change, tag string) bo
 // starts indexes the start events of each process's latest version.
 type starts struct {
 	byMessage, bySignal map[string][]uint64
+	byConditions        []uint64
 	// caught has the names of the messages that an instance of any version can wait for. The empty
 	// name stands for an expression.
 	caught map[string]bool
@@ -97,6 +98,9 @@ func (m *Map) indexStarts() {
 		if m.latest(d.Definition.GetProcessId()) != d {
 			continue
 		}
+		if d.HasConditionalStarts {
+			m.byConditions = append(m.byConditions, d.Definition.GetKey())
+		}
 		for _, name := range d.MessageStarts {
 			m.byMessage[name] = append(m.byMessage[name], d.Definition.GetKey())
 		}
@@ -105,6 +109,10 @@ func (m *Map) indexStarts() {
 		}
 	}
 }
+
+// StartedByConditions returns the keys of the latest definitions that have conditional start events. The caller
+// must not change the list.
+func (m *Map) StartedByConditions() []uint64 { return m.byConditions }
 
 // findBarrierPaths computes BarrierPaths. It looks at all versions, since an instance may be
 // migrated to any of them.

@@ -66,6 +66,9 @@ func Sample(req *api.Request) *api.Response {
 		if op.Start.Await != nil {
 			resp.Result = &api.Response_Instance{Instance: &api.Instance{Summary: view, Variables: variables}}
 		}
+	case *api.Request_EvaluateConditions:
+		started := []*api.StartedInstance{{Key: 16, DefinitionKey: definition.Key}}
+		resp.Result = &api.Response_StartedInstances{StartedInstances: &api.StartedInstances{Instances: started}}
 	case *api.Request_Deploy:
 		resp.Result = &api.Response_Deployment{Deployment: deployment(op.Deploy, definition)}
 	case *api.Request_DeleteResource:

@@ -25,6 +25,7 @@ var routes = []route{
 	{"POST", "/v2/messages/publication", api.RoleWrite, "Publish a message", withBody(publish), replyOf(publishedOf)},
 	composed("POST", "/v2/messages/correlation", "Publish a message and await its receiver", correlate).writing(),
 	{"POST", "/v2/signals/broadcast", api.RoleWrite, "Broadcast a signal", withBody(broadcast), replyOf(broadcastOf)},
+	{"POST", "/v2/conditionals/evaluation", api.RoleWrite, "Evaluate conditional start events", withBody(evaluateConditions), replyOf(conditionalEvaluationOf)},
 	{"POST", activationPath, api.RoleWrite, "Activate jobs", withBody(activateJobs), replyOf(jobsOf)},
 	{"POST", "/v2/jobs/{key}/completion", api.RoleWrite, "Complete a job", withBody(completeJob), noContent},
 	{"POST", "/v2/jobs/{key}/failure", api.RoleWrite, "Fail a job", withBody(failJob), noContent},

@@ -13,7 +13,7 @@ func getUserTask(c *call) *api.Request {
 // A UserTask is work for a person.
 type UserTask struct {
 	UserTaskKey        Key    `json:"userTaskKey"`
-	State              string `json:"state" doc:"CREATED, COMPLETED or CANCELED. While it waits for its listeners: CREATING, ASSIGNING, UPDATING or COMPLETING."`
+	State              string `json:"state" doc:"CREATED, COMPLETED or CANCELED. While it waits for its listeners: CREATING, ASSIGNING, UPDATING, COMPLETING or CANCELING."`
 	Name               string `json:"name"`
 	ProcessInstanceKey Key    `json:"processInstanceKey"`
 	Definition

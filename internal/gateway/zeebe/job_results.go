@@ -21,6 +21,7 @@ var listenerEvents = map[api.ListenerEvent]zeebepb.Job_ListenerEvent{
 	api.ListenerEvent_ASSIGNING:   zeebepb.Job_ASSIGNING,
 	api.ListenerEvent_UPDATING:    zeebepb.Job_UPDATING,
 	api.ListenerEvent_COMPLETING:  zeebepb.Job_COMPLETING,
+	api.ListenerEvent_CANCELING:   zeebepb.Job_CANCELING,
 }
 
 func taskPropertiesOf(change *api.TaskChange) *zeebepb.TaskProperties {

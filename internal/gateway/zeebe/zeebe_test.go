@@ -136,9 +136,9 @@ func TestEveryCodeHasAStatus(t *testing.T) {
 }
 
 func TestAMethodThatIsNotServedIsNamed(t *testing.T) {
-	err := connect(t, new(gatewaytest.Script)).Invoke(t.Context(), "/gateway_protocol.Gateway/EvaluateConditional", new(zeebepb.Nothing), new(zeebepb.Nothing))
+	err := connect(t, new(gatewaytest.Script)).Invoke(t.Context(), "/gateway_protocol.Gateway/Foretell", new(zeebepb.Nothing), new(zeebepb.Nothing))
 	require.Equal(t, codes.Unimplemented, status.Code(err))
-	require.ErrorContains(t, err, "EvaluateConditional is not implemented")
+	require.ErrorContains(t, err, "Foretell is not implemented")
 }
 
 func TestHealthIsServedForTheNodeAndTheGateway(t *testing.T) {

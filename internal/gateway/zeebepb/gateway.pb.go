@@ -125,6 +125,7 @@ type Job_ListenerEvent int32
 
 const (
 	Job_ASSIGNING  Job_ListenerEvent = 0
+	Job_CANCELING  Job_ListenerEvent = 1
 	Job_COMPLETING Job_ListenerEvent = 2
 	Job_CREATING   Job_ListenerEvent = 3
 	Job_END        Job_ListenerEvent = 4
@@ -137,6 +138,7 @@ const (
 var (
 	Job_ListenerEvent_name = map[int32]string{
 		0: "ASSIGNING",
+		1: "CANCELING",
 		2: "COMPLETING",
 		3: "CREATING",
 		4: "END",
@@ -146,6 +148,7 @@ var (
 	}
 	Job_ListenerEvent_value = map[string]int32{
 		"ASSIGNING":  0,
+		"CANCELING":  1,
 		"COMPLETING": 2,
 		"CREATING":   3,
 		"END":        4,
@@ -179,7 +182,7 @@ func (x Job_ListenerEvent) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Job_ListenerEvent.Descriptor instead.
 func (Job_ListenerEvent) EnumDescriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{40, 0}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type Job_Kind int32
@@ -231,7 +234,7 @@ func (x Job_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Job_Kind.Descriptor instead.
 func (Job_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{40, 1}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{42, 1}
 }
 
 type Nothing struct {
@@ -2628,6 +2631,126 @@ func (x *Signal) GetTenant() string {
 	return ""
 }
 
+type Facts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	DefinitionKey uint64                 `protobuf:"varint,2,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
+	Variables     []byte                 `protobuf:"bytes,3,opt,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Facts) Reset() {
+	*x = Facts{}
+	mi := &file_zeebe_gateway_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Facts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Facts) ProtoMessage() {}
+
+func (x *Facts) ProtoReflect() protoreflect.Message {
+	mi := &file_zeebe_gateway_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Facts.ProtoReflect.Descriptor instead.
+func (*Facts) Descriptor() ([]byte, []int) {
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Facts) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Facts) GetDefinitionKey() uint64 {
+	if x != nil {
+		return x.DefinitionKey
+	}
+	return 0
+}
+
+func (x *Facts) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+type Consequences struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Instances     []*Consequences_Instance `protobuf:"bytes,1,rep,name=instances,proto3" json:"instances,omitempty"`
+	Key           uint64                   `protobuf:"varint,2,opt,name=key,proto3" json:"key,omitempty"`
+	Tenant        string                   `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Consequences) Reset() {
+	*x = Consequences{}
+	mi := &file_zeebe_gateway_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Consequences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Consequences) ProtoMessage() {}
+
+func (x *Consequences) ProtoReflect() protoreflect.Message {
+	mi := &file_zeebe_gateway_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Consequences.ProtoReflect.Descriptor instead.
+func (*Consequences) Descriptor() ([]byte, []int) {
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Consequences) GetInstances() []*Consequences_Instance {
+	if x != nil {
+		return x.Instances
+	}
+	return nil
+}
+
+func (x *Consequences) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Consequences) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2638,7 +2761,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_zeebe_gateway_proto_msgTypes[36]
+	mi := &file_zeebe_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2773,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[36]
+	mi := &file_zeebe_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2786,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{36}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Receipt) GetKey() uint64 {
@@ -2695,7 +2818,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_zeebe_gateway_proto_msgTypes[37]
+	mi := &file_zeebe_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2830,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[37]
+	mi := &file_zeebe_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2843,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{37}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Poll) GetType() string {
@@ -2785,7 +2908,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_zeebe_gateway_proto_msgTypes[38]
+	mi := &file_zeebe_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2920,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[38]
+	mi := &file_zeebe_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2933,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{38}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Subscription) GetType() string {
@@ -2857,7 +2980,7 @@ type Jobs struct {
 
 func (x *Jobs) Reset() {
 	*x = Jobs{}
-	mi := &file_zeebe_gateway_proto_msgTypes[39]
+	mi := &file_zeebe_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2992,7 @@ func (x *Jobs) String() string {
 func (*Jobs) ProtoMessage() {}
 
 func (x *Jobs) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[39]
+	mi := &file_zeebe_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3005,7 @@ func (x *Jobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jobs.ProtoReflect.Descriptor instead.
 func (*Jobs) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{39}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Jobs) GetJobs() []*Job {
@@ -2918,7 +3041,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_zeebe_gateway_proto_msgTypes[40]
+	mi := &file_zeebe_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3053,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[40]
+	mi := &file_zeebe_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3066,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{40}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Job) GetKey() uint64 {
@@ -3089,7 +3212,7 @@ type TaskProperties struct {
 
 func (x *TaskProperties) Reset() {
 	*x = TaskProperties{}
-	mi := &file_zeebe_gateway_proto_msgTypes[41]
+	mi := &file_zeebe_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3224,7 @@ func (x *TaskProperties) String() string {
 func (*TaskProperties) ProtoMessage() {}
 
 func (x *TaskProperties) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[41]
+	mi := &file_zeebe_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3237,7 @@ func (x *TaskProperties) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskProperties.ProtoReflect.Descriptor instead.
 func (*TaskProperties) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{41}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TaskProperties) GetAction() string {
@@ -3192,7 +3315,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_zeebe_gateway_proto_msgTypes[42]
+	mi := &file_zeebe_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3327,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[42]
+	mi := &file_zeebe_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3340,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{42}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Completion) GetJobKey() uint64 {
@@ -3255,7 +3378,7 @@ type JobResult struct {
 
 func (x *JobResult) Reset() {
 	*x = JobResult{}
-	mi := &file_zeebe_gateway_proto_msgTypes[43]
+	mi := &file_zeebe_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3390,7 @@ func (x *JobResult) String() string {
 func (*JobResult) ProtoMessage() {}
 
 func (x *JobResult) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[43]
+	mi := &file_zeebe_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3403,7 @@ func (x *JobResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
 func (*JobResult) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{43}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *JobResult) GetDenied() bool {
@@ -3339,7 +3462,7 @@ type Corrections struct {
 
 func (x *Corrections) Reset() {
 	*x = Corrections{}
-	mi := &file_zeebe_gateway_proto_msgTypes[44]
+	mi := &file_zeebe_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3474,7 @@ func (x *Corrections) String() string {
 func (*Corrections) ProtoMessage() {}
 
 func (x *Corrections) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[44]
+	mi := &file_zeebe_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3487,7 @@ func (x *Corrections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Corrections.ProtoReflect.Descriptor instead.
 func (*Corrections) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{44}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Corrections) GetAssignee() string {
@@ -3418,7 +3541,7 @@ type Strings struct {
 
 func (x *Strings) Reset() {
 	*x = Strings{}
-	mi := &file_zeebe_gateway_proto_msgTypes[45]
+	mi := &file_zeebe_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3553,7 @@ func (x *Strings) String() string {
 func (*Strings) ProtoMessage() {}
 
 func (x *Strings) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[45]
+	mi := &file_zeebe_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3566,7 @@ func (x *Strings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Strings.ProtoReflect.Descriptor instead.
 func (*Strings) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{45}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Strings) GetValues() []string {
@@ -3463,7 +3586,7 @@ type ElementToActivate struct {
 
 func (x *ElementToActivate) Reset() {
 	*x = ElementToActivate{}
-	mi := &file_zeebe_gateway_proto_msgTypes[46]
+	mi := &file_zeebe_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3475,7 +3598,7 @@ func (x *ElementToActivate) String() string {
 func (*ElementToActivate) ProtoMessage() {}
 
 func (x *ElementToActivate) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[46]
+	mi := &file_zeebe_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3488,7 +3611,7 @@ func (x *ElementToActivate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElementToActivate.ProtoReflect.Descriptor instead.
 func (*ElementToActivate) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{46}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ElementToActivate) GetElementId() string {
@@ -3518,7 +3641,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_zeebe_gateway_proto_msgTypes[47]
+	mi := &file_zeebe_gateway_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3653,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[47]
+	mi := &file_zeebe_gateway_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3666,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{47}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Failure) GetJobKey() uint64 {
@@ -3593,7 +3716,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_zeebe_gateway_proto_msgTypes[48]
+	mi := &file_zeebe_gateway_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3728,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[48]
+	mi := &file_zeebe_gateway_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +3741,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{48}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Error) GetJobKey() uint64 {
@@ -3659,7 +3782,7 @@ type Retries struct {
 
 func (x *Retries) Reset() {
 	*x = Retries{}
-	mi := &file_zeebe_gateway_proto_msgTypes[49]
+	mi := &file_zeebe_gateway_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3794,7 @@ func (x *Retries) String() string {
 func (*Retries) ProtoMessage() {}
 
 func (x *Retries) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[49]
+	mi := &file_zeebe_gateway_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3807,7 @@ func (x *Retries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retries.ProtoReflect.Descriptor instead.
 func (*Retries) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{49}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Retries) GetJobKey() uint64 {
@@ -3711,7 +3834,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_zeebe_gateway_proto_msgTypes[50]
+	mi := &file_zeebe_gateway_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3846,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_zeebe_gateway_proto_msgTypes[50]
+	mi := &file_zeebe_gateway_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3859,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_zeebe_gateway_proto_rawDescGZIP(), []int{50}
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Lease) GetJobKey() uint64 {
@@ -3749,6 +3872,58 @@ func (x *Lease) GetJobKey() uint64 {
 func (x *Lease) GetTimeout() int64 {
 	if x != nil {
 		return x.Timeout
+	}
+	return 0
+}
+
+type Consequences_Instance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DefinitionKey uint64                 `protobuf:"varint,1,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
+	Key           uint64                 `protobuf:"varint,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Consequences_Instance) Reset() {
+	*x = Consequences_Instance{}
+	mi := &file_zeebe_gateway_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Consequences_Instance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Consequences_Instance) ProtoMessage() {}
+
+func (x *Consequences_Instance) ProtoReflect() protoreflect.Message {
+	mi := &file_zeebe_gateway_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Consequences_Instance.ProtoReflect.Descriptor instead.
+func (*Consequences_Instance) Descriptor() ([]byte, []int) {
+	return file_zeebe_gateway_proto_rawDescGZIP(), []int{37, 0}
+}
+
+func (x *Consequences_Instance) GetDefinitionKey() uint64 {
+	if x != nil {
+		return x.DefinitionKey
+	}
+	return 0
+}
+
+func (x *Consequences_Instance) GetKey() uint64 {
+	if x != nil {
+		return x.Key
 	}
 	return 0
 }
@@ -3959,7 +4134,18 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\x06Signal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\x12\x16\n" +
-	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"3\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"d\n" +
+	"\x05Facts\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12%\n" +
+	"\x0edefinition_key\x18\x02 \x01(\x04R\rdefinitionKey\x12\x1c\n" +
+	"\tvariables\x18\x03 \x01(\fR\tvariables\"\xc4\x01\n" +
+	"\fConsequences\x12E\n" +
+	"\tinstances\x18\x01 \x03(\v2'.gateway_protocol.Consequences.InstanceR\tinstances\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\x04R\x03key\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x1aC\n" +
+	"\bInstance\x12%\n" +
+	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\x04R\x03key\"3\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\xd3\x01\n" +
@@ -3978,7 +4164,7 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\x0ffetch_variables\x18\x05 \x03(\tR\x0efetchVariables\x12\x18\n" +
 	"\atenants\x18\x06 \x03(\tR\atenants\"1\n" +
 	"\x04Jobs\x12)\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x15.gateway_protocol.JobR\x04jobs\"\xc0\x06\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x15.gateway_protocol.JobR\x04jobs\"\xcf\x06\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12!\n" +
@@ -4000,9 +4186,10 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\tuser_task\x18\x0f \x01(\v2 .gateway_protocol.TaskPropertiesR\buserTask\x12.\n" +
 	"\x04kind\x18\x10 \x01(\x0e2\x1a.gateway_protocol.Job.KindR\x04kind\x12J\n" +
 	"\x0elistener_event\x18\x11 \x01(\x0e2#.gateway_protocol.Job.ListenerEventR\rlistenerEvent\x12\x12\n" +
-	"\x04tags\x18\x12 \x03(\tR\x04tags\"h\n" +
+	"\x04tags\x18\x12 \x03(\tR\x04tags\"w\n" +
 	"\rListenerEvent\x12\r\n" +
-	"\tASSIGNING\x10\x00\x12\x0e\n" +
+	"\tASSIGNING\x10\x00\x12\r\n" +
+	"\tCANCELING\x10\x01\x12\x0e\n" +
 	"\n" +
 	"COMPLETING\x10\x02\x12\f\n" +
 	"\bCREATING\x10\x03\x12\a\n" +
@@ -4077,7 +4264,7 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\aretries\x18\x02 \x01(\x05R\aretries\":\n" +
 	"\x05Lease\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x18\n" +
-	"\atimeout\x18\x02 \x01(\x03R\atimeout2\xa6\f\n" +
+	"\atimeout\x18\x02 \x01(\x03R\atimeout2\xf6\f\n" +
 	"\aGateway\x12@\n" +
 	"\bTopology\x12\x19.gateway_protocol.Nothing\x1a\x19.gateway_protocol.Cluster\x12K\n" +
 	"\x0eDeployResource\x12\x1b.gateway_protocol.Resources\x1a\x1c.gateway_protocol.Deployment\x12Q\n" +
@@ -4092,7 +4279,8 @@ const file_zeebe_gateway_proto_rawDesc = "" +
 	"\fSetVariables\x12\x1c.gateway_protocol.Assignment\x1a\x15.gateway_protocol.Key\x12C\n" +
 	"\x0fResolveIncident\x12\x15.gateway_protocol.Key\x1a\x19.gateway_protocol.Nothing\x12F\n" +
 	"\x0ePublishMessage\x12\x19.gateway_protocol.Message\x1a\x19.gateway_protocol.Receipt\x12F\n" +
-	"\x0fBroadcastSignal\x12\x18.gateway_protocol.Signal\x1a\x19.gateway_protocol.Receipt\x12@\n" +
+	"\x0fBroadcastSignal\x12\x18.gateway_protocol.Signal\x1a\x19.gateway_protocol.Receipt\x12N\n" +
+	"\x13EvaluateConditional\x12\x17.gateway_protocol.Facts\x1a\x1e.gateway_protocol.Consequences\x12@\n" +
 	"\fActivateJobs\x12\x16.gateway_protocol.Poll\x1a\x16.gateway_protocol.Jobs0\x01\x12N\n" +
 	"\x13StreamActivatedJobs\x12\x1e.gateway_protocol.Subscription\x1a\x15.gateway_protocol.Job0\x01\x12F\n" +
 	"\vCompleteJob\x12\x1c.gateway_protocol.Completion\x1a\x19.gateway_protocol.Nothing\x12?\n" +
@@ -4115,63 +4303,66 @@ func file_zeebe_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_zeebe_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_zeebe_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_zeebe_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_zeebe_gateway_proto_goTypes = []any{
-	(Partition_Role)(0),        // 0: gateway_protocol.Partition.Role
-	(Partition_Health)(0),      // 1: gateway_protocol.Partition.Health
-	(Job_ListenerEvent)(0),     // 2: gateway_protocol.Job.ListenerEvent
-	(Job_Kind)(0),              // 3: gateway_protocol.Job.Kind
-	(*Nothing)(nil),            // 4: gateway_protocol.Nothing
-	(*Key)(nil),                // 5: gateway_protocol.Key
-	(*Cluster)(nil),            // 6: gateway_protocol.Cluster
-	(*Broker)(nil),             // 7: gateway_protocol.Broker
-	(*Partition)(nil),          // 8: gateway_protocol.Partition
-	(*Resources)(nil),          // 9: gateway_protocol.Resources
-	(*Resource)(nil),           // 10: gateway_protocol.Resource
-	(*Deployment)(nil),         // 11: gateway_protocol.Deployment
-	(*ProcessDeployment)(nil),  // 12: gateway_protocol.ProcessDeployment
-	(*Deployed)(nil),           // 13: gateway_protocol.Deployed
-	(*Definition)(nil),         // 14: gateway_protocol.Definition
-	(*Decision)(nil),           // 15: gateway_protocol.Decision
-	(*Requirements)(nil),       // 16: gateway_protocol.Requirements
-	(*Deletion)(nil),           // 17: gateway_protocol.Deletion
-	(*Deleted)(nil),            // 18: gateway_protocol.Deleted
-	(*Question)(nil),           // 19: gateway_protocol.Question
-	(*Evaluation)(nil),         // 20: gateway_protocol.Evaluation
-	(*EvaluatedDecision)(nil),  // 21: gateway_protocol.EvaluatedDecision
-	(*MatchedRule)(nil),        // 22: gateway_protocol.MatchedRule
-	(*EvaluatedValue)(nil),     // 23: gateway_protocol.EvaluatedValue
-	(*Start)(nil),              // 24: gateway_protocol.Start
-	(*RuntimeInstruction)(nil), // 25: gateway_protocol.RuntimeInstruction
-	(*Element)(nil),            // 26: gateway_protocol.Element
-	(*Started)(nil),            // 27: gateway_protocol.Started
-	(*AwaitedStart)(nil),       // 28: gateway_protocol.AwaitedStart
-	(*Result)(nil),             // 29: gateway_protocol.Result
-	(*Modification)(nil),       // 30: gateway_protocol.Modification
-	(*Activation)(nil),         // 31: gateway_protocol.Activation
-	(*ScopedVariables)(nil),    // 32: gateway_protocol.ScopedVariables
-	(*Termination)(nil),        // 33: gateway_protocol.Termination
-	(*Migration)(nil),          // 34: gateway_protocol.Migration
-	(*Plan)(nil),               // 35: gateway_protocol.Plan
-	(*Mapping)(nil),            // 36: gateway_protocol.Mapping
-	(*Assignment)(nil),         // 37: gateway_protocol.Assignment
-	(*Message)(nil),            // 38: gateway_protocol.Message
-	(*Signal)(nil),             // 39: gateway_protocol.Signal
-	(*Receipt)(nil),            // 40: gateway_protocol.Receipt
-	(*Poll)(nil),               // 41: gateway_protocol.Poll
-	(*Subscription)(nil),       // 42: gateway_protocol.Subscription
-	(*Jobs)(nil),               // 43: gateway_protocol.Jobs
-	(*Job)(nil),                // 44: gateway_protocol.Job
-	(*TaskProperties)(nil),     // 45: gateway_protocol.TaskProperties
-	(*Completion)(nil),         // 46: gateway_protocol.Completion
-	(*JobResult)(nil),          // 47: gateway_protocol.JobResult
-	(*Corrections)(nil),        // 48: gateway_protocol.Corrections
-	(*Strings)(nil),            // 49: gateway_protocol.Strings
-	(*ElementToActivate)(nil),  // 50: gateway_protocol.ElementToActivate
-	(*Failure)(nil),            // 51: gateway_protocol.Failure
-	(*Error)(nil),              // 52: gateway_protocol.Error
-	(*Retries)(nil),            // 53: gateway_protocol.Retries
-	(*Lease)(nil),              // 54: gateway_protocol.Lease
+	(Partition_Role)(0),           // 0: gateway_protocol.Partition.Role
+	(Partition_Health)(0),         // 1: gateway_protocol.Partition.Health
+	(Job_ListenerEvent)(0),        // 2: gateway_protocol.Job.ListenerEvent
+	(Job_Kind)(0),                 // 3: gateway_protocol.Job.Kind
+	(*Nothing)(nil),               // 4: gateway_protocol.Nothing
+	(*Key)(nil),                   // 5: gateway_protocol.Key
+	(*Cluster)(nil),               // 6: gateway_protocol.Cluster
+	(*Broker)(nil),                // 7: gateway_protocol.Broker
+	(*Partition)(nil),             // 8: gateway_protocol.Partition
+	(*Resources)(nil),             // 9: gateway_protocol.Resources
+	(*Resource)(nil),              // 10: gateway_protocol.Resource
+	(*Deployment)(nil),            // 11: gateway_protocol.Deployment
+	(*ProcessDeployment)(nil),     // 12: gateway_protocol.ProcessDeployment
+	(*Deployed)(nil),              // 13: gateway_protocol.Deployed
+	(*Definition)(nil),            // 14: gateway_protocol.Definition
+	(*Decision)(nil),              // 15: gateway_protocol.Decision
+	(*Requirements)(nil),          // 16: gateway_protocol.Requirements
+	(*Deletion)(nil),              // 17: gateway_protocol.Deletion
+	(*Deleted)(nil),               // 18: gateway_protocol.Deleted
+	(*Question)(nil),              // 19: gateway_protocol.Question
+	(*Evaluation)(nil),            // 20: gateway_protocol.Evaluation
+	(*EvaluatedDecision)(nil),     // 21: gateway_protocol.EvaluatedDecision
+	(*MatchedRule)(nil),           // 22: gateway_protocol.MatchedRule
+	(*EvaluatedValue)(nil),        // 23: gateway_protocol.EvaluatedValue
+	(*Start)(nil),                 // 24: gateway_protocol.Start
+	(*RuntimeInstruction)(nil),    // 25: gateway_protocol.RuntimeInstruction
+	(*Element)(nil),               // 26: gateway_protocol.Element
+	(*Started)(nil),               // 27: gateway_protocol.Started
+	(*AwaitedStart)(nil),          // 28: gateway_protocol.AwaitedStart
+	(*Result)(nil),                // 29: gateway_protocol.Result
+	(*Modification)(nil),          // 30: gateway_protocol.Modification
+	(*Activation)(nil),            // 31: gateway_protocol.Activation
+	(*ScopedVariables)(nil),       // 32: gateway_protocol.ScopedVariables
+	(*Termination)(nil),           // 33: gateway_protocol.Termination
+	(*Migration)(nil),             // 34: gateway_protocol.Migration
+	(*Plan)(nil),                  // 35: gateway_protocol.Plan
+	(*Mapping)(nil),               // 36: gateway_protocol.Mapping
+	(*Assignment)(nil),            // 37: gateway_protocol.Assignment
+	(*Message)(nil),               // 38: gateway_protocol.Message
+	(*Signal)(nil),                // 39: gateway_protocol.Signal
+	(*Facts)(nil),                 // 40: gateway_protocol.Facts
+	(*Consequences)(nil),          // 41: gateway_protocol.Consequences
+	(*Receipt)(nil),               // 42: gateway_protocol.Receipt
+	(*Poll)(nil),                  // 43: gateway_protocol.Poll
+	(*Subscription)(nil),          // 44: gateway_protocol.Subscription
+	(*Jobs)(nil),                  // 45: gateway_protocol.Jobs
+	(*Job)(nil),                   // 46: gateway_protocol.Job
+	(*TaskProperties)(nil),        // 47: gateway_protocol.TaskProperties
+	(*Completion)(nil),            // 48: gateway_protocol.Completion
+	(*JobResult)(nil),             // 49: gateway_protocol.JobResult
+	(*Corrections)(nil),           // 50: gateway_protocol.Corrections
+	(*Strings)(nil),               // 51: gateway_protocol.Strings
+	(*ElementToActivate)(nil),     // 52: gateway_protocol.ElementToActivate
+	(*Failure)(nil),               // 53: gateway_protocol.Failure
+	(*Error)(nil),                 // 54: gateway_protocol.Error
+	(*Retries)(nil),               // 55: gateway_protocol.Retries
+	(*Lease)(nil),                 // 56: gateway_protocol.Lease
+	(*Consequences_Instance)(nil), // 57: gateway_protocol.Consequences.Instance
 }
 var file_zeebe_gateway_proto_depIdxs = []int32{
 	7,  // 0: gateway_protocol.Cluster.brokers:type_name -> gateway_protocol.Broker
@@ -4198,62 +4389,65 @@ var file_zeebe_gateway_proto_depIdxs = []int32{
 	32, // 21: gateway_protocol.Activation.variables:type_name -> gateway_protocol.ScopedVariables
 	35, // 22: gateway_protocol.Migration.plan:type_name -> gateway_protocol.Plan
 	36, // 23: gateway_protocol.Plan.mappings:type_name -> gateway_protocol.Mapping
-	44, // 24: gateway_protocol.Jobs.jobs:type_name -> gateway_protocol.Job
-	45, // 25: gateway_protocol.Job.user_task:type_name -> gateway_protocol.TaskProperties
-	3,  // 26: gateway_protocol.Job.kind:type_name -> gateway_protocol.Job.Kind
-	2,  // 27: gateway_protocol.Job.listener_event:type_name -> gateway_protocol.Job.ListenerEvent
-	47, // 28: gateway_protocol.Completion.result:type_name -> gateway_protocol.JobResult
-	48, // 29: gateway_protocol.JobResult.corrections:type_name -> gateway_protocol.Corrections
-	50, // 30: gateway_protocol.JobResult.activate:type_name -> gateway_protocol.ElementToActivate
-	49, // 31: gateway_protocol.Corrections.candidate_users:type_name -> gateway_protocol.Strings
-	49, // 32: gateway_protocol.Corrections.candidate_groups:type_name -> gateway_protocol.Strings
-	4,  // 33: gateway_protocol.Gateway.Topology:input_type -> gateway_protocol.Nothing
-	9,  // 34: gateway_protocol.Gateway.DeployResource:input_type -> gateway_protocol.Resources
-	9,  // 35: gateway_protocol.Gateway.DeployProcess:input_type -> gateway_protocol.Resources
-	17, // 36: gateway_protocol.Gateway.DeleteResource:input_type -> gateway_protocol.Deletion
-	19, // 37: gateway_protocol.Gateway.EvaluateDecision:input_type -> gateway_protocol.Question
-	24, // 38: gateway_protocol.Gateway.CreateProcessInstance:input_type -> gateway_protocol.Start
-	28, // 39: gateway_protocol.Gateway.CreateProcessInstanceWithResult:input_type -> gateway_protocol.AwaitedStart
-	5,  // 40: gateway_protocol.Gateway.CancelProcessInstance:input_type -> gateway_protocol.Key
-	30, // 41: gateway_protocol.Gateway.ModifyProcessInstance:input_type -> gateway_protocol.Modification
-	34, // 42: gateway_protocol.Gateway.MigrateProcessInstance:input_type -> gateway_protocol.Migration
-	37, // 43: gateway_protocol.Gateway.SetVariables:input_type -> gateway_protocol.Assignment
-	5,  // 44: gateway_protocol.Gateway.ResolveIncident:input_type -> gateway_protocol.Key
-	38, // 45: gateway_protocol.Gateway.PublishMessage:input_type -> gateway_protocol.Message
-	39, // 46: gateway_protocol.Gateway.BroadcastSignal:input_type -> gateway_protocol.Signal
-	41, // 47: gateway_protocol.Gateway.ActivateJobs:input_type -> gateway_protocol.Poll
-	42, // 48: gateway_protocol.Gateway.StreamActivatedJobs:input_type -> gateway_protocol.Subscription
-	46, // 49: gateway_protocol.Gateway.CompleteJob:input_type -> gateway_protocol.Completion
-	51, // 50: gateway_protocol.Gateway.FailJob:input_type -> gateway_protocol.Failure
-	52, // 51: gateway_protocol.Gateway.ThrowError:input_type -> gateway_protocol.Error
-	53, // 52: gateway_protocol.Gateway.UpdateJobRetries:input_type -> gateway_protocol.Retries
-	54, // 53: gateway_protocol.Gateway.UpdateJobTimeout:input_type -> gateway_protocol.Lease
-	6,  // 54: gateway_protocol.Gateway.Topology:output_type -> gateway_protocol.Cluster
-	11, // 55: gateway_protocol.Gateway.DeployResource:output_type -> gateway_protocol.Deployment
-	12, // 56: gateway_protocol.Gateway.DeployProcess:output_type -> gateway_protocol.ProcessDeployment
-	18, // 57: gateway_protocol.Gateway.DeleteResource:output_type -> gateway_protocol.Deleted
-	20, // 58: gateway_protocol.Gateway.EvaluateDecision:output_type -> gateway_protocol.Evaluation
-	27, // 59: gateway_protocol.Gateway.CreateProcessInstance:output_type -> gateway_protocol.Started
-	29, // 60: gateway_protocol.Gateway.CreateProcessInstanceWithResult:output_type -> gateway_protocol.Result
-	4,  // 61: gateway_protocol.Gateway.CancelProcessInstance:output_type -> gateway_protocol.Nothing
-	4,  // 62: gateway_protocol.Gateway.ModifyProcessInstance:output_type -> gateway_protocol.Nothing
-	4,  // 63: gateway_protocol.Gateway.MigrateProcessInstance:output_type -> gateway_protocol.Nothing
-	5,  // 64: gateway_protocol.Gateway.SetVariables:output_type -> gateway_protocol.Key
-	4,  // 65: gateway_protocol.Gateway.ResolveIncident:output_type -> gateway_protocol.Nothing
-	40, // 66: gateway_protocol.Gateway.PublishMessage:output_type -> gateway_protocol.Receipt
-	40, // 67: gateway_protocol.Gateway.BroadcastSignal:output_type -> gateway_protocol.Receipt
-	43, // 68: gateway_protocol.Gateway.ActivateJobs:output_type -> gateway_protocol.Jobs
-	44, // 69: gateway_protocol.Gateway.StreamActivatedJobs:output_type -> gateway_protocol.Job
-	4,  // 70: gateway_protocol.Gateway.CompleteJob:output_type -> gateway_protocol.Nothing
-	4,  // 71: gateway_protocol.Gateway.FailJob:output_type -> gateway_protocol.Nothing
-	4,  // 72: gateway_protocol.Gateway.ThrowError:output_type -> gateway_protocol.Nothing
-	4,  // 73: gateway_protocol.Gateway.UpdateJobRetries:output_type -> gateway_protocol.Nothing
-	4,  // 74: gateway_protocol.Gateway.UpdateJobTimeout:output_type -> gateway_protocol.Nothing
-	54, // [54:75] is the sub-list for method output_type
-	33, // [33:54] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	57, // 24: gateway_protocol.Consequences.instances:type_name -> gateway_protocol.Consequences.Instance
+	46, // 25: gateway_protocol.Jobs.jobs:type_name -> gateway_protocol.Job
+	47, // 26: gateway_protocol.Job.user_task:type_name -> gateway_protocol.TaskProperties
+	3,  // 27: gateway_protocol.Job.kind:type_name -> gateway_protocol.Job.Kind
+	2,  // 28: gateway_protocol.Job.listener_event:type_name -> gateway_protocol.Job.ListenerEvent
+	49, // 29: gateway_protocol.Completion.result:type_name -> gateway_protocol.JobResult
+	50, // 30: gateway_protocol.JobResult.corrections:type_name -> gateway_protocol.Corrections
+	52, // 31: gateway_protocol.JobResult.activate:type_name -> gateway_protocol.ElementToActivate
+	51, // 32: gateway_protocol.Corrections.candidate_users:type_name -> gateway_protocol.Strings
+	51, // 33: gateway_protocol.Corrections.candidate_groups:type_name -> gateway_protocol.Strings
+	4,  // 34: gateway_protocol.Gateway.Topology:input_type -> gateway_protocol.Nothing
+	9,  // 35: gateway_protocol.Gateway.DeployResource:input_type -> gateway_protocol.Resources
+	9,  // 36: gateway_protocol.Gateway.DeployProcess:input_type -> gateway_protocol.Resources
+	17, // 37: gateway_protocol.Gateway.DeleteResource:input_type -> gateway_protocol.Deletion
+	19, // 38: gateway_protocol.Gateway.EvaluateDecision:input_type -> gateway_protocol.Question
+	24, // 39: gateway_protocol.Gateway.CreateProcessInstance:input_type -> gateway_protocol.Start
+	28, // 40: gateway_protocol.Gateway.CreateProcessInstanceWithResult:input_type -> gateway_protocol.AwaitedStart
+	5,  // 41: gateway_protocol.Gateway.CancelProcessInstance:input_type -> gateway_protocol.Key
+	30, // 42: gateway_protocol.Gateway.ModifyProcessInstance:input_type -> gateway_protocol.Modification
+	34, // 43: gateway_protocol.Gateway.MigrateProcessInstance:input_type -> gateway_protocol.Migration
+	37, // 44: gateway_protocol.Gateway.SetVariables:input_type -> gateway_protocol.Assignment
+	5,  // 45: gateway_protocol.Gateway.ResolveIncident:input_type -> gateway_protocol.Key
+	38, // 46: gateway_protocol.Gateway.PublishMessage:input_type -> gateway_protocol.Message
+	39, // 47: gateway_protocol.Gateway.BroadcastSignal:input_type -> gateway_protocol.Signal
+	40, // 48: gateway_protocol.Gateway.EvaluateConditional:input_type -> gateway_protocol.Facts
+	43, // 49: gateway_protocol.Gateway.ActivateJobs:input_type -> gateway_protocol.Poll
+	44, // 50: gateway_protocol.Gateway.StreamActivatedJobs:input_type -> gateway_protocol.Subscription
+	48, // 51: gateway_protocol.Gateway.CompleteJob:input_type -> gateway_protocol.Completion
+	53, // 52: gateway_protocol.Gateway.FailJob:input_type -> gateway_protocol.Failure
+	54, // 53: gateway_protocol.Gateway.ThrowError:input_type -> gateway_protocol.Error
+	55, // 54: gateway_protocol.Gateway.UpdateJobRetries:input_type -> gateway_protocol.Retries
+	56, // 55: gateway_protocol.Gateway.UpdateJobTimeout:input_type -> gateway_protocol.Lease
+	6,  // 56: gateway_protocol.Gateway.Topology:output_type -> gateway_protocol.Cluster
+	11, // 57: gateway_protocol.Gateway.DeployResource:output_type -> gateway_protocol.Deployment
+	12, // 58: gateway_protocol.Gateway.DeployProcess:output_type -> gateway_protocol.ProcessDeployment
+	18, // 59: gateway_protocol.Gateway.DeleteResource:output_type -> gateway_protocol.Deleted
+	20, // 60: gateway_protocol.Gateway.EvaluateDecision:output_type -> gateway_protocol.Evaluation
+	27, // 61: gateway_protocol.Gateway.CreateProcessInstance:output_type -> gateway_protocol.Started
+	29, // 62: gateway_protocol.Gateway.CreateProcessInstanceWithResult:output_type -> gateway_protocol.Result
+	4,  // 63: gateway_protocol.Gateway.CancelProcessInstance:output_type -> gateway_protocol.Nothing
+	4,  // 64: gateway_protocol.Gateway.ModifyProcessInstance:output_type -> gateway_protocol.Nothing
+	4,  // 65: gateway_protocol.Gateway.MigrateProcessInstance:output_type -> gateway_protocol.Nothing
+	5,  // 66: gateway_protocol.Gateway.SetVariables:output_type -> gateway_protocol.Key
+	4,  // 67: gateway_protocol.Gateway.ResolveIncident:output_type -> gateway_protocol.Nothing
+	42, // 68: gateway_protocol.Gateway.PublishMessage:output_type -> gateway_protocol.Receipt
+	42, // 69: gateway_protocol.Gateway.BroadcastSignal:output_type -> gateway_protocol.Receipt
+	41, // 70: gateway_protocol.Gateway.EvaluateConditional:output_type -> gateway_protocol.Consequences
+	45, // 71: gateway_protocol.Gateway.ActivateJobs:output_type -> gateway_protocol.Jobs
+	46, // 72: gateway_protocol.Gateway.StreamActivatedJobs:output_type -> gateway_protocol.Job
+	4,  // 73: gateway_protocol.Gateway.CompleteJob:output_type -> gateway_protocol.Nothing
+	4,  // 74: gateway_protocol.Gateway.FailJob:output_type -> gateway_protocol.Nothing
+	4,  // 75: gateway_protocol.Gateway.ThrowError:output_type -> gateway_protocol.Nothing
+	4,  // 76: gateway_protocol.Gateway.UpdateJobRetries:output_type -> gateway_protocol.Nothing
+	4,  // 77: gateway_protocol.Gateway.UpdateJobTimeout:output_type -> gateway_protocol.Nothing
+	56, // [56:78] is the sub-list for method output_type
+	34, // [34:56] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_zeebe_gateway_proto_init() }
@@ -4261,15 +4455,15 @@ func file_zeebe_gateway_proto_init() {
 	if File_zeebe_gateway_proto != nil {
 		return
 	}
-	file_zeebe_gateway_proto_msgTypes[41].OneofWrappers = []any{}
-	file_zeebe_gateway_proto_msgTypes[44].OneofWrappers = []any{}
+	file_zeebe_gateway_proto_msgTypes[43].OneofWrappers = []any{}
+	file_zeebe_gateway_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zeebe_gateway_proto_rawDesc), len(file_zeebe_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   51,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,7 @@ const (
 	Gateway_ResolveIncident_FullMethodName                 = "/gateway_protocol.Gateway/ResolveIncident"
 	Gateway_PublishMessage_FullMethodName                  = "/gateway_protocol.Gateway/PublishMessage"
 	Gateway_BroadcastSignal_FullMethodName                 = "/gateway_protocol.Gateway/BroadcastSignal"
+	Gateway_EvaluateConditional_FullMethodName             = "/gateway_protocol.Gateway/EvaluateConditional"
 	Gateway_ActivateJobs_FullMethodName                    = "/gateway_protocol.Gateway/ActivateJobs"
 	Gateway_StreamActivatedJobs_FullMethodName             = "/gateway_protocol.Gateway/StreamActivatedJobs"
 	Gateway_CompleteJob_FullMethodName                     = "/gateway_protocol.Gateway/CompleteJob"
@@ -68,6 +69,7 @@ type GatewayClient interface {
 	ResolveIncident(ctx context.Context, in *Key, opts ...grpc.CallOption) (*Nothing, error)
 	PublishMessage(ctx context.Context, in *Message, opts ...grpc.CallOption) (*Receipt, error)
 	BroadcastSignal(ctx context.Context, in *Signal, opts ...grpc.CallOption) (*Receipt, error)
+	EvaluateConditional(ctx context.Context, in *Facts, opts ...grpc.CallOption) (*Consequences, error)
 	ActivateJobs(ctx context.Context, in *Poll, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Jobs], error)
 	StreamActivatedJobs(ctx context.Context, in *Subscription, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Job], error)
 	CompleteJob(ctx context.Context, in *Completion, opts ...grpc.CallOption) (*Nothing, error)
@@ -225,6 +227,16 @@ func (c *gatewayClient) BroadcastSignal(ctx context.Context, in *Signal, opts ..
 	return out, nil
 }
 
+func (c *gatewayClient) EvaluateConditional(ctx context.Context, in *Facts, opts ...grpc.CallOption) (*Consequences, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Consequences)
+	err := c.cc.Invoke(ctx, Gateway_EvaluateConditional_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *gatewayClient) ActivateJobs(ctx context.Context, in *Poll, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Jobs], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Gateway_ServiceDesc.Streams[0], Gateway_ActivateJobs_FullMethodName, cOpts...)
@@ -332,6 +344,7 @@ type GatewayServer interface {
 	ResolveIncident(context.Context, *Key) (*Nothing, error)
 	PublishMessage(context.Context, *Message) (*Receipt, error)
 	BroadcastSignal(context.Context, *Signal) (*Receipt, error)
+	EvaluateConditional(context.Context, *Facts) (*Consequences, error)
 	ActivateJobs(*Poll, grpc.ServerStreamingServer[Jobs]) error
 	StreamActivatedJobs(*Subscription, grpc.ServerStreamingServer[Job]) error
 	CompleteJob(context.Context, *Completion) (*Nothing, error)
@@ -390,6 +403,9 @@ func (UnimplementedGatewayServer) PublishMessage(context.Context, *Message) (*Re
 }
 func (UnimplementedGatewayServer) BroadcastSignal(context.Context, *Signal) (*Receipt, error) {
 	return nil, status.Error(codes.Unimplemented, "method BroadcastSignal not implemented")
+}
+func (UnimplementedGatewayServer) EvaluateConditional(context.Context, *Facts) (*Consequences, error) {
+	return nil, status.Error(codes.Unimplemented, "method EvaluateConditional not implemented")
 }
 func (UnimplementedGatewayServer) ActivateJobs(*Poll, grpc.ServerStreamingServer[Jobs]) error {
 	return status.Error(codes.Unimplemented, "method ActivateJobs not implemented")
@@ -685,6 +701,24 @@ func _Gateway_BroadcastSignal_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Gateway_EvaluateConditional_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Facts)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GatewayServer).EvaluateConditional(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Gateway_EvaluateConditional_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GatewayServer).EvaluateConditional(ctx, req.(*Facts))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Gateway_ActivateJobs_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(Poll)
 	if err := stream.RecvMsg(m); err != nil {
@@ -859,6 +893,10 @@ var Gateway_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "BroadcastSignal",
 			Handler:    _Gateway_BroadcastSignal_Handler,
+		},
+		{
+			MethodName: "EvaluateConditional",
+			Handler:    _Gateway_EvaluateConditional_Handler,
 		},
 		{
 			MethodName: "CompleteJob",

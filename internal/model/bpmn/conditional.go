@@ -56,9 +56,9 @@ func commaSeparated(text string) (items []string) {
 	return items
 }
 
-// condition returns what e waits for if it is a conditional event, and otherwise nil.
+// condition returns what e waits for if it is a conditional event in a running instance, and otherwise nil.
 func (e *Element) condition() *Condition {
-	if e.Trigger == nil {
+	if e.Trigger == nil || e.Kind == StartEvent && !e.StartsEventSubProcess() {
 		return nil
 	}
 	return e.Trigger.Condition

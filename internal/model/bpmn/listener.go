@@ -11,7 +11,7 @@ import (
 type Listeners struct {
 	// Headers are the element's. A listener's job has them as well as its own.
 	Headers []byte
-	byEvent [api.ListenerEvent_COMPLETING + 1][]*Job
+	byEvent [api.ListenerEvent_CANCELING + 1][]*Job
 }
 
 // On returns the listeners of an event, in the order in which they run. l may be nil.
@@ -27,9 +27,9 @@ var (
 	// Older models have the short names.
 	taskEvents = map[string]api.ListenerEvent{
 		"creating": api.ListenerEvent_CREATING, "assigning": api.ListenerEvent_ASSIGNING,
-		"updating": api.ListenerEvent_UPDATING, "completing": api.ListenerEvent_COMPLETING,
+		"updating": api.ListenerEvent_UPDATING, "completing": api.ListenerEvent_COMPLETING, "canceling": api.ListenerEvent_CANCELING,
 		"create": api.ListenerEvent_CREATING, "assignment": api.ListenerEvent_ASSIGNING,
-		"update": api.ListenerEvent_UPDATING, "complete": api.ListenerEvent_COMPLETING,
+		"update": api.ListenerEvent_UPDATING, "complete": api.ListenerEvent_COMPLETING, "cancel": api.ListenerEvent_CANCELING,
 	}
 )
 
@@ -62,11 +62,8 @@ func (p *parser) listeners(e *Element, n *node) {
 			p.refuseUnsupported(listener)
 		case e.Kind != HumanTask:
 			p.refuse(listener, "only a Camunda user task can have task listeners: add <zeebe:userTask/>, or use execution listeners")
-		case oneOf(eventType, "canceling", "cancel"):
-			p.refuse(listener, "a canceling listener is not supported, because nothing may hold up a termination: "+
-				"put a service task after the event that interrupts the task, or follow USER_TASK_CANCELED in the change feed")
 		case !known:
-			p.refuse(listener, "the listener's event type %.40q is not known: choose creating, assigning, updating or completing", eventType)
+			p.refuse(listener, "the listener's event type %.40q is not known: choose creating, assigning, updating, completing or canceling", eventType)
 		default:
 			p.addListener(e, n, listener, event)
 		}

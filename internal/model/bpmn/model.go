@@ -23,9 +23,9 @@ type Process struct {
 	// NoneStart is nil if only events start the process.
 	NoneStart *Element
 	// These hold the names of the messages and of the signals that start the process.
-	MessageStarts, SignalStarts []string
-	TimerStarts                 []*Element
-	VersionTag                  string
+	MessageStarts, SignalStarts    []string
+	TimerStarts, ConditionalStarts []*Element
+	VersionTag                     string
 	// IndexedVariables are those by whose values a search can find an instance quickly.
 	IndexedVariables []string
 	// Leads has the goals that any of its elements leads to.

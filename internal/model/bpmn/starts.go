@@ -29,9 +29,10 @@ func (p *parser) startEvent(e *Element, definition *node) {
 			p.refuse(definition, "the timer of a start event must give its date, duration or cycle without any variables: enter a fixed one")
 		}
 	case definition.is("conditionalEventDefinition"):
-		p.refuse(definition, "a condition cannot start a process: use a signal start event, followed by an exclusive gateway that tests the condition")
+		e.Kind = StartEvent
+		e.Trigger = p.conditional(definition)
 	default:
-		p.refuse(definition, "%.100s is not supported on a start event: use a none, message, signal or timer start event", definition.Name.Local)
+		p.refuse(definition, "%.100s is not supported on a start event: use a none, message, signal, timer or conditional start event", definition.Name.Local)
 	}
 }
 
@@ -102,6 +103,10 @@ func (g *graph) addStart(e *Element, n *node) {
 		g.MessageStarts = g.addNamedStart(e, n, "message", g.MessageStarts)
 	case e.Trigger.Kind == Signal:
 		g.SignalStarts = g.addNamedStart(e, n, "signal", g.SignalStarts)
+	case e.Trigger.Kind == Conditional && len(g.ConditionalStarts) == maxFanOut:
+		g.refuse(n, "a process can have at most %d conditional start events: join some conditions with or", maxFanOut)
+	case e.Trigger.Kind == Conditional:
+		g.ConditionalStarts = append(g.ConditionalStarts, e)
 	case len(g.TimerStarts) == maxFanOut:
 		g.refuse(n, "a process can have at most %d timer start events: join some into a cycle", maxFanOut)
 	default:

@@ -106,6 +106,7 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 		deployed := &record.Deployed{
 			Definition: &api.Definition{ProcessId: process.ID, ResourceName: r.Name}, VersionTag: process.VersionTag,
 			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
+			HasConditionalStarts:  len(process.ConditionalStarts) > 0,
 			MessageCatches:        process.MessageCatches(),
 			IndexedVariables:      process.IndexedVariables,
 			ListensAtStart:        process.ListensAtStart(),

@@ -6,7 +6,7 @@ import "context"
 // does. It is not for starts, messages, signals and the results of jobs, which programs send in great numbers.
 func (r *Request) Audited() bool {
 	switch r.Op.(type) {
-	case *Request_Start, *Request_Publish, *Request_Broadcast, *Request_SendMessage:
+	case *Request_Start, *Request_Publish, *Request_Broadcast, *Request_EvaluateConditions, *Request_SendMessage:
 		return false
 	case *Request_ActivateJobs, *Request_CompleteJob, *Request_FailJob, *Request_ThrowError:
 		return false

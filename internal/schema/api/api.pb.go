@@ -122,6 +122,7 @@ const (
 	ListenerEvent_ASSIGNING   ListenerEvent = 4
 	ListenerEvent_UPDATING    ListenerEvent = 5
 	ListenerEvent_COMPLETING  ListenerEvent = 6
+	ListenerEvent_CANCELING   ListenerEvent = 7
 )
 
 // Enum value maps for ListenerEvent.
@@ -134,6 +135,7 @@ var (
 		4: "ASSIGNING",
 		5: "UPDATING",
 		6: "COMPLETING",
+		7: "CANCELING",
 	}
 	ListenerEvent_value = map[string]int32{
 		"UNSPECIFIED": 0,
@@ -143,6 +145,7 @@ var (
 		"ASSIGNING":   4,
 		"UPDATING":    5,
 		"COMPLETING":  6,
+		"CANCELING":   7,
 	}
 )
 
@@ -281,7 +284,7 @@ func (x GetResource_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetResource_Kind.Descriptor instead.
 func (GetResource_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54, 0}
 }
 
 type Job_Kind int32
@@ -333,7 +336,7 @@ func (x Job_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Job_Kind.Descriptor instead.
 func (Job_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64, 0}
 }
 
 type UserTask_State int32
@@ -342,11 +345,12 @@ const (
 	UserTask_CREATED   UserTask_State = 0
 	UserTask_COMPLETED UserTask_State = 1
 	UserTask_CANCELED  UserTask_State = 2
-	// In these four, the task waits for its listeners.
+	// In these five, the task waits for its listeners.
 	UserTask_CREATING   UserTask_State = 3
 	UserTask_ASSIGNING  UserTask_State = 4
 	UserTask_UPDATING   UserTask_State = 5
 	UserTask_COMPLETING UserTask_State = 6
+	UserTask_CANCELING  UserTask_State = 7
 )
 
 // Enum value maps for UserTask_State.
@@ -359,6 +363,7 @@ var (
 		4: "ASSIGNING",
 		5: "UPDATING",
 		6: "COMPLETING",
+		7: "CANCELING",
 	}
 	UserTask_State_value = map[string]int32{
 		"CREATED":    0,
@@ -368,6 +373,7 @@ var (
 		"ASSIGNING":  4,
 		"UPDATING":   5,
 		"COMPLETING": 6,
+		"CANCELING":  7,
 	}
 )
 
@@ -395,7 +401,7 @@ func (x UserTask_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UserTask_State.Descriptor instead.
 func (UserTask_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66, 0}
 }
 
 type MessageStatus_State int32
@@ -444,7 +450,7 @@ func (x MessageStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MessageStatus_State.Descriptor instead.
 func (MessageStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78, 0}
 }
 
 // These are Camunda's names.
@@ -509,7 +515,7 @@ func (x BatchPlan_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BatchPlan_Type.Descriptor instead.
 func (BatchPlan_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{95, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{98, 0}
 }
 
 type Batch_State int32
@@ -569,7 +575,7 @@ func (x Batch_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Batch_State.Descriptor instead.
 func (Batch_State) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{99, 0}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{102, 0}
 }
 
 type RequestBatch struct {
@@ -720,6 +726,7 @@ type Request struct {
 	//	*Request_EvaluateDecision
 	//	*Request_GetResource
 	//	*Request_EvaluateExpression
+	//	*Request_EvaluateConditions
 	//	*Request_CreateBatch
 	//	*Request_SteerBatch
 	//	*Request_GetBatches
@@ -1141,6 +1148,15 @@ func (x *Request) GetEvaluateExpression() *EvaluateExpression {
 	return nil
 }
 
+func (x *Request) GetEvaluateConditions() *EvaluateConditions {
+	if x != nil {
+		if x, ok := x.Op.(*Request_EvaluateConditions); ok {
+			return x.EvaluateConditions
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCreateBatch() *BatchPlan {
 	if x != nil {
 		if x, ok := x.Op.(*Request_CreateBatch); ok {
@@ -1378,6 +1394,10 @@ type Request_EvaluateExpression struct {
 	EvaluateExpression *EvaluateExpression `protobuf:"bytes,42,opt,name=evaluate_expression,json=evaluateExpression,proto3,oneof"`
 }
 
+type Request_EvaluateConditions struct {
+	EvaluateConditions *EvaluateConditions `protobuf:"bytes,43,opt,name=evaluate_conditions,json=evaluateConditions,proto3,oneof"`
+}
+
 type Request_CreateBatch struct {
 	CreateBatch *BatchPlan `protobuf:"bytes,170,opt,name=create_batch,json=createBatch,proto3,oneof"`
 }
@@ -1490,6 +1510,8 @@ func (*Request_GetResource) isRequest_Op() {}
 
 func (*Request_EvaluateExpression) isRequest_Op() {}
 
+func (*Request_EvaluateConditions) isRequest_Op() {}
+
 func (*Request_CreateBatch) isRequest_Op() {}
 
 func (*Request_SteerBatch) isRequest_Op() {}
@@ -1538,6 +1560,7 @@ type Response struct {
 	//	*Response_Evaluation
 	//	*Response_Resource
 	//	*Response_ExpressionResult
+	//	*Response_StartedInstances
 	//	*Response_Batches
 	//	*Response_AuditLog
 	Result        isResponse_Result `protobuf_oneof:"result"`
@@ -1779,6 +1802,15 @@ func (x *Response) GetExpressionResult() *ExpressionResult {
 	return nil
 }
 
+func (x *Response) GetStartedInstances() *StartedInstances {
+	if x != nil {
+		if x, ok := x.Result.(*Response_StartedInstances); ok {
+			return x.StartedInstances
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetBatches() *Batches {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Batches); ok {
@@ -1874,6 +1906,10 @@ type Response_ExpressionResult struct {
 	ExpressionResult *ExpressionResult `protobuf:"bytes,42,opt,name=expression_result,json=expressionResult,proto3,oneof"`
 }
 
+type Response_StartedInstances struct {
+	StartedInstances *StartedInstances `protobuf:"bytes,43,opt,name=started_instances,json=startedInstances,proto3,oneof"`
+}
+
 type Response_Batches struct {
 	Batches *Batches `protobuf:"bytes,170,opt,name=batches,proto3,oneof"`
 }
@@ -1918,9 +1954,162 @@ func (*Response_Resource) isResponse_Result() {}
 
 func (*Response_ExpressionResult) isResponse_Result() {}
 
+func (*Response_StartedInstances) isResponse_Result() {}
+
 func (*Response_Batches) isResponse_Result() {}
 
 func (*Response_AuditLog) isResponse_Result() {}
+
+// EvaluateConditions starts an instance for each conditional start event whose condition the variables
+// make true. It is answered by StartedInstances.
+type EvaluateConditions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero means the latest version of every process.
+	DefinitionKey uint64 `protobuf:"varint,1,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
+	Variables     []byte `protobuf:"bytes,2,opt,name=variables,proto3" json:"variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvaluateConditions) Reset() {
+	*x = EvaluateConditions{}
+	mi := &file_millrace_v1_api_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvaluateConditions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvaluateConditions) ProtoMessage() {}
+
+func (x *EvaluateConditions) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvaluateConditions.ProtoReflect.Descriptor instead.
+func (*EvaluateConditions) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EvaluateConditions) GetDefinitionKey() uint64 {
+	if x != nil {
+		return x.DefinitionKey
+	}
+	return 0
+}
+
+func (x *EvaluateConditions) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+type StartedInstances struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instances     []*StartedInstance     `protobuf:"bytes,1,rep,name=instances,proto3" json:"instances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartedInstances) Reset() {
+	*x = StartedInstances{}
+	mi := &file_millrace_v1_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartedInstances) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartedInstances) ProtoMessage() {}
+
+func (x *StartedInstances) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartedInstances.ProtoReflect.Descriptor instead.
+func (*StartedInstances) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StartedInstances) GetInstances() []*StartedInstance {
+	if x != nil {
+		return x.Instances
+	}
+	return nil
+}
+
+type StartedInstance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
+	DefinitionKey uint64                 `protobuf:"varint,2,opt,name=definition_key,json=definitionKey,proto3" json:"definition_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartedInstance) Reset() {
+	*x = StartedInstance{}
+	mi := &file_millrace_v1_api_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartedInstance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartedInstance) ProtoMessage() {}
+
+func (x *StartedInstance) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_v1_api_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartedInstance.ProtoReflect.Descriptor instead.
+func (*StartedInstance) Descriptor() ([]byte, []int) {
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StartedInstance) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *StartedInstance) GetDefinitionKey() uint64 {
+	if x != nil {
+		return x.DefinitionKey
+	}
+	return 0
+}
 
 type Start struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1945,7 +2134,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_millrace_v1_api_proto_msgTypes[4]
+	mi := &file_millrace_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2146,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[4]
+	mi := &file_millrace_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2159,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Start) GetProcessId() string {
@@ -2048,7 +2237,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_millrace_v1_api_proto_msgTypes[5]
+	mi := &file_millrace_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2249,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[5]
+	mi := &file_millrace_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2262,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Await) GetTimeout() int64 {
@@ -2104,7 +2293,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_millrace_v1_api_proto_msgTypes[6]
+	mi := &file_millrace_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2305,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[6]
+	mi := &file_millrace_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2318,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Publish) GetName() string {
@@ -2177,7 +2366,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_v1_api_proto_msgTypes[7]
+	mi := &file_millrace_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2378,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[7]
+	mi := &file_millrace_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2391,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Broadcast) GetName() string {
@@ -2230,7 +2419,7 @@ type SendMessage struct {
 
 func (x *SendMessage) Reset() {
 	*x = SendMessage{}
-	mi := &file_millrace_v1_api_proto_msgTypes[8]
+	mi := &file_millrace_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2431,7 @@ func (x *SendMessage) String() string {
 func (*SendMessage) ProtoMessage() {}
 
 func (x *SendMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[8]
+	mi := &file_millrace_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2444,7 @@ func (x *SendMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendMessage.ProtoReflect.Descriptor instead.
 func (*SendMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SendMessage) GetInstanceKey() uint64 {
@@ -2288,7 +2477,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_millrace_v1_api_proto_msgTypes[9]
+	mi := &file_millrace_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2489,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[9]
+	mi := &file_millrace_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2502,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cancel) GetInstanceKey() uint64 {
@@ -2341,7 +2530,7 @@ type ActivateJobs struct {
 
 func (x *ActivateJobs) Reset() {
 	*x = ActivateJobs{}
-	mi := &file_millrace_v1_api_proto_msgTypes[10]
+	mi := &file_millrace_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2542,7 @@ func (x *ActivateJobs) String() string {
 func (*ActivateJobs) ProtoMessage() {}
 
 func (x *ActivateJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[10]
+	mi := &file_millrace_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2555,7 @@ func (x *ActivateJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateJobs.ProtoReflect.Descriptor instead.
 func (*ActivateJobs) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ActivateJobs) GetType() string {
@@ -2425,7 +2614,7 @@ type CompleteJob struct {
 
 func (x *CompleteJob) Reset() {
 	*x = CompleteJob{}
-	mi := &file_millrace_v1_api_proto_msgTypes[11]
+	mi := &file_millrace_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2626,7 @@ func (x *CompleteJob) String() string {
 func (*CompleteJob) ProtoMessage() {}
 
 func (x *CompleteJob) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[11]
+	mi := &file_millrace_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2639,7 @@ func (x *CompleteJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteJob.ProtoReflect.Descriptor instead.
 func (*CompleteJob) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CompleteJob) GetJobKey() uint64 {
@@ -2497,7 +2686,7 @@ type TaskVerdict struct {
 
 func (x *TaskVerdict) Reset() {
 	*x = TaskVerdict{}
-	mi := &file_millrace_v1_api_proto_msgTypes[12]
+	mi := &file_millrace_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2698,7 @@ func (x *TaskVerdict) String() string {
 func (*TaskVerdict) ProtoMessage() {}
 
 func (x *TaskVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[12]
+	mi := &file_millrace_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2711,7 @@ func (x *TaskVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskVerdict.ProtoReflect.Descriptor instead.
 func (*TaskVerdict) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TaskVerdict) GetDenied() bool {
@@ -2565,7 +2754,7 @@ type ActivateAdHoc struct {
 
 func (x *ActivateAdHoc) Reset() {
 	*x = ActivateAdHoc{}
-	mi := &file_millrace_v1_api_proto_msgTypes[13]
+	mi := &file_millrace_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2766,7 @@ func (x *ActivateAdHoc) String() string {
 func (*ActivateAdHoc) ProtoMessage() {}
 
 func (x *ActivateAdHoc) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[13]
+	mi := &file_millrace_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2779,7 @@ func (x *ActivateAdHoc) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateAdHoc.ProtoReflect.Descriptor instead.
 func (*ActivateAdHoc) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ActivateAdHoc) GetSubprocessKey() uint64 {
@@ -2621,7 +2810,7 @@ type AdHocInstruction struct {
 
 func (x *AdHocInstruction) Reset() {
 	*x = AdHocInstruction{}
-	mi := &file_millrace_v1_api_proto_msgTypes[14]
+	mi := &file_millrace_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2822,7 @@ func (x *AdHocInstruction) String() string {
 func (*AdHocInstruction) ProtoMessage() {}
 
 func (x *AdHocInstruction) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[14]
+	mi := &file_millrace_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2835,7 @@ func (x *AdHocInstruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdHocInstruction.ProtoReflect.Descriptor instead.
 func (*AdHocInstruction) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdHocInstruction) GetActivate() []*AdHocActivation {
@@ -2681,7 +2870,7 @@ type AdHocActivation struct {
 
 func (x *AdHocActivation) Reset() {
 	*x = AdHocActivation{}
-	mi := &file_millrace_v1_api_proto_msgTypes[15]
+	mi := &file_millrace_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2882,7 @@ func (x *AdHocActivation) String() string {
 func (*AdHocActivation) ProtoMessage() {}
 
 func (x *AdHocActivation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[15]
+	mi := &file_millrace_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2895,7 @@ func (x *AdHocActivation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdHocActivation.ProtoReflect.Descriptor instead.
 func (*AdHocActivation) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdHocActivation) GetElementId() string {
@@ -2737,7 +2926,7 @@ type FailJob struct {
 
 func (x *FailJob) Reset() {
 	*x = FailJob{}
-	mi := &file_millrace_v1_api_proto_msgTypes[16]
+	mi := &file_millrace_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2938,7 @@ func (x *FailJob) String() string {
 func (*FailJob) ProtoMessage() {}
 
 func (x *FailJob) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[16]
+	mi := &file_millrace_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2951,7 @@ func (x *FailJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailJob.ProtoReflect.Descriptor instead.
 func (*FailJob) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FailJob) GetJobKey() uint64 {
@@ -2812,7 +3001,7 @@ type ThrowError struct {
 
 func (x *ThrowError) Reset() {
 	*x = ThrowError{}
-	mi := &file_millrace_v1_api_proto_msgTypes[17]
+	mi := &file_millrace_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3013,7 @@ func (x *ThrowError) String() string {
 func (*ThrowError) ProtoMessage() {}
 
 func (x *ThrowError) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[17]
+	mi := &file_millrace_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3026,7 @@ func (x *ThrowError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThrowError.ProtoReflect.Descriptor instead.
 func (*ThrowError) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ThrowError) GetJobKey() uint64 {
@@ -2882,7 +3071,7 @@ type UpdateJob struct {
 
 func (x *UpdateJob) Reset() {
 	*x = UpdateJob{}
-	mi := &file_millrace_v1_api_proto_msgTypes[18]
+	mi := &file_millrace_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3083,7 @@ func (x *UpdateJob) String() string {
 func (*UpdateJob) ProtoMessage() {}
 
 func (x *UpdateJob) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[18]
+	mi := &file_millrace_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3096,7 @@ func (x *UpdateJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateJob.ProtoReflect.Descriptor instead.
 func (*UpdateJob) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateJob) GetJobKey() uint64 {
@@ -2940,7 +3129,7 @@ type ResolveIncident struct {
 
 func (x *ResolveIncident) Reset() {
 	*x = ResolveIncident{}
-	mi := &file_millrace_v1_api_proto_msgTypes[19]
+	mi := &file_millrace_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3141,7 @@ func (x *ResolveIncident) String() string {
 func (*ResolveIncident) ProtoMessage() {}
 
 func (x *ResolveIncident) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[19]
+	mi := &file_millrace_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3154,7 @@ func (x *ResolveIncident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveIncident.ProtoReflect.Descriptor instead.
 func (*ResolveIncident) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ResolveIncident) GetIncidentKey() uint64 {
@@ -2987,7 +3176,7 @@ type SetVariables struct {
 
 func (x *SetVariables) Reset() {
 	*x = SetVariables{}
-	mi := &file_millrace_v1_api_proto_msgTypes[20]
+	mi := &file_millrace_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3188,7 @@ func (x *SetVariables) String() string {
 func (*SetVariables) ProtoMessage() {}
 
 func (x *SetVariables) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[20]
+	mi := &file_millrace_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3201,7 @@ func (x *SetVariables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVariables.ProtoReflect.Descriptor instead.
 func (*SetVariables) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetVariables) GetScopeKey() uint64 {
@@ -3048,7 +3237,7 @@ type Modify struct {
 
 func (x *Modify) Reset() {
 	*x = Modify{}
-	mi := &file_millrace_v1_api_proto_msgTypes[21]
+	mi := &file_millrace_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3249,7 @@ func (x *Modify) String() string {
 func (*Modify) ProtoMessage() {}
 
 func (x *Modify) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[21]
+	mi := &file_millrace_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3262,7 @@ func (x *Modify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Modify.ProtoReflect.Descriptor instead.
 func (*Modify) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Modify) GetInstanceKey() uint64 {
@@ -3109,7 +3298,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_millrace_v1_api_proto_msgTypes[22]
+	mi := &file_millrace_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3310,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[22]
+	mi := &file_millrace_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3323,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Activation) GetElementId() string {
@@ -3169,7 +3358,7 @@ type ScopedVariables struct {
 
 func (x *ScopedVariables) Reset() {
 	*x = ScopedVariables{}
-	mi := &file_millrace_v1_api_proto_msgTypes[23]
+	mi := &file_millrace_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3370,7 @@ func (x *ScopedVariables) String() string {
 func (*ScopedVariables) ProtoMessage() {}
 
 func (x *ScopedVariables) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[23]
+	mi := &file_millrace_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3383,7 @@ func (x *ScopedVariables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopedVariables.ProtoReflect.Descriptor instead.
 func (*ScopedVariables) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ScopedVariables) GetScopeId() string {
@@ -3222,7 +3411,7 @@ type Termination struct {
 
 func (x *Termination) Reset() {
 	*x = Termination{}
-	mi := &file_millrace_v1_api_proto_msgTypes[24]
+	mi := &file_millrace_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3423,7 @@ func (x *Termination) String() string {
 func (*Termination) ProtoMessage() {}
 
 func (x *Termination) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[24]
+	mi := &file_millrace_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3436,7 @@ func (x *Termination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Termination.ProtoReflect.Descriptor instead.
 func (*Termination) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Termination) GetElementInstanceKey() uint64 {
@@ -3276,7 +3465,7 @@ type Migrate struct {
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_millrace_v1_api_proto_msgTypes[25]
+	mi := &file_millrace_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3477,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[25]
+	mi := &file_millrace_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3490,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Migrate) GetInstanceKey() uint64 {
@@ -3335,7 +3524,7 @@ type ElementMapping struct {
 
 func (x *ElementMapping) Reset() {
 	*x = ElementMapping{}
-	mi := &file_millrace_v1_api_proto_msgTypes[26]
+	mi := &file_millrace_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3536,7 @@ func (x *ElementMapping) String() string {
 func (*ElementMapping) ProtoMessage() {}
 
 func (x *ElementMapping) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[26]
+	mi := &file_millrace_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3549,7 @@ func (x *ElementMapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElementMapping.ProtoReflect.Descriptor instead.
 func (*ElementMapping) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ElementMapping) GetSourceId() string {
@@ -3389,7 +3578,7 @@ type CompleteUserTask struct {
 
 func (x *CompleteUserTask) Reset() {
 	*x = CompleteUserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[27]
+	mi := &file_millrace_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3590,7 @@ func (x *CompleteUserTask) String() string {
 func (*CompleteUserTask) ProtoMessage() {}
 
 func (x *CompleteUserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[27]
+	mi := &file_millrace_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3603,7 @@ func (x *CompleteUserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUserTask.ProtoReflect.Descriptor instead.
 func (*CompleteUserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CompleteUserTask) GetUserTaskKey() uint64 {
@@ -3453,7 +3642,7 @@ type AssignUserTask struct {
 
 func (x *AssignUserTask) Reset() {
 	*x = AssignUserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[28]
+	mi := &file_millrace_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3654,7 @@ func (x *AssignUserTask) String() string {
 func (*AssignUserTask) ProtoMessage() {}
 
 func (x *AssignUserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[28]
+	mi := &file_millrace_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3667,7 @@ func (x *AssignUserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignUserTask.ProtoReflect.Descriptor instead.
 func (*AssignUserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AssignUserTask) GetUserTaskKey() uint64 {
@@ -3527,7 +3716,7 @@ type UpdateUserTask struct {
 
 func (x *UpdateUserTask) Reset() {
 	*x = UpdateUserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[29]
+	mi := &file_millrace_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3728,7 @@ func (x *UpdateUserTask) String() string {
 func (*UpdateUserTask) ProtoMessage() {}
 
 func (x *UpdateUserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[29]
+	mi := &file_millrace_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3741,7 @@ func (x *UpdateUserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateUserTask.ProtoReflect.Descriptor instead.
 func (*UpdateUserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UpdateUserTask) GetUserTaskKey() uint64 {
@@ -3613,7 +3802,7 @@ type Names struct {
 
 func (x *Names) Reset() {
 	*x = Names{}
-	mi := &file_millrace_v1_api_proto_msgTypes[30]
+	mi := &file_millrace_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3814,7 @@ func (x *Names) String() string {
 func (*Names) ProtoMessage() {}
 
 func (x *Names) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[30]
+	mi := &file_millrace_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3827,7 @@ func (x *Names) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Names.ProtoReflect.Descriptor instead.
 func (*Names) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Names) GetNames() []string {
@@ -3657,7 +3846,7 @@ type GetUserTask struct {
 
 func (x *GetUserTask) Reset() {
 	*x = GetUserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[31]
+	mi := &file_millrace_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +3858,7 @@ func (x *GetUserTask) String() string {
 func (*GetUserTask) ProtoMessage() {}
 
 func (x *GetUserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[31]
+	mi := &file_millrace_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3871,7 @@ func (x *GetUserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUserTask.ProtoReflect.Descriptor instead.
 func (*GetUserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetUserTask) GetUserTaskKey() uint64 {
@@ -3702,7 +3891,7 @@ type DeleteResource struct {
 
 func (x *DeleteResource) Reset() {
 	*x = DeleteResource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[32]
+	mi := &file_millrace_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3714,7 +3903,7 @@ func (x *DeleteResource) String() string {
 func (*DeleteResource) ProtoMessage() {}
 
 func (x *DeleteResource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[32]
+	mi := &file_millrace_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3727,7 +3916,7 @@ func (x *DeleteResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResource.ProtoReflect.Descriptor instead.
 func (*DeleteResource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DeleteResource) GetResourceKey() uint64 {
@@ -3746,7 +3935,7 @@ type Deploy struct {
 
 func (x *Deploy) Reset() {
 	*x = Deploy{}
-	mi := &file_millrace_v1_api_proto_msgTypes[33]
+	mi := &file_millrace_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3947,7 @@ func (x *Deploy) String() string {
 func (*Deploy) ProtoMessage() {}
 
 func (x *Deploy) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[33]
+	mi := &file_millrace_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3960,7 @@ func (x *Deploy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deploy.ProtoReflect.Descriptor instead.
 func (*Deploy) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Deploy) GetResources() []*Resource {
@@ -3791,7 +3980,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[34]
+	mi := &file_millrace_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3803,7 +3992,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[34]
+	mi := &file_millrace_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3816,7 +4005,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Resource) GetName() string {
@@ -3844,7 +4033,7 @@ type GetView struct {
 
 func (x *GetView) Reset() {
 	*x = GetView{}
-	mi := &file_millrace_v1_api_proto_msgTypes[35]
+	mi := &file_millrace_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +4045,7 @@ func (x *GetView) String() string {
 func (*GetView) ProtoMessage() {}
 
 func (x *GetView) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[35]
+	mi := &file_millrace_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +4058,7 @@ func (x *GetView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetView.ProtoReflect.Descriptor instead.
 func (*GetView) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetView) GetInstanceKey() uint64 {
@@ -3899,7 +4088,7 @@ type GetInstance struct {
 
 func (x *GetInstance) Reset() {
 	*x = GetInstance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[36]
+	mi := &file_millrace_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3911,7 +4100,7 @@ func (x *GetInstance) String() string {
 func (*GetInstance) ProtoMessage() {}
 
 func (x *GetInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[36]
+	mi := &file_millrace_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +4113,7 @@ func (x *GetInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInstance.ProtoReflect.Descriptor instead.
 func (*GetInstance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetInstance) GetInstanceKey() uint64 {
@@ -3961,7 +4150,7 @@ type GetJournal struct {
 
 func (x *GetJournal) Reset() {
 	*x = GetJournal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[37]
+	mi := &file_millrace_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4162,7 @@ func (x *GetJournal) String() string {
 func (*GetJournal) ProtoMessage() {}
 
 func (x *GetJournal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[37]
+	mi := &file_millrace_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4175,7 @@ func (x *GetJournal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJournal.ProtoReflect.Descriptor instead.
 func (*GetJournal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetJournal) GetInstanceKey() uint64 {
@@ -4019,7 +4208,7 @@ type GetMessage struct {
 
 func (x *GetMessage) Reset() {
 	*x = GetMessage{}
-	mi := &file_millrace_v1_api_proto_msgTypes[38]
+	mi := &file_millrace_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4031,7 +4220,7 @@ func (x *GetMessage) String() string {
 func (*GetMessage) ProtoMessage() {}
 
 func (x *GetMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[38]
+	mi := &file_millrace_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4044,7 +4233,7 @@ func (x *GetMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMessage.ProtoReflect.Descriptor instead.
 func (*GetMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetMessage) GetMessageKey() uint64 {
@@ -4063,7 +4252,7 @@ type GetSignal struct {
 
 func (x *GetSignal) Reset() {
 	*x = GetSignal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[39]
+	mi := &file_millrace_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4264,7 @@ func (x *GetSignal) String() string {
 func (*GetSignal) ProtoMessage() {}
 
 func (x *GetSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[39]
+	mi := &file_millrace_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4277,7 @@ func (x *GetSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSignal.ProtoReflect.Descriptor instead.
 func (*GetSignal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetSignal) GetSignalKey() uint64 {
@@ -4110,7 +4299,7 @@ type ListInstances struct {
 
 func (x *ListInstances) Reset() {
 	*x = ListInstances{}
-	mi := &file_millrace_v1_api_proto_msgTypes[40]
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4122,7 +4311,7 @@ func (x *ListInstances) String() string {
 func (*ListInstances) ProtoMessage() {}
 
 func (x *ListInstances) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[40]
+	mi := &file_millrace_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4135,7 +4324,7 @@ func (x *ListInstances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInstances.ProtoReflect.Descriptor instead.
 func (*ListInstances) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListInstances) GetShard() uint64 {
@@ -4167,7 +4356,7 @@ type GetCluster struct {
 
 func (x *GetCluster) Reset() {
 	*x = GetCluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[41]
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4179,7 +4368,7 @@ func (x *GetCluster) String() string {
 func (*GetCluster) ProtoMessage() {}
 
 func (x *GetCluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[41]
+	mi := &file_millrace_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4192,7 +4381,7 @@ func (x *GetCluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCluster.ProtoReflect.Descriptor instead.
 func (*GetCluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 type BeginBackup struct {
@@ -4203,7 +4392,7 @@ type BeginBackup struct {
 
 func (x *BeginBackup) Reset() {
 	*x = BeginBackup{}
-	mi := &file_millrace_v1_api_proto_msgTypes[42]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4215,7 +4404,7 @@ func (x *BeginBackup) String() string {
 func (*BeginBackup) ProtoMessage() {}
 
 func (x *BeginBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[42]
+	mi := &file_millrace_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4228,7 +4417,7 @@ func (x *BeginBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBackup.ProtoReflect.Descriptor instead.
 func (*BeginBackup) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 type GetBackup struct {
@@ -4240,7 +4429,7 @@ type GetBackup struct {
 
 func (x *GetBackup) Reset() {
 	*x = GetBackup{}
-	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4441,7 @@ func (x *GetBackup) String() string {
 func (*GetBackup) ProtoMessage() {}
 
 func (x *GetBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[43]
+	mi := &file_millrace_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4454,7 @@ func (x *GetBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackup.ProtoReflect.Descriptor instead.
 func (*GetBackup) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetBackup) GetId() uint64 {
@@ -4290,7 +4479,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4302,7 +4491,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[44]
+	mi := &file_millrace_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4315,7 +4504,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Backup) GetId() uint64 {
@@ -4367,7 +4556,7 @@ type Definition struct {
 
 func (x *Definition) Reset() {
 	*x = Definition{}
-	mi := &file_millrace_v1_api_proto_msgTypes[45]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4379,7 +4568,7 @@ func (x *Definition) String() string {
 func (*Definition) ProtoMessage() {}
 
 func (x *Definition) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[45]
+	mi := &file_millrace_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4392,7 +4581,7 @@ func (x *Definition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Definition.ProtoReflect.Descriptor instead.
 func (*Definition) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Definition) GetKey() uint64 {
@@ -4442,7 +4631,7 @@ type StartForm struct {
 
 func (x *StartForm) Reset() {
 	*x = StartForm{}
-	mi := &file_millrace_v1_api_proto_msgTypes[46]
+	mi := &file_millrace_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4454,7 +4643,7 @@ func (x *StartForm) String() string {
 func (*StartForm) ProtoMessage() {}
 
 func (x *StartForm) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[46]
+	mi := &file_millrace_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4467,7 +4656,7 @@ func (x *StartForm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartForm.ProtoReflect.Descriptor instead.
 func (*StartForm) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StartForm) GetId() string {
@@ -4510,7 +4699,7 @@ type Deployment struct {
 
 func (x *Deployment) Reset() {
 	*x = Deployment{}
-	mi := &file_millrace_v1_api_proto_msgTypes[47]
+	mi := &file_millrace_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4711,7 @@ func (x *Deployment) String() string {
 func (*Deployment) ProtoMessage() {}
 
 func (x *Deployment) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[47]
+	mi := &file_millrace_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4724,7 @@ func (x *Deployment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployment.ProtoReflect.Descriptor instead.
 func (*Deployment) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Deployment) GetKey() uint64 {
@@ -4608,7 +4797,7 @@ type Requirements struct {
 
 func (x *Requirements) Reset() {
 	*x = Requirements{}
-	mi := &file_millrace_v1_api_proto_msgTypes[48]
+	mi := &file_millrace_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4620,7 +4809,7 @@ func (x *Requirements) String() string {
 func (*Requirements) ProtoMessage() {}
 
 func (x *Requirements) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[48]
+	mi := &file_millrace_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4633,7 +4822,7 @@ func (x *Requirements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requirements.ProtoReflect.Descriptor instead.
 func (*Requirements) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Requirements) GetKey() uint64 {
@@ -4687,7 +4876,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[49]
+	mi := &file_millrace_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4699,7 +4888,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[49]
+	mi := &file_millrace_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4712,7 +4901,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Decision) GetKey() uint64 {
@@ -4778,7 +4967,7 @@ type Form struct {
 
 func (x *Form) Reset() {
 	*x = Form{}
-	mi := &file_millrace_v1_api_proto_msgTypes[50]
+	mi := &file_millrace_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4790,7 +4979,7 @@ func (x *Form) String() string {
 func (*Form) ProtoMessage() {}
 
 func (x *Form) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[50]
+	mi := &file_millrace_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4803,7 +4992,7 @@ func (x *Form) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Form.ProtoReflect.Descriptor instead.
 func (*Form) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Form) GetKey() uint64 {
@@ -4852,7 +5041,7 @@ type GetResource struct {
 
 func (x *GetResource) Reset() {
 	*x = GetResource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[51]
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4864,7 +5053,7 @@ func (x *GetResource) String() string {
 func (*GetResource) ProtoMessage() {}
 
 func (x *GetResource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[51]
+	mi := &file_millrace_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4877,7 +5066,7 @@ func (x *GetResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResource.ProtoReflect.Descriptor instead.
 func (*GetResource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetResource) GetKey() uint64 {
@@ -4905,7 +5094,7 @@ type StoredResource struct {
 
 func (x *StoredResource) Reset() {
 	*x = StoredResource{}
-	mi := &file_millrace_v1_api_proto_msgTypes[52]
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4917,7 +5106,7 @@ func (x *StoredResource) String() string {
 func (*StoredResource) ProtoMessage() {}
 
 func (x *StoredResource) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[52]
+	mi := &file_millrace_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4930,7 +5119,7 @@ func (x *StoredResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredResource.ProtoReflect.Descriptor instead.
 func (*StoredResource) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StoredResource) GetContent() []byte {
@@ -4960,7 +5149,7 @@ type EvaluateDecision struct {
 
 func (x *EvaluateDecision) Reset() {
 	*x = EvaluateDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[53]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4972,7 +5161,7 @@ func (x *EvaluateDecision) String() string {
 func (*EvaluateDecision) ProtoMessage() {}
 
 func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[53]
+	mi := &file_millrace_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4985,7 +5174,7 @@ func (x *EvaluateDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluateDecision.ProtoReflect.Descriptor instead.
 func (*EvaluateDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EvaluateDecision) GetDecisionId() string {
@@ -5021,7 +5210,7 @@ type EvaluateExpression struct {
 
 func (x *EvaluateExpression) Reset() {
 	*x = EvaluateExpression{}
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5033,7 +5222,7 @@ func (x *EvaluateExpression) String() string {
 func (*EvaluateExpression) ProtoMessage() {}
 
 func (x *EvaluateExpression) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[54]
+	mi := &file_millrace_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5046,7 +5235,7 @@ func (x *EvaluateExpression) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluateExpression.ProtoReflect.Descriptor instead.
 func (*EvaluateExpression) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *EvaluateExpression) GetExpression() string {
@@ -5075,7 +5264,7 @@ type ExpressionResult struct {
 
 func (x *ExpressionResult) Reset() {
 	*x = ExpressionResult{}
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5087,7 +5276,7 @@ func (x *ExpressionResult) String() string {
 func (*ExpressionResult) ProtoMessage() {}
 
 func (x *ExpressionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[55]
+	mi := &file_millrace_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5100,7 +5289,7 @@ func (x *ExpressionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpressionResult.ProtoReflect.Descriptor instead.
 func (*ExpressionResult) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ExpressionResult) GetValue() []byte {
@@ -5133,7 +5322,7 @@ type Evaluation struct {
 
 func (x *Evaluation) Reset() {
 	*x = Evaluation{}
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5145,7 +5334,7 @@ func (x *Evaluation) String() string {
 func (*Evaluation) ProtoMessage() {}
 
 func (x *Evaluation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[56]
+	mi := &file_millrace_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5158,7 +5347,7 @@ func (x *Evaluation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evaluation.ProtoReflect.Descriptor instead.
 func (*Evaluation) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Evaluation) GetDecision() *Decision {
@@ -5210,7 +5399,7 @@ type EvaluatedDecision struct {
 
 func (x *EvaluatedDecision) Reset() {
 	*x = EvaluatedDecision{}
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5222,7 +5411,7 @@ func (x *EvaluatedDecision) String() string {
 func (*EvaluatedDecision) ProtoMessage() {}
 
 func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[57]
+	mi := &file_millrace_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5235,7 +5424,7 @@ func (x *EvaluatedDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedDecision.ProtoReflect.Descriptor instead.
 func (*EvaluatedDecision) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *EvaluatedDecision) GetDecision() *Decision {
@@ -5285,7 +5474,7 @@ type EvaluatedValue struct {
 
 func (x *EvaluatedValue) Reset() {
 	*x = EvaluatedValue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5297,7 +5486,7 @@ func (x *EvaluatedValue) String() string {
 func (*EvaluatedValue) ProtoMessage() {}
 
 func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[58]
+	mi := &file_millrace_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5310,7 +5499,7 @@ func (x *EvaluatedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatedValue.ProtoReflect.Descriptor instead.
 func (*EvaluatedValue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *EvaluatedValue) GetId() string {
@@ -5346,7 +5535,7 @@ type MatchedRule struct {
 
 func (x *MatchedRule) Reset() {
 	*x = MatchedRule{}
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5358,7 +5547,7 @@ func (x *MatchedRule) String() string {
 func (*MatchedRule) ProtoMessage() {}
 
 func (x *MatchedRule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[59]
+	mi := &file_millrace_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5371,7 +5560,7 @@ func (x *MatchedRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchedRule.ProtoReflect.Descriptor instead.
 func (*MatchedRule) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *MatchedRule) GetId() string {
@@ -5404,7 +5593,7 @@ type Jobs struct {
 
 func (x *Jobs) Reset() {
 	*x = Jobs{}
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5416,7 +5605,7 @@ func (x *Jobs) String() string {
 func (*Jobs) ProtoMessage() {}
 
 func (x *Jobs) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[60]
+	mi := &file_millrace_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5429,7 +5618,7 @@ func (x *Jobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jobs.ProtoReflect.Descriptor instead.
 func (*Jobs) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Jobs) GetJobs() []*Job {
@@ -5466,7 +5655,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5478,7 +5667,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[61]
+	mi := &file_millrace_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5491,7 +5680,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Job) GetKey() uint64 {
@@ -5620,7 +5809,7 @@ type TaskChange struct {
 
 func (x *TaskChange) Reset() {
 	*x = TaskChange{}
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5632,7 +5821,7 @@ func (x *TaskChange) String() string {
 func (*TaskChange) ProtoMessage() {}
 
 func (x *TaskChange) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[62]
+	mi := &file_millrace_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5645,7 +5834,7 @@ func (x *TaskChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskChange.ProtoReflect.Descriptor instead.
 func (*TaskChange) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *TaskChange) GetTask() *UserTask {
@@ -5707,7 +5896,7 @@ type UserTask struct {
 
 func (x *UserTask) Reset() {
 	*x = UserTask{}
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5719,7 +5908,7 @@ func (x *UserTask) String() string {
 func (*UserTask) ProtoMessage() {}
 
 func (x *UserTask) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[63]
+	mi := &file_millrace_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5732,7 +5921,7 @@ func (x *UserTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserTask.ProtoReflect.Descriptor instead.
 func (*UserTask) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *UserTask) GetKey() uint64 {
@@ -5911,7 +6100,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5923,7 +6112,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[64]
+	mi := &file_millrace_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5936,7 +6125,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *View) GetInstanceKey() uint64 {
@@ -6040,7 +6229,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6052,7 +6241,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[65]
+	mi := &file_millrace_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6065,7 +6254,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Found) GetItems() []*Item {
@@ -6144,7 +6333,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6156,7 +6345,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[66]
+	mi := &file_millrace_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6169,7 +6358,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Item) GetPlace() *Place {
@@ -6304,7 +6493,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6316,7 +6505,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[67]
+	mi := &file_millrace_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6329,7 +6518,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Counts) GetDefinitions() []*DefinitionCount {
@@ -6370,7 +6559,7 @@ type DefinitionCount struct {
 
 func (x *DefinitionCount) Reset() {
 	*x = DefinitionCount{}
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6382,7 +6571,7 @@ func (x *DefinitionCount) String() string {
 func (*DefinitionCount) ProtoMessage() {}
 
 func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[68]
+	mi := &file_millrace_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6395,7 +6584,7 @@ func (x *DefinitionCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DefinitionCount.ProtoReflect.Descriptor instead.
 func (*DefinitionCount) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DefinitionCount) GetDefinition() *Definition {
@@ -6462,7 +6651,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6474,7 +6663,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[69]
+	mi := &file_millrace_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6487,7 +6676,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Feed) GetSteps() []*FeedStep {
@@ -6538,7 +6727,7 @@ type FeedStep struct {
 
 func (x *FeedStep) Reset() {
 	*x = FeedStep{}
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6550,7 +6739,7 @@ func (x *FeedStep) String() string {
 func (*FeedStep) ProtoMessage() {}
 
 func (x *FeedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[70]
+	mi := &file_millrace_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6563,7 +6752,7 @@ func (x *FeedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStep.ProtoReflect.Descriptor instead.
 func (*FeedStep) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *FeedStep) GetInstanceKey() uint64 {
@@ -6607,7 +6796,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6619,7 +6808,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[71]
+	mi := &file_millrace_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6632,7 +6821,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Instance) GetSummary() *View {
@@ -6688,7 +6877,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6700,7 +6889,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[72]
+	mi := &file_millrace_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6713,7 +6902,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Wait) GetKind() string {
@@ -6811,7 +7000,7 @@ type Journal struct {
 
 func (x *Journal) Reset() {
 	*x = Journal{}
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6823,7 +7012,7 @@ func (x *Journal) String() string {
 func (*Journal) ProtoMessage() {}
 
 func (x *Journal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[73]
+	mi := &file_millrace_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6836,7 +7025,7 @@ func (x *Journal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Journal.ProtoReflect.Descriptor instead.
 func (*Journal) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Journal) GetEvents() []*Event {
@@ -6883,7 +7072,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6895,7 +7084,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[74]
+	mi := &file_millrace_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6908,7 +7097,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{74}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -7041,7 +7230,7 @@ type MessageStatus struct {
 
 func (x *MessageStatus) Reset() {
 	*x = MessageStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7053,7 +7242,7 @@ func (x *MessageStatus) String() string {
 func (*MessageStatus) ProtoMessage() {}
 
 func (x *MessageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[75]
+	mi := &file_millrace_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7066,7 +7255,7 @@ func (x *MessageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageStatus.ProtoReflect.Descriptor instead.
 func (*MessageStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{75}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *MessageStatus) GetKey() uint64 {
@@ -7135,7 +7324,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7147,7 +7336,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[76]
+	mi := &file_millrace_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7160,7 +7349,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{76}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Delivery) GetProcessId() string {
@@ -7193,7 +7382,7 @@ type SignalStatus struct {
 
 func (x *SignalStatus) Reset() {
 	*x = SignalStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7205,7 +7394,7 @@ func (x *SignalStatus) String() string {
 func (*SignalStatus) ProtoMessage() {}
 
 func (x *SignalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[77]
+	mi := &file_millrace_v1_api_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7218,7 +7407,7 @@ func (x *SignalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalStatus.ProtoReflect.Descriptor instead.
 func (*SignalStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{77}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *SignalStatus) GetKey() uint64 {
@@ -7279,7 +7468,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7291,7 +7480,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[78]
+	mi := &file_millrace_v1_api_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7304,7 +7493,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{78}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Keys) GetKeys() []uint64 {
@@ -7326,7 +7515,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7338,7 +7527,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[79]
+	mi := &file_millrace_v1_api_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7351,7 +7540,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{79}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Drain) GetNode() uint64 {
@@ -7394,7 +7583,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7406,7 +7595,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[80]
+	mi := &file_millrace_v1_api_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7419,7 +7608,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{80}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Cluster) GetId() string {
@@ -7518,7 +7707,7 @@ type JobQueue struct {
 
 func (x *JobQueue) Reset() {
 	*x = JobQueue{}
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7530,7 +7719,7 @@ func (x *JobQueue) String() string {
 func (*JobQueue) ProtoMessage() {}
 
 func (x *JobQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[81]
+	mi := &file_millrace_v1_api_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7543,7 +7732,7 @@ func (x *JobQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobQueue.ProtoReflect.Descriptor instead.
 func (*JobQueue) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{81}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *JobQueue) GetType() string {
@@ -7601,7 +7790,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7613,7 +7802,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[82]
+	mi := &file_millrace_v1_api_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7626,7 +7815,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{82}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Move) GetFrom() *Shard {
@@ -7678,7 +7867,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7690,7 +7879,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[83]
+	mi := &file_millrace_v1_api_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7703,7 +7892,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{83}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Node) GetId() uint64 {
@@ -7815,7 +8004,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7827,7 +8016,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[84]
+	mi := &file_millrace_v1_api_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7840,7 +8029,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{84}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Activity) GetUptime() int64 {
@@ -7908,7 +8097,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7920,7 +8109,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[85]
+	mi := &file_millrace_v1_api_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7933,7 +8122,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{85}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -7991,7 +8180,7 @@ type MoveTimer struct {
 
 func (x *MoveTimer) Reset() {
 	*x = MoveTimer{}
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8003,7 +8192,7 @@ func (x *MoveTimer) String() string {
 func (*MoveTimer) ProtoMessage() {}
 
 func (x *MoveTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[86]
+	mi := &file_millrace_v1_api_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8016,7 +8205,7 @@ func (x *MoveTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTimer.ProtoReflect.Descriptor instead.
 func (*MoveTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{86}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *MoveTimer) GetInstanceKey() uint64 {
@@ -8051,7 +8240,7 @@ type Suspend struct {
 
 func (x *Suspend) Reset() {
 	*x = Suspend{}
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8063,7 +8252,7 @@ func (x *Suspend) String() string {
 func (*Suspend) ProtoMessage() {}
 
 func (x *Suspend) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[87]
+	mi := &file_millrace_v1_api_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8076,7 +8265,7 @@ func (x *Suspend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspend.ProtoReflect.Descriptor instead.
 func (*Suspend) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{87}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Suspend) GetInstanceKey() uint64 {
@@ -8109,7 +8298,7 @@ type SuspendProcess struct {
 
 func (x *SuspendProcess) Reset() {
 	*x = SuspendProcess{}
-	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8121,7 +8310,7 @@ func (x *SuspendProcess) String() string {
 func (*SuspendProcess) ProtoMessage() {}
 
 func (x *SuspendProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[88]
+	mi := &file_millrace_v1_api_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8134,7 +8323,7 @@ func (x *SuspendProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendProcess.ProtoReflect.Descriptor instead.
 func (*SuspendProcess) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{88}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *SuspendProcess) GetProcessId() string {
@@ -8185,7 +8374,7 @@ type IndexVariable struct {
 
 func (x *IndexVariable) Reset() {
 	*x = IndexVariable{}
-	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8197,7 +8386,7 @@ func (x *IndexVariable) String() string {
 func (*IndexVariable) ProtoMessage() {}
 
 func (x *IndexVariable) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[89]
+	mi := &file_millrace_v1_api_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8210,7 +8399,7 @@ func (x *IndexVariable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexVariable.ProtoReflect.Descriptor instead.
 func (*IndexVariable) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{89}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *IndexVariable) GetProcessId() string {
@@ -8246,7 +8435,7 @@ type DefinitionStatus struct {
 
 func (x *DefinitionStatus) Reset() {
 	*x = DefinitionStatus{}
-	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	mi := &file_millrace_v1_api_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8258,7 +8447,7 @@ func (x *DefinitionStatus) String() string {
 func (*DefinitionStatus) ProtoMessage() {}
 
 func (x *DefinitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[90]
+	mi := &file_millrace_v1_api_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8271,7 +8460,7 @@ func (x *DefinitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DefinitionStatus.ProtoReflect.Descriptor instead.
 func (*DefinitionStatus) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{90}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *DefinitionStatus) GetSuspended() bool {
@@ -8299,7 +8488,7 @@ type GetAuditLog struct {
 
 func (x *GetAuditLog) Reset() {
 	*x = GetAuditLog{}
-	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	mi := &file_millrace_v1_api_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8311,7 +8500,7 @@ func (x *GetAuditLog) String() string {
 func (*GetAuditLog) ProtoMessage() {}
 
 func (x *GetAuditLog) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[91]
+	mi := &file_millrace_v1_api_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8324,7 +8513,7 @@ func (x *GetAuditLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuditLog.ProtoReflect.Descriptor instead.
 func (*GetAuditLog) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{91}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *GetAuditLog) GetBeforeVersion() uint64 {
@@ -8344,7 +8533,7 @@ type AuditLog struct {
 
 func (x *AuditLog) Reset() {
 	*x = AuditLog{}
-	mi := &file_millrace_v1_api_proto_msgTypes[92]
+	mi := &file_millrace_v1_api_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8356,7 +8545,7 @@ func (x *AuditLog) String() string {
 func (*AuditLog) ProtoMessage() {}
 
 func (x *AuditLog) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[92]
+	mi := &file_millrace_v1_api_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8369,7 +8558,7 @@ func (x *AuditLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditLog.ProtoReflect.Descriptor instead.
 func (*AuditLog) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{92}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *AuditLog) GetEntries() []*AuditEntry {
@@ -8395,7 +8584,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_millrace_v1_api_proto_msgTypes[93]
+	mi := &file_millrace_v1_api_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8407,7 +8596,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[93]
+	mi := &file_millrace_v1_api_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8420,7 +8609,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{93}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *AuditEntry) GetVersion() uint64 {
@@ -8468,7 +8657,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_millrace_v1_api_proto_msgTypes[94]
+	mi := &file_millrace_v1_api_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8480,7 +8669,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[94]
+	mi := &file_millrace_v1_api_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8493,7 +8682,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{94}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Erase) GetInstanceKey() uint64 {
@@ -8522,7 +8711,7 @@ type BatchPlan struct {
 
 func (x *BatchPlan) Reset() {
 	*x = BatchPlan{}
-	mi := &file_millrace_v1_api_proto_msgTypes[95]
+	mi := &file_millrace_v1_api_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8534,7 +8723,7 @@ func (x *BatchPlan) String() string {
 func (*BatchPlan) ProtoMessage() {}
 
 func (x *BatchPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[95]
+	mi := &file_millrace_v1_api_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8547,7 +8736,7 @@ func (x *BatchPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPlan.ProtoReflect.Descriptor instead.
 func (*BatchPlan) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{95}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *BatchPlan) GetType() BatchPlan_Type {
@@ -8597,7 +8786,7 @@ type SteerBatch struct {
 
 func (x *SteerBatch) Reset() {
 	*x = SteerBatch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[96]
+	mi := &file_millrace_v1_api_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8609,7 +8798,7 @@ func (x *SteerBatch) String() string {
 func (*SteerBatch) ProtoMessage() {}
 
 func (x *SteerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[96]
+	mi := &file_millrace_v1_api_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8622,7 +8811,7 @@ func (x *SteerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerBatch.ProtoReflect.Descriptor instead.
 func (*SteerBatch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{96}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *SteerBatch) GetBatchKey() uint64 {
@@ -8650,7 +8839,7 @@ type GetBatches struct {
 
 func (x *GetBatches) Reset() {
 	*x = GetBatches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[97]
+	mi := &file_millrace_v1_api_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8662,7 +8851,7 @@ func (x *GetBatches) String() string {
 func (*GetBatches) ProtoMessage() {}
 
 func (x *GetBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[97]
+	mi := &file_millrace_v1_api_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8675,7 +8864,7 @@ func (x *GetBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatches.ProtoReflect.Descriptor instead.
 func (*GetBatches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{97}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *GetBatches) GetBatchKey() uint64 {
@@ -8696,7 +8885,7 @@ type Batches struct {
 
 func (x *Batches) Reset() {
 	*x = Batches{}
-	mi := &file_millrace_v1_api_proto_msgTypes[98]
+	mi := &file_millrace_v1_api_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8708,7 +8897,7 @@ func (x *Batches) String() string {
 func (*Batches) ProtoMessage() {}
 
 func (x *Batches) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[98]
+	mi := &file_millrace_v1_api_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8721,7 +8910,7 @@ func (x *Batches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batches.ProtoReflect.Descriptor instead.
 func (*Batches) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{98}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Batches) GetBatches() []*Batch {
@@ -8763,7 +8952,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_millrace_v1_api_proto_msgTypes[99]
+	mi := &file_millrace_v1_api_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8775,7 +8964,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[99]
+	mi := &file_millrace_v1_api_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8788,7 +8977,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{99}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Batch) GetKey() uint64 {
@@ -8889,7 +9078,7 @@ type BatchOrder struct {
 
 func (x *BatchOrder) Reset() {
 	*x = BatchOrder{}
-	mi := &file_millrace_v1_api_proto_msgTypes[100]
+	mi := &file_millrace_v1_api_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8901,7 +9090,7 @@ func (x *BatchOrder) String() string {
 func (*BatchOrder) ProtoMessage() {}
 
 func (x *BatchOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[100]
+	mi := &file_millrace_v1_api_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8914,7 +9103,7 @@ func (x *BatchOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchOrder.ProtoReflect.Descriptor instead.
 func (*BatchOrder) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{100}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *BatchOrder) GetId() uint64 {
@@ -8948,7 +9137,7 @@ type BatchFailure struct {
 
 func (x *BatchFailure) Reset() {
 	*x = BatchFailure{}
-	mi := &file_millrace_v1_api_proto_msgTypes[101]
+	mi := &file_millrace_v1_api_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8960,7 +9149,7 @@ func (x *BatchFailure) String() string {
 func (*BatchFailure) ProtoMessage() {}
 
 func (x *BatchFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_v1_api_proto_msgTypes[101]
+	mi := &file_millrace_v1_api_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8973,7 +9162,7 @@ func (x *BatchFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchFailure.ProtoReflect.Descriptor instead.
 func (*BatchFailure) Descriptor() ([]byte, []int) {
-	return file_millrace_v1_api_proto_rawDescGZIP(), []int{101}
+	return file_millrace_v1_api_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *BatchFailure) GetInstanceKey() uint64 {
@@ -8999,7 +9188,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.millrace.v1.RequestR\brequests\"u\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.millrace.v1.ResponseR\tresponses\x12/\n" +
-	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\x94\x17\n" +
+	"\x13linger_microseconds\x18\x02 \x01(\x03R\x12lingerMicroseconds\"\xe8\x17\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -9051,7 +9240,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x05drain\x18F \x01(\v2\x12.millrace.v1.DrainH\x00R\x05drain\x12L\n" +
 	"\x11evaluate_decision\x18( \x01(\v2\x1d.millrace.v1.EvaluateDecisionH\x00R\x10evaluateDecision\x12=\n" +
 	"\fget_resource\x18) \x01(\v2\x18.millrace.v1.GetResourceH\x00R\vgetResource\x12R\n" +
-	"\x13evaluate_expression\x18* \x01(\v2\x1f.millrace.v1.EvaluateExpressionH\x00R\x12evaluateExpression\x12<\n" +
+	"\x13evaluate_expression\x18* \x01(\v2\x1f.millrace.v1.EvaluateExpressionH\x00R\x12evaluateExpression\x12R\n" +
+	"\x13evaluate_conditions\x18+ \x01(\v2\x1f.millrace.v1.EvaluateConditionsH\x00R\x12evaluateConditions\x12<\n" +
 	"\fcreate_batch\x18\xaa\x01 \x01(\v2\x16.millrace.v1.BatchPlanH\x00R\vcreateBatch\x12;\n" +
 	"\vsteer_batch\x18\xab\x01 \x01(\v2\x17.millrace.v1.SteerBatchH\x00R\n" +
 	"steerBatch\x12;\n" +
@@ -9064,7 +9254,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x0fsuspend_process\x18\xb1\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessH\x00R\x0esuspendProcess\x12D\n" +
 	"\x0eindex_variable\x18\xb2\x01 \x01(\v2\x1a.millrace.v1.IndexVariableH\x00R\rindexVariable\x12?\n" +
 	"\rget_audit_log\x18\xb3\x01 \x01(\v2\x18.millrace.v1.GetAuditLogH\x00R\vgetAuditLogB\x04\n" +
-	"\x02op\"\xae\t\n" +
+	"\x02op\"\xfc\t\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.millrace.v1.CodeR\x04code\x12\x16\n" +
@@ -9095,10 +9285,19 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"evaluation\x18( \x01(\v2\x17.millrace.v1.EvaluationH\x00R\n" +
 	"evaluation\x129\n" +
 	"\bresource\x18) \x01(\v2\x1b.millrace.v1.StoredResourceH\x00R\bresource\x12L\n" +
-	"\x11expression_result\x18* \x01(\v2\x1d.millrace.v1.ExpressionResultH\x00R\x10expressionResult\x121\n" +
+	"\x11expression_result\x18* \x01(\v2\x1d.millrace.v1.ExpressionResultH\x00R\x10expressionResult\x12L\n" +
+	"\x11started_instances\x18+ \x01(\v2\x1d.millrace.v1.StartedInstancesH\x00R\x10startedInstances\x121\n" +
 	"\abatches\x18\xaa\x01 \x01(\v2\x14.millrace.v1.BatchesH\x00R\abatches\x125\n" +
 	"\taudit_log\x18\xab\x01 \x01(\v2\x15.millrace.v1.AuditLogH\x00R\bauditLogB\b\n" +
-	"\x06result\"\xb0\x02\n" +
+	"\x06result\"Y\n" +
+	"\x12EvaluateConditions\x12%\n" +
+	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\x12\x1c\n" +
+	"\tvariables\x18\x02 \x01(\fR\tvariables\"N\n" +
+	"\x10StartedInstances\x12:\n" +
+	"\tinstances\x18\x01 \x03(\v2\x1c.millrace.v1.StartedInstanceR\tinstances\"J\n" +
+	"\x0fStartedInstance\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12%\n" +
+	"\x0edefinition_key\x18\x02 \x01(\x04R\rdefinitionKey\"\xb0\x02\n" +
 	"\x05Start\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x18\n" +
@@ -9403,7 +9602,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"TaskChange\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.millrace.v1.UserTaskR\x04task\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12-\n" +
-	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\xfe\x06\n" +
+	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\x8d\a\n" +
 	"\bUserTask\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.millrace.v1.UserTask.StateR\x05state\x12!\n" +
@@ -9432,7 +9631,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x06change\x18\x13 \x01(\v2\x17.millrace.v1.TaskChangeR\x06change\x12\x12\n" +
 	"\x04tags\x18\x14 \x03(\tR\x04tags\x12\x1f\n" +
 	"\vbusiness_id\x18\x15 \x01(\tR\n" +
-	"businessId\"l\n" +
+	"businessId\"{\n" +
 	"\x05State\x12\v\n" +
 	"\aCREATED\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\f\n" +
@@ -9441,7 +9640,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tASSIGNING\x10\x04\x12\f\n" +
 	"\bUPDATING\x10\x05\x12\x0e\n" +
 	"\n" +
-	"COMPLETING\x10\x06\"\xda\x03\n" +
+	"COMPLETING\x10\x06\x12\r\n" +
+	"\tCANCELING\x10\a\"\xda\x03\n" +
 	"\x04View\x12!\n" +
 	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\x12'\n" +
 	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\x12(\n" +
@@ -9753,7 +9953,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x12RESOURCE_EXHAUSTED\x10\b\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\t\x12\x13\n" +
 	"\x0fUNAUTHENTICATED\x10\x14\x12\x15\n" +
-	"\x11PERMISSION_DENIED\x10\x15*o\n" +
+	"\x11PERMISSION_DENIED\x10\x15*~\n" +
 	"\rListenerEvent\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05START\x10\x01\x12\a\n" +
@@ -9762,7 +9962,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\tASSIGNING\x10\x04\x12\f\n" +
 	"\bUPDATING\x10\x05\x12\x0e\n" +
 	"\n" +
-	"COMPLETING\x10\x06*A\n" +
+	"COMPLETING\x10\x06\x12\r\n" +
+	"\tCANCELING\x10\a*A\n" +
 	"\x05State\x12\n" +
 	"\n" +
 	"\x06ACTIVE\x10\x00\x12\r\n" +
@@ -9786,7 +9987,7 @@ func file_millrace_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
+var file_millrace_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
 var file_millrace_v1_api_proto_goTypes = []any{
 	(Code)(0),                  // 0: millrace.v1.Code
 	(ListenerEvent)(0),         // 1: millrace.v1.ListenerEvent
@@ -9801,288 +10002,294 @@ var file_millrace_v1_api_proto_goTypes = []any{
 	(*ResponseBatch)(nil),      // 10: millrace.v1.ResponseBatch
 	(*Request)(nil),            // 11: millrace.v1.Request
 	(*Response)(nil),           // 12: millrace.v1.Response
-	(*Start)(nil),              // 13: millrace.v1.Start
-	(*Await)(nil),              // 14: millrace.v1.Await
-	(*Publish)(nil),            // 15: millrace.v1.Publish
-	(*Broadcast)(nil),          // 16: millrace.v1.Broadcast
-	(*SendMessage)(nil),        // 17: millrace.v1.SendMessage
-	(*Cancel)(nil),             // 18: millrace.v1.Cancel
-	(*ActivateJobs)(nil),       // 19: millrace.v1.ActivateJobs
-	(*CompleteJob)(nil),        // 20: millrace.v1.CompleteJob
-	(*TaskVerdict)(nil),        // 21: millrace.v1.TaskVerdict
-	(*ActivateAdHoc)(nil),      // 22: millrace.v1.ActivateAdHoc
-	(*AdHocInstruction)(nil),   // 23: millrace.v1.AdHocInstruction
-	(*AdHocActivation)(nil),    // 24: millrace.v1.AdHocActivation
-	(*FailJob)(nil),            // 25: millrace.v1.FailJob
-	(*ThrowError)(nil),         // 26: millrace.v1.ThrowError
-	(*UpdateJob)(nil),          // 27: millrace.v1.UpdateJob
-	(*ResolveIncident)(nil),    // 28: millrace.v1.ResolveIncident
-	(*SetVariables)(nil),       // 29: millrace.v1.SetVariables
-	(*Modify)(nil),             // 30: millrace.v1.Modify
-	(*Activation)(nil),         // 31: millrace.v1.Activation
-	(*ScopedVariables)(nil),    // 32: millrace.v1.ScopedVariables
-	(*Termination)(nil),        // 33: millrace.v1.Termination
-	(*Migrate)(nil),            // 34: millrace.v1.Migrate
-	(*ElementMapping)(nil),     // 35: millrace.v1.ElementMapping
-	(*CompleteUserTask)(nil),   // 36: millrace.v1.CompleteUserTask
-	(*AssignUserTask)(nil),     // 37: millrace.v1.AssignUserTask
-	(*UpdateUserTask)(nil),     // 38: millrace.v1.UpdateUserTask
-	(*Names)(nil),              // 39: millrace.v1.Names
-	(*GetUserTask)(nil),        // 40: millrace.v1.GetUserTask
-	(*DeleteResource)(nil),     // 41: millrace.v1.DeleteResource
-	(*Deploy)(nil),             // 42: millrace.v1.Deploy
-	(*Resource)(nil),           // 43: millrace.v1.Resource
-	(*GetView)(nil),            // 44: millrace.v1.GetView
-	(*GetInstance)(nil),        // 45: millrace.v1.GetInstance
-	(*GetJournal)(nil),         // 46: millrace.v1.GetJournal
-	(*GetMessage)(nil),         // 47: millrace.v1.GetMessage
-	(*GetSignal)(nil),          // 48: millrace.v1.GetSignal
-	(*ListInstances)(nil),      // 49: millrace.v1.ListInstances
-	(*GetCluster)(nil),         // 50: millrace.v1.GetCluster
-	(*BeginBackup)(nil),        // 51: millrace.v1.BeginBackup
-	(*GetBackup)(nil),          // 52: millrace.v1.GetBackup
-	(*Backup)(nil),             // 53: millrace.v1.Backup
-	(*Definition)(nil),         // 54: millrace.v1.Definition
-	(*StartForm)(nil),          // 55: millrace.v1.StartForm
-	(*Deployment)(nil),         // 56: millrace.v1.Deployment
-	(*Requirements)(nil),       // 57: millrace.v1.Requirements
-	(*Decision)(nil),           // 58: millrace.v1.Decision
-	(*Form)(nil),               // 59: millrace.v1.Form
-	(*GetResource)(nil),        // 60: millrace.v1.GetResource
-	(*StoredResource)(nil),     // 61: millrace.v1.StoredResource
-	(*EvaluateDecision)(nil),   // 62: millrace.v1.EvaluateDecision
-	(*EvaluateExpression)(nil), // 63: millrace.v1.EvaluateExpression
-	(*ExpressionResult)(nil),   // 64: millrace.v1.ExpressionResult
-	(*Evaluation)(nil),         // 65: millrace.v1.Evaluation
-	(*EvaluatedDecision)(nil),  // 66: millrace.v1.EvaluatedDecision
-	(*EvaluatedValue)(nil),     // 67: millrace.v1.EvaluatedValue
-	(*MatchedRule)(nil),        // 68: millrace.v1.MatchedRule
-	(*Jobs)(nil),               // 69: millrace.v1.Jobs
-	(*Job)(nil),                // 70: millrace.v1.Job
-	(*TaskChange)(nil),         // 71: millrace.v1.TaskChange
-	(*UserTask)(nil),           // 72: millrace.v1.UserTask
-	(*View)(nil),               // 73: millrace.v1.View
-	(*Found)(nil),              // 74: millrace.v1.Found
-	(*Item)(nil),               // 75: millrace.v1.Item
-	(*Counts)(nil),             // 76: millrace.v1.Counts
-	(*DefinitionCount)(nil),    // 77: millrace.v1.DefinitionCount
-	(*Feed)(nil),               // 78: millrace.v1.Feed
-	(*FeedStep)(nil),           // 79: millrace.v1.FeedStep
-	(*Instance)(nil),           // 80: millrace.v1.Instance
-	(*Wait)(nil),               // 81: millrace.v1.Wait
-	(*Journal)(nil),            // 82: millrace.v1.Journal
-	(*Event)(nil),              // 83: millrace.v1.Event
-	(*MessageStatus)(nil),      // 84: millrace.v1.MessageStatus
-	(*Delivery)(nil),           // 85: millrace.v1.Delivery
-	(*SignalStatus)(nil),       // 86: millrace.v1.SignalStatus
-	(*Keys)(nil),               // 87: millrace.v1.Keys
-	(*Drain)(nil),              // 88: millrace.v1.Drain
-	(*Cluster)(nil),            // 89: millrace.v1.Cluster
-	(*JobQueue)(nil),           // 90: millrace.v1.JobQueue
-	(*Move)(nil),               // 91: millrace.v1.Move
-	(*Node)(nil),               // 92: millrace.v1.Node
-	(*Activity)(nil),           // 93: millrace.v1.Activity
-	(*Shard)(nil),              // 94: millrace.v1.Shard
-	(*MoveTimer)(nil),          // 95: millrace.v1.MoveTimer
-	(*Suspend)(nil),            // 96: millrace.v1.Suspend
-	(*SuspendProcess)(nil),     // 97: millrace.v1.SuspendProcess
-	(*IndexVariable)(nil),      // 98: millrace.v1.IndexVariable
-	(*DefinitionStatus)(nil),   // 99: millrace.v1.DefinitionStatus
-	(*GetAuditLog)(nil),        // 100: millrace.v1.GetAuditLog
-	(*AuditLog)(nil),           // 101: millrace.v1.AuditLog
-	(*AuditEntry)(nil),         // 102: millrace.v1.AuditEntry
-	(*Erase)(nil),              // 103: millrace.v1.Erase
-	(*BatchPlan)(nil),          // 104: millrace.v1.BatchPlan
-	(*SteerBatch)(nil),         // 105: millrace.v1.SteerBatch
-	(*GetBatches)(nil),         // 106: millrace.v1.GetBatches
-	(*Batches)(nil),            // 107: millrace.v1.Batches
-	(*Batch)(nil),              // 108: millrace.v1.Batch
-	(*BatchOrder)(nil),         // 109: millrace.v1.BatchOrder
-	(*BatchFailure)(nil),       // 110: millrace.v1.BatchFailure
-	(*Search)(nil),             // 111: millrace.v1.Search
-	(*Count)(nil),              // 112: millrace.v1.Count
-	(*GetDefinition)(nil),      // 113: millrace.v1.GetDefinition
-	(*ReadFeed)(nil),           // 114: millrace.v1.ReadFeed
-	(*Place)(nil),              // 115: millrace.v1.Place
-	(*Coverage)(nil),           // 116: millrace.v1.Coverage
-	(*ElementInstance)(nil),    // 117: millrace.v1.ElementInstance
-	(*Variable)(nil),           // 118: millrace.v1.Variable
-	(*JobProgress)(nil),        // 119: millrace.v1.JobProgress
-	(*DecisionInstance)(nil),   // 120: millrace.v1.DecisionInstance
-	(*HourCount)(nil),          // 121: millrace.v1.HourCount
-	(*ElementCount)(nil),       // 122: millrace.v1.ElementCount
-	(*FeedCursor)(nil),         // 123: millrace.v1.FeedCursor
-	(*Condition)(nil),          // 124: millrace.v1.Condition
+	(*EvaluateConditions)(nil), // 13: millrace.v1.EvaluateConditions
+	(*StartedInstances)(nil),   // 14: millrace.v1.StartedInstances
+	(*StartedInstance)(nil),    // 15: millrace.v1.StartedInstance
+	(*Start)(nil),              // 16: millrace.v1.Start
+	(*Await)(nil),              // 17: millrace.v1.Await
+	(*Publish)(nil),            // 18: millrace.v1.Publish
+	(*Broadcast)(nil),          // 19: millrace.v1.Broadcast
+	(*SendMessage)(nil),        // 20: millrace.v1.SendMessage
+	(*Cancel)(nil),             // 21: millrace.v1.Cancel
+	(*ActivateJobs)(nil),       // 22: millrace.v1.ActivateJobs
+	(*CompleteJob)(nil),        // 23: millrace.v1.CompleteJob
+	(*TaskVerdict)(nil),        // 24: millrace.v1.TaskVerdict
+	(*ActivateAdHoc)(nil),      // 25: millrace.v1.ActivateAdHoc
+	(*AdHocInstruction)(nil),   // 26: millrace.v1.AdHocInstruction
+	(*AdHocActivation)(nil),    // 27: millrace.v1.AdHocActivation
+	(*FailJob)(nil),            // 28: millrace.v1.FailJob
+	(*ThrowError)(nil),         // 29: millrace.v1.ThrowError
+	(*UpdateJob)(nil),          // 30: millrace.v1.UpdateJob
+	(*ResolveIncident)(nil),    // 31: millrace.v1.ResolveIncident
+	(*SetVariables)(nil),       // 32: millrace.v1.SetVariables
+	(*Modify)(nil),             // 33: millrace.v1.Modify
+	(*Activation)(nil),         // 34: millrace.v1.Activation
+	(*ScopedVariables)(nil),    // 35: millrace.v1.ScopedVariables
+	(*Termination)(nil),        // 36: millrace.v1.Termination
+	(*Migrate)(nil),            // 37: millrace.v1.Migrate
+	(*ElementMapping)(nil),     // 38: millrace.v1.ElementMapping
+	(*CompleteUserTask)(nil),   // 39: millrace.v1.CompleteUserTask
+	(*AssignUserTask)(nil),     // 40: millrace.v1.AssignUserTask
+	(*UpdateUserTask)(nil),     // 41: millrace.v1.UpdateUserTask
+	(*Names)(nil),              // 42: millrace.v1.Names
+	(*GetUserTask)(nil),        // 43: millrace.v1.GetUserTask
+	(*DeleteResource)(nil),     // 44: millrace.v1.DeleteResource
+	(*Deploy)(nil),             // 45: millrace.v1.Deploy
+	(*Resource)(nil),           // 46: millrace.v1.Resource
+	(*GetView)(nil),            // 47: millrace.v1.GetView
+	(*GetInstance)(nil),        // 48: millrace.v1.GetInstance
+	(*GetJournal)(nil),         // 49: millrace.v1.GetJournal
+	(*GetMessage)(nil),         // 50: millrace.v1.GetMessage
+	(*GetSignal)(nil),          // 51: millrace.v1.GetSignal
+	(*ListInstances)(nil),      // 52: millrace.v1.ListInstances
+	(*GetCluster)(nil),         // 53: millrace.v1.GetCluster
+	(*BeginBackup)(nil),        // 54: millrace.v1.BeginBackup
+	(*GetBackup)(nil),          // 55: millrace.v1.GetBackup
+	(*Backup)(nil),             // 56: millrace.v1.Backup
+	(*Definition)(nil),         // 57: millrace.v1.Definition
+	(*StartForm)(nil),          // 58: millrace.v1.StartForm
+	(*Deployment)(nil),         // 59: millrace.v1.Deployment
+	(*Requirements)(nil),       // 60: millrace.v1.Requirements
+	(*Decision)(nil),           // 61: millrace.v1.Decision
+	(*Form)(nil),               // 62: millrace.v1.Form
+	(*GetResource)(nil),        // 63: millrace.v1.GetResource
+	(*StoredResource)(nil),     // 64: millrace.v1.StoredResource
+	(*EvaluateDecision)(nil),   // 65: millrace.v1.EvaluateDecision
+	(*EvaluateExpression)(nil), // 66: millrace.v1.EvaluateExpression
+	(*ExpressionResult)(nil),   // 67: millrace.v1.ExpressionResult
+	(*Evaluation)(nil),         // 68: millrace.v1.Evaluation
+	(*EvaluatedDecision)(nil),  // 69: millrace.v1.EvaluatedDecision
+	(*EvaluatedValue)(nil),     // 70: millrace.v1.EvaluatedValue
+	(*MatchedRule)(nil),        // 71: millrace.v1.MatchedRule
+	(*Jobs)(nil),               // 72: millrace.v1.Jobs
+	(*Job)(nil),                // 73: millrace.v1.Job
+	(*TaskChange)(nil),         // 74: millrace.v1.TaskChange
+	(*UserTask)(nil),           // 75: millrace.v1.UserTask
+	(*View)(nil),               // 76: millrace.v1.View
+	(*Found)(nil),              // 77: millrace.v1.Found
+	(*Item)(nil),               // 78: millrace.v1.Item
+	(*Counts)(nil),             // 79: millrace.v1.Counts
+	(*DefinitionCount)(nil),    // 80: millrace.v1.DefinitionCount
+	(*Feed)(nil),               // 81: millrace.v1.Feed
+	(*FeedStep)(nil),           // 82: millrace.v1.FeedStep
+	(*Instance)(nil),           // 83: millrace.v1.Instance
+	(*Wait)(nil),               // 84: millrace.v1.Wait
+	(*Journal)(nil),            // 85: millrace.v1.Journal
+	(*Event)(nil),              // 86: millrace.v1.Event
+	(*MessageStatus)(nil),      // 87: millrace.v1.MessageStatus
+	(*Delivery)(nil),           // 88: millrace.v1.Delivery
+	(*SignalStatus)(nil),       // 89: millrace.v1.SignalStatus
+	(*Keys)(nil),               // 90: millrace.v1.Keys
+	(*Drain)(nil),              // 91: millrace.v1.Drain
+	(*Cluster)(nil),            // 92: millrace.v1.Cluster
+	(*JobQueue)(nil),           // 93: millrace.v1.JobQueue
+	(*Move)(nil),               // 94: millrace.v1.Move
+	(*Node)(nil),               // 95: millrace.v1.Node
+	(*Activity)(nil),           // 96: millrace.v1.Activity
+	(*Shard)(nil),              // 97: millrace.v1.Shard
+	(*MoveTimer)(nil),          // 98: millrace.v1.MoveTimer
+	(*Suspend)(nil),            // 99: millrace.v1.Suspend
+	(*SuspendProcess)(nil),     // 100: millrace.v1.SuspendProcess
+	(*IndexVariable)(nil),      // 101: millrace.v1.IndexVariable
+	(*DefinitionStatus)(nil),   // 102: millrace.v1.DefinitionStatus
+	(*GetAuditLog)(nil),        // 103: millrace.v1.GetAuditLog
+	(*AuditLog)(nil),           // 104: millrace.v1.AuditLog
+	(*AuditEntry)(nil),         // 105: millrace.v1.AuditEntry
+	(*Erase)(nil),              // 106: millrace.v1.Erase
+	(*BatchPlan)(nil),          // 107: millrace.v1.BatchPlan
+	(*SteerBatch)(nil),         // 108: millrace.v1.SteerBatch
+	(*GetBatches)(nil),         // 109: millrace.v1.GetBatches
+	(*Batches)(nil),            // 110: millrace.v1.Batches
+	(*Batch)(nil),              // 111: millrace.v1.Batch
+	(*BatchOrder)(nil),         // 112: millrace.v1.BatchOrder
+	(*BatchFailure)(nil),       // 113: millrace.v1.BatchFailure
+	(*Search)(nil),             // 114: millrace.v1.Search
+	(*Count)(nil),              // 115: millrace.v1.Count
+	(*GetDefinition)(nil),      // 116: millrace.v1.GetDefinition
+	(*ReadFeed)(nil),           // 117: millrace.v1.ReadFeed
+	(*Place)(nil),              // 118: millrace.v1.Place
+	(*Coverage)(nil),           // 119: millrace.v1.Coverage
+	(*ElementInstance)(nil),    // 120: millrace.v1.ElementInstance
+	(*Variable)(nil),           // 121: millrace.v1.Variable
+	(*JobProgress)(nil),        // 122: millrace.v1.JobProgress
+	(*DecisionInstance)(nil),   // 123: millrace.v1.DecisionInstance
+	(*HourCount)(nil),          // 124: millrace.v1.HourCount
+	(*ElementCount)(nil),       // 125: millrace.v1.ElementCount
+	(*FeedCursor)(nil),         // 126: millrace.v1.FeedCursor
+	(*Condition)(nil),          // 127: millrace.v1.Condition
 }
 var file_millrace_v1_api_proto_depIdxs = []int32{
 	11,  // 0: millrace.v1.RequestBatch.requests:type_name -> millrace.v1.Request
 	12,  // 1: millrace.v1.ResponseBatch.responses:type_name -> millrace.v1.Response
-	13,  // 2: millrace.v1.Request.start:type_name -> millrace.v1.Start
-	15,  // 3: millrace.v1.Request.publish:type_name -> millrace.v1.Publish
-	20,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
-	19,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
-	44,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
-	111, // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
-	112, // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
-	113, // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
-	114, // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
-	16,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
-	17,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
-	18,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
-	25,  // 14: millrace.v1.Request.fail_job:type_name -> millrace.v1.FailJob
-	26,  // 15: millrace.v1.Request.throw_error:type_name -> millrace.v1.ThrowError
-	27,  // 16: millrace.v1.Request.update_job:type_name -> millrace.v1.UpdateJob
-	28,  // 17: millrace.v1.Request.resolve_incident:type_name -> millrace.v1.ResolveIncident
-	29,  // 18: millrace.v1.Request.set_variables:type_name -> millrace.v1.SetVariables
-	30,  // 19: millrace.v1.Request.modify:type_name -> millrace.v1.Modify
-	34,  // 20: millrace.v1.Request.migrate:type_name -> millrace.v1.Migrate
-	36,  // 21: millrace.v1.Request.complete_user_task:type_name -> millrace.v1.CompleteUserTask
-	37,  // 22: millrace.v1.Request.assign_user_task:type_name -> millrace.v1.AssignUserTask
-	38,  // 23: millrace.v1.Request.update_user_task:type_name -> millrace.v1.UpdateUserTask
-	40,  // 24: millrace.v1.Request.get_user_task:type_name -> millrace.v1.GetUserTask
-	41,  // 25: millrace.v1.Request.delete_resource:type_name -> millrace.v1.DeleteResource
-	22,  // 26: millrace.v1.Request.activate_ad_hoc:type_name -> millrace.v1.ActivateAdHoc
-	42,  // 27: millrace.v1.Request.deploy:type_name -> millrace.v1.Deploy
-	45,  // 28: millrace.v1.Request.get_instance:type_name -> millrace.v1.GetInstance
-	46,  // 29: millrace.v1.Request.get_journal:type_name -> millrace.v1.GetJournal
-	47,  // 30: millrace.v1.Request.get_message:type_name -> millrace.v1.GetMessage
-	48,  // 31: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
-	49,  // 32: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
-	50,  // 33: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
-	51,  // 34: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
-	52,  // 35: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
-	88,  // 36: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
-	62,  // 37: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
-	60,  // 38: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
-	63,  // 39: millrace.v1.Request.evaluate_expression:type_name -> millrace.v1.EvaluateExpression
-	104, // 40: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
-	105, // 41: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
-	106, // 42: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
-	103, // 43: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
-	95,  // 44: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
-	96,  // 45: millrace.v1.Request.suspend:type_name -> millrace.v1.Suspend
-	97,  // 46: millrace.v1.Request.suspend_process:type_name -> millrace.v1.SuspendProcess
-	98,  // 47: millrace.v1.Request.index_variable:type_name -> millrace.v1.IndexVariable
-	100, // 48: millrace.v1.Request.get_audit_log:type_name -> millrace.v1.GetAuditLog
-	0,   // 49: millrace.v1.Response.code:type_name -> millrace.v1.Code
-	54,  // 50: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
-	72,  // 51: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
-	69,  // 52: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
-	73,  // 53: millrace.v1.Response.view:type_name -> millrace.v1.View
-	74,  // 54: millrace.v1.Response.found:type_name -> millrace.v1.Found
-	76,  // 55: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
-	78,  // 56: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
-	56,  // 57: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
-	80,  // 58: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
-	82,  // 59: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
-	84,  // 60: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
-	86,  // 61: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
-	87,  // 62: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
-	89,  // 63: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
-	53,  // 64: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
-	65,  // 65: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
-	61,  // 66: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
-	64,  // 67: millrace.v1.Response.expression_result:type_name -> millrace.v1.ExpressionResult
-	107, // 68: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
-	101, // 69: millrace.v1.Response.audit_log:type_name -> millrace.v1.AuditLog
-	14,  // 70: millrace.v1.Start.await:type_name -> millrace.v1.Await
-	21,  // 71: millrace.v1.CompleteJob.verdict:type_name -> millrace.v1.TaskVerdict
-	23,  // 72: millrace.v1.CompleteJob.ad_hoc:type_name -> millrace.v1.AdHocInstruction
-	38,  // 73: millrace.v1.TaskVerdict.corrections:type_name -> millrace.v1.UpdateUserTask
-	23,  // 74: millrace.v1.ActivateAdHoc.instruction:type_name -> millrace.v1.AdHocInstruction
-	24,  // 75: millrace.v1.AdHocInstruction.activate:type_name -> millrace.v1.AdHocActivation
-	31,  // 76: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
-	33,  // 77: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
-	32,  // 78: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
-	35,  // 79: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
-	39,  // 80: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
-	39,  // 81: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
-	43,  // 82: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
-	14,  // 83: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
-	55,  // 84: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
-	54,  // 85: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
-	57,  // 86: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
-	58,  // 87: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
-	59,  // 88: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
-	3,   // 89: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
-	59,  // 90: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
-	58,  // 91: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
-	66,  // 92: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
-	58,  // 93: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
-	67,  // 94: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
-	68,  // 95: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
-	67,  // 96: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
-	70,  // 97: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
-	54,  // 98: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
-	4,   // 99: millrace.v1.Job.kind:type_name -> millrace.v1.Job.Kind
-	1,   // 100: millrace.v1.Job.listener_event:type_name -> millrace.v1.ListenerEvent
-	71,  // 101: millrace.v1.Job.task_change:type_name -> millrace.v1.TaskChange
-	72,  // 102: millrace.v1.TaskChange.task:type_name -> millrace.v1.UserTask
-	5,   // 103: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
-	54,  // 104: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
-	71,  // 105: millrace.v1.UserTask.change:type_name -> millrace.v1.TaskChange
-	2,   // 106: millrace.v1.View.state:type_name -> millrace.v1.State
-	54,  // 107: millrace.v1.View.definition:type_name -> millrace.v1.Definition
-	75,  // 108: millrace.v1.Found.items:type_name -> millrace.v1.Item
-	115, // 109: millrace.v1.Found.next:type_name -> millrace.v1.Place
-	116, // 110: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
-	115, // 111: millrace.v1.Item.place:type_name -> millrace.v1.Place
-	73,  // 112: millrace.v1.Item.instance:type_name -> millrace.v1.View
-	117, // 113: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
-	118, // 114: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
-	72,  // 115: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
-	57,  // 116: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
-	58,  // 117: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
-	66,  // 118: millrace.v1.Item.explanation:type_name -> millrace.v1.EvaluatedDecision
-	81,  // 119: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
-	70,  // 120: millrace.v1.Item.job:type_name -> millrace.v1.Job
-	99,  // 121: millrace.v1.Item.status:type_name -> millrace.v1.DefinitionStatus
-	119, // 122: millrace.v1.Item.job_progress:type_name -> millrace.v1.JobProgress
-	120, // 123: millrace.v1.Item.decision_instance:type_name -> millrace.v1.DecisionInstance
-	77,  // 124: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
-	121, // 125: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
-	116, // 126: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
-	54,  // 127: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
-	122, // 128: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
-	79,  // 129: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
-	123, // 130: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
-	123, // 131: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
-	54,  // 132: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
-	83,  // 133: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
-	73,  // 134: millrace.v1.Instance.summary:type_name -> millrace.v1.View
-	81,  // 135: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
-	122, // 136: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
-	83,  // 137: millrace.v1.Journal.events:type_name -> millrace.v1.Event
-	1,   // 138: millrace.v1.Event.listener_event:type_name -> millrace.v1.ListenerEvent
-	72,  // 139: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
-	6,   // 140: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
-	85,  // 141: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
-	92,  // 142: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
-	94,  // 143: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
-	91,  // 144: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
-	90,  // 145: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
-	94,  // 146: millrace.v1.Move.from:type_name -> millrace.v1.Shard
-	94,  // 147: millrace.v1.Move.to:type_name -> millrace.v1.Shard
-	93,  // 148: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
-	102, // 149: millrace.v1.AuditLog.entries:type_name -> millrace.v1.AuditEntry
-	7,   // 150: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
-	124, // 151: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
-	35,  // 152: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
-	8,   // 153: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
-	108, // 154: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
-	116, // 155: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
-	104, // 156: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
-	109, // 157: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
-	8,   // 158: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
-	110, // 159: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
-	8,   // 160: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
-	9,   // 161: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
-	10,  // 162: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
-	162, // [162:163] is the sub-list for method output_type
-	161, // [161:162] is the sub-list for method input_type
-	161, // [161:161] is the sub-list for extension type_name
-	161, // [161:161] is the sub-list for extension extendee
-	0,   // [0:161] is the sub-list for field type_name
+	16,  // 2: millrace.v1.Request.start:type_name -> millrace.v1.Start
+	18,  // 3: millrace.v1.Request.publish:type_name -> millrace.v1.Publish
+	23,  // 4: millrace.v1.Request.complete_job:type_name -> millrace.v1.CompleteJob
+	22,  // 5: millrace.v1.Request.activate_jobs:type_name -> millrace.v1.ActivateJobs
+	47,  // 6: millrace.v1.Request.get_view:type_name -> millrace.v1.GetView
+	114, // 7: millrace.v1.Request.search:type_name -> millrace.v1.Search
+	115, // 8: millrace.v1.Request.count:type_name -> millrace.v1.Count
+	116, // 9: millrace.v1.Request.get_definition:type_name -> millrace.v1.GetDefinition
+	117, // 10: millrace.v1.Request.read_feed:type_name -> millrace.v1.ReadFeed
+	19,  // 11: millrace.v1.Request.broadcast:type_name -> millrace.v1.Broadcast
+	20,  // 12: millrace.v1.Request.send_message:type_name -> millrace.v1.SendMessage
+	21,  // 13: millrace.v1.Request.cancel:type_name -> millrace.v1.Cancel
+	28,  // 14: millrace.v1.Request.fail_job:type_name -> millrace.v1.FailJob
+	29,  // 15: millrace.v1.Request.throw_error:type_name -> millrace.v1.ThrowError
+	30,  // 16: millrace.v1.Request.update_job:type_name -> millrace.v1.UpdateJob
+	31,  // 17: millrace.v1.Request.resolve_incident:type_name -> millrace.v1.ResolveIncident
+	32,  // 18: millrace.v1.Request.set_variables:type_name -> millrace.v1.SetVariables
+	33,  // 19: millrace.v1.Request.modify:type_name -> millrace.v1.Modify
+	37,  // 20: millrace.v1.Request.migrate:type_name -> millrace.v1.Migrate
+	39,  // 21: millrace.v1.Request.complete_user_task:type_name -> millrace.v1.CompleteUserTask
+	40,  // 22: millrace.v1.Request.assign_user_task:type_name -> millrace.v1.AssignUserTask
+	41,  // 23: millrace.v1.Request.update_user_task:type_name -> millrace.v1.UpdateUserTask
+	43,  // 24: millrace.v1.Request.get_user_task:type_name -> millrace.v1.GetUserTask
+	44,  // 25: millrace.v1.Request.delete_resource:type_name -> millrace.v1.DeleteResource
+	25,  // 26: millrace.v1.Request.activate_ad_hoc:type_name -> millrace.v1.ActivateAdHoc
+	45,  // 27: millrace.v1.Request.deploy:type_name -> millrace.v1.Deploy
+	48,  // 28: millrace.v1.Request.get_instance:type_name -> millrace.v1.GetInstance
+	49,  // 29: millrace.v1.Request.get_journal:type_name -> millrace.v1.GetJournal
+	50,  // 30: millrace.v1.Request.get_message:type_name -> millrace.v1.GetMessage
+	51,  // 31: millrace.v1.Request.get_signal:type_name -> millrace.v1.GetSignal
+	52,  // 32: millrace.v1.Request.list_instances:type_name -> millrace.v1.ListInstances
+	53,  // 33: millrace.v1.Request.get_cluster:type_name -> millrace.v1.GetCluster
+	54,  // 34: millrace.v1.Request.begin_backup:type_name -> millrace.v1.BeginBackup
+	55,  // 35: millrace.v1.Request.get_backup:type_name -> millrace.v1.GetBackup
+	91,  // 36: millrace.v1.Request.drain:type_name -> millrace.v1.Drain
+	65,  // 37: millrace.v1.Request.evaluate_decision:type_name -> millrace.v1.EvaluateDecision
+	63,  // 38: millrace.v1.Request.get_resource:type_name -> millrace.v1.GetResource
+	66,  // 39: millrace.v1.Request.evaluate_expression:type_name -> millrace.v1.EvaluateExpression
+	13,  // 40: millrace.v1.Request.evaluate_conditions:type_name -> millrace.v1.EvaluateConditions
+	107, // 41: millrace.v1.Request.create_batch:type_name -> millrace.v1.BatchPlan
+	108, // 42: millrace.v1.Request.steer_batch:type_name -> millrace.v1.SteerBatch
+	109, // 43: millrace.v1.Request.get_batches:type_name -> millrace.v1.GetBatches
+	106, // 44: millrace.v1.Request.erase:type_name -> millrace.v1.Erase
+	98,  // 45: millrace.v1.Request.move_timer:type_name -> millrace.v1.MoveTimer
+	99,  // 46: millrace.v1.Request.suspend:type_name -> millrace.v1.Suspend
+	100, // 47: millrace.v1.Request.suspend_process:type_name -> millrace.v1.SuspendProcess
+	101, // 48: millrace.v1.Request.index_variable:type_name -> millrace.v1.IndexVariable
+	103, // 49: millrace.v1.Request.get_audit_log:type_name -> millrace.v1.GetAuditLog
+	0,   // 50: millrace.v1.Response.code:type_name -> millrace.v1.Code
+	57,  // 51: millrace.v1.Response.definition:type_name -> millrace.v1.Definition
+	75,  // 52: millrace.v1.Response.user_task:type_name -> millrace.v1.UserTask
+	72,  // 53: millrace.v1.Response.jobs:type_name -> millrace.v1.Jobs
+	76,  // 54: millrace.v1.Response.view:type_name -> millrace.v1.View
+	77,  // 55: millrace.v1.Response.found:type_name -> millrace.v1.Found
+	79,  // 56: millrace.v1.Response.counts:type_name -> millrace.v1.Counts
+	81,  // 57: millrace.v1.Response.feed:type_name -> millrace.v1.Feed
+	59,  // 58: millrace.v1.Response.deployment:type_name -> millrace.v1.Deployment
+	83,  // 59: millrace.v1.Response.instance:type_name -> millrace.v1.Instance
+	85,  // 60: millrace.v1.Response.journal:type_name -> millrace.v1.Journal
+	87,  // 61: millrace.v1.Response.message:type_name -> millrace.v1.MessageStatus
+	89,  // 62: millrace.v1.Response.signal:type_name -> millrace.v1.SignalStatus
+	90,  // 63: millrace.v1.Response.keys:type_name -> millrace.v1.Keys
+	92,  // 64: millrace.v1.Response.cluster:type_name -> millrace.v1.Cluster
+	56,  // 65: millrace.v1.Response.backup:type_name -> millrace.v1.Backup
+	68,  // 66: millrace.v1.Response.evaluation:type_name -> millrace.v1.Evaluation
+	64,  // 67: millrace.v1.Response.resource:type_name -> millrace.v1.StoredResource
+	67,  // 68: millrace.v1.Response.expression_result:type_name -> millrace.v1.ExpressionResult
+	14,  // 69: millrace.v1.Response.started_instances:type_name -> millrace.v1.StartedInstances
+	110, // 70: millrace.v1.Response.batches:type_name -> millrace.v1.Batches
+	104, // 71: millrace.v1.Response.audit_log:type_name -> millrace.v1.AuditLog
+	15,  // 72: millrace.v1.StartedInstances.instances:type_name -> millrace.v1.StartedInstance
+	17,  // 73: millrace.v1.Start.await:type_name -> millrace.v1.Await
+	24,  // 74: millrace.v1.CompleteJob.verdict:type_name -> millrace.v1.TaskVerdict
+	26,  // 75: millrace.v1.CompleteJob.ad_hoc:type_name -> millrace.v1.AdHocInstruction
+	41,  // 76: millrace.v1.TaskVerdict.corrections:type_name -> millrace.v1.UpdateUserTask
+	26,  // 77: millrace.v1.ActivateAdHoc.instruction:type_name -> millrace.v1.AdHocInstruction
+	27,  // 78: millrace.v1.AdHocInstruction.activate:type_name -> millrace.v1.AdHocActivation
+	34,  // 79: millrace.v1.Modify.activate:type_name -> millrace.v1.Activation
+	36,  // 80: millrace.v1.Modify.terminate:type_name -> millrace.v1.Termination
+	35,  // 81: millrace.v1.Activation.variables:type_name -> millrace.v1.ScopedVariables
+	38,  // 82: millrace.v1.Migrate.mappings:type_name -> millrace.v1.ElementMapping
+	42,  // 83: millrace.v1.UpdateUserTask.candidate_users:type_name -> millrace.v1.Names
+	42,  // 84: millrace.v1.UpdateUserTask.candidate_groups:type_name -> millrace.v1.Names
+	46,  // 85: millrace.v1.Deploy.resources:type_name -> millrace.v1.Resource
+	17,  // 86: millrace.v1.GetInstance.await:type_name -> millrace.v1.Await
+	58,  // 87: millrace.v1.Definition.start_form:type_name -> millrace.v1.StartForm
+	57,  // 88: millrace.v1.Deployment.definitions:type_name -> millrace.v1.Definition
+	60,  // 89: millrace.v1.Deployment.requirements:type_name -> millrace.v1.Requirements
+	61,  // 90: millrace.v1.Deployment.decisions:type_name -> millrace.v1.Decision
+	62,  // 91: millrace.v1.Deployment.forms:type_name -> millrace.v1.Form
+	3,   // 92: millrace.v1.GetResource.kind:type_name -> millrace.v1.GetResource.Kind
+	62,  // 93: millrace.v1.StoredResource.form:type_name -> millrace.v1.Form
+	61,  // 94: millrace.v1.Evaluation.decision:type_name -> millrace.v1.Decision
+	69,  // 95: millrace.v1.Evaluation.decisions:type_name -> millrace.v1.EvaluatedDecision
+	61,  // 96: millrace.v1.EvaluatedDecision.decision:type_name -> millrace.v1.Decision
+	70,  // 97: millrace.v1.EvaluatedDecision.inputs:type_name -> millrace.v1.EvaluatedValue
+	71,  // 98: millrace.v1.EvaluatedDecision.rules:type_name -> millrace.v1.MatchedRule
+	70,  // 99: millrace.v1.MatchedRule.outputs:type_name -> millrace.v1.EvaluatedValue
+	73,  // 100: millrace.v1.Jobs.jobs:type_name -> millrace.v1.Job
+	57,  // 101: millrace.v1.Job.definition:type_name -> millrace.v1.Definition
+	4,   // 102: millrace.v1.Job.kind:type_name -> millrace.v1.Job.Kind
+	1,   // 103: millrace.v1.Job.listener_event:type_name -> millrace.v1.ListenerEvent
+	74,  // 104: millrace.v1.Job.task_change:type_name -> millrace.v1.TaskChange
+	75,  // 105: millrace.v1.TaskChange.task:type_name -> millrace.v1.UserTask
+	5,   // 106: millrace.v1.UserTask.state:type_name -> millrace.v1.UserTask.State
+	57,  // 107: millrace.v1.UserTask.definition:type_name -> millrace.v1.Definition
+	74,  // 108: millrace.v1.UserTask.change:type_name -> millrace.v1.TaskChange
+	2,   // 109: millrace.v1.View.state:type_name -> millrace.v1.State
+	57,  // 110: millrace.v1.View.definition:type_name -> millrace.v1.Definition
+	78,  // 111: millrace.v1.Found.items:type_name -> millrace.v1.Item
+	118, // 112: millrace.v1.Found.next:type_name -> millrace.v1.Place
+	119, // 113: millrace.v1.Found.coverage:type_name -> millrace.v1.Coverage
+	118, // 114: millrace.v1.Item.place:type_name -> millrace.v1.Place
+	76,  // 115: millrace.v1.Item.instance:type_name -> millrace.v1.View
+	120, // 116: millrace.v1.Item.element:type_name -> millrace.v1.ElementInstance
+	121, // 117: millrace.v1.Item.variable:type_name -> millrace.v1.Variable
+	75,  // 118: millrace.v1.Item.user_task:type_name -> millrace.v1.UserTask
+	60,  // 119: millrace.v1.Item.requirements:type_name -> millrace.v1.Requirements
+	61,  // 120: millrace.v1.Item.decision:type_name -> millrace.v1.Decision
+	69,  // 121: millrace.v1.Item.explanation:type_name -> millrace.v1.EvaluatedDecision
+	84,  // 122: millrace.v1.Item.wait:type_name -> millrace.v1.Wait
+	73,  // 123: millrace.v1.Item.job:type_name -> millrace.v1.Job
+	102, // 124: millrace.v1.Item.status:type_name -> millrace.v1.DefinitionStatus
+	122, // 125: millrace.v1.Item.job_progress:type_name -> millrace.v1.JobProgress
+	123, // 126: millrace.v1.Item.decision_instance:type_name -> millrace.v1.DecisionInstance
+	80,  // 127: millrace.v1.Counts.definitions:type_name -> millrace.v1.DefinitionCount
+	124, // 128: millrace.v1.Counts.hours:type_name -> millrace.v1.HourCount
+	119, // 129: millrace.v1.Counts.coverage:type_name -> millrace.v1.Coverage
+	57,  // 130: millrace.v1.DefinitionCount.definition:type_name -> millrace.v1.Definition
+	125, // 131: millrace.v1.DefinitionCount.elements:type_name -> millrace.v1.ElementCount
+	82,  // 132: millrace.v1.Feed.steps:type_name -> millrace.v1.FeedStep
+	126, // 133: millrace.v1.Feed.next:type_name -> millrace.v1.FeedCursor
+	126, // 134: millrace.v1.Feed.rest:type_name -> millrace.v1.FeedCursor
+	57,  // 135: millrace.v1.FeedStep.definition:type_name -> millrace.v1.Definition
+	86,  // 136: millrace.v1.FeedStep.events:type_name -> millrace.v1.Event
+	76,  // 137: millrace.v1.Instance.summary:type_name -> millrace.v1.View
+	84,  // 138: millrace.v1.Instance.waits:type_name -> millrace.v1.Wait
+	125, // 139: millrace.v1.Instance.elements:type_name -> millrace.v1.ElementCount
+	86,  // 140: millrace.v1.Journal.events:type_name -> millrace.v1.Event
+	1,   // 141: millrace.v1.Event.listener_event:type_name -> millrace.v1.ListenerEvent
+	75,  // 142: millrace.v1.Event.user_task:type_name -> millrace.v1.UserTask
+	6,   // 143: millrace.v1.MessageStatus.state:type_name -> millrace.v1.MessageStatus.State
+	88,  // 144: millrace.v1.MessageStatus.deliveries:type_name -> millrace.v1.Delivery
+	95,  // 145: millrace.v1.Cluster.nodes:type_name -> millrace.v1.Node
+	97,  // 146: millrace.v1.Cluster.shards:type_name -> millrace.v1.Shard
+	94,  // 147: millrace.v1.Cluster.moves:type_name -> millrace.v1.Move
+	93,  // 148: millrace.v1.Cluster.queues:type_name -> millrace.v1.JobQueue
+	97,  // 149: millrace.v1.Move.from:type_name -> millrace.v1.Shard
+	97,  // 150: millrace.v1.Move.to:type_name -> millrace.v1.Shard
+	96,  // 151: millrace.v1.Node.activity:type_name -> millrace.v1.Activity
+	105, // 152: millrace.v1.AuditLog.entries:type_name -> millrace.v1.AuditEntry
+	7,   // 153: millrace.v1.BatchPlan.type:type_name -> millrace.v1.BatchPlan.Type
+	127, // 154: millrace.v1.BatchPlan.conditions:type_name -> millrace.v1.Condition
+	38,  // 155: millrace.v1.BatchPlan.mappings:type_name -> millrace.v1.ElementMapping
+	8,   // 156: millrace.v1.SteerBatch.state:type_name -> millrace.v1.Batch.State
+	111, // 157: millrace.v1.Batches.batches:type_name -> millrace.v1.Batch
+	119, // 158: millrace.v1.Batches.coverage:type_name -> millrace.v1.Coverage
+	107, // 159: millrace.v1.Batch.plan:type_name -> millrace.v1.BatchPlan
+	112, // 160: millrace.v1.Batch.orders:type_name -> millrace.v1.BatchOrder
+	8,   // 161: millrace.v1.Batch.state:type_name -> millrace.v1.Batch.State
+	113, // 162: millrace.v1.Batch.failures:type_name -> millrace.v1.BatchFailure
+	8,   // 163: millrace.v1.BatchOrder.state:type_name -> millrace.v1.Batch.State
+	9,   // 164: millrace.v1.Millrace.Exchange:input_type -> millrace.v1.RequestBatch
+	10,  // 165: millrace.v1.Millrace.Exchange:output_type -> millrace.v1.ResponseBatch
+	165, // [165:166] is the sub-list for method output_type
+	164, // [164:165] is the sub-list for method input_type
+	164, // [164:164] is the sub-list for extension type_name
+	164, // [164:164] is the sub-list for extension extendee
+	0,   // [0:164] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_api_proto_init() }
@@ -10130,6 +10337,7 @@ func file_millrace_v1_api_proto_init() {
 		(*Request_EvaluateDecision)(nil),
 		(*Request_GetResource)(nil),
 		(*Request_EvaluateExpression)(nil),
+		(*Request_EvaluateConditions)(nil),
 		(*Request_CreateBatch)(nil),
 		(*Request_SteerBatch)(nil),
 		(*Request_GetBatches)(nil),
@@ -10159,19 +10367,20 @@ func file_millrace_v1_api_proto_init() {
 		(*Response_Evaluation)(nil),
 		(*Response_Resource)(nil),
 		(*Response_ExpressionResult)(nil),
+		(*Response_StartedInstances)(nil),
 		(*Response_Batches)(nil),
 		(*Response_AuditLog)(nil),
 	}
-	file_millrace_v1_api_proto_msgTypes[12].OneofWrappers = []any{}
-	file_millrace_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
-	file_millrace_v1_api_proto_msgTypes[29].OneofWrappers = []any{}
+	file_millrace_v1_api_proto_msgTypes[15].OneofWrappers = []any{}
+	file_millrace_v1_api_proto_msgTypes[21].OneofWrappers = []any{}
+	file_millrace_v1_api_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_v1_api_proto_rawDesc), len(file_millrace_v1_api_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   102,
+			NumMessages:   105,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

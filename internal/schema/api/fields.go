@@ -173,8 +173,8 @@ var States = map[Search_Kind]ItemStates{
 	Search_ELEMENTS:  {Current: []string{"ACTIVE"}, Past: []string{"COMPLETED", "TERMINATED"}},
 	Search_INCIDENTS: {Current: []string{"ACTIVE"}, Past: []string{"RESOLVED"}, Unused: []string{"MIGRATED", "PENDING", "UNKNOWN"}},
 	Search_USER_TASKS: {
-		Current: []string{"CREATED", "CREATING", "ASSIGNING", "UPDATING", "COMPLETING"},
-		Past:    []string{"COMPLETED", "CANCELED"}, Unused: []string{"CANCELING", "FAILED"},
+		Current: []string{"CREATED", "CREATING", "ASSIGNING", "UPDATING", "COMPLETING", "CANCELING"},
+		Past:    []string{"COMPLETED", "CANCELED"}, Unused: []string{"FAILED"},
 	},
 	Search_JOBS: {
 		Current: []string{"CREATED"}, Past: []string{"COMPLETED", "FAILED", "ERROR_THROWN", "CANCELED"},

@@ -34,7 +34,7 @@ func (r *Request) Role() Role {
 		return RoleRead
 	case *Request_Search, *Request_Count, *Request_GetDefinition, *Request_ReadFeed, *Request_EvaluateExpression:
 		return RoleRead
-	case *Request_Start, *Request_Publish, *Request_Broadcast, *Request_SendMessage:
+	case *Request_Start, *Request_Publish, *Request_Broadcast, *Request_EvaluateConditions, *Request_SendMessage:
 		return RoleWrite
 	case *Request_ActivateJobs, *Request_CompleteJob, *Request_FailJob, *Request_ThrowError, *Request_UpdateJob:
 		return RoleWrite

@@ -645,12 +645,13 @@ func (x *Source) GetForm() *api.Form {
 }
 
 type Deployed struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Definition     *api.Definition        `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
-	MessageStarts  []string               `protobuf:"bytes,2,rep,name=message_starts,json=messageStarts,proto3" json:"message_starts,omitempty"`
-	SignalStarts   []string               `protobuf:"bytes,30,rep,name=signal_starts,json=signalStarts,proto3" json:"signal_starts,omitempty"`
-	HasTimerStarts bool                   `protobuf:"varint,31,opt,name=has_timer_starts,json=hasTimerStarts,proto3" json:"has_timer_starts,omitempty"`
-	VersionTag     string                 `protobuf:"bytes,32,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Definition           *api.Definition        `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
+	MessageStarts        []string               `protobuf:"bytes,2,rep,name=message_starts,json=messageStarts,proto3" json:"message_starts,omitempty"`
+	SignalStarts         []string               `protobuf:"bytes,30,rep,name=signal_starts,json=signalStarts,proto3" json:"signal_starts,omitempty"`
+	HasTimerStarts       bool                   `protobuf:"varint,31,opt,name=has_timer_starts,json=hasTimerStarts,proto3" json:"has_timer_starts,omitempty"`
+	HasConditionalStarts bool                   `protobuf:"varint,50,opt,name=has_conditional_starts,json=hasConditionalStarts,proto3" json:"has_conditional_starts,omitempty"`
+	VersionTag           string                 `protobuf:"bytes,32,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
 	// An instance may wait for a signal as soon as it starts.
 	ListensAtStart bool `protobuf:"varint,33,opt,name=listens_at_start,json=listensAtStart,proto3" json:"listens_at_start,omitempty"`
 	// The ids of the processes that it calls. An empty id stands for an expression.
@@ -721,6 +722,13 @@ func (x *Deployed) GetSignalStarts() []string {
 func (x *Deployed) GetHasTimerStarts() bool {
 	if x != nil {
 		return x.HasTimerStarts
+	}
+	return false
+}
+
+func (x *Deployed) GetHasConditionalStarts() bool {
+	if x != nil {
+		return x.HasConditionalStarts
 	}
 	return false
 }
@@ -1147,14 +1155,15 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\frequirements\x18\n" +
 	" \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
-	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\"\xd8\x03\n" +
+	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\"\x8e\x04\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
 	"definition\x12%\n" +
 	"\x0emessage_starts\x18\x02 \x03(\tR\rmessageStarts\x12#\n" +
 	"\rsignal_starts\x18\x1e \x03(\tR\fsignalStarts\x12(\n" +
-	"\x10has_timer_starts\x18\x1f \x01(\bR\x0ehasTimerStarts\x12\x1f\n" +
+	"\x10has_timer_starts\x18\x1f \x01(\bR\x0ehasTimerStarts\x124\n" +
+	"\x16has_conditional_starts\x182 \x01(\bR\x14hasConditionalStarts\x12\x1f\n" +
 	"\vversion_tag\x18  \x01(\tR\n" +
 	"versionTag\x12(\n" +
 	"\x10listens_at_start\x18! \x01(\bR\x0elistensAtStart\x12\x14\n" +

@@ -717,6 +717,18 @@ func (m *Deployed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xd2
 		}
 	}
+	if m.HasConditionalStarts {
+		i--
+		if m.HasConditionalStarts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.MessageCatches) > 0 {
 		for iNdEx := len(m.MessageCatches) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.MessageCatches[iNdEx])
@@ -1452,6 +1464,9 @@ func (m *Deployed) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasConditionalStarts {
+		n += 3
 	}
 	if len(m.IndexedVariables) > 0 {
 		for _, s := range m.IndexedVariables {
@@ -3665,6 +3680,26 @@ func (m *Deployed) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MessageCatches = append(m.MessageCatches, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasConditionalStarts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasConditionalStarts = bool(v != 0)
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IndexedVariables", wireType)

@@ -3632,6 +3632,109 @@ func (x *Answer) GetDefinition() uint64 {
 	return 0
 }
 
+// ConditionalEvaluation is a request to evaluate conditional start events, and how far it has come.
+type ConditionalEvaluation struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Key         uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	RequestId   string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fingerprint uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The definitions that are left, how many start events of the first are done, and meanwhile the variables.
+	Definitions []uint64               `protobuf:"varint,4,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
+	StartsDone  uint32                 `protobuf:"varint,5,opt,name=starts_done,json=startsDone,proto3" json:"starts_done,omitempty"`
+	Variables   []byte                 `protobuf:"bytes,6,opt,name=variables,proto3" json:"variables,omitempty"`
+	Started     []*api.StartedInstance `protobuf:"bytes,7,rep,name=started,proto3" json:"started,omitempty"`
+	// How many of those are known to be past their acknowledgement barriers.
+	Unblocked     uint32 `protobuf:"varint,8,opt,name=unblocked,proto3" json:"unblocked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConditionalEvaluation) Reset() {
+	*x = ConditionalEvaluation{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConditionalEvaluation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConditionalEvaluation) ProtoMessage() {}
+
+func (x *ConditionalEvaluation) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConditionalEvaluation.ProtoReflect.Descriptor instead.
+func (*ConditionalEvaluation) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ConditionalEvaluation) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *ConditionalEvaluation) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ConditionalEvaluation) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *ConditionalEvaluation) GetDefinitions() []uint64 {
+	if x != nil {
+		return x.Definitions
+	}
+	return nil
+}
+
+func (x *ConditionalEvaluation) GetStartsDone() uint32 {
+	if x != nil {
+		return x.StartsDone
+	}
+	return 0
+}
+
+func (x *ConditionalEvaluation) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+func (x *ConditionalEvaluation) GetStarted() []*api.StartedInstance {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
+func (x *ConditionalEvaluation) GetUnblocked() uint32 {
+	if x != nil {
+		return x.Unblocked
+	}
+	return 0
+}
+
 // Mailbox is where the messages and the waits of one name and correlation key
 // meet. It holds its newest message and each process's oldest wait itself, so
 // the usual mailbox, with one of each, is a single row.
@@ -3656,7 +3759,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3771,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3784,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Mailbox) GetStartsDue() bool {
@@ -3758,7 +3861,7 @@ type BufferedMessage struct {
 
 func (x *BufferedMessage) Reset() {
 	*x = BufferedMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3770,7 +3873,7 @@ func (x *BufferedMessage) String() string {
 func (*BufferedMessage) ProtoMessage() {}
 
 func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3783,7 +3886,7 @@ func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BufferedMessage.ProtoReflect.Descriptor instead.
 func (*BufferedMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BufferedMessage) GetPosition() uint64 {
@@ -3879,7 +3982,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +3994,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4007,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Consumer) GetProcessId() string {
@@ -4065,7 +4168,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4077,7 +4180,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4090,7 +4193,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -4130,7 +4233,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4142,7 +4245,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4155,7 +4258,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Message) GetName() string {
@@ -4262,7 +4365,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4377,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4390,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -4363,7 +4466,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4375,7 +4478,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4388,7 +4491,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Broadcast) GetName() string {
@@ -4507,7 +4610,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4622,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4635,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -4584,7 +4687,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4596,7 +4699,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4609,7 +4712,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Fanout) GetSerial() uint64 {
@@ -4746,7 +4849,7 @@ type BatchPart struct {
 
 func (x *BatchPart) Reset() {
 	*x = BatchPart{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4758,7 +4861,7 @@ func (x *BatchPart) String() string {
 func (*BatchPart) ProtoMessage() {}
 
 func (x *BatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4771,7 +4874,7 @@ func (x *BatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPart.ProtoReflect.Descriptor instead.
 func (*BatchPart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BatchPart) GetBatch() *api.Batch {
@@ -4835,7 +4938,7 @@ type IncidentCursor struct {
 
 func (x *IncidentCursor) Reset() {
 	*x = IncidentCursor{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4847,7 +4950,7 @@ func (x *IncidentCursor) String() string {
 func (*IncidentCursor) ProtoMessage() {}
 
 func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4860,7 +4963,7 @@ func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentCursor.ProtoReflect.Descriptor instead.
 func (*IncidentCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *IncidentCursor) GetInstance() uint64 {
@@ -4903,7 +5006,7 @@ type BatchSlice struct {
 
 func (x *BatchSlice) Reset() {
 	*x = BatchSlice{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +5018,7 @@ func (x *BatchSlice) String() string {
 func (*BatchSlice) ProtoMessage() {}
 
 func (x *BatchSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +5031,7 @@ func (x *BatchSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSlice.ProtoReflect.Descriptor instead.
 func (*BatchSlice) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BatchSlice) GetBatchKey() uint64 {
@@ -4985,7 +5088,7 @@ type BatchTarget struct {
 
 func (x *BatchTarget) Reset() {
 	*x = BatchTarget{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4997,7 +5100,7 @@ func (x *BatchTarget) String() string {
 func (*BatchTarget) ProtoMessage() {}
 
 func (x *BatchTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5010,7 +5113,7 @@ func (x *BatchTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTarget.ProtoReflect.Descriptor instead.
 func (*BatchTarget) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BatchTarget) GetInstance() uint64 {
@@ -5380,7 +5483,18 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x04 \x01(\x04R\n" +
-	"definition\"\xc2\x02\n" +
+	"definition\"\xa1\x02\n" +
+	"\x15ConditionalEvaluation\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
+	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12 \n" +
+	"\vdefinitions\x18\x04 \x03(\x04R\vdefinitions\x12\x1f\n" +
+	"\vstarts_done\x18\x05 \x01(\rR\n" +
+	"startsDone\x12\x1c\n" +
+	"\tvariables\x18\x06 \x01(\fR\tvariables\x126\n" +
+	"\astarted\x18\a \x03(\v2\x1c.millrace.v1.StartedInstanceR\astarted\x12\x1c\n" +
+	"\tunblocked\x18\b \x01(\rR\tunblocked\"\xc2\x02\n" +
 	"\aMailbox\x12\x1e\n" +
 	"\n" +
 	"starts_due\x18\x8c\x01 \x01(\bR\tstartsDue\x12\x12\n" +
@@ -5545,71 +5659,73 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
-	(Binding_Type)(0),            // 0: millrace.record.v1.Binding.Type
-	(Binding_Kind)(0),            // 1: millrace.record.v1.Binding.Kind
-	(*Command)(nil),              // 2: millrace.record.v1.Command
-	(*DiskState)(nil),            // 3: millrace.record.v1.DiskState
-	(*StartEvents)(nil),          // 4: millrace.record.v1.StartEvents
-	(*ProcessSettings)(nil),      // 5: millrace.record.v1.ProcessSettings
-	(*VariableIndex)(nil),        // 6: millrace.record.v1.VariableIndex
-	(*StartEvent)(nil),           // 7: millrace.record.v1.StartEvent
-	(*StartEventsProgress)(nil),  // 8: millrace.record.v1.StartEventsProgress
-	(*Rollout)(nil),              // 9: millrace.record.v1.Rollout
-	(*SetAside)(nil),             // 10: millrace.record.v1.SetAside
-	(*ControlEntry)(nil),         // 11: millrace.record.v1.ControlEntry
-	(*Work)(nil),                 // 12: millrace.record.v1.Work
-	(*Model)(nil),                // 13: millrace.record.v1.Model
-	(*Settings)(nil),             // 14: millrace.record.v1.Settings
-	(*Envelope)(nil),             // 15: millrace.record.v1.Envelope
-	(*Binding)(nil),              // 16: millrace.record.v1.Binding
-	(*Decide)(nil),               // 17: millrace.record.v1.Decide
-	(*Caller)(nil),               // 18: millrace.record.v1.Caller
-	(*Call)(nil),                 // 19: millrace.record.v1.Call
-	(*ChildUpdate)(nil),          // 20: millrace.record.v1.ChildUpdate
-	(*Throw)(nil),                // 21: millrace.record.v1.Throw
-	(*Schedule)(nil),             // 22: millrace.record.v1.Schedule
-	(*StartTimer)(nil),           // 23: millrace.record.v1.StartTimer
-	(*Confirmation)(nil),         // 24: millrace.record.v1.Confirmation
-	(*Receipt)(nil),              // 25: millrace.record.v1.Receipt
-	(*SignalBacklog)(nil),        // 26: millrace.record.v1.SignalBacklog
-	(*PastSignals)(nil),          // 27: millrace.record.v1.PastSignals
-	(*Subscription)(nil),         // 28: millrace.record.v1.Subscription
-	(*SubscriptionUpdate)(nil),   // 29: millrace.record.v1.SubscriptionUpdate
-	(*Offer)(nil),                // 30: millrace.record.v1.Offer
-	(*FollowingMessage)(nil),     // 31: millrace.record.v1.FollowingMessage
-	(*StartedInstanceEnded)(nil), // 32: millrace.record.v1.StartedInstanceEnded
-	(*InterestUpdate)(nil),       // 33: millrace.record.v1.InterestUpdate
-	(*Signal)(nil),               // 34: millrace.record.v1.Signal
-	(*BroadcastRequest)(nil),     // 35: millrace.record.v1.BroadcastRequest
-	(*SeenSignal)(nil),           // 36: millrace.record.v1.SeenSignal
-	(*FanoutResult)(nil),         // 37: millrace.record.v1.FanoutResult
-	(*Meta)(nil),                 // 38: millrace.record.v1.Meta
-	(*Answer)(nil),               // 39: millrace.record.v1.Answer
-	(*Mailbox)(nil),              // 40: millrace.record.v1.Mailbox
-	(*BufferedMessage)(nil),      // 41: millrace.record.v1.BufferedMessage
-	(*Consumer)(nil),             // 42: millrace.record.v1.Consumer
-	(*Skip)(nil),                 // 43: millrace.record.v1.Skip
-	(*Message)(nil),              // 44: millrace.record.v1.Message
-	(*Interest)(nil),             // 45: millrace.record.v1.Interest
-	(*Broadcast)(nil),            // 46: millrace.record.v1.Broadcast
-	(*Span)(nil),                 // 47: millrace.record.v1.Span
-	(*Fanout)(nil),               // 48: millrace.record.v1.Fanout
-	(*BatchPart)(nil),            // 49: millrace.record.v1.BatchPart
-	(*IncidentCursor)(nil),       // 50: millrace.record.v1.IncidentCursor
-	(*BatchSlice)(nil),           // 51: millrace.record.v1.BatchSlice
-	(*BatchTarget)(nil),          // 52: millrace.record.v1.BatchTarget
-	(*api.Request)(nil),          // 53: millrace.v1.Request
-	(*api.Batch)(nil),            // 54: millrace.v1.Batch
-	(*api.Definition)(nil),       // 55: millrace.v1.Definition
-	(*api.Requirements)(nil),     // 56: millrace.v1.Requirements
-	(*api.Decision)(nil),         // 57: millrace.v1.Decision
-	(*api.Delivery)(nil),         // 58: millrace.v1.Delivery
-	(*api.Place)(nil),            // 59: millrace.v1.Place
+	(Binding_Type)(0),             // 0: millrace.record.v1.Binding.Type
+	(Binding_Kind)(0),             // 1: millrace.record.v1.Binding.Kind
+	(*Command)(nil),               // 2: millrace.record.v1.Command
+	(*DiskState)(nil),             // 3: millrace.record.v1.DiskState
+	(*StartEvents)(nil),           // 4: millrace.record.v1.StartEvents
+	(*ProcessSettings)(nil),       // 5: millrace.record.v1.ProcessSettings
+	(*VariableIndex)(nil),         // 6: millrace.record.v1.VariableIndex
+	(*StartEvent)(nil),            // 7: millrace.record.v1.StartEvent
+	(*StartEventsProgress)(nil),   // 8: millrace.record.v1.StartEventsProgress
+	(*Rollout)(nil),               // 9: millrace.record.v1.Rollout
+	(*SetAside)(nil),              // 10: millrace.record.v1.SetAside
+	(*ControlEntry)(nil),          // 11: millrace.record.v1.ControlEntry
+	(*Work)(nil),                  // 12: millrace.record.v1.Work
+	(*Model)(nil),                 // 13: millrace.record.v1.Model
+	(*Settings)(nil),              // 14: millrace.record.v1.Settings
+	(*Envelope)(nil),              // 15: millrace.record.v1.Envelope
+	(*Binding)(nil),               // 16: millrace.record.v1.Binding
+	(*Decide)(nil),                // 17: millrace.record.v1.Decide
+	(*Caller)(nil),                // 18: millrace.record.v1.Caller
+	(*Call)(nil),                  // 19: millrace.record.v1.Call
+	(*ChildUpdate)(nil),           // 20: millrace.record.v1.ChildUpdate
+	(*Throw)(nil),                 // 21: millrace.record.v1.Throw
+	(*Schedule)(nil),              // 22: millrace.record.v1.Schedule
+	(*StartTimer)(nil),            // 23: millrace.record.v1.StartTimer
+	(*Confirmation)(nil),          // 24: millrace.record.v1.Confirmation
+	(*Receipt)(nil),               // 25: millrace.record.v1.Receipt
+	(*SignalBacklog)(nil),         // 26: millrace.record.v1.SignalBacklog
+	(*PastSignals)(nil),           // 27: millrace.record.v1.PastSignals
+	(*Subscription)(nil),          // 28: millrace.record.v1.Subscription
+	(*SubscriptionUpdate)(nil),    // 29: millrace.record.v1.SubscriptionUpdate
+	(*Offer)(nil),                 // 30: millrace.record.v1.Offer
+	(*FollowingMessage)(nil),      // 31: millrace.record.v1.FollowingMessage
+	(*StartedInstanceEnded)(nil),  // 32: millrace.record.v1.StartedInstanceEnded
+	(*InterestUpdate)(nil),        // 33: millrace.record.v1.InterestUpdate
+	(*Signal)(nil),                // 34: millrace.record.v1.Signal
+	(*BroadcastRequest)(nil),      // 35: millrace.record.v1.BroadcastRequest
+	(*SeenSignal)(nil),            // 36: millrace.record.v1.SeenSignal
+	(*FanoutResult)(nil),          // 37: millrace.record.v1.FanoutResult
+	(*Meta)(nil),                  // 38: millrace.record.v1.Meta
+	(*Answer)(nil),                // 39: millrace.record.v1.Answer
+	(*ConditionalEvaluation)(nil), // 40: millrace.record.v1.ConditionalEvaluation
+	(*Mailbox)(nil),               // 41: millrace.record.v1.Mailbox
+	(*BufferedMessage)(nil),       // 42: millrace.record.v1.BufferedMessage
+	(*Consumer)(nil),              // 43: millrace.record.v1.Consumer
+	(*Skip)(nil),                  // 44: millrace.record.v1.Skip
+	(*Message)(nil),               // 45: millrace.record.v1.Message
+	(*Interest)(nil),              // 46: millrace.record.v1.Interest
+	(*Broadcast)(nil),             // 47: millrace.record.v1.Broadcast
+	(*Span)(nil),                  // 48: millrace.record.v1.Span
+	(*Fanout)(nil),                // 49: millrace.record.v1.Fanout
+	(*BatchPart)(nil),             // 50: millrace.record.v1.BatchPart
+	(*IncidentCursor)(nil),        // 51: millrace.record.v1.IncidentCursor
+	(*BatchSlice)(nil),            // 52: millrace.record.v1.BatchSlice
+	(*BatchTarget)(nil),           // 53: millrace.record.v1.BatchTarget
+	(*api.Request)(nil),           // 54: millrace.v1.Request
+	(*api.Batch)(nil),             // 55: millrace.v1.Batch
+	(*api.Definition)(nil),        // 56: millrace.v1.Definition
+	(*api.Requirements)(nil),      // 57: millrace.v1.Requirements
+	(*api.Decision)(nil),          // 58: millrace.v1.Decision
+	(*api.StartedInstance)(nil),   // 59: millrace.v1.StartedInstance
+	(*api.Delivery)(nil),          // 60: millrace.v1.Delivery
+	(*api.Place)(nil),             // 61: millrace.v1.Place
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	53, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	54, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	15, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
 	24, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	12, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
@@ -5619,14 +5735,14 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	4,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
 	10, // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	3,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
-	54, // 10: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
-	51, // 11: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
+	55, // 10: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
+	52, // 11: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
 	7,  // 12: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
 	5,  // 13: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
 	6,  // 14: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
-	55, // 15: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	56, // 16: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	57, // 17: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	56, // 15: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	57, // 16: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	58, // 17: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
 	29, // 18: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
 	30, // 19: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
 	33, // 20: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
@@ -5657,25 +5773,26 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	28, // 45: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
 	31, // 46: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
 	14, // 47: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	41, // 48: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
-	42, // 49: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
-	28, // 50: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
-	43, // 51: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
-	28, // 52: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	58, // 53: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	28, // 54: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
-	47, // 55: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	34, // 56: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	54, // 57: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
-	59, // 58: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
-	50, // 59: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
-	52, // 60: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
-	59, // 61: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	59, // 48: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
+	42, // 49: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
+	43, // 50: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
+	28, // 51: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
+	44, // 52: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	28, // 53: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
+	60, // 54: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	28, // 55: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
+	48, // 56: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	34, // 57: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	55, // 58: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	61, // 59: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	51, // 60: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	53, // 61: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	61, // 62: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -5689,7 +5806,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
@@ -38,7 +39,7 @@ func runRandomModels(t *testing.T, draw func(seed uint64) plan, count uint64) {
 		for _, seed := range seeds(count) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				p := randomClients{acknowledged: map[uint64][]string{}}
+				p := randomClients{acknowledged: map[uint64][]string{}, startedByConditions: map[string]int{}}
 				w := simulate(t, draw(seed), logs(), p.perform)
 				require.Empty(t, w.failures, "replay: go test ./internal/testing/sim -run %s$ -seed %d -log -v", name, seed)
 				mu.Lock()
@@ -54,7 +55,8 @@ func runRandomModels(t *testing.T, draw func(seed uint64) plan, count uint64) {
 		require.Subset(t, slices.Collect(maps.Keys(seen)), strings.Fields(`INSTANCE_COMPLETED INSTANCE_MODIFIED INSTANCE_MIGRATED WAIT_CLOSED
 			JOIN_OPENED FLOWS_DISCARDED MULTI_INSTANCE_COMPLETED MULTI_INSTANCE_TERMINATED COMPLETION_CONDITION_MET ERROR_CAUGHT ESCALATION_CAUGHT
 			COMPENSATION_THROWN TIMER_FIRED SIGNAL_RECEIVED MESSAGE_RECEIVED MESSAGE_CONSUMED CHILD_COMPLETED USER_TASK_CANCELED
-			USER_TASK_COMPLETING USER_TASK_CORRECTED AD_HOC_PATH_BEGUN CONDITION_MET FORM_REQUESTED USER_TASK_NOT_CREATED`))
+			USER_TASK_COMPLETING USER_TASK_CORRECTED AD_HOC_PATH_BEGUN CONDITION_MET FORM_REQUESTED USER_TASK_NOT_CREATED
+			USER_TASK_CANCELING ELEMENT_TERMINATING INSTANCE_TERMINATING`))
 	}
 }
 
@@ -64,6 +66,8 @@ type randomClients struct {
 	families [][]version
 	// acknowledged has the ids of the requests that each instance's journal owes.
 	acknowledged map[uint64][]string
+	// startedByConditions has the number of instances that each evaluation has reported, by its request id.
+	startedByConditions map[string]int
 	// seen counts the events of the journals by type.
 	seen map[string]int
 }
@@ -140,6 +144,26 @@ func (p *randomClients) improvise() {
 	}
 	if key := p.tell(0, &api.Request{Op: &api.Request_Start{Start: start}}).Key; key != 0 {
 		p.drive(key, family)
+	}
+	if p.chance(0.2) {
+		p.startByConditions(family)
+	}
+}
+
+// startByConditions starts instances by the conditional start events of one definition or of all, and repeats the request.
+func (p *randomClients) startByConditions(family []version) {
+	op := &api.EvaluateConditions{DefinitionKey: oneOf(p.rand, 0, family[0].key), Variables: p.document()}
+	req := &api.Request{Op: &api.Request_EvaluateConditions{EvaluateConditions: op}}
+	first := p.tell(0, req)
+	_, again := p.ask(req)
+	started := first.GetStartedInstances()
+	p.must(first.Code == api.Code_OK && again.Key == first.Key && proto.Equal(again.GetStartedInstances(), started), "an evaluation gave %v, and its repeat %v", first, again)
+	p.startedByConditions[req.RequestId] = len(started.GetInstances())
+	for _, instance := range started.GetInstances() {
+		p.acknowledged[instance.Key] = append(p.acknowledged[instance.Key], req.RequestId)
+	}
+	if instances := started.GetInstances(); len(instances) > 0 {
+		p.drive(oneOf(p.rand, instances...).Key, nil)
 	}
 }
 
@@ -248,7 +272,21 @@ func (p *randomClients) endAll() {
 	// An envelope that a fault has held back may be repeated this late.
 	p.sleep(20 * time.Second)
 	p.everyInstance(func(key uint64) {
+		if p.waitsOnlyForCancelingListeners(key) {
+			p.tell(key, &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key}}})
+		}
 		p.must(p.instance(key).Summary.State != api.State_ACTIVE, "instance %d has outlived its parent", key)
+	})
+}
+
+func (p *randomClients) waitsOnlyForCancelingListeners(key uint64) bool {
+	waits := p.instance(key).Waits
+	return len(waits) > 0 && !slices.ContainsFunc(waits, func(w *api.Wait) bool {
+		if w.ElementInstanceKey == 0 || !slices.Contains([]string{"USER_TASK", "JOB", "INCIDENT"}, w.Kind) {
+			return true
+		}
+		_, response := p.ask(&api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: w.ElementInstanceKey}}})
+		return response.GetUserTask().GetState() != api.UserTask_CANCELING
 	})
 }
 
@@ -273,6 +311,7 @@ func (p *randomClients) mustLeaveNothing() {
 func (p *randomClients) judgeJournals() {
 	listed := 0
 	p.seen = map[string]int{}
+	journalsWith := map[string]int{}
 	p.everyInstance(func(key uint64) {
 		listed += min(1, len(p.acknowledged[key]))
 		instance := p.instance(key)
@@ -288,10 +327,16 @@ func (p *randomClients) judgeJournals() {
 			}
 		}
 		p.must(f.gives(instance), "the journal of %d folds to %s and %v, but it is %v", key, f.variables, f.active, instance)
+		for id := range f.requests {
+			journalsWith[id]++
+		}
 		for _, id := range p.acknowledged[key] {
 			p.must(f.requests[id] == 1, "the journal of %d has %s %d times", key, id, f.requests[id])
 		}
 	})
+	for _, id := range slices.Sorted(maps.Keys(p.startedByConditions)) {
+		p.must(journalsWith[id] == p.startedByConditions[id], "the evaluation %s reported %d instances and started %d", id, p.startedByConditions[id], journalsWith[id])
+	}
 	p.must(listed == len(p.acknowledged), "only %d of %d instances that acknowledged a request are listed", listed, len(p.acknowledged))
 }
 

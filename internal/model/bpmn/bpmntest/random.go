@@ -21,7 +21,12 @@ type Random struct {
 // Sketch returns the model as text for [Sketch]. It may deadlock and have incidents.
 func (r Random) Sketch() string {
 	g := generator{Random: r, shape: dice{rand.New(rand.NewPCG(r.Shape, 0))}, trim: dice{rand.New(rand.NewPCG(r.Trim, 1))}}
-	return fmt.Sprintf("process: process%s\n", g.trim.listeners("start", "end")) + g.scope(g.shape, "n", "start", 0)
+	g.extra = dice{rand.New(rand.NewPCG(r.Trim, 2))}
+	sketch := fmt.Sprintf("process: process%s\n", g.trim.listeners("start", "end")) + g.scope(g.shape, "n", "start", 0)
+	for n := range g.extra.IntN(3) {
+		sketch += fmt.Sprintf("if%d: startEvent; when =%s%s\nif%[1]d -> n0\n", n, g.extra.condition(), g.extra.mappings("output"))
+	}
+	return sketch
 }
 
 type dice struct{ *rand.Rand }
@@ -95,6 +100,8 @@ func (d dice) loop() string {
 type generator struct {
 	Random
 	shape, trim dice
+	// extra draws the conditional start events and the canceling listeners, so that they change nothing else about a seed's model.
+	extra dice
 }
 
 const maxDepth = 2
@@ -231,7 +238,7 @@ func (s *scope) activity(i int, kind string) {
 	}
 	listeners := s.trim.listeners("start", "end")
 	if strings.HasPrefix(kind, "userTask") {
-		listeners += s.trim.listeners("creating", "assigning", "updating", "completing")
+		listeners += s.trim.listeners("creating", "assigning", "updating", "completing") + s.extra.listeners("canceling", "canceling")
 	}
 	s.add("%s: %s%s%s%s%s", id, kind, s.mappings("input", "output"), s.loop(), undo, listeners)
 	isAdHoc := strings.HasPrefix(kind, "adHoc")

@@ -1,0 +1,188 @@
+package process
+
+import (
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// A termination closes all the waits of its elements in one step, because a remnant could otherwise still
+// take a message. maxLoad bounds that work. Nearly always, the elements end in that step too.
+//
+// The exception is a user task with canceling listeners. It stays until those have run, and so do the
+// terminated scopes around it. These tokens are terminating: they wait for nothing else, and never complete.
+//
+// What has caused the termination is its successor: a boundary event, the start event of an event subprocess,
+// or a terminate end event. It does not complete until the termination has ended. A completion condition
+// needs no successor, because its scope waits for all its children anyway.
+
+// A termination is the part that a token has in one that takes several steps.
+type termination struct {
+	// successor is the ID of the token that waits for this one to end, or zero. That token may itself have
+	// been terminated since.
+	successor uint64
+	// awaited counts the tokens whose successor this one is.
+	awaited int32
+	// begun says that this token is terminating.
+	begun bool
+}
+
+// Terminating reports whether the instance has been terminated, but for the listeners of some user tasks.
+func (inst *Instance) Terminating() bool {
+	return inst.root.termination.begun && inst.State == api.State_ACTIVE
+}
+
+// terminate ends t and everything inside it. successor may be nil.
+func (r *Runner) terminate(t, successor *token) {
+	if t.children > 0 {
+		r.discardFlows(t)
+	}
+	r.terminateTree(t, successor)
+}
+
+// empty terminates everything in a scope.
+func (r *Runner) empty(scope *token) { r.emptyFor(scope, nil, nil) }
+
+// emptyFor terminates everything in a scope, except for the child that is the successor or contains it.
+func (r *Runner) emptyFor(scope, except, successor *token) {
+	r.discardFlows(scope)
+	r.terminateChildren(scope, except, successor)
+}
+
+func (r *Runner) terminateChildren(scope, except, successor *token) {
+	r.inst.loadChildren(scope)
+	for child := scope.newestChild; child != nil; {
+		older := child.older
+		if child != except {
+			r.terminateTree(child, successor)
+		}
+		child = older
+	}
+}
+
+func (r *Runner) terminateTree(t, successor *token) {
+	r.terminateChildren(t, nil, nil)
+	r.work += elementWork
+	isOpenTask := t.task != "" && t.element.Kind == bpmn.HumanTask
+	switch {
+	case t.hasChildTokens(), isOpenTask && t.termination.begun:
+		r.markTerminating(t, successor)
+	case isOpenTask && t.hasTaskListeners(cancelingTask):
+		r.markTerminating(t, successor)
+		r.proposeCancellation(t)
+	case isOpenTask:
+		r.cancelTask(t)
+		fallthrough
+	default:
+		r.emitAbout(t, &event{kind: elementTerminated})
+	}
+}
+
+func (r *Runner) cancelTask(t *token) {
+	r.endTask(t, decodeTask(t.task), api.UserTask_CANCELED, &event{kind: userTaskCanceled})
+}
+
+// markTerminating journals that t cannot end yet. If t is terminating already, it can only get another successor.
+func (r *Runner) markTerminating(t, successor *token) {
+	if successor != nil {
+		r.emitAbout(t, &event{kind: elementTerminating, number: successor.id})
+	} else if !t.termination.begun {
+		r.emitAbout(t, &event{kind: elementTerminating})
+	}
+}
+
+// concludeTermination ends a task whose canceling listeners are done, and the scopes that waited only for it.
+// Then whatever was held up goes on.
+func (r *Runner) concludeTermination(t *token) {
+	for t.parent.termination.begun && t.parent.children == 1 && t.parent.parent != nil {
+		scope := t.parent
+		r.emitAbout(t, &event{kind: elementTerminated})
+		t = scope
+	}
+	scope := t.parent
+	successor := r.inst.successorOf(t)
+	r.emitAbout(t, &event{kind: elementTerminated})
+	if scope.termination.begun {
+		return // Other tasks are left in it, or else it is the instance, which run ends.
+	}
+	r.settle(scope)
+	if successor != nil && successor.incident == nil {
+		r.complete(successor)
+	}
+}
+
+// terminateInstance terminates all the elements of the instance, and emits one of two events about it.
+func (r *Runner) terminateInstance(ifEnded, ifTerminating eventKind) {
+	root := &r.inst.root
+	r.empty(root)
+	if root.children == 0 {
+		r.emitAbout(root, &event{kind: ifEnded})
+	} else if !root.termination.begun {
+		r.emitAbout(root, &event{kind: ifTerminating})
+	}
+}
+
+// skipCancelingListeners cancels the tasks of a terminating instance at once.
+func (r *Runner) skipCancelingListeners() {
+	r.inst.loadAll()
+	for _, t := range r.inst.tokens {
+		if t.listeners.stage == cancelingTask {
+			r.cancelTask(t)
+		}
+	}
+}
+
+// hasOnlyTerminating reports whether all that is left in a scope is terminating.
+func (inst *Instance) hasOnlyTerminating(scope *token) bool {
+	if scope.children > scope.childTokens() {
+		return false
+	}
+	inst.loadChildren(scope)
+	child := scope.newestChild
+	for child != nil && child.termination.begun {
+		child = child.older
+	}
+	return child == nil
+}
+
+func (inst *Instance) successorOf(t *token) *token {
+	if t.termination.successor == 0 {
+		return nil
+	}
+	return inst.token(t.termination.successor)
+}
+
+// setSuccessor reports false if there is no such token. id may be zero.
+func (inst *Instance) setSuccessor(t *token, id uint64) bool {
+	if before := inst.successorOf(t); before != nil {
+		before.termination.awaited--
+	}
+	t.termination.successor = id
+	successor := inst.successorOf(t)
+	if successor != nil {
+		successor.termination.awaited++
+	}
+	return successor != nil || id == 0
+}
+
+func (inst *Instance) applyTerminating(t *token, successorID uint64) bool {
+	if !t.termination.begun {
+		inst.finish(t)
+		t.termination.begun = true
+		t.listeners = listenerProgress{}
+	}
+	if !inst.setSuccessor(t, successorID) {
+		return false
+	}
+	if successor := inst.successorOf(t); successor != nil && successor.element.Kind == bpmn.TerminateEnd {
+		inst.interrupt(t.parent) // An event subprocess that started now would outlive the end event.
+	}
+	return true
+}
+
+func (inst *Instance) applyTerminatingInstance() {
+	root := &inst.root
+	for root.waits != nil {
+		inst.closeWait(root.waits)
+	}
+	root.termination.begun = true
+}

@@ -1,0 +1,126 @@
+package shard
+
+import (
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// conditionalStarts evaluates the conditional start events of processes. It owns tableEvaluation.
+//
+// The problem: one request can start any number of instances. It must be refused as a whole or take effect
+// as a whole, and each instance must start once, however often the request is repeated.
+//
+// The invariant: an evaluation's row lists exactly the instances that it has started, and the start events
+// that it has yet to evaluate. Both change in the commit that starts an instance.
+//
+// The steps:
+//
+//  1. The node sends the request to the slot of its request id, with the definitions to evaluate. All the
+//     instances start on that shard, so requests spread over the cluster and none involves two shards.
+//  2. The shard evaluates as many conditions as the entry's budget allows. A sweep goes on with the rest,
+//     so that happens even if the client gives up. Each repeat of the request goes on with it too.
+//  3. The request is answered when none is left, and the signal waits of the new instances are open.
+//  4. Another sweep deletes the row after the dedup window.
+type conditionalStarts struct {
+	*state
+	models    *modelTable
+	instances *instanceTable
+	starts    *startTable
+	outbox    *outbox
+	barriers  *ackBarriers
+	sweeps    *sweepQueue
+}
+
+// evaluate applies an EvaluateConditions request.
+func (cs *conditionalStarts) evaluate(cmd *record.Command, op *api.EvaluateConditions) Result {
+	requestID := cmd.Request.RequestId
+	row := rows.In(tableEvaluation).Slot(cmd.Slot).Text(requestID)
+	e := rows.Load[record.ConditionalEvaluation](cs.rows, row)
+	switch {
+	case e == nil && cmd.Deleted:
+		return deleted(cmd)
+	case e == nil:
+		e = &record.ConditionalEvaluation{
+			Key: cs.newKey(cmd.Slot), RequestId: requestID, Fingerprint: cmd.Fingerprint, Definitions: cmd.Definitions, Variables: op.Variables,
+		}
+		if !cs.advance(row, e) {
+			cs.sweeps.soon(sweepConditionalStarts, row)
+		}
+	case e.Fingerprint != cmd.Fingerprint:
+		return reused(requestID)
+	case len(e.Definitions) > 0:
+		cs.advance(row, e)
+	}
+	return cs.answer(row, e)
+}
+
+// advance evaluates conditions as far as the meter allows, saves the row, and reports whether all are done.
+func (cs *conditionalStarts) advance(row rows.Key, e *record.ConditionalEvaluation) (done bool) {
+	for len(e.Definitions) > 0 && !cs.meter.Exhausted() {
+		cs.evaluateNext(e)
+	}
+	done = len(e.Definitions) == 0
+	if done {
+		e.Variables = nil
+		cs.sweeps.at(cs.meta.Now+cs.meta.Settings.DedupWindow, sweepEvaluation, row)
+	}
+	cs.rows.Put(row, cs.encode(e))
+	return done
+}
+
+func (cs *conditionalStarts) evaluateNext(e *record.ConditionalEvaluation) {
+	m := cs.models.process(e.Definitions[0])
+	if int(e.StartsDone) == len(m.ConditionalStarts) {
+		e.Definitions = e.Definitions[1:]
+		e.StartsDone = 0
+		return
+	}
+	start := m.ConditionalStarts[e.StartsDone]
+	e.StartsDone++
+	if !cs.runner.StartConditionHolds(start, e.Key, cs.meta.Now, e.Variables) {
+		return
+	}
+	i := cs.instances.blank(keys.Slot(e.Key), m)
+	cause := process.Cause{Time: cs.meta.Now, RequestID: e.RequestId}
+	cs.starts.createWithoutRequest(i, cs.runner.StartByCondition(i.Instance, m.definition.Key, cause, start, e.Key, e.Variables))
+	e.Started = append(e.Started, &api.StartedInstance{Key: i.Key, DefinitionKey: m.definition.Key})
+	cs.instances.cache.release()
+}
+
+// resume goes on with an evaluation for its sweep, and reports whether it is done.
+func (cs *conditionalStarts) resume(row rows.Key) (done bool) {
+	e := rows.Load[record.ConditionalEvaluation](cs.rows, row)
+	return len(e.GetDefinitions()) == 0 || cs.advance(row, e)
+}
+
+// answer returns the reply to an evaluation as it stands now.
+func (cs *conditionalStarts) answer(row rows.Key, e *record.ConditionalEvaluation) Result {
+	if len(e.Definitions) > 0 {
+		return putOff
+	}
+	cs.outbox.deliverLocal()
+	before := e.Unblocked
+	result := cs.passBarriers(e)
+	if e.Unblocked != before {
+		cs.rows.Put(row, cs.encode(e))
+	}
+	return result
+}
+
+// passBarriers goes through the new instances until one has a barrier, or the meter is exhausted.
+func (cs *conditionalStarts) passBarriers(e *record.ConditionalEvaluation) Result {
+	for _, started := range e.Started[e.Unblocked:] {
+		if cs.meter.Exhausted() {
+			return putOff
+		}
+		if cs.barriers.blocks(cs.instances.get(started.Key)) {
+			return Result{Barrier: started.Key, Provisional: true}
+		}
+		cs.instances.cache.release()
+		e.Unblocked++
+	}
+	return Result{Key: e.Key, Started: &api.StartedInstances{Instances: e.Started}}
+}
