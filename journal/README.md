@@ -20,6 +20,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [journal-format](journal-format.md) | Storing an instance as its journal |
 | [steps](steps.md) | Reducing the CPU cost of a step |
 | [scopes](scopes.md) | Subprocesses, instances with 10,000 items, and migration |
+| [last-gaps-to-camunda](2027-01-01-last-gaps-to-camunda.md) | Canceling listeners, conditional starts, start cycles from the past, `$or`, and keys for variables |
 | [listeners-and-conditions](2027-01-01-listeners-and-conditions.md) | Listeners, ad-hoc subprocesses and conditional events, at no cost to models without them |
 | [wide-instances](2027-01-01-wide-instances.md) | Loading only the part of a wide instance that a step uses |
 | [feel](feel.md) | Keeping FEEL deterministic and bounded |

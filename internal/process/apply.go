@@ -130,7 +130,7 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 	case elementCompleted:
 		return inst.applyCompletion(t, e)
 	case elementTerminated:
-		inst.setSuccessor(t, 0)
+		inst.setSequel(t, 0)
 		return inst.removeToken(t)
 	case elementTerminating:
 		return inst.applyTerminating(t, e.number)

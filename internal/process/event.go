@@ -229,7 +229,7 @@ type event struct {
 	// number depends on the kind. It is a start's definition key, the 1-based position of the flow
 	// that an exclusive gateway took, 1 for an incident raised while leaving an element, 1 for a call
 	// with a deadline, a caller's wait ID, a listener's stage, the key of a decision's DMN file,
-	// the ID of a termination's successor, withoutPath or unrequested.
+	// the ID of a termination's sequel, withoutPath or unrequested.
 	number               uint64
 	dueAt                int64
 	retries              int32

@@ -348,7 +348,7 @@ func (h *harness) checkTree(t *token) {
 	check(!t.listeners.stage.changesTask() || t.job.key != 0 || t.incident != nil, "has a change of its task that nothing will make")
 	awaited := 0
 	for _, u := range inst.tokens {
-		awaited += int(bit(t.id != 0 && u.termination.successor == t.id))
+		awaited += int(bit(t.id != 0 && u.termination.sequel == t.id))
 	}
 	check(awaited == int(t.termination.awaited), "has miscounted the terminations that it waits for")
 	check(t.parent == nil || !t.parent.termination.begun || t.termination.begun, "is running in a scope that is terminating")

@@ -75,7 +75,7 @@ func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) 
 		return b
 	}
 	b = appendNumbers(b, t.id, bit(leaving), bit(t.interrupted), uint64(t.listeners.stage), uint64(t.listeners.done))
-	b = appendNumbers(b, bit(t.termination.begun), t.termination.successor, uint64(t.termination.awaited))
+	b = appendNumbers(b, bit(t.termination.begun), t.termination.sequel, uint64(t.termination.awaited))
 	b = appendNumbers(b, uint64(t.item), uint64(len(t.undo)))
 	for _, u := range t.undo {
 		b = appendNumbers(b, uint64(u.activity.Index), uint64(u.count))
@@ -251,7 +251,7 @@ func (r *restorer) rest(t *token) {
 	}
 	t.interrupted = r.uint() != 0
 	t.listeners = listenerProgress{stage(r.below(int(stageCount))), uint8(r.below(math.MaxUint8 + 1))}
-	t.termination = termination{begun: r.uint() != 0, successor: r.uint(), awaited: int32(r.below(math.MaxInt32))}
+	t.termination = termination{begun: r.uint() != 0, sequel: r.uint(), awaited: int32(r.below(math.MaxInt32))}
 	t.item = int32(r.below(maxItems + 1))
 	r.repeat(func() {
 		activity := r.element()

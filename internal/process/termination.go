@@ -11,16 +11,16 @@ import (
 // The exception is a user task with canceling listeners. It stays until those have run, and so do the
 // terminated scopes around it. These tokens are terminating: they wait for nothing else, and never complete.
 //
-// What has caused the termination is its successor: a boundary event, the start event of an event subprocess,
+// What has caused the termination is its sequel: a boundary event, the start event of an event subprocess,
 // or a terminate end event. It does not complete until the termination has ended. A completion condition
-// needs no successor, because its scope waits for all its children anyway.
+// needs no sequel, because its scope waits for all its children anyway.
 
 // A termination is the part that a token has in one that takes several steps.
 type termination struct {
-	// successor is the ID of the token that waits for this one to end, or zero. That token may itself have
+	// sequel is the ID of the token that waits for this one to end, or zero. That token may itself have
 	// been terminated since.
-	successor uint64
-	// awaited counts the tokens whose successor this one is.
+	sequel uint64
+	// awaited counts the tokens whose sequel this one is.
 	awaited int32
 	// begun says that this token is terminating.
 	begun bool
@@ -31,43 +31,43 @@ func (inst *Instance) Terminating() bool {
 	return inst.root.termination.begun && inst.State == api.State_ACTIVE
 }
 
-// terminate ends t and everything inside it. successor may be nil.
-func (r *Runner) terminate(t, successor *token) {
+// terminate ends t and everything inside it. sequel may be nil.
+func (r *Runner) terminate(t, sequel *token) {
 	if t.children > 0 {
 		r.discardFlows(t)
 	}
-	r.terminateTree(t, successor)
+	r.terminateTree(t, sequel)
 }
 
 // empty terminates everything in a scope.
 func (r *Runner) empty(scope *token) { r.emptyFor(scope, nil, nil) }
 
-// emptyFor terminates everything in a scope, except for the child that is the successor or contains it.
-func (r *Runner) emptyFor(scope, except, successor *token) {
+// emptyFor terminates everything in a scope, except for the child that is the sequel or contains it.
+func (r *Runner) emptyFor(scope, except, sequel *token) {
 	r.discardFlows(scope)
-	r.terminateChildren(scope, except, successor)
+	r.terminateChildren(scope, except, sequel)
 }
 
-func (r *Runner) terminateChildren(scope, except, successor *token) {
+func (r *Runner) terminateChildren(scope, except, sequel *token) {
 	r.inst.loadChildren(scope)
 	for child := scope.newestChild; child != nil; {
 		older := child.older
 		if child != except {
-			r.terminateTree(child, successor)
+			r.terminateTree(child, sequel)
 		}
 		child = older
 	}
 }
 
-func (r *Runner) terminateTree(t, successor *token) {
+func (r *Runner) terminateTree(t, sequel *token) {
 	r.terminateChildren(t, nil, nil)
 	r.work += elementWork
 	isOpenTask := t.task != "" && t.element.Kind == bpmn.HumanTask
 	switch {
 	case t.hasChildTokens(), isOpenTask && t.termination.begun:
-		r.markTerminating(t, successor)
+		r.markTerminating(t, sequel)
 	case isOpenTask && t.hasTaskListeners(cancelingTask):
-		r.markTerminating(t, successor)
+		r.markTerminating(t, sequel)
 		r.proposeCancellation(t)
 	case isOpenTask:
 		r.cancelTask(t)
@@ -81,10 +81,10 @@ func (r *Runner) cancelTask(t *token) {
 	r.endTask(t, decodeTask(t.task), api.UserTask_CANCELED, &event{kind: userTaskCanceled})
 }
 
-// markTerminating journals that t cannot end yet. If t is terminating already, it can only get another successor.
-func (r *Runner) markTerminating(t, successor *token) {
-	if successor != nil {
-		r.emitAbout(t, &event{kind: elementTerminating, number: successor.id})
+// markTerminating journals that t cannot end yet. If t is terminating already, it can only get another sequel.
+func (r *Runner) markTerminating(t, sequel *token) {
+	if sequel != nil {
+		r.emitAbout(t, &event{kind: elementTerminating, number: sequel.id})
 	} else if !t.termination.begun {
 		r.emitAbout(t, &event{kind: elementTerminating})
 	}
@@ -99,14 +99,14 @@ func (r *Runner) concludeTermination(t *token) {
 		t = scope
 	}
 	scope := t.parent
-	successor := r.inst.successorOf(t)
+	sequel := r.inst.sequelOf(t)
 	r.emitAbout(t, &event{kind: elementTerminated})
 	if scope.termination.begun {
 		return // Other tasks are left in it, or else it is the instance, which run ends.
 	}
 	r.settle(scope)
-	if successor != nil && successor.incident == nil {
-		r.complete(successor)
+	if sequel != nil && sequel.incident == nil {
+		r.complete(sequel)
 	}
 }
 
@@ -144,36 +144,36 @@ func (inst *Instance) hasOnlyTerminating(scope *token) bool {
 	return child == nil
 }
 
-func (inst *Instance) successorOf(t *token) *token {
-	if t.termination.successor == 0 {
+func (inst *Instance) sequelOf(t *token) *token {
+	if t.termination.sequel == 0 {
 		return nil
 	}
-	return inst.token(t.termination.successor)
+	return inst.token(t.termination.sequel)
 }
 
-// setSuccessor reports false if there is no such token. id may be zero.
-func (inst *Instance) setSuccessor(t *token, id uint64) bool {
-	if before := inst.successorOf(t); before != nil {
+// setSequel reports false if there is no such token. id may be zero.
+func (inst *Instance) setSequel(t *token, id uint64) bool {
+	if before := inst.sequelOf(t); before != nil {
 		before.termination.awaited--
 	}
-	t.termination.successor = id
-	successor := inst.successorOf(t)
-	if successor != nil {
-		successor.termination.awaited++
+	t.termination.sequel = id
+	sequel := inst.sequelOf(t)
+	if sequel != nil {
+		sequel.termination.awaited++
 	}
-	return successor != nil || id == 0
+	return sequel != nil || id == 0
 }
 
-func (inst *Instance) applyTerminating(t *token, successorID uint64) bool {
+func (inst *Instance) applyTerminating(t *token, sequelID uint64) bool {
 	if !t.termination.begun {
 		inst.finish(t)
 		t.termination.begun = true
 		t.listeners = listenerProgress{}
 	}
-	if !inst.setSuccessor(t, successorID) {
+	if !inst.setSequel(t, sequelID) {
 		return false
 	}
-	if successor := inst.successorOf(t); successor != nil && successor.element.Kind == bpmn.TerminateEnd {
+	if sequel := inst.sequelOf(t); sequel != nil && sequel.element.Kind == bpmn.TerminateEnd {
 		inst.interrupt(t.parent) // An event subprocess that started now would outlive the end event.
 	}
 	return true
