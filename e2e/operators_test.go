@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/security/auth"
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
@@ -77,4 +79,47 @@ func TestTheCommandsOfAnOperatorAreRecordedUnderTheirTokensName(t *testing.T) {
 	d.run("cancel", bob, key)
 	require.Regexp(t, `(?s)INSTANCE_SUSPENDED +by bob.*INSTANCE_RESUMED +by ada.*INSTANCE_TERMINATED +by bob`, d.run("journal", bob, key))
 	require.Regexp(t, `(?s)bob +CREATE_INDEX +variable ref of process order.*ada +DEPLOY +process order version 1`, d.run("audit", bob))
+}
+
+func TestAnOperatorMendsAnInstanceAndDoesItsTasksFromTheCommandLine(t *testing.T) {
+	t.Parallel()
+	const sketch = `
+weigh: serviceTask; job =kind; input kind =kinds[1]
+routine: userTask; with userTask; with priorityDefinition priority 10
+urgent: userTask; with userTask; with priorityDefinition priority 90
+start -> weigh
+start -> routine
+start -> urgent`
+	d, _, _ := launchDev(t)
+	deploy := func(sketch string) string {
+		deployed := answer[rest.Deployment](d, deploymentOf(file{"claim.bpmn", bpmntest.Sketch("claim", sketch)}))
+		return fmt.Sprint(deployed.Deployments[0].ProcessDefinition.ProcessDefinitionKey)
+	}
+	deploy(sketch)
+	instance := decode[rest.Started](t, d.run("start", "claim", "--json", "--business-id", "C-1")).ProcessInstanceKey
+	key := fmt.Sprint(instance)
+	require.Len(t, strings.Fields(d.run("flows", key)), 3)
+
+	require.Regexp(t, `1 +claim +1 +weigh +the job type`, d.run("incidents"))
+	d.run("variables", "set", key, "--variables", `{"kinds": ["scales"]}`)
+	d.run("incidents", "resolve", fmt.Sprint(d.waitOf(instance, "INCIDENT").Key))
+	require.Equal(t, "No incidents\n", d.run("incidents"))
+	scope := fmt.Sprint(d.waitOf(instance, "JOB").ElementInstanceKey)
+	d.run("variables", "set", scope, "--variables", `{"kinds": 2}`)
+	require.Regexp(t, `(?s)`+key+` +kinds +\["scales"\].*`+scope+` +kinds +2`, d.run("variables", key))
+
+	tasks := decode[struct{ Items []rest.UserTask }](t, d.run("tasks", "--json")).Items
+	require.Equal(t, []string{"urgent", "routine"}, []string{tasks[0].ElementID, tasks[1].ElementID})
+	task := fmt.Sprint(tasks[0].UserTaskKey)
+	d.run("tasks", "claim", task, "ada")
+	require.Contains(t, d.refuses("tasks", "claim", task, "bob"), "already assigned")
+	require.Regexp(t, task+` .*90 +ada +claim +C-1\n$`, d.run("tasks", "--assignee", "ada"))
+	d.run("tasks", "release", task)
+	require.Equal(t, "No tasks\n", d.run("tasks", "--assignee", "ada"))
+	d.run("tasks", "complete", task, "--variables", `{"approved": true}`)
+	require.Regexp(t, `approved +true`, d.run("variables", key))
+
+	d.run("modify", key, "--terminate", "weigh,routine", "--activate", "urgent")
+	d.run("migrate", key, "--to", deploy("later: userTask; with userTask\nstart -> later"), "--map", "urgent=later")
+	require.Regexp(t, `(?s)claim version 2.*USER_TASK at later[^\n]*\n$`, d.run("instances", key))
 }

@@ -87,7 +87,7 @@ func (f *batchFlags) body(action string) (map[string]any, error) {
 	filter, err := f.filter.members()
 	body := map[string]any{"filter": filter}
 	if action == "migrate" {
-		body["migrationPlan"] = map[string]any{"targetProcessDefinitionKey": rest.Key(f.target), "mappingInstructions": instructions(f.mappings)}
+		body["migrationPlan"] = migrationPlan(f.target, f.mappings)
 	}
 	if action == "modify" {
 		body["moveInstructions"] = instructions(f.moves)

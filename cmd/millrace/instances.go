@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -15,86 +13,33 @@ import (
 
 func init() { root.AddCommand(instancesCommand()) }
 
-// An instanceList gathers the pages of a search.
-type instanceList struct {
-	filter      instanceFilter
-	oldestFirst bool
-	limit       int
-
-	Items []rest.View `json:"items"`
-	// More says that the limit cut the list short.
-	More          bool     `json:"more"`
-	MissingShards []uint64 `json:"missingShards"`
-}
-
 func instancesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "instances [INSTANCE]",
 		Short: "List instances, newest first, or show one and what it waits for",
 		Args:  cobra.MaximumNArgs(1),
 	}
-	list := &instanceList{Items: []rest.View{}, MissingShards: []uint64{}}
-	list.filter.addFlags(cmd)
-	cmd.Flags().BoolVar(&list.oldestFirst, "oldest-first", false, "begin with the instances that started first")
-	cmd.Flags().IntVar(&list.limit, "limit", 50, "the most to list, or 0 for all")
+	var filter instanceFilter
+	filter.addFlags(cmd)
+	oldestFirst := cmd.Flags().Bool("oldest-first", false, "begin with the instances that started first")
+	limit := limitFlag(cmd)
 	remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		if len(args) == 1 {
 			return r.showInstance(ctx, args[0])
 		}
-		if err := list.fill(ctx, r); err != nil {
+		members, err := filter.members()
+		if err != nil {
 			return err
 		}
-		if err := r.report(list, list.describe); err != nil || len(list.MissingShards) == 0 {
-			return err
+		q := query{collection: "process-instances", filter: members, limit: *limit}
+		if !*oldestFirst {
+			q.sort = append(q.sort, sortBy("startDate", "DESC"))
 		}
-		return fmt.Errorf("the list lacks the instances of shards %v, which did not answer: see `millrace status`", list.MissingShards)
+		return reportSearch(ctx, r, q, "instances", []any{"KEY", "PROCESS", "VERSION", "STATE", "STARTED", "BUSINESS ID"}, func(v rest.View) []any {
+			return []any{v.ProcessInstanceKey, v.ProcessDefinitionID, v.ProcessDefinitionVersion, describeState(v), v.StartDate, v.BusinessID}
+		})
 	})
 	return cmd
-}
-
-func (l *instanceList) search(filter map[string]any) map[string]any {
-	search := map[string]any{"filter": filter}
-	if !l.oldestFirst {
-		search["sort"] = []any{map[string]any{"field": "startDate", "order": "DESC"}}
-	}
-	return search
-}
-
-func (l *instanceList) fill(ctx context.Context, r *remote) error {
-	const largestPage = 1000
-	filter, err := l.filter.members()
-	if err != nil {
-		return err
-	}
-	search := l.search(filter)
-	limit := cmp.Or(max(0, l.limit), math.MaxInt)
-	var page rest.InstancePage
-	for l.More = true; l.More && len(l.Items) < limit; l.More = page.Page.HasMore {
-		search["page"] = map[string]any{"limit": min(largestPage, limit-len(l.Items)), "after": page.Page.EndCursor}
-		page = rest.InstancePage{}
-		if err := r.post(ctx, "/v2/process-instances/search", search, &page); err != nil {
-			return err
-		}
-		l.Items = append(l.Items, page.Items...)
-		l.MissingShards = append(l.MissingShards, page.MissingShards...)
-	}
-	slices.Sort(l.MissingShards)
-	l.MissingShards = slices.Compact(l.MissingShards)
-	return nil
-}
-
-func (l *instanceList) describe(w io.Writer) {
-	if len(l.Items) == 0 {
-		fmt.Fprintln(w, "No instances")
-		return
-	}
-	tableRow(w, "KEY", "PROCESS", "VERSION", "STATE", "STARTED", "BUSINESS ID")
-	for _, v := range l.Items {
-		tableRow(w, v.ProcessInstanceKey, v.ProcessDefinitionID, v.ProcessDefinitionVersion, describeState(v), v.StartDate, v.BusinessID)
-	}
-	if l.More {
-		fmt.Fprintln(w, "There are more: raise --limit")
-	}
 }
 
 func describeState(v rest.View) string {

@@ -83,13 +83,17 @@ func (r *remote) get(ctx context.Context, reply any, pathFormat string, args ...
 }
 
 func (r *remote) post(ctx context.Context, path string, body map[string]any, reply any) error {
+	return r.send(ctx, http.MethodPost, path, body, reply)
+}
+
+func (r *remote) send(ctx context.Context, method, path string, body map[string]any, reply any) error {
 	var data bytes.Buffer
 	encoder := json.NewEncoder(&data)
 	encoder.SetEscapeHTML(false)
 	if err := encoder.Encode(body); err != nil {
 		return err
 	}
-	return r.do(ctx, remoteCall{http.MethodPost, path, "application/json", data.Bytes()}, reply)
+	return r.do(ctx, remoteCall{method, path, "application/json", data.Bytes()}, reply)
 }
 
 // do repeats a call, under the one request id, until it has a final answer or the time is up.

@@ -36,10 +36,19 @@ func variablesFlag(cmd *cobra.Command) *json.RawMessage {
 	return variables
 }
 
+func limitFlag(cmd *cobra.Command) *int {
+	return cmd.Flags().Int("limit", 50, "the most to list, or 0 for all")
+}
+
 func instanceKeyArg(text string) (rest.Key, error) {
+	return keyArg(text, "an instance key", "instances")
+}
+
+// keyArg parses a key. lister is the command that shows such keys.
+func keyArg(text, what, lister string) (rest.Key, error) {
 	key, err := strconv.ParseUint(text, 10, 63)
 	if err != nil {
-		return 0, fmt.Errorf("%q is not an instance key: `millrace instances` lists them", text)
+		return 0, fmt.Errorf("%q is not %s: `millrace %s` lists them", text, what, lister)
 	}
 	return rest.Key(key), nil
 }

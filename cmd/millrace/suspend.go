@@ -43,14 +43,7 @@ func (f *suspensionFlags) run(ctx context.Context, r *remote, args []string) err
 	if f.process != "" {
 		return f.changeProcess(ctx, r)
 	}
-	key, err := instanceKeyArg(args[0])
-	if err != nil {
-		return err
-	}
-	if err := r.post(ctx, fmt.Sprintf("/v2/process-instances/%d/%s", key, f.route), nil, nil); err != nil {
-		return err
-	}
-	return r.report(map[string]any{"processInstanceKey": key}, func(w io.Writer) { fmt.Fprintf(w, "%s instance %d\n", f.outcome, key) })
+	return r.changeInstance(ctx, args[0], f.route, nil, f.outcome)
 }
 
 func (f *suspensionFlags) changeProcess(ctx context.Context, r *remote) error {
