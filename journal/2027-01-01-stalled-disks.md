@@ -15,9 +15,9 @@ All eight nodes shared one disk with other programs. Their logs had not been sav
 The checker excuses a wiped replica for a minute, so we also looked at all 249,746 writes without any excuse. Two took over 4 s, both deployments, and the slower took 4.2 s. This is not the cause.
 
 **The disk stalled.** We put five nodes on a file system of their own, and froze it with `fsfreeze` twice for 12 s, beside pauses and partitions.
-That broke the same four rules as the hour, and three more. 311 writes were answered after more than 8 s, all at the moment of the thaw.
+That broke the same four rules as the hour, and three more. 311 writes were answered after more than 8 s, and those that the report lists at the moment of the thaw.
 Six of about 40 goroutine dumps showed a control loop waiting to write a line to the node's log: "stepped down to follower since quorum is not active".
-That is what a partitioned leader writes. When the disk was frozen without another fault, no node had anything to log, and no dump showed a waiting control loop.
+That is what a partitioned leader writes. When the disk was frozen without another fault, no dump showed a waiting control loop.
 
 The symptoms match, but nothing measured the disk during that hour. So the stall is the likely cause, and not a proven one.
 
@@ -45,7 +45,7 @@ forward, vote or answer heartbeats, so we did not build it. The spool has a pric
 ## A stall was paid for three times over
 
 The new episode `frozen-disks` then failed for another reason. Reads get a quarter of an apply loop, and a read is charged the time that it took. One that had waited 11 s for the disk
-therefore stopped all reads of its shard for another 33 s. A pause of the process in the middle of a read did the same. A slice is now charged at most 250 ms for its time on the clock.
+therefore stopped all reads of its shard for another 33 s. A pause of the process in the middle of a read was charged in the same way. A slice is now charged at most 250 ms for its time on the clock.
 
 A leader's estimate of its own speed also takes in a stall. It forgets a fifth of that every 100 ms, and we saw no violation from it, so it is unchanged.
 
@@ -58,3 +58,4 @@ and of its own process. We did not infer them from the nodes' silence, because t
 |---|---|---|
 | Two freezes of 12 s by `fsfreeze`, with pauses and partitions, seed 5 | 311 late answers, and six other rules broken | All held. The probe measured two stalls, of 24.1 s in all. |
 | The episodes `frozen-disk` and `frozen-disks`, seed 3 | 110 late answers with an unspooled log. With the spool, 18 refusals after the thaw. | All held. |
+| Seven minutes of random faults with the hour's seed, and 13 freezes of up to 12 s by `fsfreeze` | not run | All held. The longest wait with a live majority was 2.4 s. |

@@ -26,7 +26,10 @@
 // The package has no clock and no goroutine. All its constants are in limits.go.
 package flow
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // Work is processor time as the shard's meter counts it, in units of roughly 10 ns.
 type Work int64
@@ -79,6 +82,8 @@ type Ticket struct {
 	InDoubt bool
 	// Late says that the source's timers are so far behind that it should take on no more instances.
 	Late bool
+	// DiskBehind says that the disk is not keeping up, so that only a light process may take on more instances.
+	DiskBehind bool
 }
 
 // Usage is what one process's instances did in one log entry.
@@ -92,6 +97,8 @@ type Usage struct {
 	TimersAdded int
 	// Throttled says that an instance was slowed, because the signals that it throws are not taken in time.
 	Throttled bool
+	// Pause is the longest that an instance waited for its next step, after it had used up the budget of one.
+	Pause time.Duration
 }
 
 // A Pace tells the shard how to size its own work for this machine, as it is loaded now.
@@ -110,5 +117,6 @@ const (
 	QueueFull  Refusal = "its queue for such requests is full"
 	TimersLate Refusal = "the timers of this process are running late"
 	Throttled  Refusal = "the instances of this process throw signals faster than they can be delivered"
+	DiskBehind Refusal = "its disk is not keeping up"
 	OverShare  Refusal = "this process brings more work than the shard can do in time"
 )
