@@ -185,7 +185,8 @@ func (r *caller) install(c *call, definition uint64) {
 	if underWay {
 		return
 	}
-	to, deadline := c.To, c.Deadline
+	to := c.To
+	deadline := c.Deadline
 	r.catalog.FetchModel(definition, func(model *record.Model) {
 		if model == nil {
 			// The file is being fetched from another node. The calls are tried again until their deadlines.

@@ -63,7 +63,8 @@ func (s *Spool) drain() {
 func (s *Spool) take() (lines []byte, dropped int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	lines, dropped = s.waiting, s.dropped
+	lines = s.waiting
+	dropped = s.dropped
 	s.waiting = nil
 	s.dropped = 0
 	if len(lines) == 0 {
