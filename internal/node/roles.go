@@ -23,6 +23,7 @@ var callRoles = map[string]api.Role{
 	zeebepb.Gateway_ResolveIncident_FullMethodName:                 api.RoleWrite,
 	zeebepb.Gateway_PublishMessage_FullMethodName:                  api.RoleWrite,
 	zeebepb.Gateway_BroadcastSignal_FullMethodName:                 api.RoleWrite,
+	zeebepb.Gateway_EvaluateConditional_FullMethodName:             api.RoleWrite,
 	zeebepb.Gateway_ActivateJobs_FullMethodName:                    api.RoleWrite,
 	zeebepb.Gateway_StreamActivatedJobs_FullMethodName:             api.RoleWrite,
 	zeebepb.Gateway_CompleteJob_FullMethodName:                     api.RoleWrite,
