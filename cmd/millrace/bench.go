@@ -13,14 +13,19 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/millrace-io/millrace/internal/platform/machine"
 	"github.com/millrace-io/millrace/internal/testing/bench"
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
 	"github.com/millrace-io/millrace/internal/testing/plot"
 )
 
 // These trade memory for fewer collections, which would show as latency. The ballast is never
-// touched, and only keeps a small heap from being collected every second.
-const generatorGCPercent, generatorBallast = 400, 128 << 20
+// touched, and only keeps a small heap from being collected every second. It is a share of the
+// machine's memory, since a large machine's generator makes garbage for many nodes.
+const (
+	generatorGCPercent                       = 400
+	memoryPerBallast, minBallast, maxBallast = 64, 128 << 20, 1536 << 20
+)
 
 func init() {
 	cmd := &cobra.Command{Use: "bench", Short: "Measure a cluster with a checked workload"}
@@ -52,7 +57,8 @@ func benchCommand(use, short string, cfg *bench.Config, run func(*cobra.Command)
 			return errors.New("give --address (or MILLRACE_ADDRESS) for a running cluster, or --nodes to start one, not both")
 		}
 		debug.SetGCPercent(generatorGCPercent)
-		defer runtime.KeepAlive(make([]byte, generatorBallast))
+		ballast := min(max(minBallast, machine.Own().Memory/memoryPerBallast), maxBallast)
+		defer runtime.KeepAlive(make([]byte, ballast))
 		cfg.Progress = cmd.ErrOrStderr()
 		return run(cmd)
 	}

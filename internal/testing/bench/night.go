@@ -25,6 +25,9 @@ const (
 	nightTailPerNode = 5
 	// watchTimeout is how long a look from outside waits for a silent node before it asks another.
 	watchTimeout = time.Second
+	// uncacheBefore is how long before the timers are due the run's own nodes lose their page cache once more.
+	// Their scrub has read the stores back since the restart, and their reading ahead has yet to begin.
+	uncacheBefore = 15 * time.Second
 )
 
 // NightConfig has the flags that only the night has.
@@ -141,6 +144,14 @@ func (r *run) cutPower() {
 	}
 }
 
+func (r *run) uncacheOwn() {
+	if own := r.servers.own; own != nil && r.sleepUntil(r.midnight.Add(-uncacheBefore)) {
+		if err := own.Uncache(); err != nil {
+			r.abort(err)
+		}
+	}
+}
+
 func (r *run) night() *meter {
 	r.midnight = r.cfg.Night.At
 	r.rate = r.cfg.Rate
@@ -150,6 +161,7 @@ func (r *run) night() *meter {
 	defer r.dialWatcher()()
 	balancer := r.startBalancer()
 	r.losesReplies = true
+	r.pending.Go(r.uncacheOwn)
 
 	// A late launch shortens the time before the event, and leaves the time after it alone.
 	start := r.midnight.Add(-r.eventOffset())

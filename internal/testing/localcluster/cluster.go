@@ -225,15 +225,19 @@ func (c *Cluster) Stop() error {
 func (c *Cluster) Restart() error { return errors.Join(c.Stop(), c.startAll()) }
 
 // RestartCold is Restart, and on Linux it also drops the nodes' files from the page cache.
-func (c *Cluster) RestartCold() error {
-	err := c.Stop()
-	walked := filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() {
-			return err
+func (c *Cluster) RestartCold() error { return errors.Join(c.Stop(), c.Uncache(), c.startAll()) }
+
+// Uncache drops the nodes' files from the page cache, on Linux. The nodes may be running.
+func (c *Cluster) Uncache() error {
+	return filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			err = uncache(path)
 		}
-		return uncache(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
 	})
-	return errors.Join(err, walked, c.startAll())
 }
 
 func (c *Cluster) startAll() (err error) {
