@@ -6,6 +6,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
@@ -33,8 +34,8 @@ type JobChange struct {
 	Type   string
 	Place  JobPlace
 	Queued bool
-	// Unasked says that the shard's own work caused it, such as a timer or a signal's fan-out.
-	Unasked bool
+	// Batch is set if the shard's own work caused it, such as a timer or a signal's fan-out.
+	Batch *record.Work
 	// Withheld says that the job left its queue because its instance was suspended. Its lease goes on.
 	Withheld bool
 	// Lease, if set, says instead that the job's lease is to end in so many milliseconds.

@@ -281,7 +281,7 @@ func (s *Shard) work(batch *record.Work) {
 	})
 	s.sweeper.runBatch(int(batch.Sweeps))
 	for n := earlier; n < len(s.effects.Jobs); n++ {
-		s.effects.Jobs[n].Unasked = true
+		s.effects.Jobs[n].Batch = batch
 	}
 }
 

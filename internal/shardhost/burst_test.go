@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/flow"
 )
 
 const burst = 40_000
@@ -37,6 +39,18 @@ func TestABurstsJobsGoOutAsTheNodeHasRoom(t *testing.T) {
 
 	r.crowded = false
 	require.Equal(t, burst-saved-crowded, r.work(1100*time.Millisecond))
+}
+
+func TestABurstsJobsAreLimitedHoweverFewEachCommitCreates(t *testing.T) {
+	r := newRig(t)
+	r.store(burst)
+	r.crowded = true
+	r.pace = flow.Pace{Slice: 1}
+	r.latency = 5 * time.Millisecond
+	r.clock.Advance(midnight - time.Second)
+	r.work(2 * time.Second)
+	require.InDelta(t, 2*crowdedRate, r.work(2*time.Second), leastOffered)
+	require.True(t, r.timersLeft())
 }
 
 func TestANodeThatStaysCrowdedLiftsTheRateLimit(t *testing.T) {

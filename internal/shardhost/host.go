@@ -25,9 +25,6 @@ import (
 	"github.com/millrace-io/millrace/internal/view"
 )
 
-// commandsPerYield is how many commands Apply runs before it lets more urgent loops have the core.
-const commandsPerYield = 100
-
 // A Node is what a Host needs of the node around it. Its methods are safe on any loop.
 type Node interface {
 	// Owner returns the slots of the shard that owns a slot, or is about to.
@@ -137,10 +134,7 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	h.shard.Begin(at.Earliest, at.Latest)
 	h.results = h.results[:0]
 	var cmd record.Command
-	for i, command := range commands {
-		if i%commandsPerYield == commandsPerYield-1 {
-			h.env.Yield()
-		}
+	for _, command := range commands {
 		cmd = record.Command{}
 		if err := cmd.UnmarshalVT(command); err != nil {
 			h.results = append(h.results, shard.Result{Code: api.Code_INVALID_ARGUMENT, Detail: fmt.Sprint("unreadable command: ", err)})
@@ -162,9 +156,6 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 
 // apply runs one command. The leader learns from the result what its own batches cost, and which process a key belongs to.
 func (h *Host) apply(cmd *record.Command) shard.Result {
-	if cmd.Work != nil {
-		h.env.Yield()
-	}
 	result := h.shard.Apply(cmd)
 	switch {
 	case h.leader == nil:

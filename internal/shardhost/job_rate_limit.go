@@ -3,9 +3,8 @@ package shardhost
 import "time"
 
 const (
-	// A job type is limited once one commit of a burst creates burstJobs of it, until its queue is empty or
-	// limitFor has passed.
-	burstJobs, limitFor = 256, 30 * time.Second
+	// A job type is limited once a burst creates a job of it, until its queue is empty or limitFor has passed.
+	limitFor = 30 * time.Second
 	// These are jobs per second: while the node has room, and while it is crowded.
 	fullRate, crowdedRate = 40_000, 1000
 	// The token bucket holds mostSaved. Once it is empty, workers hear of the jobs again when it has
@@ -33,19 +32,12 @@ func (r *jobRateLimit) refill(now time.Duration, crowded bool) {
 	r.asOf = now
 }
 
-// countBurstJob counts a job that a burst's commit has queued.
-func (j *jobLeaser) countBurstJob(q *jobQueue) {
-	if change := j.shard.LastChange(); q.countedIn != change {
-		q.countedIn = change
-		q.counted = 0
-	}
-	q.counted++
-	if q.counted != burstJobs {
-		return
-	}
+// limitRate is called for each job that a burst queues. A new limit has nothing saved up, because it
+// ends with the queue, and a slow burst's queue may be emptied after every commit.
+func (j *jobLeaser) limitRate(q *jobQueue) {
 	now := j.Runtime.Now()
 	if q.rateLimit == nil {
-		q.rateLimit = &jobRateLimit{jobs: leastOffered, asOf: now}
+		q.rateLimit = &jobRateLimit{asOf: now}
 	}
 	q.rateLimit.until = now + limitFor
 }

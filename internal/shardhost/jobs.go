@@ -36,13 +36,10 @@ type jobQueue struct {
 	from shard.JobPlace
 	// askedAt is when a worker last asked for these jobs, or else when the first was offered.
 	askedAt time.Duration
-	// rateLimit is nil unless a burst has filled the queue. withheld says that the limit is used up, and that
+	// rateLimit is nil unless a burst has added to the queue. withheld says that the limit is used up, and that
 	// no worker is told of the queue meanwhile.
 	rateLimit *jobRateLimit
 	withheld  bool
-	// counted is how many jobs the commit countedIn has queued.
-	counted   int
-	countedIn uint64
 }
 
 // A lease reserves a job for one worker until a time on the runtime's clock.
@@ -90,8 +87,8 @@ func (h *Host) jobsChanged(changes []shard.JobChange) {
 			h.leader.jobs.renew(c)
 		default:
 			h.leader.jobs.offer(c.Type, c.Place)
-			if c.Unasked && h.leader.timers.bursting() {
-				h.leader.jobs.countBurstJob(h.leader.jobs.queues[c.Type])
+			if c.Batch != nil && h.leader.timers.isOfBurst(c.Batch) {
+				h.leader.jobs.limitRate(h.leader.jobs.queues[c.Type])
 			}
 		}
 	}

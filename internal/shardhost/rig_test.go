@@ -40,6 +40,7 @@ type rig struct {
 	replies  []replica.Reply
 	requests int
 
+	pace     flow.Pace
 	crowded  bool
 	bursts   int
 	reads    int
@@ -120,13 +121,12 @@ func (r *rig) ReadAhead(keys [][]byte, done func()) bool {
 func (r *rig) Loop() loop.Loop            { return r.clock }
 func (r *rig) Store() *store.Store        { return r.rows }
 func (r *rig) Now() int64                 { return r.clock.Wall().UnixMilli() }
+func (r *rig) Pace() flow.Pace            { return r.pace }
 func (r *rig) Crowded() bool              { return r.crowded }
 func (r *rig) ReportBurst()               { r.bursts++ }
 func (*rig) ClusterVersion() uint32       { return record.ClusterVersion }
-func (*rig) Pace() flow.Pace              { return flow.Pace{} }
 func (*rig) BackedUp() bool               { return false }
 func (*rig) NearlyFull() bool             { return false }
-func (*rig) Yield()                       {}
 func (*rig) ReportLateness(time.Duration) {}
 
 func (*rig) Owner(uint32) keys.Range { return keys.Range{Last: keys.Slots - 1} }

@@ -139,17 +139,15 @@ func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
 		// Batches like this one would fill the memory faster than checkpoints empty it.
 		t.restUntil = t.Runtime.Now() + tick
 	}
-	id := sweepFlow
+	id := flowOf(batch)
 	left := t.shard.Backlog().NextSweep < t.shard.Passed()
 	var lateness int64
 	switch {
 	case batch.Timers > 0:
-		id = flow.ID{Class: flow.Due, Source: batch.Process}
 		// An instance that has paused is due again at once, so it is not late and no reason to hurry.
 		lateness = t.shard.Passed() - min(t.shard.NextTimer(batch.Process), t.shard.Passed())
 		left = lateness > 0
 	case batch.Deliveries > 0:
-		id = flow.Deliveries
 		left = t.shard.Backlog().Delivering
 	}
 	state := t.busy[id]
@@ -161,8 +159,19 @@ func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
 	default:
 		t.caughtUp(state)
 	}
-	if t.bursting() {
+	if t.bursts > 0 {
 		t.env.ReportBurst()
+	}
+}
+
+func flowOf(batch *record.Work) flow.ID {
+	switch {
+	case batch.Timers > 0:
+		return flow.ID{Class: flow.Due, Source: batch.Process}
+	case batch.Deliveries > 0:
+		return flow.Deliveries
+	default:
+		return sweepFlow
 	}
 }
 
@@ -187,4 +196,8 @@ func (t *timerScheduler) caughtUp(state *batches) {
 	state.behind = 0
 }
 
-func (t *timerScheduler) bursting() bool { return t.bursts > 0 }
+// isOfBurst reports whether a batch belongs to a flow that is working off a burst.
+func (t *timerScheduler) isOfBurst(batch *record.Work) bool {
+	state := t.busy[flowOf(batch)]
+	return state != nil && state.burst
+}

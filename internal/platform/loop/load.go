@@ -77,9 +77,13 @@ func (s *System) BatchInterval() time.Duration {
 	return shortestBatchInterval + time.Duration(max(s.working.extraInterval.Load(), s.applying.extraInterval.Load()))
 }
 
-// Yield implements Runtime. Without it Go would let a goroutine keep its thread for 10 ms, and a
-// request could wait that long at each of its hand-offs.
-func (*System) Yield() { runtime.Gosched() }
+// Yield implements Runtime. Go would let a goroutine keep its thread for 10 ms, and Linux would let that thread
+// keep its core until the next tick, 4 ms or so later. A request would wait that long at each of its hand-offs,
+// and a sync or a read from the disk at each of its own.
+func (*System) Yield() {
+	runtime.Gosched()
+	yieldCore()
+}
 
 // YieldToLoops is for bulk work to call every millisecond or so. It waits a little while
 // the loops need every core. The kernel would give such work an equal share, and a

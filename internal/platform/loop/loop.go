@@ -17,7 +17,7 @@ type Runtime interface {
 	// BatchInterval is how long work should gather before it is sent or proposed. It grows with the
 	// load.
 	BatchInterval() time.Duration
-	// Yield is for a long function to call every millisecond or so, to let other loops run.
+	// Yield is for a long function to call every millisecond or so, to let other loops and threads run.
 	Yield()
 	// RunHigh runs f at high priority. It is for work that a client is waiting for.
 	RunHigh(f func())

@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -74,7 +73,7 @@ func (s *System) RunLow(f func(yield func())) {
 	defer s.gate.leave()
 	f(func() {
 		s.gate.leave()
-		runtime.Gosched()
+		s.Yield()
 		s.gate.enterLow()
 	})
 }

@@ -173,6 +173,7 @@ func (a *applier) open(prepareFiles func() error) {
 }
 
 func (a *applier) openMachine() {
+	a.store.SetYield(a.scheduler.yieldIfDue)
 	err := a.loadControlState()
 	if err == nil {
 		a.machine, err = a.replica.Open(a)

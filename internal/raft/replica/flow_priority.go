@@ -22,6 +22,10 @@ const (
 	crowdedDelay, crowdedFor = 50 * time.Millisecond, 50 * time.Millisecond
 )
 
+// An apply loop yields after each turn. A request changes threads a dozen times, and on a full core it waits for
+// the end of a turn each time. Turns are short only in a burst, because they make all other batches smaller, and so dearer.
+const burstTurn, usualTurn = 300 * time.Microsecond, 2 * time.Millisecond
+
 // An applyPriority says whether a replica's apply loop goes before the node's others in a burst, or after.
 type applyPriority = int32
 
@@ -62,44 +66,52 @@ func (l *nodeLoad) reportBurst() { l.burstUntil.Store(int64(l.runtime.Now() + bu
 type applyScheduler struct {
 	load     *nodeLoad
 	priority atomic.Int32
-	// handedAt is when the entry being applied was handed over. giveWay is set if it has low priority.
+	// handedAt is when the entry being applied was handed over.
 	handedAt time.Duration
-	giveWay  func()
+	// yield is nil between entries. It is due at turnEnds.
+	yield    func()
+	turnEnds time.Duration
 }
 
 // run runs f, which applies an entry that was handed over at a given time.
 func (s *applyScheduler) run(handedAt time.Duration, f func()) {
 	s.handedAt = handedAt
-	s.measureWait()
+	inTurns := func(yield func()) {
+		s.yield = yield
+		defer func() { s.yield = nil }()
+		s.beginTurn()
+		f()
+	}
+	runtime := s.load.runtime
 	switch priority := s.priority.Load(); {
 	case priority == normalPriority || !s.load.bursting():
-		f()
+		inTurns(runtime.Yield)
 	case priority == highPriority:
-		s.load.runtime.RunHigh(f)
+		runtime.RunHigh(func() { inTurns(runtime.Yield) })
 	default:
-		s.load.runtime.RunLow(func(giveWay func()) {
-			s.giveWay = giveWay
-			defer func() { s.giveWay = nil }()
-			f()
-		})
+		runtime.RunLow(inTurns)
 	}
 }
 
-func (s *applyScheduler) yield() {
-	s.measureWait()
-	if s.giveWay != nil {
-		s.giveWay()
-	} else {
-		s.load.runtime.Yield()
+// yieldIfDue is called by the store, many times in a turn.
+func (s *applyScheduler) yieldIfDue() {
+	if s.yield != nil && s.load.runtime.Now() >= s.turnEnds {
+		s.yield()
+		s.beginTurn()
 	}
 }
 
-func (s *applyScheduler) measureWait() {
-	if s.load.runtime.Now()-s.handedAt > crowdedDelay {
+func (s *applyScheduler) beginTurn() {
+	now := s.load.runtime.Now()
+	if now-s.handedAt > crowdedDelay {
 		s.load.reportCrowded()
 	}
+	if s.load.bursting() {
+		s.turnEnds = now + burstTurn
+	} else {
+		s.turnEnds = now + usualTurn
+	}
 }
 
-func (a *applier) Yield()        { a.scheduler.yield() }
 func (a *applier) Crowded() bool { return a.host.load.crowded() }
 func (a *applier) ReportBurst()  { a.host.load.reportBurst() }

@@ -54,8 +54,6 @@ type Env interface {
 	BackedUp() bool
 	// NearlyFull reports whether starts are refused for want of room on the disk.
 	NearlyFull() bool
-	// Yield is for Apply to call every millisecond or so, to let other loops run.
-	Yield()
 	// Crowded reports whether any of the node's replicas is short of time to apply its log.
 	Crowded() bool
 	// ReportBurst says that the machine is working off a storm or a fan-out, so that the node's

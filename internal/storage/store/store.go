@@ -105,6 +105,10 @@ type Store struct {
 	// prefetched is never read; see layer.prefetch.
 	prefetched byte
 
+	// yield is nil unless SetYield has been called. uses counts the rows that were read or written.
+	yield func()
+	uses  uint
+
 	strict bool
 	scans  int
 	seek   []byte
@@ -151,6 +155,7 @@ func Open(dir string, opts Options) (*Store, error) {
 // not be modified, and is valid until the row is next written or deleted.
 func (s *Store) Get(key []byte) []byte {
 	s.check(nil)
+	s.countUse()
 	if value, ok := s.inMemory(key); ok {
 		return value
 	}
@@ -217,6 +222,20 @@ func (s *Store) check(readErr error) {
 	}
 }
 
+// usesPerYield rows take a few microseconds.
+const usesPerYield = 8
+
+// SetYield has a function called after every few rows that are read or written, so that whatever uses
+// the store for long lets others run. The function must not use the store.
+func (s *Store) SetYield(yield func()) { s.yield = yield }
+
+func (s *Store) countUse() {
+	s.uses++
+	if s.uses%usesPerYield == 0 && s.yield != nil {
+		s.yield()
+	}
+}
+
 // Put sets a row to a copy of value.
 func (s *Store) Put(key, value []byte) { s.write(key, present(value), 0) }
 
@@ -239,6 +258,7 @@ func (s *Store) write(key, value []byte, flags byte) {
 	if s.strict {
 		s.confined.mustKeep(bytes.Clone(key), bytes.Clone(value))
 	}
+	s.countUse()
 	s.record(key, value, flags)
 	s.set(key, value, flags)
 }
