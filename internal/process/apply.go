@@ -50,7 +50,8 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		}
 		return inst.applyTrigger(e, e.variables)
 	case callReceived:
-		inst.Caller = Caller{Instance: e.key, Wait: e.number, Element: e.tokenKey, Depth: uint32(e.retries), HasDeadline: e.dueAt != 0, Top: parseCallID(e.text)}
+		inst.Caller = Caller{Instance: e.key, Wait: e.number, Element: e.tokenKey, Depth: uint32(e.retries), Top: parseCallID(e.text)}
+		inst.Caller.setDeadlines(uint64(e.dueAt))
 		return inst.startedBy(e)
 	case conditionMet:
 		return inst.applyTrigger(e, nil)
@@ -59,7 +60,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 	case signalWaitConfirmed, timerFiredWithoutPath, waitClosed, childStarted, throwReturned:
 		return inst.applyToWait(inst.Wait(e.subject), e)
 	case messageMayHaveBeenMissed:
-		return inst.Wait(e.subject) != nil
+		return e.subject < inst.Version
 	case executionResumed:
 		return inst.applyToWait(inst.pause, e)
 	default:

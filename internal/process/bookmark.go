@@ -14,8 +14,8 @@ import (
 // its variables, whose bytes are in the journal already. A bookmark records the last such point, so
 // a load folds the first events, restores the point, and folds only what follows it.
 //
-// The encoding is these varints: the version, the last key xor the instance key, twice the flow's index
-// plus one if there has been an incident, the step's offset in the journal, the event's offset in the step, and then for each document of
+// The encoding is these varints: the version, the last key xor the instance key, the flow's index
+// together with Instance.past, the step's offset in the journal, the event's offset in the step, and then for each document of
 // variables the gap before it and its length.
 
 const (
@@ -58,7 +58,7 @@ func (inst *Instance) AppendBookmark(dst, journal []byte, stepAt int) (_ []byte,
 	if s.flow == nil || variables.index != nil {
 		return dst, false
 	}
-	b := appendNumbers(dst, s.version, s.lastKey^inst.Key, 2*uint64(s.flow.Index)+bit(inst.hadIncident), uint64(stepAt), uint64(s.event))
+	b := appendNumbers(dst, s.version, s.lastKey^inst.Key, pastFlags*uint64(s.flow.Index)+inst.past(), uint64(stepAt), uint64(s.event))
 	for _, doc := range variables.layers[:s.layers] {
 		gap := bytes.Index(journal, doc)
 		if gap < 0 {
@@ -87,9 +87,9 @@ func (inst *Instance) Resume(journal, bookmark []byte) error {
 	documents := reader{data: journal}
 	inst.Version = b.uint()
 	inst.lastKey = b.uint() ^ inst.Key
-	flowAndIncident := b.below(2 * len(inst.Model.Flows))
-	flow := flowAndIncident / 2
-	inst.hadIncident = flowAndIncident%2 == 1
+	flowAndPast := b.below(pastFlags * len(inst.Model.Flows))
+	flow := flowAndPast / pastFlags
+	inst.setPast(uint64(flowAndPast % pastFlags))
 	c := inst.cursor(journal, inst.Version+1)
 	c.journal.at = b.below(len(journal))
 	sound := c.step.read(&c.journal, inst.Key)

@@ -18,8 +18,18 @@ type Caller struct {
 	Depth uint32
 	// HasDeadline says that a timer of the parent, or of an instance above it, would end the call.
 	HasDeadline bool
+	// HasIndirectDeadline says that a timer elsewhere in the tree of calls may end the call.
+	HasIndirectDeadline bool
 	// Top is the call at the top of the tree. It is zero if that is this call itself.
 	Top CallID
+}
+
+// deadlines packs both flags for an event or a snapshot.
+func (c Caller) deadlines() uint64 { return bit(c.HasDeadline) | bit(c.HasIndirectDeadline)<<1 }
+
+func (c *Caller) setDeadlines(flags uint64) {
+	c.HasDeadline = flags&1 != 0
+	c.HasIndirectDeadline = flags&2 != 0
 }
 
 // A CallID names a call by the parent's key and wait.
@@ -62,7 +72,7 @@ func (r *Runner) enterCall(t *token) *failure {
 		return f
 	}
 	r.emitStaged()
-	hasDeadline := r.inst.HasDeadline(&Wait{token: t, element: t.element})
+	hasDeadline := r.inst.hasDeadlineAbove(&Wait{token: t, element: t.element})
 	r.emitAbout(t, r.withOwnKey(t, &event{kind: childRequested, name: id, number: bit(hasDeadline)}))
 	// Copy the variables now. By the end of the step they may have grown far beyond the work that the
 	// step was charged for.
@@ -86,7 +96,11 @@ func (r *Runner) Call(inst *Instance, w *Wait) (_ Caller, process bpmn.Binding, 
 	if !opened {
 		panic(fmt.Sprintf("instance %d: the latest step has not opened the call %d", inst.Key, w.ID))
 	}
-	return Caller{inst.Key, w.ID, w.token.key, inst.Caller.Depth + 1, w.CallHasDeadline, inst.Caller.TopCall()}, w.element.Call.Process, variables
+	caller := Caller{
+		Instance: inst.Key, Wait: w.ID, Element: w.token.key, Depth: inst.Caller.Depth + 1, Top: inst.Caller.TopCall(),
+		HasDeadline: w.CallHasDeadline, HasIndirectDeadline: inst.Caller.HasIndirectDeadline || inst.hasIndirectDeadline(w),
+	}
+	return caller, w.element.Call.Process, variables
 }
 
 // StartByCall runs an instance without history from its none start event, which it must have.
@@ -96,7 +110,7 @@ func (r *Runner) StartByCall(inst *Instance, definitionKey uint64, c Cause, call
 	r.emit(&event{kind: instanceStarted, element: start, number: definitionKey, text: businessID, variables: variables})
 	r.emit(&event{
 		kind: callReceived, element: start, key: caller.Instance, number: caller.Wait, tokenKey: caller.Element,
-		retries: int32(caller.Depth), dueAt: int64(bit(caller.HasDeadline)), text: caller.Top.text(),
+		retries: int32(caller.Depth), dueAt: int64(caller.deadlines()), text: caller.Top.text(),
 	})
 	r.complete(inst.newestToken())
 	return r.finish()
@@ -116,7 +130,7 @@ func (r *Runner) ChildCompleted(inst *Instance, c Cause, waitID uint64, variable
 	if !w.element.Call.AllUp && len(w.element.Outputs) == 0 {
 		variables = nil
 	}
-	r.begin(inst, &c)
+	r.beginUnasked(inst, &c, waitID)
 	r.deliver(w.token, &event{kind: childCompleted, key: w.Child, variables: variables})
 	return r.finish()
 }
@@ -153,7 +167,7 @@ func (r *Runner) CatchFromChild(inst *Instance, c Cause, waitID uint64, from Thr
 	if catcher == nil {
 		return nil
 	}
-	r.begin(inst, &c)
+	r.beginUnasked(inst, &c, waitID)
 	r.catch(catcher, th)
 	return r.finish()
 }
@@ -162,7 +176,7 @@ func (r *Runner) CatchFromChild(inst *Instance, c Cause, waitID uint64, from Thr
 // An error then becomes an incident, and an escalation's throw event completes.
 func (r *Runner) ThrowReturned(inst *Instance, c Cause, waitID uint64, message string) []byte {
 	w := inst.mustWait(waitID)
-	r.begin(inst, &c)
+	r.beginUnasked(inst, &c, waitID)
 	r.emit(&event{kind: throwReturned, element: w.element, subject: w.ID, name: w.Name})
 	switch t := w.token; {
 	case t.job.key != 0:

@@ -30,7 +30,7 @@ func (r *Runner) Decide(inst *Instance, c Cause, waitID, key, fileKey uint64, de
 	w := inst.mustWait(waitID)
 	t := w.token
 	id := w.Name
-	r.begin(inst, &c)
+	r.beginUnasked(inst, &c, waitID)
 	if result, f := r.decide(t, id, decision); f != nil {
 		r.emitAbout(t, &event{kind: decisionFailed, key: key, number: fileKey, name: id})
 		r.raise(t, f)

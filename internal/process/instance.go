@@ -57,7 +57,9 @@ type Instance struct {
 	options *startOptions
 	// hadIncident stays set when the incident is over.
 	hadIncident bool
-	lastKey     uint64
+	// leftMessageWait is set once a message wait has closed.
+	leftMessageWait bool
+	lastKey         uint64
 	// root is the outermost scope. Its variables outlast the execution.
 	root token
 	execution
@@ -67,6 +69,17 @@ type Instance struct {
 	// closings and conditions are set while a step runs.
 	closings   *closings
 	conditions *conditionChecks
+}
+
+// pastFlags is how many values Instance.past can have.
+const pastFlags = 4
+
+// past packs the flags that outlast the elements which set them, for a bookmark or a snapshot.
+func (inst *Instance) past() uint64 { return bit(inst.hadIncident) | bit(inst.leftMessageWait)<<1 }
+
+func (inst *Instance) setPast(flags uint64) {
+	inst.hadIncident = flags&1 != 0
+	inst.leftMessageWait = flags&2 != 0
 }
 
 // An arena is memory that Reset keeps for reuse. Without it, an instance that is folded anew for

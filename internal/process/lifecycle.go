@@ -44,13 +44,7 @@ func (r *Runner) Terminate(inst *Instance, c Cause) []byte {
 // TimeOut is Terminate for a child whose call was ended by a timer.
 func (r *Runner) TimeOut(inst *Instance, c Cause) []byte {
 	r.begin(inst, &c)
-	for w := range inst.Waits() {
-		if w.Kind == ParentWait { // Its throw, which a message may have caused, has lost to the timer.
-			r.reportMissed(w)
-		} else {
-			r.reportIfUnanswered(w)
-		}
-	}
+	r.timeOutAll()
 	return r.terminateInstance()
 }
 

@@ -45,6 +45,15 @@ func (w *Wait) Returns() bool { return w.Leads()&bpmn.ToMessage != 0 }
 // wait in the same step.
 func (w *Wait) Reopens() bool { return w.element.Reopens }
 
+// Recurs reports whether the instance may wait for the same message again, at any time after the wait has closed.
+func (w *Wait) Recurs() bool { return w.element.Recurs }
+
+// RecursAfterMessage is like Recurs, for a wait that its message has closed.
+func (w *Wait) RecursAfterMessage() bool { return w.element.RecursAfterMessage }
+
+// HasLeftMessageWait reports whether any message wait of the instance has closed.
+func (inst *Instance) HasLeftMessageWait() bool { return inst.leftMessageWait }
+
 // maxSuccessorSearch bounds what Successor looks at.
 const maxSuccessorSearch = 256
 

@@ -1,7 +1,6 @@
 package process
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -107,6 +106,8 @@ type Runner struct {
 	throttled bool
 	// resuming is the ID of the token whose deferred paths the step is running, or zero.
 	resuming uint64
+	// unaskedBy is the wait whose end set the step off, if a timer may be behind that. Otherwise it is zero.
+	unaskedBy uint64
 	// mustTerminate is set once an element has ended after which the start asked for a termination.
 	mustTerminate bool
 
@@ -137,11 +138,18 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.throttled = false
 	r.resuming = 0
 	r.mustTerminate = false
+	r.unaskedBy = 0
 	r.closings.before = inst.Version
 	inst.closings = &r.closings
 	r.conditions.begin(inst)
 	inst.resumePoint = resumePoint{}
 	clear(r.passedDown)
+}
+
+// beginUnasked is begin for the end of a wait that a timer, here or in another instance, may have brought about.
+func (r *Runner) beginUnasked(inst *Instance, c *Cause, waitID uint64) {
+	r.begin(inst, c)
+	r.unaskedBy = waitID
 }
 
 func (r *Runner) emit(e *event) {
@@ -193,6 +201,7 @@ func (r *Runner) run() {
 		case r.work >= stepWork || r.brief || r.throttled || inst.Suspended():
 			r.stopResuming()
 			r.deferConditions()
+			r.timeOutIndirectly(false)
 			r.pause()
 			return
 		case r.conditions.outstanding():
@@ -208,6 +217,7 @@ func (r *Runner) run() {
 			r.drainInbox()
 		}
 	}
+	r.timeOutIndirectly(inst.root.children == 0 && !inst.Suspended())
 	switch {
 	case r.mustTerminate:
 		r.empty(&inst.root, nil)
@@ -241,7 +251,7 @@ func (r *Runner) reportWaits() {
 	closed := r.closings.waits
 	inst.closings = nil
 	inst.conditions = nil
-	slices.SortFunc(closed, func(a, b *Wait) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(closed, byID)
 	for _, w := range closed {
 		r.host.WaitClosed(inst, w)
 	}

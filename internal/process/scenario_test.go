@@ -120,7 +120,7 @@ func (s *scenario) step(doc []byte) ([]*api.Event, *Refusal) {
 	if s.d.HasArg("depth") {
 		return s.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
 			inst := s.blank()
-			return inst, r.StartByCall(inst, testDefinition, c, Caller{testParent, 7, testParent + 1, uint32(arg[int](s, "depth")), false, CallID{5, 6}}, "", doc), nil
+			return inst, r.StartByCall(inst, testDefinition, c, Caller{testParent, 7, testParent + 1, uint32(arg[int](s, "depth")), false, false, CallID{5, 6}}, "", doc), nil
 		})
 	}
 	if !s.d.HasArg("message") {

@@ -35,7 +35,7 @@ func (r *Runner) OpenSignalWait(inst *Instance, c Cause, waitID uint64) []byte {
 // Signal delivers a signal to a SignalWait, which must exist.
 func (r *Runner) Signal(inst *Instance, c Cause, waitID, signalKey uint64, variables []byte) []byte {
 	w := inst.mustWait(waitID)
-	r.begin(inst, &c)
+	r.beginUnasked(inst, &c, waitID)
 	switch catch := w.element; {
 	case !c.Repeat || len(variables) < minOmitted:
 	case len(catch.Outputs) > 0 && catch.Kind != bpmn.StartEvent && !catch.MayHaveJob():

@@ -19,7 +19,7 @@ func (inst *Instance) Snapshot() []byte {
 // appendState appends the state with some of its tokens and waits. pages is nil for a snapshot.
 func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, pages *pageWriter) []byte {
 	b = appendNumbers(b, formatVersion, inst.DefinitionKey, inst.Version, uint64(inst.State),
-		uint64(inst.StartedAt), uint64(inst.EndedAt), inst.lastKey^inst.Key, bit(inst.hadIncident))
+		uint64(inst.StartedAt), uint64(inst.EndedAt), inst.lastKey^inst.Key, inst.past())
 	b = appendBytes(b, inst.options.encode())
 	b = appendBytes(appendBytes(appendBytes(b, inst.BusinessID), inst.StartMessage), inst.StartCorrelationKey)
 	b = inst.root.appendScope(b, pages)
@@ -44,7 +44,7 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 		b = appendNumbers(b, suspensionMark, uint64(inst.suspendedAt), uint64(inst.resumedAt))
 	}
 	if c := inst.Caller; c.Instance != 0 {
-		b = appendNumbers(b, callerMark, c.Instance, c.Wait, c.Element, uint64(c.Depth), bit(c.HasDeadline), c.Top.Instance, c.Top.Wait)
+		b = appendNumbers(b, callerMark, c.Instance, c.Wait, c.Element, uint64(c.Depth), c.deadlines(), c.Top.Instance, c.Top.Wait)
 	}
 	return b
 }
@@ -151,7 +151,7 @@ func (r *restorer) instance() {
 	inst.StartedAt = int64(r.uint())
 	inst.EndedAt = int64(r.uint())
 	inst.lastKey = r.uint() ^ inst.Key
-	inst.hadIncident = r.uint() != 0
+	inst.setPast(r.uint())
 	if options := r.bytes(); options != nil && !inst.applyStartOptions(options) {
 		r.fail()
 	}
@@ -178,7 +178,9 @@ func (r *restorer) rests() {
 			r.inst.suspendedAt = int64(r.uint())
 			r.inst.resumedAt = int64(r.uint())
 		case callerMark:
-			r.inst.Caller = Caller{r.uint(), r.uint(), r.uint(), uint32(r.uint()), r.uint() != 0, CallID{r.uint(), r.uint()}}
+			r.inst.Caller = Caller{Instance: r.uint(), Wait: r.uint(), Element: r.uint(), Depth: uint32(r.uint())}
+			r.inst.Caller.setDeadlines(r.uint())
+			r.inst.Caller.Top = CallID{r.uint(), r.uint()}
 		default:
 			r.rest(r.tokenWithID(id))
 		}

@@ -101,17 +101,16 @@ func after(now time.Time, value feel.Value) (time.Time, bool) {
 // FireTimer ends a TimerWait, which must exist.
 func (r *Runner) FireTimer(inst *Instance, c Cause, waitID uint64) []byte {
 	w := inst.mustWait(waitID)
-	r.begin(inst, &c)
+	r.beginUnasked(inst, &c, waitID)
 	switch {
 	case w.element.Kind == bpmn.Root:
 		r.emitAbout(w.token, &event{kind: executionResumed})
 	case w.isBackOff():
 		r.retryJob(w.token)
 	case w.element.NonInterrupting && w.Name != "":
-		r.reportMissable(w)
 		r.fireCycle(w)
 	default:
-		r.reportMissable(w)
+		r.timeOutDirectly(w)
 		r.trigger(w, &event{kind: timerFired, dueAt: w.DueAt}, nil, 0)
 	}
 	return r.finish()

@@ -48,6 +48,8 @@ type Wait struct {
 	Pending bool
 	// CallHasDeadline is Caller.HasDeadline as a ChildWait's child was told it. A migration does not change it.
 	CallHasDeadline bool
+	// timedOut is set in the step in which a deadline closes the wait.
+	timedOut        bool
 	OpenedAt, DueAt int64
 	// Name is a job's type, a message's or a signal's name, a timer's cycle, a called
 	// process's, a decision's or a form's id, or a thrown code.
@@ -152,6 +154,8 @@ func (w *Wait) closed() *event {
 	return &event{kind: waitClosed, element: w.element, subject: w.ID, name: w.Name, correlationKey: w.CorrelationKey, dueAt: w.DueAt}
 }
 
+func byID(a, b *Wait) int { return cmp.Compare(a.ID, b.ID) }
+
 func (inst *Instance) waitIndex(id uint64) (int, bool) {
 	if last := len(inst.waits) - 1; last >= 0 && inst.waits[last].ID == id {
 		return last, true
@@ -179,6 +183,7 @@ func (inst *Instance) closeWait(w *Wait) {
 	inst.waits = without(inst.waits, i)
 	inst.waiting[w.Kind]--
 	inst.outlook.count(w, -1)
+	inst.leftMessageWait = inst.leftMessageWait || w.Kind == MessageWait
 	if w == inst.pause {
 		inst.pause = nil
 	}

@@ -40,8 +40,6 @@ type callTable struct {
 	sweeps    *sweepQueue
 	trees     *cancelledTrees
 
-	// timingOut is set while a step runs that a deadline has caused.
-	timingOut bool
 	// returning is the call whose result is being given to its parent.
 	returning *record.Caller
 	// tooLate is the call whose child has just been heard from, while its parent is being timed out.
@@ -62,14 +60,14 @@ func callKey(slot uint32, c *record.Caller) rows.Key {
 
 func callerRecord(c process.Caller) *record.Caller {
 	return &record.Caller{
-		Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline,
+		Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline, HasIndirectDeadline: c.HasIndirectDeadline,
 		TopInstance: c.Top.Instance, TopWait: c.Top.Wait,
 	}
 }
 
 func callerOf(c *record.Caller) process.Caller {
 	return process.Caller{
-		Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline,
+		Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline, HasIndirectDeadline: c.HasIndirectDeadline,
 		Top: process.CallID{Instance: c.TopInstance, Wait: c.TopWait},
 	}
 }
@@ -102,7 +100,7 @@ func (ct *callTable) cancel(inst *process.Instance, w *process.Wait) {
 	}
 	caller := process.Caller{Instance: inst.Key, Wait: w.ID, HasDeadline: w.CallHasDeadline, Top: inst.Caller.TopCall()}
 	ct.outbox.persist(ct.callEnvelope(&record.Call{
-		Caller: callerRecord(caller), Cancelled: true, TimedOut: ct.timingOut,
+		Caller: callerRecord(caller), Cancelled: true, TimedOut: w.TimedOut(),
 		TopCancelled: caller.Top.Instance == 0 || ct.trees.isCancelled(caller.Top),
 	}))
 }
@@ -237,11 +235,9 @@ func (ct *callTable) terminateChild(child *instance, call *record.Call) {
 	if call.TopCancelled && child.Awaits(process.ChildWait) {
 		ct.trees.markCancelled(child.Caller.TopCall())
 	}
-	if !call.TimedOut {
-		ct.instances.record(child, ct.runner.Terminate(child.Instance, process.Cause{Time: ct.meta.Now}))
-		return
+	terminate := ct.runner.Terminate
+	if call.TimedOut {
+		terminate = ct.runner.TimeOut
 	}
-	ct.timingOut = true
-	ct.instances.record(child, ct.runner.TimeOut(child.Instance, process.Cause{Time: ct.meta.Now}))
-	ct.timingOut = false
+	ct.instances.record(child, terminate(child.Instance, process.Cause{Time: ct.meta.Now}))
 }

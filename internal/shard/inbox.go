@@ -33,9 +33,8 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 	case m.Wait != nil:
 		for _, earlier := range m.Before {
 			ib.mailboxes.suspectStale(earlier)
-			ib.mailboxes.onSubscriptionUpdate(m.Slot, earlier)
 		}
-		result = ib.mailboxes.onSubscriptionUpdate(m.Slot, m.Wait)
+		result = ib.mailboxes.onSubscriptionUpdate(m.Slot, m.Wait, m.Before)
 	case m.Offer != nil:
 		ib.messageWaits.onOffer(m)
 		if m.Offer.Subscription.HasBarrier && m.Offer.Message != 0 {

@@ -35,7 +35,7 @@ import (
 //
 // A consumer has one offer in flight at a time. With more, a message whose subscription had closed
 // could go on to an instance that has already taken a later one. One offer can carry many messages
-// instead.
+// instead. message_extension.go keeps the messages alive that are in line for an instance which comes back.
 type mailboxTable struct {
 	*state
 	models      *modelTable
@@ -154,6 +154,9 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		if first.Fingerprint != cmd.Fingerprint {
 			return reused(id)
 		}
+		if op.NeedsReceiver && !mb.hasReceiver(b, cmd.Definitions) && mb.withdraw(b, first.Message) {
+			return noReceiver
+		}
 		mb.renewIfExpired(cmd, b, first)
 		return mb.publicationResult(cmd, b, first.Message)
 	}
@@ -161,16 +164,16 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		return Result{Receipt: &record.Receipt{Referred: true}}
 	}
 	if op.NeedsReceiver && !mb.hasReceiver(b, cmd.Definitions) {
-		return refuse(api.Code_NOT_FOUND, "no instance waits for a message of this name and correlation key, and it can start none: publish it to have it kept")
+		return noReceiver
 	}
 	if consumer := b.congestedConsumer(); consumer != nil {
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
 			"%d messages of this name and correlation key are already waiting to be taken by process %q; nothing was stored, try again later", maxDelayedAcks, consumer.ProcessId)
 	}
-	if consumer, wait := mb.outpacedConsumer(b, op.TimeToLive); consumer != nil {
+	if consumer := mb.overdueConsumer(b); consumer != nil {
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
-			"process %q needs about %d ms for the earlier messages of this name and correlation key, so this one could expire; "+
-				"nothing was stored, try again later or give it a longer time to live", consumer.ProcessId, wait)
+			"process %q is %d messages of this name and correlation key behind, and they are outliving their time to live; "+
+				"nothing was stored, try again later", consumer.ProcessId, maxInLine)
 	}
 
 	key := mb.newKey(cmd.Slot)
@@ -180,8 +183,17 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 	}
 	mb.rows.Insert(rows.In(tableMessage).Key(key), mb.encode(msg))
 	mb.sweeps.at(msg.ExpiresAt+mb.meta.Settings.DedupWindow, sweepMessage, rows.NumberValue(key))
-	mb.enqueue(b, &record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id, ExpiresAt: msg.ExpiresAt}, msg)
+	mb.enqueue(b, &record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id}, msg, op.TimeToLive)
 	return mb.publicationResult(cmd, b, key)
+}
+
+var noReceiver = refuse(api.Code_NOT_FOUND, "no instance waits for a message of this name and correlation key, and it can start none: publish it to have it kept")
+
+// withdraw deletes a message that needs a receiver and has lost it, so that no wait can take it any more
+// and its sender can be refused. It reports false if the message has been taken, or may be on its way.
+func (mb *mailboxTable) withdraw(b *mailbox, key uint64) bool {
+	msg := mb.message(key)
+	return len(msg.Deliveries) == 0 && mb.deleteUnlessOffered(b, key, msg)
 }
 
 // wouldStart reports whether publishing a message with a correlation key would create an instance now. It would not
@@ -225,16 +237,17 @@ func (mb *mailboxTable) renewIfExpired(cmd *record.Command, b *mailbox, known *r
 		mb.removeBuffered(b, msg.Position)
 	}
 	msg.Position = b.Last + 1
-	msg.ExpiresAt = mb.meta.Now + cmd.Request.GetPublish().TimeToLive
+	timeToLive := cmd.Request.GetPublish().TimeToLive
+	msg.ExpiresAt = mb.meta.Now + timeToLive
 	msg.Starts = cmd.Definitions
 	mb.rows.Put(rows.In(tableMessage).Key(known.Message), mb.encode(msg))
-	mb.enqueue(b, &record.BufferedMessage{
-		Message: known.Message, Fingerprint: known.Fingerprint, MessageId: msg.MessageId, ExpiresAt: msg.ExpiresAt, Renewal: true,
-	}, msg)
+	mb.enqueue(b, &record.BufferedMessage{Message: known.Message, Fingerprint: known.Fingerprint, MessageId: msg.MessageId, Renewal: true}, msg, timeToLive)
 }
 
 // enqueue adds a stored message to the end of its mailbox, and lets each consumer act on it.
-func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, msg *record.Message) {
+func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, msg *record.Message, timeToLive int64) {
+	buffered.ExpiresAt = msg.ExpiresAt
+	buffered.TimeToLive = timeToLive
 	mb.addBuffered(b, buffered)
 	b.published = msg
 	for _, definition := range msg.Starts {
@@ -254,26 +267,18 @@ func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, ms
 
 // onSubscriptionUpdate applies what an instance says about one of its waits, which may be the answer
 // to an offer. If the wait has a barrier and is offered a message as it opens, the reply
-// waits for that message's barrier.
-func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.SubscriptionUpdate) (result Result) {
+// waits for that message's barrier. before has the updates of earlier waits that were sent along with it.
+func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.SubscriptionUpdate, before []*record.SubscriptionUpdate) Result {
 	b := mb.load(slot, update.Name, update.CorrelationKey, "")
 	consumer := b.consumer(update.ProcessId)
-	answersOffer := sameWait(consumer.OfferedTo, update.Subscription) && (update.Closed || update.Took == consumer.OfferedMessage)
-	if answersOffer {
-		mb.endOffer(b, consumer, update)
-		noteDeparture(consumer, update)
+	for _, earlier := range before {
+		its := b.consumer(earlier.ProcessId)
+		mb.applyUpdate(b, its, earlier)
+		if its != consumer { // A migration has moved the instance to another process.
+			mb.advance(b, its)
+		}
 	}
-	mb.measurePace(consumer, update)
-	// An answer does not queue a wait that is not in the queue: the wait's closing has overtaken that
-	// answer.
-	if update.Closed {
-		mb.removeSubscription(b, consumer, update.Subscription)
-	} else if update.Took == 0 || mb.isSubscribed(b, consumer, update.Subscription) {
-		mb.addSubscription(b, consumer, update.Subscription)
-	}
-	if update.Successor != nil && (answersOffer || update.Subscription.Reopens) {
-		mb.addSubscription(b, consumer, update.Successor)
-	}
+	mb.applyUpdate(b, consumer, update)
 	mb.advance(b, consumer)
 	mb.save(b)
 
@@ -284,6 +289,25 @@ func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.Subscri
 		return Result{Receipt: &record.Receipt{AskAgain: true}}
 	}
 	return Result{}
+}
+
+// applyUpdate changes a consumer's offer, stays and queue. The consumer must be advanced afterwards.
+func (mb *mailboxTable) applyUpdate(b *mailbox, consumer *record.Consumer, update *record.SubscriptionUpdate) {
+	answersOffer := sameWait(consumer.OfferedTo, update.Subscription) && (update.Closed || update.Took == consumer.OfferedMessage)
+	if answersOffer {
+		mb.endOffer(b, consumer, update)
+	}
+	mb.noteDeparture(b, consumer, update, answersOffer)
+	// An answer does not queue a wait that is not in the queue: the wait's closing has overtaken that
+	// answer.
+	if update.Closed {
+		mb.removeSubscription(b, consumer, update.Subscription)
+	} else if update.Took == 0 || mb.isSubscribed(b, consumer, update.Subscription) {
+		mb.addSubscription(b, consumer, update.Subscription)
+	}
+	if update.Successor != nil && (answersOffer || update.Subscription.Reopens) {
+		mb.addSubscription(b, consumer, update.Successor)
+	}
 }
 
 // endOffer records which messages of the consumer's offer were taken, if any.
@@ -490,8 +514,10 @@ func (mb *mailboxTable) status(key uint64, msg *record.Message, now int64) *api.
 	}
 	if len(msg.Deliveries) > 0 {
 		status.State = api.MessageStatus_DELIVERED
-	} else if now > msg.ExpiresAt && !mb.loadFor(key, msg).offering(msg) {
-		status.State = api.MessageStatus_EXPIRED
+	} else if now > msg.ExpiresAt {
+		if b := mb.loadFor(key, msg); !b.offering(msg) && now > mb.expiryOf(b, msg) {
+			status.State = api.MessageStatus_EXPIRED
+		}
 	}
 	return status
 }

@@ -41,6 +41,7 @@ func (mb *mailboxTable) addBuffered(b *mailbox, buffered *record.BufferedMessage
 			mb.rows.Insert(messageIDKey(b, older.MessageId), value)
 		}
 		b.OlderCount++
+		b.LongestLife = max(b.LongestLife, older.TimeToLive, buffered.TimeToLive)
 	}
 	b.Last++
 	b.LatestExpiry = max(b.LatestExpiry, buffered.ExpiresAt)
@@ -89,20 +90,32 @@ func (mb *mailboxTable) bufferedAfter(b *mailbox, position uint64) (first *recor
 type claim struct {
 	// since is when the claim began. It does not cover a message that had expired by then.
 	since int64
-	// barrierFrom is Consumer.barrier_from. The messages from there on are not acknowledged yet, and so
-	// do not expire.
-	barrierFrom uint64
+	// consumer is that of a wait, and nil for a start. Its messages may be extended. Those from
+	// Consumer.barrier_from on are not acknowledged yet, and so do not expire.
+	consumer *record.Consumer
 }
 
-func (c claim) expiry(buffered *record.BufferedMessage) int64 {
-	if c.barrierFrom != 0 && buffered.Position >= c.barrierFrom {
-		return Never
+// covers reports whether a message had not expired when the claim began.
+func (c claim) covers(buffered *record.BufferedMessage) bool {
+	if buffered.ExpiresAt >= c.since {
+		return true
 	}
-	return buffered.ExpiresAt
+	if from := c.consumer.GetBarrierFrom(); from != 0 && buffered.Position >= from {
+		return true
+	}
+	return extendedExpiry(c.consumer, buffered) >= c.since
+}
+
+// earliestExpiry returns a time before which no acknowledged message that the claim covers was to expire.
+func (c claim) earliestExpiry(b *mailbox) int64 {
+	if since, until := latestStay(c.consumer, b.LongestLife); until+b.LongestLife >= c.since {
+		return min(c.since, since)
+	}
+	return c.since
 }
 
 func claimOf(consumer *record.Consumer, t *record.Subscription) claim {
-	return claim{since: t.OpenedAt - t.Leeway, barrierFrom: consumer.BarrierFrom}
+	return claim{since: t.OpenedAt - t.Leeway, consumer: consumer}
 }
 
 // skipExpired does a binary search from a position, to jump over messages that had all expired before
@@ -110,15 +123,16 @@ func claimOf(consumer *record.Consumer, t *record.Subscription) claim {
 func (mb *mailboxTable) skipExpired(b *mailbox, position uint64, c claim) (uint64, int64) {
 	expired := int64(0)
 	last := b.Last
-	if c.barrierFrom != 0 {
-		last = c.barrierFrom - 1
+	if from := c.consumer.GetBarrierFrom(); from != 0 {
+		last = from - 1
 	}
-	if last <= position+shortWalk || mb.bufferedAfter(b, position).GetLatestExpiry() >= c.since {
+	since := c.earliestExpiry(b)
+	if last <= position+shortWalk || mb.bufferedAfter(b, position).GetLatestExpiry() >= since {
 		return position, expired
 	}
 	for high := last; high > position+shortWalk; {
 		middle := position + (high-position)/2
-		if probe := mb.bufferedAfter(b, middle); probe != nil && probe.Position <= last && probe.LatestExpiry < c.since {
+		if probe := mb.bufferedAfter(b, middle); probe != nil && probe.Position <= last && probe.LatestExpiry < since {
 			position = probe.Position
 			expired = probe.LatestExpiry
 		} else {
@@ -139,6 +153,7 @@ func (mb *mailboxTable) nextForWait(b *mailbox, consumer *record.Consumer, c cla
 		func(position uint64, expiredAt int64) {
 			if expiredAt != 0 {
 				recordSkip(consumer, expiredAt)
+				consumer.SkippedThrough = max(consumer.SkippedThrough, position)
 			}
 			consumer.Cursor = position
 		})
@@ -191,7 +206,7 @@ func (mb *mailboxTable) walk(b *mailbox, position uint64, c claim, want func(*re
 		position = to
 	}
 	mb.scanBuffer(b, position, func(buffered *record.BufferedMessage) bool {
-		if c.expiry(buffered) < c.since {
+		if !c.covers(buffered) {
 			passed(buffered.Position, buffered.ExpiresAt)
 		} else {
 			msg = mb.messageOf(b, buffered)
@@ -229,11 +244,19 @@ func (b *mailbox) offering(msg *record.Message) bool {
 // the sweep is to be tried again soon.
 func (mb *mailboxTable) forgetMessage(key uint64) bool {
 	msg := mb.message(key)
-	if keptUntil := msg.ExpiresAt + mb.meta.Settings.DedupWindow; msg.FirstPosition != 0 && keptUntil > mb.meta.Passed {
-		mb.sweeps.at(keptUntil, sweepMessage, rows.NumberValue(key)) // It was renewed after this sweep was scheduled.
-		return true
+	if msg == nil {
+		return true // It has been withdrawn.
 	}
 	b := mb.loadFor(key, msg)
+	if keptUntil := mb.expiryOf(b, msg) + mb.meta.Settings.DedupWindow; keptUntil > mb.meta.Passed {
+		mb.sweeps.at(keptUntil, sweepMessage, rows.NumberValue(key)) // It was renewed or extended after this sweep was scheduled.
+		return true
+	}
+	return mb.deleteUnlessOffered(b, key, msg)
+}
+
+// deleteUnlessOffered deletes a message and its id, and reports false instead if it may be on its way to a wait or a start.
+func (mb *mailboxTable) deleteUnlessOffered(b *mailbox, key uint64, msg *record.Message) bool {
 	if b.offering(msg) || b.StartsDue {
 		return false
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -65,30 +66,135 @@ func TestATimerThatLeadsToACompletionConditionIsADeadline(t *testing.T) {
 	}
 }
 
-// mustHaveDeadline checks a model that waits for the message "paid", and completes within 40 s without it.
+func TestATimerThatEndsTheActivityOfAMessageEventIsADeadline(t *testing.T) {
+	const late = "late: intermediateCatchEvent; duration PT20S\n"
+	for name, model := range map[string]string{
+		"a subprocess": "sub: subProcess\n  " + late + "  sub-start -> late\npaid: boundaryEvent; on sub; message paid k2\nstart -> sub",
+		"the process":  late + "sub: eventSubProcess\n  paid: startEvent; message paid k2\nstart -> late",
+		"a call":       "call: callActivity; call sleeper\npaid: boundaryEvent; on call; message paid k2\nstart -> call",
+	} {
+		t.Run(name, func(t *testing.T) { mustHaveDeadline(t, model) })
+	}
+}
+
+func TestATimerInAChildIsADeadlineForItsParentAndSiblings(t *testing.T) {
+	for who, wait := range map[string]string{
+		"the parent":        "paid: receiveTask; message paid k2\n",
+		"a sibling":         "paid: callActivity; call payer\n",
+		"a sibling's child": "paid: callActivity; call agent\n",
+	} {
+		for how, model := range map[string]string{
+			"a terminate end event": wait + "call: callActivity; call sleeper\nstop: endEvent; terminate\nstart -> paid\nstart -> call -> stop",
+			"a completion condition": "sub: adHocSubProcess; completes =true; with adHoc activeElementsCollection =[\"paid\",\"call\"]\n  " +
+				wait + "  call: callActivity; call sleeper\nstart -> sub",
+			"an error": "sub: subProcess\n  " + wait + "  call: callActivity; call failer\n  sub-start -> paid\n  sub-start -> call\n" +
+				"failed: boundaryEvent; on sub; error E\nstart -> sub",
+			"a signal": wait + "news: boundaryEvent; on paid; signal s3\ncall: callActivity; call crier\nstart -> paid\nstart -> call",
+		} {
+			t.Run(who+", through "+how, func(t *testing.T) { mustHaveDeadline(t, model) })
+		}
+	}
+}
+
+func TestATimerThatThrowsASignalIsADeadline(t *testing.T) {
+	const cry = "late: intermediateCatchEvent; duration PT20S\ncry: endEvent; signal s3\nstart -> late -> cry\n"
+	const paid = "paid: receiveTask; message paid k2\nstart -> paid\n"
+	for name, model := range map[string]string{
+		"on the wait's boundary":    cry + paid + "news: boundaryEvent; on paid; signal s3",
+		"before a terminate event":  cry + paid + "news: intermediateCatchEvent; signal s3\nstop: endEvent; terminate\nstart -> news -> stop",
+		"that only a child catches": cry + "call: callActivity; call listener\nstart -> call",
+	} {
+		t.Run(name, func(t *testing.T) { mustHaveDeadline(t, model) })
+	}
+}
+
+// A call has a deadline above it only if a timer competes with its result. Other calls must go on spreading.
+func TestChildrenThatCanEndEachOtherSpreadOverTheShards(t *testing.T) {
+	c := newDayLongCluster(t)
+	deployRelatives(c)
+	c.deploy("p", "call: callActivity; call payer; each n =for i in 1..30 return i; until =true\nstart -> call")
+	c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	for _, r := range c.shards {
+		require.NotEmpty(t, r.listAll())
+	}
+	c.must("m", "", publish("paid", "k2", hour, nil))
+	c.settle()
+	require.False(t, c.anyHasEvent("MESSAGE_MAY_HAVE_BEEN_MISSED"))
+	c.mustLeaveNothing()
+}
+
+// deployRelatives deploys processes to call. Some wait for the message "paid", and the others for 20 s.
+func deployRelatives(c *cluster) {
+	const late = "late: intermediateCatchEvent; duration PT20S\n"
+	const paid = "paid: receiveTask; message paid k2\nstart -> paid\n"
+	c.deploy("payer", paid)
+	c.deploy("listener", paid+"news: boundaryEvent; on paid; signal s3")
+	c.deploy("agent", "call: callActivity; call payer\nstart -> call")
+	c.deploy("sleeper", late+"start -> late")
+	c.deploy("failer", late+"fail: endEvent; error E\nstart -> late -> fail")
+	c.deploy("crier", late+"cry: endEvent; signal s3\nstart -> late -> cry")
+}
+
+// settleWithoutMessages is like settle while no wait and no mailbox hear from each other, unless they share a shard.
+func (c *cluster) settleWithoutMessages() {
+	for range 20 {
+		for _, r := range c.shards {
+			for _, m := range r.outbox() {
+				if (m.Wait != nil || m.Offer != nil) && c.owner(m.Slot) != r {
+					continue
+				}
+				if confirmation := c.deliver(m); confirmation != nil {
+					c.commit(r, confirmation)
+				}
+			}
+		}
+		c.workOff()
+	}
+}
+
+// mustHaveDeadline checks a model whose instance, or one below it, waits for the message "paid". It must complete within 40 s without it.
 func mustHaveDeadline(t *testing.T, model string) {
 	c := newDayLongCluster(t)
+	deployRelatives(c)
 	c.deploy("p", model)
 	passDeadline := func() {
 		for range 2 {
 			c.now += 20 * second
-			c.workOff()
+			c.settleWithoutMessages()
+		}
+	}
+	// startElsewhere tries until the wait is not on the key's shard, which depends on where the children fall.
+	startElsewhere := func(id string, settle func()) uint64 {
+		for n := 0; ; n++ {
+			instance := c.must(fmt.Sprint(id, n), "k1", start("p", "", nil))
+			settle()
+			if !slices.ContainsFunc(c.shards[1].listAll(), c.awaitsMessage) {
+				return instance
+			}
+			c.cancelAll()
 		}
 	}
 
-	known := c.must("known", "k1", start("p", "", nil))
-	c.settle()
+	known := startElsewhere("known", c.settle)
 	require.False(t, c.acknowledged("m", publish("paid", "k2", hour, nil)), "the instance has not taken it")
 	passDeadline()
 	require.Equal(t, api.State_COMPLETED, c.describe(known).Summary.State)
-	require.False(t, c.hasEvent(known, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
+	require.False(t, c.anyHasEvent("MESSAGE_MAY_HAVE_BEEN_MISSED"))
 	c.settle()
 	require.True(t, c.acknowledged("m", publish("paid", "k2", hour, nil)))
 
-	unknown := c.must("unknown to the mailbox", "k1", start("p", "", nil))
+	c.now += 2 * hour
+	unknown := startElsewhere("unknown to the mailbox", c.settleWithoutMessages)
+	require.True(t, c.acknowledged("early", publish("paid", "k2", hour, nil)))
 	passDeadline()
-	require.True(t, c.hasEvent(unknown, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
-	c.mustLeaveNothing()
+	require.Equal(t, api.State_COMPLETED, c.describe(unknown).Summary.State)
+	require.True(t, c.anyHasEvent("MESSAGE_MAY_HAVE_BEEN_MISSED"))
+	c.mustEndEverything()
+}
+
+func (c *cluster) awaitsMessage(instance uint64) bool {
+	return slices.ContainsFunc(c.describe(instance).Waits, func(w *api.Wait) bool { return w.Kind == "MESSAGE" })
 }
 
 func TestAMessageThatEndsAChildIsAcknowledgedOnlyOnceItHasBeatenTheParentsTimer(t *testing.T) {

@@ -3,7 +3,9 @@ package shard
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,157 +75,249 @@ func TestAMessageFollowsAWaitThatIsClosedAndOpenedAgain(t *testing.T) {
 func (c *cluster) mustEndEverything() {
 	c.cancelAll()
 	c.outliveEverything()
-	c.must("the end", "", broadcast("s1", nil))
+	for _, name := range []string{"s1", "s3"} {
+		c.must("the end", "", broadcast(name, nil))
+	}
 	c.mustLeaveNothing()
 }
 
 const workingLoop = "take: receiveTask; message item k2\nwork: serviceTask; job work\nstart -> take -> work -> take"
 
-// A sender publishes a hundred messages a second, which live for 5 s. The loop's job takes 100 ms, and
-// envelopes move every 20 ms.
+// places are where an instance can be, for the correlation key k2.
+var places = map[string]string{"on the key's shard": "k2", "on another shard": "k1"}
+
+// finishTurn completes a loop's job, if it has one, after some time.
+func (c *cluster) finishTurn(instance uint64, turn int64) {
+	c.now += turn
+	if job := c.latestJob(instance); job != 0 {
+		c.must("done", "", complete(job, nil))
+	}
+	c.settle()
+}
+
+// A sender publishes ten messages for each turn of the loop, and they live for fifty turns.
 func TestALoopThatWorksBetweenItsWaitsTakesWhatIsAcknowledged(t *testing.T) {
-	for name, place := range map[string]string{"on the key's shard": "k2", "on another shard": "k1"} {
-		t.Run(name, func(t *testing.T) {
-			c := newDayLongCluster(t)
-			c.deploy("p", workingLoop)
-			instance := c.must("r", place, start("p", "", nil))
-			var accepted []uint64
-			refused := 0
-			busyFor := 0
-			for tick := range 2000 {
-				c.now += 10
-				if tick < 1500 {
-					if result := c.submit(c.command(fmt.Sprint(tick), "", publish("item", "k2", 5*second, nil))); result.Code == api.Code_OK {
+	for name, place := range places {
+		for _, turn := range []int64{100, 15 * second} {
+			t.Run(fmt.Sprintf("%s, with turns of %d ms", name, turn), func(t *testing.T) {
+				t.Parallel()
+				c := newDayLongCluster(t)
+				c.deploy("p", workingLoop)
+				instance := c.must("r", place, start("p", "", nil))
+				var accepted []uint64
+				for n := range 3000 {
+					if result := c.submit(c.command(fmt.Sprint(n), "", publish("item", "k2", 50*turn, nil))); result.Code == api.Code_OK {
 						accepted = append(accepted, result.Key)
 					} else {
 						require.Equal(t, api.Code_RESOURCE_EXHAUSTED, result.Code)
-						refused++
+					}
+					if n%10 == 0 {
+						c.finishTurn(instance, turn)
 					}
 				}
-				if tick%2 == 0 {
-					c.deliverOnce()
+				require.InDelta(t, maxInLine, len(accepted)-len(c.messagesTakenBy(instance)), 1, "the line is full, and no longer")
+				require.Equal(t, accepted[0], c.must("0", "", publish("item", "k2", 50*turn, nil)), "a repeat is not refused")
+				for range maxInLine + 1 {
+					c.finishTurn(instance, turn)
 				}
-				if job := c.latestJob(instance); job != 0 {
-					busyFor++
-					if busyFor%10 == 0 {
-						c.must("done", "", complete(job, nil))
+				require.True(t, slices.Equal(accepted, c.messagesTakenBy(instance)))
+				c.mustLeaveNothing()
+			})
+		}
+	}
+}
+
+// The loop's own worker publishes in each of two jobs, and repeats a refused message before it completes its job.
+func TestALoopTakesAllThatItsOwnWorkerPublishes(t *testing.T) {
+	const turn, timeToLive = 100, 5 * second
+	for _, burst := range []int{30, maxInLine + 100} {
+		t.Run(fmt.Sprint(burst), func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("p", workingLoop)
+			instance := c.must("r", "k1", start("p", "", nil))
+			sent := 0
+			publishBurst := func(count int) (stalled int64) {
+				for range count {
+					for c.submit(c.command(fmt.Sprint(sent), "", publish("item", "k2", timeToLive, nil))).Code != api.Code_OK {
+						c.now += turn
+						stalled += turn
+						require.Less(t, stalled, int64(minute), "the worker is refused for good")
 					}
+					sent++
 				}
+				return stalled
 			}
-			taken := c.messagesTakenBy(instance)
-			t.Logf("%d accepted, %d refused, %d taken", len(accepted), refused, len(taken))
-			require.Equal(t, accepted, taken)
-			require.Greater(t, len(taken), 100, "the loop is kept busy")
+			for range 3 {
+				publishBurst(1)
+				c.finishTurn(instance, turn)
+			}
+			require.Zero(t, publishBurst(burst))
+			for range 60 {
+				c.finishTurn(instance, turn)
+			}
+			require.Equal(t, burst > maxInLine, publishBurst(30) > 0, "only a full line refuses")
+			for range sent {
+				c.finishTurn(instance, turn)
+			}
+			require.Equal(t, sent, len(c.messagesTakenBy(instance)))
 			c.mustLeaveNothing()
 		})
 	}
 }
 
-func TestALoopRefusesOnlyWhatItWouldReachTooLate(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deploy("p", workingLoop)
-	instance := c.must("r", "k1", start("p", "", nil))
-	code := func(id string, timeToLive int64) api.Code {
-		return c.submit(c.command(id, "", publish("item", "k2", timeToLive, nil))).Code
-	}
-	for _, id := range []string{"first", "second", "third"} {
-		if job := c.latestJob(instance); job != 0 {
-			c.now += second
-			c.must("done", "", complete(job, nil))
-		}
-		c.must(id, "", publish("item", "k2", minute, nil))
-		c.settle()
-	}
-	require.Equal(t, api.Code_OK, code("next in line", 0))
-	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, code("short", 2*second))
-	require.Equal(t, api.Code_OK, code("long", minute))
-	require.Equal(t, api.Code_OK, code("next in line", 0), "a repeat is not refused")
-
-	c.must("stop", "", cancel(instance))
-	c.now += paceLife + 1
-	require.Equal(t, api.Code_OK, code("short", 2*second), "the loop has gone")
-	c.mustLeaveNothing()
+// comingBack has models whose instance leaves its wait for the message "item" and comes back. Their jobs are
+// completed, and the signal s1 is broadcast, at random.
+var comingBack = map[string]string{
+	"straight":          "take: receiveTask; message item k2\nstart -> take -> take",
+	"after a job":       workingLoop,
+	"to a second wait":  "take: receiveTask; message item k2\nwork: serviceTask; job work\nlast: receiveTask; message item k2\nstart -> take -> work -> last",
+	"after a signal":    "take: receiveTask; message item k2\nnews: boundaryEvent; on take; signal s1\nwork: serviceTask; job work\nstart -> take\nnews -> work -> take",
+	"after its timer":   workingLoop + "\nlate: boundaryEvent; on take; duration PT3S\nlate -> take",
+	"for the next item": "sub: subProcess; each n =for i in 1..99 return i; sequential\n  take: receiveTask; message item k2\n  work: serviceTask; job work\n  sub-start -> take -> work\nstart -> sub",
 }
 
-// The reply to the opening of a wait that leads to a signal wait is provisional, so the mailbox gets that
-// opening again after the wait has taken its message.
-func TestARepeatedOpeningDoesNotHideALoopsPace(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deploy("p", workingLoop+"\nnews: boundaryEvent; on work; signal s1")
-	instance := c.must("r", "k1", start("p", "", nil))
-	for n := range 6 {
-		c.must(fmt.Sprint(n), "", publish("item", "k2", minute, nil))
-	}
-	for range 3 {
-		envelopes := c.shards[0].outbox()
-		c.settle()
-		for _, m := range envelopes {
-			if opens(m.Wait) {
-				c.deliver(m)
+// A stay is the time for which a message wait was open.
+type stay struct {
+	wait           waitOf
+	opened, closed int64
+	took           uint64
+}
+
+// staysOf reads the stays of an instance that has one message wait at a time. A wait that is open never closes.
+func staysOf(journal []*api.Event) (stays []stay) {
+	for _, e := range journal {
+		last := len(stays) - 1
+		switch e.Type {
+		case "MESSAGE_WAIT_OPENED":
+			stays = append(stays, stay{opened: e.Time, closed: Never})
+		case "MESSAGE_RECEIVED", "SIGNAL_RECEIVED", "TIMER_FIRED":
+			stays[last].closed = e.Time
+			if e.Type == "MESSAGE_RECEIVED" {
+				stays[last].took = e.Key
 			}
 		}
-		c.settle()
-		c.now += second
-		c.must("done", "", complete(c.latestJob(instance), nil))
 	}
-	c.settle()
-	require.Len(t, c.messagesTakenBy(instance), 4)
-	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("short", "", publish("item", "k2", 2*second, nil))).Code)
-	c.must("long", "", publish("item", "k2", minute, nil))
-	c.mustEndEverything()
+	return stays
 }
 
-// A late copy of a wait's opening once passed for the return of a loop.
-func TestALoopThatComesStraightBackHasNoPace(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deploy("p", loopingModel)
-	instance := c.must("r", "k1", start("p", "", nil))
-	opening := c.shards[0].outbox()[0]
-	for _, id := range []string{"first", "second"} {
-		c.must(id, "", publish("tick", "k2", second, nil))
-		c.settle()
+// expiryAfter is the rule as the documents give it. The stays have closed, and are in the order of their opening.
+func expiryAfter(stays []stay, expiresAt, timeToLive int64) int64 {
+	for _, s := range stays {
+		if s.opened <= expiresAt {
+			expiresAt = max(expiresAt, s.closed+timeToLive)
+		}
 	}
-	c.must("stop", "", cancel(instance))
-	c.settle()
-	c.now += 5 * second
-	c.deliver(opening)
-	for n := range 3 {
-		c.must(fmt.Sprint(n), "", publish("tick", "k2", second, nil))
-	}
-	c.mustLeaveNothing()
+	return expiresAt
 }
 
-// The loop's own worker publishes a burst, and repeats a refused message before it completes its job.
-// The queue cannot drain meanwhile, so only the end of the pace's life lets the worker go on.
-func TestAWorkerThatIsRefusedByItsOwnLoopIsLetInAgain(t *testing.T) {
-	const turn, burst = 100, 30
-	c := newDayLongCluster(t)
-	c.deploy("p", workingLoop)
+// Envelopes are held up for long, often from before the first wait is heard of, and arrive in any order. The
+// journal alone then says which message each wait had to take: the oldest that had not expired when it opened.
+func TestAMessageInLineExpiresOnlyIfItsTakerStaysAwayForItsTimeToLive(t *testing.T) {
+	for name, model := range comingBack {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newDayLongCluster(t)
+			c.deploy("p", model)
+			random := rand.New(rand.NewPCG(1, 0))
+			extended := 0
+			for round := range 60 {
+				extended += c.mustTakeWhatIsInLine(random, round)
+				c.mustEndEverything()
+				c.outliveEverything()
+			}
+			require.Positive(t, extended)
+		})
+	}
+}
+
+// mustTakeWhatIsInLine runs one instance, and returns how many messages it took only thanks to an extension.
+func (c *cluster) mustTakeWhatIsInLine(random *rand.Rand, round int) (extended int) {
+	type sentMessage struct {
+		key                   uint64
+		expiresAt, timeToLive int64
+	}
+	var sent []sentMessage
+	// The rule has no need of held acknowledgements, which keep more messages alive.
+	held := map[uint64]bool{}
 	instance := c.must("r", "k1", start("p", "", nil))
-	finishTurn := func() {
-		c.now += turn
-		if job := c.latestJob(instance); job != 0 {
-			c.must("done", "", complete(job, nil))
+	for step := range 40 {
+		id := fmt.Sprint(round, "-", step)
+		switch n := random.IntN(10); {
+		case n < 4:
+			timeToLive := []int64{0, second, 5 * second}[random.IntN(3)]
+			result := c.submit(c.command(id, "", publish("item", "k2", timeToLive, nil)))
+			sent = append(sent, sentMessage{result.Key, c.now + timeToLive, timeToLive})
+			held[result.Key] = result.Barrier != 0
+		case n < 6 && c.latestJob(instance) != 0:
+			c.must(id, "", complete(c.latestJob(instance), nil))
+		case n < 7:
+			c.must(id, "", broadcast("s1", nil))
+		case step > round%30:
+			c.carryAtRandom(random, random.IntN(6))
 		}
+		c.now += []int64{1, 1, 300, 2 * second}[random.IntN(4)]
+		c.workOff()
+	}
+	c.settle()
+
+	stays := staysOf(c.journal(instance, 1))
+	for n, s := range stays {
+		owed := func(m sentMessage) bool { return expiryAfter(stays[:n], m.expiresAt, m.timeToLive) >= s.opened }
+		if s.closed == Never {
+			require.False(c.t, slices.ContainsFunc(sent, owed), "round %d: a wait is left without its message", round)
+		}
+		if took := slices.IndexFunc(sent, func(m sentMessage) bool { return m.key == s.took }); took >= 0 {
+			m := sent[took]
+			require.False(c.t, slices.ContainsFunc(sent[:took], owed), "round %d: a message was passed over", round)
+			require.True(c.t, owed(m) || held[m.key], "round %d: an expired message was taken", round)
+			if m.expiresAt < s.opened && !held[m.key] {
+				extended++
+			}
+			sent = sent[took+1:]
+		}
+	}
+	return extended
+}
+
+func TestTheStatusOfAMessageInLineFollowsItsExtensions(t *testing.T) {
+	for name, place := range places {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.configure(time.Second, time.Hour)
+			c.deploy("p", workingLoop)
+			instance := c.must("r", place, start("p", "", nil))
+			c.settle()
+			for n := range 100 {
+				c.must(fmt.Sprint(n), "", publish("item", "k2", hour, nil))
+			}
+			last := c.must("last", "", publish("item", "k2", 5*second, nil))
+			for range 10 {
+				c.finishTurn(instance, 4*second)
+				require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(last).State)
+			}
+			c.now += 5 * second
+			require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(last).State)
+			c.now++
+			require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(last).State)
+			for range 100 {
+				c.finishTurn(instance, 1)
+			}
+			require.Len(t, c.messagesTakenBy(instance), 100, "quick turns do not revive it")
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+func TestAnInstanceThatCannotComeBackExtendsNothing(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "take: receiveTask; message item k2\nwork: serviceTask; job work\nstart -> take -> work")
+	c.must("taken", "", publish("item", "k2", 5*second, nil))
+	left := c.must("left", "", publish("item", "k2", 5*second, nil))
+	for n := range 2 {
+		c.now += 4 * second
+		c.must(fmt.Sprint(n), "k1", start("p", "", nil))
 		c.settle()
 	}
-	for _, id := range []string{"first", "second", "third"} {
-		finishTurn()
-		c.must(id, "", publish("item", "k2", 5*second, nil))
-		c.settle()
-	}
-	began := c.now
-	for n := range burst {
-		for c.submit(c.command(fmt.Sprint(n), "", publish("item", "k2", 5*second, nil))).Code != api.Code_OK {
-			require.LessOrEqual(t, c.now-began, int64(paceLife))
-			c.now += turn
-		}
-	}
-	require.Greater(t, c.now, began, "the worker was refused")
-	stalled := c.now - began
-	for range burst {
-		finishTurn()
-	}
-	t.Logf("the worker stood still for %d ms, and %d of its %d messages were taken", stalled, len(c.messagesTakenBy(instance))-3, burst)
+	require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(left).State)
 	c.mustLeaveNothing()
 }

@@ -40,7 +40,6 @@ func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, buffered *r
 	consumer.OfferedTo = t
 	consumer.OfferedMessage = buffered.Message
 	consumer.OfferedPosition = buffered.Position
-	mb.beginTurn(b, consumer)
 	m := &record.Envelope{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
 		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId,
 		Subscription: t, Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position,
@@ -68,7 +67,7 @@ func (mb *mailboxTable) addFollowing(b *mailbox, consumer *record.Consumer, m *r
 	c := claimOf(consumer, o.Subscription)
 	size := 0
 	mb.scanBuffer(b, o.Position, func(buffered *record.BufferedMessage) bool {
-		if c.expiry(buffered) < c.since || buffered.Renewal && carries(o, buffered.Message) {
+		if !c.covers(buffered) || buffered.Renewal && carries(o, buffered.Message) {
 			return false
 		}
 		msg := mb.messageOf(b, buffered)
@@ -76,9 +75,7 @@ func (mb *mailboxTable) addFollowing(b *mailbox, consumer *record.Consumer, m *r
 		if takenBy(msg, consumer.ProcessId) || size > maxFollowingBytes {
 			return false
 		}
-		o.Following = append(o.Following, &record.FollowingMessage{
-			Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position, ExpiresAt: c.expiry(buffered),
-		})
+		o.Following = append(o.Following, &record.FollowingMessage{Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position})
 		m.FollowingVariables = append(m.FollowingVariables, msg.Variables)
 		return len(o.Following) < limit
 	})
@@ -115,6 +112,7 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	if mw.answering != nil {
 		panic(fmt.Sprintf("shard: instance %d is offered a message while instance %d is taking one", i.Key, mw.answering.instance.Key))
 	}
+	recurs := i.Wait(o.Subscription.Wait).RecursAfterMessage()
 	a := &offerTaking{waits: mw, instance: i, offer: o}
 	mw.answering = a
 	lastStep := a.takeRun(m)
@@ -122,7 +120,7 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 
 	for n, w := range a.opened {
 		opening := mw.opening(i.Instance, w)
-		if n == 0 && len(opening.Before) == 0 {
+		if n == 0 && !slices.ContainsFunc(opening.Before, opens) {
 			update.Successor = opening.Wait.Subscription
 		}
 		mw.outbox.send(opening)
@@ -134,6 +132,7 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 		mw.rows.Put(tookKey(i.Key, w.ID), mw.encode(&a.took))
 	} else {
 		update.Closed = true
+		update.LeftAt = mw.leftAt(i.Instance, recurs)
 		if earlier != nil {
 			mw.rows.Delete(tookKey(i.Key, o.Subscription.Wait))
 		}
@@ -168,7 +167,7 @@ func (a *offerTaking) takeRun(m *record.Envelope) (lastStep []byte) {
 	a.took.Took = o.Message
 	a.took.TookThrough = o.Position
 	for n, next := range o.Following {
-		w := a.waitFor(next)
+		w := a.nextWait()
 		if w == nil || a.waits.runner.Work()-since >= maxRunWork || a.waits.meter.Exhausted() {
 			break
 		}
@@ -186,14 +185,13 @@ func (a *offerTaking) take(waitID, message uint64, messageID string, variables [
 		process.Message{Key: message, Name: a.offer.Name, CorrelationKey: a.offer.CorrelationKey, Variables: variables})
 }
 
-// waitFor returns the wait that can take the next message of the run, or nil.
-func (a *offerTaking) waitFor(next *record.FollowingMessage) *process.Wait {
+// nextWait returns the wait that can take the next message of the run, or nil.
+func (a *offerTaking) nextWait() *process.Wait {
 	if w := a.instance.Wait(a.offer.Subscription.Wait); w != nil {
 		return w // The mailbox has judged its claim.
 	}
-	// A wait that has just opened did so no earlier than Meta.passed, so it has a claim to whatever
-	// expires after that.
-	if len(a.opened) == 0 || next.ExpiresAt < a.waits.meta.Passed || a.waits.barriers.messageHasBarrier(a.instance.Instance, a.opened[0]) {
+	// A wait that has just opened has a claim to all that the last one had, because no time lies between them.
+	if len(a.opened) == 0 || a.waits.barriers.messageHasBarrier(a.instance.Instance, a.opened[0]) {
 		return nil
 	}
 	return a.opened[0]

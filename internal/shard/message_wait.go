@@ -26,8 +26,8 @@ type messageWaits struct {
 	answering *offerTaking
 }
 
-// maxEarlierOpenings bounds what the opening of one wait reads and carries.
-const maxEarlierOpenings = 64
+// maxEarlierUpdates bounds what the opening of one wait reads and carries.
+const maxEarlierUpdates = 64
 
 // updateFor returns an envelope that names a wait to its mailbox.
 func (mw *messageWaits) updateFor(inst *process.Instance, w *process.Wait) *record.Envelope {
@@ -66,8 +66,8 @@ func (mw *messageWaits) opening(inst *process.Instance, w *process.Wait) *record
 	if mw.barriers.leadsToSignalWait(inst, w) {
 		update.BarrierInstance = inst.Key
 	}
-	if hasOtherMessageWait(inst, w) {
-		update.Before = mw.earlierOpenings(update)
+	if hasOtherMessageWait(inst, w) || w.Recurs() && inst.HasLeftMessageWait() {
+		update.Before = mw.earlierUpdates(inst, update)
 	}
 	return update
 }
@@ -108,21 +108,26 @@ func hasOtherMessageWait(inst *process.Instance, w *process.Wait) bool {
 	return false
 }
 
-// earlierOpenings returns the unconfirmed openings of an instance's earlier waits at the mailbox of a
-// new one, which are sent along with it. If one of them arrived after the new wait had taken a
-// message, it could claim an older message that had expired in between, and the instance would get
-// the two out of order.
-func (mw *messageWaits) earlierOpenings(m *record.Envelope) (earlier []*record.SubscriptionUpdate) {
+// earlierUpdates returns the unconfirmed openings and departures of an instance's earlier waits at the
+// mailbox of a new one, which are sent along with it. If an opening arrived after the new wait had taken a
+// message, it could claim an older message that had expired in between, and the instance would get the
+// two out of order. A departure would come too late to extend that older message.
+func (mw *messageWaits) earlierUpdates(inst *process.Instance, m *record.Envelope) (earlier []*record.SubscriptionUpdate) {
 	prefix := rows.In(tableOutbox).Slot(m.Slot).Kind(outboxSubscriptionUpdate).Number(m.Wait.Subscription.Instance)
 	visited := 0
 	mw.rows.Scan(prefix, prefix.End(), func(_, value []byte) bool {
 		var pending record.Envelope
 		rows.Decode(value, &pending)
-		if w := pending.Wait; opens(w) && w.Name == m.Wait.Name && w.CorrelationKey == m.Wait.CorrelationKey && w.Subscription.OpenedAt < m.Wait.Subscription.OpenedAt {
+		switch w := pending.Wait; {
+		case w.Name != m.Wait.Name || w.CorrelationKey != m.Wait.CorrelationKey:
+		case w.LeftAt != 0:
+			w.Successor = nil // It may have closed too, and would be queued again whenever this is sent.
+			earlier = append(earlier, w)
+		case opens(w) && w.Subscription.OpenedAt < m.Wait.Subscription.OpenedAt && inst.Wait(w.Subscription.Wait) != nil:
 			earlier = append(earlier, w)
 		}
 		visited++
-		return visited < maxEarlierOpenings
+		return visited < maxEarlierUpdates
 	})
 	return earlier
 }
@@ -139,6 +144,7 @@ func (mw *messageWaits) close(inst *process.Instance, w *process.Wait) {
 	}
 	update := mw.updateFor(inst, w)
 	update.Wait.Closed = true
+	update.Wait.LeftAt = mw.leftAt(inst, w.Recurs())
 	if copyTook(update.Wait, mw.took(inst.Key, w.ID)) {
 		mw.rows.Delete(tookKey(inst.Key, w.ID))
 	}
@@ -146,6 +152,14 @@ func (mw *messageWaits) close(inst *process.Instance, w *process.Wait) {
 		mw.nameSuccessor(update, inst, w)
 	}
 	mw.outbox.send(update)
+}
+
+// leftAt returns SubscriptionUpdate.left_at for a wait that has just closed.
+func (mw *messageWaits) leftAt(inst *process.Instance, recurs bool) int64 {
+	if recurs && inst.State == api.State_ACTIVE {
+		return mw.meta.Now
+	}
+	return 0
 }
 
 // nameSuccessor adds to a wait's closing the wait that has taken its place, if any. The mailbox then never

@@ -34,6 +34,9 @@ type observer struct {
 	queuedJobs map[JobChange]bool
 	signals    map[string]*seenSignal
 	messages   map[uint64]*seenMessage
+	// openWaits has each instance's message waits, and stays those that were left by an instance which may come back.
+	openWaits map[uint64][]process.Wait
+	stays     map[consumerID][]stay
 }
 
 type logged struct {
@@ -72,6 +75,7 @@ func newObserver(t testing.TB) *observer {
 		cluster: newCluster(t), judging: true, logs: map[*replica][]logged{},
 		processOf: map[uint64]string{}, journals: map[uint64][]seenEvent{}, sentAt: map[string]int{}, accepted: map[string]acceptance{},
 		barriers: map[barrierOn]bool{}, queuedJobs: map[JobChange]bool{}, signals: map[string]*seenSignal{}, messages: map[uint64]*seenMessage{},
+		openWaits: map[uint64][]process.Wait{}, stays: map[consumerID][]stay{},
 	}
 	o.committed = o.observe
 	return o
@@ -166,7 +170,9 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 }
 
 func (o *observer) readOn(r *replica, key uint64, earliest int64) {
-	for _, e := range o.journal(key, uint64(len(o.journals[key]))+1) {
+	events := o.journal(key, uint64(len(o.journals[key]))+1)
+	defer o.sawWaits(key, events)
+	for _, e := range events {
 		if e.Version == 1 {
 			o.instances = append(o.instances, key)
 			o.processOf[key] = r.instances.get(key).Model.ID

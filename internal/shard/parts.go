@@ -56,8 +56,7 @@ func (s *Shard) connectParts() {
 	s.startEvents = startEventTable{state: &s.state, models: &s.models}
 	s.schedules = scheduleTable{state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts, timers: &s.timers}
 	s.timers = timerQueue{
-		state: &s.state, instances: &s.instances, schedules: &s.schedules, calls: &s.calls,
-		fanouts: &s.fanouts,
+		state: &s.state, instances: &s.instances, schedules: &s.schedules, fanouts: &s.fanouts,
 	}
 	s.jobs = jobQueues{state: &s.state}
 	s.decisions = decisionTasks{state: &s.state, models: &s.models, instances: &s.instances, outbox: &s.outbox}

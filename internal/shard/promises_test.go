@@ -113,7 +113,8 @@ func (o *observer) checkReceipts(key uint64) {
 			}
 			lastMessage[e.CorrelationKey] = e.Key
 			// A message does not expire before it has been acknowledged.
-			require.Less(o.t, wait().Time-maxDoubt, max(o.messageStatus(e.Key).ExpiresAt, m.pendingUntil), "%d took an expired message", key)
+			expiry := o.expiryFor(consumerID{o.processOf[key], e.CorrelationKey}, m, waitOf{key, wait().Version}, e.Time)
+			require.Less(o.t, wait().Time-maxDoubt, max(expiry, m.pendingUntil), "%d took an expired message", key)
 		case e.Type == "SIGNAL_RECEIVED":
 			ackedAt := o.signals[e.RequestId].ackedAt
 			catch := e.RequestId + " at " + e.ElementId

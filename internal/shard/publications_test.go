@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -16,6 +18,7 @@ type seenMessage struct {
 	// publishedAt has the ticks at which it was stored or renewed, and expiresAt its expiry after the last.
 	publishedAt []int
 	expiresAt   int64
+	timeToLive  int64
 	// pending says that a reply to it is held, and pendingUntil is the last time at which one was.
 	pending      bool
 	pendingUntil int64
@@ -31,6 +34,7 @@ func (o *observer) sawPublication(r *replica, result Result) {
 	}
 	if expiresAt := r.mailboxes.message(m.key).ExpiresAt; expiresAt != m.expiresAt {
 		m.expiresAt = expiresAt
+		m.timeToLive = expiresAt - r.meta.Now
 		m.publishedAt = append(m.publishedAt, o.tick)
 	}
 	m.pending = true
@@ -49,6 +53,41 @@ func (o *observer) sawCommit(r *replica, now int64) {
 			m.acknowledgedUntil = m.expiresAt
 		}
 	}
+}
+
+type consumerID struct{ process, correlationKey string }
+
+// sawWaits notes the message waits that some new events of an instance have closed.
+func (o *observer) sawWaits(key uint64, events []*api.Event) {
+	if len(events) == 0 || !slices.Contains(recurringModels, o.processOf[key]) {
+		return
+	}
+	open := o.openWaits[key]
+	inputs := 0
+	for _, e := range events {
+		if e.Type == "MESSAGE_WAIT_OPENED" {
+			open = append(open, process.Wait{ID: e.Version, OpenedAt: e.Time, CorrelationKey: e.CorrelationKey})
+		} else if e.RequestId != "" || e.Type == "TIMER_FIRED" {
+			inputs++
+		}
+	}
+	last := events[len(events)-1]
+	endedAtOnce := inputs == 1 && (last.Type == "INSTANCE_COMPLETED" || last.Type == "INSTANCE_TERMINATED")
+	o.openWaits[key] = slices.DeleteFunc(open, func(w process.Wait) bool {
+		closed := !o.isOpen(waitOf{key, w.ID})
+		if id := (consumerID{o.processOf[key], w.CorrelationKey}); closed && !endedAtOnce {
+			o.stays[id] = append(o.stays[id], stay{wait: waitOf{key, w.ID}, opened: w.OpenedAt - maxDoubt, closed: last.Time})
+		}
+		return closed
+	})
+}
+
+// expiryFor returns a time after which a message had expired for a process, judging by the waits that had
+// closed when it was taken, other than the one that took it.
+func (o *observer) expiryFor(id consumerID, m *seenMessage, taker waitOf, takenAt int64) int64 {
+	stays := slices.DeleteFunc(slices.Clone(o.stays[id]), func(s stay) bool { return s.wait == taker || s.closed > takenAt+maxDoubt })
+	slices.SortFunc(stays, func(a, b stay) int { return cmp.Compare(a.opened, b.opened) })
+	return expiryAfter(stays, m.expiresAt, m.timeToLive)
 }
 
 // mayFollow reports whether m was published, or renewed, no earlier than another message first was.

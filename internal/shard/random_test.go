@@ -67,6 +67,9 @@ more -> add if =n < 6000
 more -> next by default`},
 }
 
+// recurringModels are those whose instances may wait for a message more than once.
+var recurringModels = []string{"loop", "busy", "racing", "twins"}
+
 const maxDoubt = 40
 
 // A storm is random requests on shards whose envelopes are repeated, reordered and delayed.

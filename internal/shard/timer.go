@@ -30,7 +30,6 @@ type timerQueue struct {
 	*state
 	instances *instanceTable
 	schedules *scheduleTable
-	calls     *callTable
 	fanouts   *signalFanouts
 	floors    timerFloors
 }
@@ -177,9 +176,7 @@ func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
 		}
 		tq.effects.Tally.fired(late)
 		tq.usageOf(timerProcess(row)).TimersFired++
-		tq.calls.timingOut = w.IsDeadline() || w.MayAbort()
 		tq.instances.record(i, tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now}, waitID))
-		tq.calls.timingOut = false
 	case w.Resumes() && late >= second:
 		// This timer only resumes a step that was paused, and the instance pauses again at once. Left due, it
 		// would make the shard look late and refuse starts.

@@ -8,8 +8,12 @@ import (
 )
 
 // A correlation is a publication without a time to live, whose caller wants to know who took it. The mailbox
-// refuses it if nobody can take it, so a 404 is a true refusal. Once the message is stored, the answer is
-// either its receiver or 504, because even an expired message can reach a wait that had opened in time.
+// refuses it if nobody can take it, so a 404 is a true refusal. If its wait closes while it is on its way, it expires.
+// That is not final, because an expired message can reach a wait that had opened in time. So it is published
+// again, and the mailbox either offers it to another wait, or withdraws it and refuses it.
+
+// maxCorrelationAttempts bounds how many waits in a row may close under one request, which is then unknown.
+const maxCorrelationAttempts = 4
 
 // subscriptionPauses lie between the attempts. They let the subscription of a wait that has just opened
 // reach its mailbox.
@@ -38,21 +42,34 @@ func correlate(c *call, b *correlationRequest) *Correlated {
 	if c.problem != nil {
 		return nil
 	}
-	resp := c.publishToReceiver(b)
+	resp := c.publishToReceiver(b, c.r.Header.Get(RequestIDHeader))
 	if resp.Code != api.Code_OK {
 		c.problem = problemOf(resp)
 		return nil
 	}
-	instance := c.awaitDelivery(resp.Key)
-	if instance == 0 {
-		c.fail(api.Code_UNKNOWN, "the message is stored, but no instance is known to have taken it: GET /api/v1/messages/%d says whether one has", resp.Key)
+	message := resp.Key
+	for attempt := 1; resp.Code == api.Code_OK; attempt++ {
+		message = resp.Key
+		status := c.awaitOutcome(message)
+		if deliveries := status.GetDeliveries(); len(deliveries) > 0 {
+			return &Correlated{publishedOf(resp), Key(deliveries[0].InstanceKey)}
+		}
+		if status.GetState() != api.MessageStatus_EXPIRED || attempt == maxCorrelationAttempts {
+			break
+		}
+		resp = c.publishToReceiver(b, status.MessageId) // The node has made that id up, if the client gave none.
 	}
-	return &Correlated{publishedOf(resp), Key(instance)}
+	if resp.Code == api.Code_NOT_FOUND {
+		c.problem = problemOf(resp)
+	} else {
+		c.fail(api.Code_UNKNOWN, "the message is stored, but no instance is known to have taken it: repeat it with the same request id, or GET /api/v1/messages/%d", message)
+	}
+	return nil
 }
 
-func (c *call) publishToReceiver(b *correlationRequest) *api.Response {
+func (c *call) publishToReceiver(b *correlationRequest, requestID string) *api.Response {
 	for attempt := 0; ; attempt++ {
-		resp := c.submit(&api.Request{RequestId: c.r.Header.Get(RequestIDHeader), Op: &api.Request_Publish{Publish: &api.Publish{
+		resp := c.submit(&api.Request{RequestId: requestID, Op: &api.Request_Publish{Publish: &api.Publish{
 			Name: b.Name, CorrelationKey: b.CorrelationKey, Variables: b.Variables, NeedsReceiver: true,
 		}}})
 		if resp.Code != api.Code_NOT_FOUND || attempt == len(subscriptionPauses) || !c.pause(subscriptionPauses[attempt]) {
@@ -61,15 +78,12 @@ func (c *call) publishToReceiver(b *correlationRequest) *api.Response {
 	}
 }
 
-// awaitDelivery returns the first instance that takes a message, or zero if none is seen to.
-func (c *call) awaitDelivery(message uint64) uint64 {
+// awaitOutcome reads a message's status until it is no longer buffered, or for as long as a request may take. It returns nil if it cannot.
+func (c *call) awaitOutcome(message uint64) *api.MessageStatus {
 	for pause := firstDeliveryPause; ; pause *= 2 {
 		status := c.submit(&api.Request{Op: &api.Request_GetMessage{GetMessage: &api.GetMessage{MessageKey: message}}}).GetMessage()
-		if deliveries := status.GetDeliveries(); len(deliveries) > 0 {
-			return deliveries[0].InstanceKey
-		}
-		if status == nil || status.State == api.MessageStatus_EXPIRED || pause > lastDeliveryPause || !c.pause(pause) {
-			return 0
+		if status == nil || status.State != api.MessageStatus_BUFFERED || pause > lastDeliveryPause || !c.pause(pause) {
+			return status
 		}
 	}
 }

@@ -3,6 +3,7 @@ package rest
 import (
 	"context"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,22 +15,26 @@ import (
 
 func TestACorrelationIsRefusedOnlyIfNothingWasStored(t *testing.T) {
 	status := func(state api.MessageStatus_State, deliveries ...*api.Delivery) *api.Response {
-		return &api.Response{Result: &api.Response_Message{Message: &api.MessageStatus{State: state, Deliveries: deliveries}}}
+		return &api.Response{Result: &api.Response_Message{Message: &api.MessageStatus{State: state, MessageId: "r1", Deliveries: deliveries}}}
 	}
 	stored := &api.Response{Key: 7}
 	nobody := api.Failure(api.Code_NOT_FOUND, "nobody")
 	busy := api.Failure(api.Code_RESOURCE_EXHAUSTED, "busy")
 	taken := status(api.MessageStatus_DELIVERED, &api.Delivery{InstanceKey: 9})
+	expired := status(api.MessageStatus_EXPIRED)
 	for name, c := range map[string]struct {
 		answers []*api.Response
 		status  int
 		body    string
 	}{
-		"the subscription is late":  {[]*api.Response{nobody, stored, status(api.MessageStatus_BUFFERED), taken}, 200, `"processInstanceKey":"9"`},
-		"nobody waits":              {[]*api.Response{nobody, nobody, nobody}, 404, "nobody"},
-		"the mailbox is congested":  {[]*api.Response{busy}, 503, "busy"},
-		"the wait has closed":       {[]*api.Response{stored, status(api.MessageStatus_EXPIRED)}, 504, "/api/v1/messages/7"},
-		"the status cannot be read": {[]*api.Response{stored, busy}, 504, "/api/v1/messages/7"},
+		"the subscription is late":      {[]*api.Response{nobody, stored, status(api.MessageStatus_BUFFERED), taken}, 200, `"processInstanceKey":"9"`},
+		"nobody waits":                  {[]*api.Response{nobody, nobody, nobody}, 404, "nobody"},
+		"the mailbox is congested":      {[]*api.Response{busy}, 503, "busy"},
+		"the wait has closed":           {[]*api.Response{stored, expired, nobody, nobody, nobody}, 404, "nobody"},
+		"another wait has opened":       {[]*api.Response{stored, expired, stored, taken}, 200, `"processInstanceKey":"9"`},
+		"the withdrawal is not logged":  {[]*api.Response{stored, expired, busy}, 504, "/api/v1/messages/7"},
+		"one wait after another closes": {slices.Repeat([]*api.Response{stored, expired}, maxCorrelationAttempts), 504, "/api/v1/messages/7"},
+		"the status cannot be read":     {[]*api.Response{stored, busy}, 504, "/api/v1/messages/7"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			backend := gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {

@@ -39,10 +39,14 @@ var changing = moment{nil, "change"}
 // it may include a goal that cannot be reached, which only delays a reply, but it never misses one.
 func markGoals(p *Process) {
 	causes := map[moment][]moment{}
+	effects := map[moment][]moment{}
 	goals := map[Goals][]moment{ToParent: {ending(p.Elements[0])}}
 	// The targets of throws and compensations are not analysed, so all candidates are assumed.
 	var jumps []moment
-	leads := func(cause, effect moment) { causes[effect] = append(causes[effect], cause) }
+	leads := func(cause, effect moment) {
+		causes[effect] = append(causes[effect], cause)
+		effects[cause] = append(effects[cause], effect)
+	}
 	p.Elements[0].handlings(leads)
 	for _, e := range p.Elements[1:] {
 		e.consequences(leads)
@@ -71,7 +75,7 @@ func markGoals(p *Process) {
 			markBackwards(goal, append(goals[goal], jumps...), causes)
 		}
 	}
-	markAborts(p, causes)
+	markEnders(p, effects)
 	markReopenings(p)
 }
 
@@ -115,86 +119,21 @@ func markReopenings(p *Process) {
 	}
 }
 
-// markAborts sets MayAbort and AbortedByTimer. Like markGoals, it may mark too much.
-func markAborts(p *Process, causes map[moment][]moment) {
-	var aborts []moment
-	var aborted []*Element
-	for _, e := range p.Elements[1:] {
-		if scope := e.abortedScope(); scope != nil {
-			aborts = append(aborts, entering(e))
-			aborted = append(aborted, scope)
-		}
-		if e.Scope.cancelsRemaining() {
-			aborts = append(aborts, ending(e))
-			aborted = append(aborted, e.Scope)
-		}
-	}
-	before := leadingTo(aborts, causes)
-	anyTimer := false
-	for _, e := range p.Elements {
-		for _, catch := range e.Catches {
-			kind := catch.Trigger.Kind
-			catch.MayAbort = (kind == Duration || kind == Date || kind == Cycle) && before[ending(catch)]
-			anyTimer = anyTimer || catch.MayAbort
-		}
-	}
-	if anyTimer {
-		for _, scope := range aborted {
-			scope.AbortedByTimer = true
-		}
-	}
-}
-
-// cancelsRemaining reports whether e has a completion condition, by which the end of one of its
-// children may end the others.
-func (e *Element) cancelsRemaining() bool {
-	switch e.Kind {
-	case MultiInstance:
-		return e.Loop.Until != nil && !e.Loop.Sequential
-	case AdHocSubProcess:
-		return e.AdHoc.Until != nil && e.AdHoc.CancelRemaining
-	}
-	return false
-}
-
-// abortedScope returns the outermost scope whose other paths e may end, or nil. The catchers of errors
-// and escalations are not analysed, so a throw may end the whole process.
-func (e *Element) abortedScope() *Element {
-	if e.condition() != nil && !e.NonInterrupting {
-		// An event subprocess ends what is beside it. So may a boundary event, or one after a gateway.
-		if e.StartsEventSubProcess() {
-			return e.Scope.Scope
-		}
-		return e.Scope
-	}
-	switch e.Kind {
-	case TerminateEnd:
-		return e.Scope
-	case Throw:
-		root := e
-		for root.Scope != nil {
-			root = root.Scope
-		}
-		return root
-	}
-	return nil
-}
-
-// leadingTo returns some moments, and all that can cause one of them.
-func leadingTo(moments []moment, causes map[moment][]moment) map[moment]bool {
+// connected returns some moments, and all that a graph leads to from them.
+func connected(moments []moment, graph map[moment][]moment) map[moment]bool {
 	moments = slices.Clone(moments)
 	seen := map[moment]bool{}
 	for n := 0; n < len(moments); n++ {
 		if m := moments[n]; !seen[m] {
 			seen[m] = true
-			moments = append(moments, causes[m]...)
+			moments = append(moments, graph[m]...)
 		}
 	}
 	return seen
 }
 
 func markBackwards(goal Goals, moments []moment, causes map[moment][]moment) {
-	for m := range leadingTo(moments, causes) {
+	for m := range connected(moments, causes) {
 		switch e := m.element; m {
 		case entering(e):
 			e.EntryLeads |= goal

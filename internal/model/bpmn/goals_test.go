@@ -9,15 +9,8 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 )
 
-func reopening(t *testing.T, xml []byte) (ids []string) {
-	processes, err := Parse("m.bpmn", xml)
-	require.NoError(t, err)
-	for _, e := range processes[0].Elements {
-		if e.Reopens {
-			ids = append(ids, e.ID)
-		}
-	}
-	return ids
+func reopening(t *testing.T, xml []byte) []string {
+	return marks(t, xml, func(e *Element) bool { return e.Reopens })
 }
 
 // Each mark delays acknowledgements, so the usual models must have none.
@@ -35,5 +28,51 @@ func TestOnlyAWaitThatSomethingElseCanReopenIsMarked(t *testing.T) {
 		"sub: subProcess\n  " + take + "  stop: endEvent; terminate\n  sub-start -> take\n  sub-start -> stop\nstart -> sub -> sub": {"take"},
 	} {
 		require.Equal(t, want, reopening(t, bpmntest.Sketch("p", sketch)), sketch)
+	}
+}
+
+// marks lists the elements of a model that have a mark.
+func marks(t *testing.T, xml []byte, has func(*Element) bool) (ids []string) {
+	processes, err := Parse("m.bpmn", xml)
+	require.NoError(t, err)
+	for _, e := range processes[0].Elements {
+		if has(e) {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
+
+// The mark lets messages outlive their time to live, which an instance that cannot come back must not do.
+func TestOnlyAWaitThatCanComeAgainRecurs(t *testing.T) {
+	recurs := func(e *Element) bool { return e.Recurs }
+	recursAfterMessage := func(e *Element) bool { return e.RecursAfterMessage }
+	require.Equal(t, []string{"await-customs"}, marks(t, models.Shipment, recurs))
+	require.Empty(t, marks(t, models.Shipment, recursAfterMessage), "only its signal leads back")
+
+	const take = "take: receiveTask; message item k\nwork: serviceTask; job work\n"
+	for sketch, want := range map[string][]string{
+		take + "start -> take -> work -> take":                                                  {"take"},
+		take + "failed: boundaryEvent; on work; error E\nstart -> take -> work\nfailed -> take": {"take"},
+		take + "start -> work -> work -> take":                                                  nil,
+		take + "start -> take -> work -> work":                                                  nil,
+		take + "next: receiveTask; message other k\nstart -> take -> work -> next":              nil,
+		take + "next: receiveTask; message item k\nstart -> take -> work -> next":               {"take", "next"},
+		take + "next: receiveTask; message =name k\nstart -> take -> work -> next":              {"take", "next"},
+		"take: receiveTask; message item k; each n =[1,2]; sequential\nstart -> take":           {"take"},
+	} {
+		require.Equal(t, want, marks(t, bpmntest.Sketch("p", sketch), recursAfterMessage), sketch)
+	}
+}
+
+// The mark delays acknowledgements, so the usual ways of calling must have none.
+func TestAChildEndsOnlyTheWaitsThatCanRunBesideIt(t *testing.T) {
+	const both = "take: receiveTask; message item k\ncall: callActivity; call leg\nstop: endEvent; terminate\n"
+	for sketch, want := range map[string][]string{
+		both + "start -> take -> call -> stop":                                                 nil,
+		both + "failed: boundaryEvent; on call; error E\nstart -> take -> stop\nstart -> call": nil,
+		both + "start -> take\nstart -> call -> stop":                                          {"take", "call"},
+	} {
+		require.Equal(t, want, marks(t, bpmntest.Sketch("p", sketch), func(e *Element) bool { return e.EndedBy != 0 }), sketch)
 	}
 }

@@ -30,6 +30,8 @@ type Process struct {
 	IndexedVariables []string
 	// Leads has the goals that any of its elements leads to.
 	Leads Goals
+	// TimersMayThrowSignals says that a timer of the process, or of one that it calls, may lead to a signal throw event.
+	TimersMayThrowSignals bool
 	// Watched has the names of the variables that its conditional events depend on.
 	Watched map[string]bool
 
@@ -44,12 +46,8 @@ func (p *Process) Element(id string) *Element { return p.elements[id] }
 // MessageCatches returns the names of the messages that an instance can wait for, in order. The empty
 // name stands for an expression.
 func (p *Process) MessageCatches() (names []string) {
-	for _, e := range p.Elements {
-		for _, catch := range e.Catches {
-			if catch.Trigger.Kind == Message {
-				names = append(names, catch.Trigger.Name.Static)
-			}
-		}
+	for _, catch := range p.messageCatches() {
+		names = append(names, catch.Trigger.Name.Static)
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
@@ -139,12 +137,14 @@ type Element struct {
 	// EntryLeads has the goals that may follow the element's activation, and Leads those that may
 	// follow the end of its wait.
 	EntryLeads, Leads Goals
-	// MayAbort marks a timer event that may lead, without further input, to an element that ends other
-	// paths than its own. AbortedByTimer marks the scopes whose paths such an element may end.
-	MayAbort, AbortedByTimer bool
+	// EndedBy has what may end the wait of a message catch or a call, without further input.
+	EndedBy Enders
 	// Reopens marks a message catch whose wait something other than its message may close, in a step that
 	// goes on to open a wait for a message.
 	Reopens bool
+	// Recurs marks a message catch whose instance may wait for the same message again, at any later time.
+	// RecursAfterMessage says that it may also do so after this catch has taken a message.
+	Recurs, RecursAfterMessage bool
 
 	// Start is a subprocess's start event.
 	Start *Element

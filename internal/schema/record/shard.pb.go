@@ -1164,7 +1164,7 @@ type Envelope struct {
 	FanoutResult         *FanoutResult         `protobuf:"bytes,8,opt,name=fanout_result,json=fanoutResult,proto3" json:"fanout_result,omitempty"`
 	StartedInstanceEnded *StartedInstanceEnded `protobuf:"bytes,9,opt,name=started_instance_ended,json=startedInstanceEnded,proto3" json:"started_instance_ended,omitempty"`
 	BroadcastRequest     *BroadcastRequest     `protobuf:"bytes,10,opt,name=broadcast_request,json=broadcastRequest,proto3" json:"broadcast_request,omitempty"`
-	// With the opening of a wait, or a closing that names its successor: those of the instance's earlier waits at the same
+	// With the opening of a wait, or a closing that names its successor: the updates of the instance's earlier waits at the same
 	// mailbox, if they are still under way. They are applied first.
 	Before []*SubscriptionUpdate `protobuf:"bytes,11,rep,name=before,proto3" json:"before,omitempty"`
 	// The variables of each of Offer.following. They too are left out of the outbox row.
@@ -1497,10 +1497,12 @@ type Caller struct {
 	// A timer of the parent, or of an instance above it, would end the call.
 	HasDeadline bool `protobuf:"varint,5,opt,name=has_deadline,json=hasDeadline,proto3" json:"has_deadline,omitempty"`
 	// The call at the top of the tree, which an instance without a parent made. Both are zero in that call itself.
-	TopInstance   uint64 `protobuf:"fixed64,6,opt,name=top_instance,json=topInstance,proto3" json:"top_instance,omitempty"`
-	TopWait       uint64 `protobuf:"varint,7,opt,name=top_wait,json=topWait,proto3" json:"top_wait,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TopInstance uint64 `protobuf:"fixed64,6,opt,name=top_instance,json=topInstance,proto3" json:"top_instance,omitempty"`
+	TopWait     uint64 `protobuf:"varint,7,opt,name=top_wait,json=topWait,proto3" json:"top_wait,omitempty"`
+	// A timer elsewhere in the tree of calls may end the call.
+	HasIndirectDeadline bool `protobuf:"varint,8,opt,name=has_indirect_deadline,json=hasIndirectDeadline,proto3" json:"has_indirect_deadline,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Caller) Reset() {
@@ -1580,6 +1582,13 @@ func (x *Caller) GetTopWait() uint64 {
 		return x.TopWait
 	}
 	return 0
+}
+
+func (x *Caller) GetHasIndirectDeadline() bool {
+	if x != nil {
+		return x.HasIndirectDeadline
+	}
+	return false
 }
 
 // Call asks for a child instance, or says that its parent no longer waits for it.
@@ -2515,7 +2524,9 @@ type SubscriptionUpdate struct {
 	// something else closed a wait that has Subscription.reopens.
 	Successor *Subscription `protobuf:"bytes,9,opt,name=successor,proto3" json:"successor,omitempty"`
 	// Only in the row that a wait which stays open keeps of its last answer: that offer's nothing_owed.
-	NothingOwed   bool `protobuf:"varint,10,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
+	NothingOwed bool `protobuf:"varint,10,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
+	// When the wait closed, if its instance may come back to this mailbox. Otherwise zero.
+	LeftAt        int64 `protobuf:"varint,11,opt,name=left_at,json=leftAt,proto3" json:"left_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2618,6 +2629,13 @@ func (x *SubscriptionUpdate) GetNothingOwed() bool {
 		return x.NothingOwed
 	}
 	return false
+}
+
+func (x *SubscriptionUpdate) GetLeftAt() int64 {
+	if x != nil {
+		return x.LeftAt
+	}
+	return 0
 }
 
 // Offer asks a wait to take a message. The answer is a SubscriptionUpdate. Without a
@@ -2733,12 +2751,10 @@ func (x *Offer) GetNothingOwed() bool {
 }
 
 type FollowingMessage struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Message   uint64                 `protobuf:"fixed64,1,opt,name=message,proto3" json:"message,omitempty"`
-	MessageId string                 `protobuf:"bytes,2,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
-	Position  uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	// A wait that opens later than this has no claim to the message.
-	ExpiresAt     int64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Message       uint64                 `protobuf:"fixed64,1,opt,name=message,proto3" json:"message,omitempty"`
+	MessageId     string                 `protobuf:"bytes,2,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2790,13 +2806,6 @@ func (x *FollowingMessage) GetMessageId() string {
 func (x *FollowingMessage) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
-	}
-	return 0
-}
-
-func (x *FollowingMessage) GetExpiresAt() int64 {
-	if x != nil {
-		return x.ExpiresAt
 	}
 	return 0
 }
@@ -3647,6 +3656,8 @@ type Mailbox struct {
 	Consumers  []*Consumer `protobuf:"bytes,4,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	// The latest expiry of all its messages so far.
 	LatestExpiry int64 `protobuf:"varint,5,opt,name=latest_expiry,json=latestExpiry,proto3" json:"latest_expiry,omitempty"`
+	// The longest time to live of all its messages so far, once it has had two.
+	LongestLife int64 `protobuf:"varint,8,opt,name=longest_life,json=longestLife,proto3" json:"longest_life,omitempty"`
 	// Whether any of its subscriptions so far had a barrier, and the barrier paths of them all.
 	HasBarrier    bool   `protobuf:"varint,6,opt,name=has_barrier,json=hasBarrier,proto3" json:"has_barrier,omitempty"`
 	BarrierPaths  uint32 `protobuf:"varint,7,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
@@ -3726,6 +3737,13 @@ func (x *Mailbox) GetLatestExpiry() int64 {
 	return 0
 }
 
+func (x *Mailbox) GetLongestLife() int64 {
+	if x != nil {
+		return x.LongestLife
+	}
+	return 0
+}
+
 func (x *Mailbox) GetHasBarrier() bool {
 	if x != nil {
 		return x.HasBarrier
@@ -3751,7 +3769,8 @@ type BufferedMessage struct {
 	// Mailbox.latest_expiry as it was with this message. It never falls, so it can be searched.
 	LatestExpiry int64 `protobuf:"varint,6,opt,name=latest_expiry,json=latestExpiry,proto3" json:"latest_expiry,omitempty"`
 	// The message has an earlier position too, from before it was renewed.
-	Renewal       bool `protobuf:"varint,7,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	Renewal       bool  `protobuf:"varint,7,opt,name=renewal,proto3" json:"renewal,omitempty"`
+	TimeToLive    int64 `protobuf:"varint,8,opt,name=time_to_live,json=timeToLive,proto3" json:"time_to_live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3835,6 +3854,13 @@ func (x *BufferedMessage) GetRenewal() bool {
 	return false
 }
 
+func (x *BufferedMessage) GetTimeToLive() int64 {
+	if x != nil {
+		return x.TimeToLive
+	}
+	return 0
+}
+
 // Consumer is one process's progress through a mailbox.
 type Consumer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3866,15 +3892,13 @@ type Consumer struct {
 	LastFollowing uint32 `protobuf:"varint,16,opt,name=last_following,json=lastFollowing,proto3" json:"last_following,omitempty"`
 	// How many of its waits have Subscription.reopens.
 	Reopening uint64 `protobuf:"varint,17,opt,name=reopening,proto3" json:"reopening,omitempty"`
-	// The instance that had the latest offer, and when. Both are zero while the mailbox has had only one message.
-	LastTaker     uint64 `protobuf:"fixed64,18,opt,name=last_taker,json=lastTaker,proto3" json:"last_taker,omitempty"`
-	LastOfferedAt int64  `protobuf:"varint,19,opt,name=last_offered_at,json=lastOfferedAt,proto3" json:"last_offered_at,omitempty"`
-	// How long that instance needs from one offer to its next wait, if it does other work in between. Otherwise zero.
-	Pace int64 `protobuf:"varint,20,opt,name=pace,proto3" json:"pace,omitempty"`
-	// The wait that took that offer, from then until the instance is back. Zero if it did not leave.
-	LeftWait      uint64 `protobuf:"varint,21,opt,name=left_wait,json=leftWait,proto3" json:"left_wait,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The times in which the process has had a wait after which it might come back, oldest first, since its line of
+	// messages was last empty.
+	Stays []*Stay `protobuf:"bytes,22,rep,name=stays,proto3" json:"stays,omitempty"`
+	// The last position that it has ever skipped as expired.
+	SkippedThrough uint64 `protobuf:"varint,23,opt,name=skipped_through,json=skippedThrough,proto3" json:"skipped_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Consumer) Reset() {
@@ -4026,30 +4050,69 @@ func (x *Consumer) GetReopening() uint64 {
 	return 0
 }
 
-func (x *Consumer) GetLastTaker() uint64 {
+func (x *Consumer) GetStays() []*Stay {
 	if x != nil {
-		return x.LastTaker
+		return x.Stays
+	}
+	return nil
+}
+
+func (x *Consumer) GetSkippedThrough() uint64 {
+	if x != nil {
+		return x.SkippedThrough
 	}
 	return 0
 }
 
-func (x *Consumer) GetLastOfferedAt() int64 {
+// A Stay is a time throughout which a process had a wait at a mailbox.
+type Stay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stay) Reset() {
+	*x = Stay{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stay) ProtoMessage() {}
+
+func (x *Stay) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	if x != nil {
-		return x.LastOfferedAt
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stay.ProtoReflect.Descriptor instead.
+func (*Stay) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Stay) GetSince() int64 {
+	if x != nil {
+		return x.Since
 	}
 	return 0
 }
 
-func (x *Consumer) GetPace() int64 {
+func (x *Stay) GetUntil() int64 {
 	if x != nil {
-		return x.Pace
-	}
-	return 0
-}
-
-func (x *Consumer) GetLeftWait() uint64 {
-	if x != nil {
-		return x.LeftWait
+		return x.Until
 	}
 	return 0
 }
@@ -4065,7 +4128,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4077,7 +4140,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4090,7 +4153,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -4130,7 +4193,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4142,7 +4205,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4155,7 +4218,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Message) GetName() string {
@@ -4262,7 +4325,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4337,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4350,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -4363,7 +4426,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4375,7 +4438,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4388,7 +4451,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Broadcast) GetName() string {
@@ -4507,7 +4570,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4582,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4595,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -4584,7 +4647,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4596,7 +4659,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4609,7 +4672,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Fanout) GetSerial() uint64 {
@@ -4746,7 +4809,7 @@ type BatchPart struct {
 
 func (x *BatchPart) Reset() {
 	*x = BatchPart{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4758,7 +4821,7 @@ func (x *BatchPart) String() string {
 func (*BatchPart) ProtoMessage() {}
 
 func (x *BatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4771,7 +4834,7 @@ func (x *BatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPart.ProtoReflect.Descriptor instead.
 func (*BatchPart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BatchPart) GetBatch() *api.Batch {
@@ -4835,7 +4898,7 @@ type IncidentCursor struct {
 
 func (x *IncidentCursor) Reset() {
 	*x = IncidentCursor{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4847,7 +4910,7 @@ func (x *IncidentCursor) String() string {
 func (*IncidentCursor) ProtoMessage() {}
 
 func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4860,7 +4923,7 @@ func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentCursor.ProtoReflect.Descriptor instead.
 func (*IncidentCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *IncidentCursor) GetInstance() uint64 {
@@ -4903,7 +4966,7 @@ type BatchSlice struct {
 
 func (x *BatchSlice) Reset() {
 	*x = BatchSlice{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +4978,7 @@ func (x *BatchSlice) String() string {
 func (*BatchSlice) ProtoMessage() {}
 
 func (x *BatchSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +4991,7 @@ func (x *BatchSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSlice.ProtoReflect.Descriptor instead.
 func (*BatchSlice) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BatchSlice) GetBatchKey() uint64 {
@@ -4985,7 +5048,7 @@ type BatchTarget struct {
 
 func (x *BatchTarget) Reset() {
 	*x = BatchTarget{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4997,7 +5060,7 @@ func (x *BatchTarget) String() string {
 func (*BatchTarget) ProtoMessage() {}
 
 func (x *BatchTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5010,7 +5073,7 @@ func (x *BatchTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTarget.ProtoReflect.Descriptor instead.
 func (*BatchTarget) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BatchTarget) GetInstance() uint64 {
@@ -5168,7 +5231,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rSIGNAL_STARTS\x10\x1e\"8\n" +
 	"\x06Decide\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\x04R\x04wait\"\xc9\x01\n" +
+	"\x04wait\x18\x02 \x01(\x04R\x04wait\"\xfd\x01\n" +
 	"\x06Caller\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x18\n" +
@@ -5176,7 +5239,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05depth\x18\x04 \x01(\rR\x05depth\x12!\n" +
 	"\fhas_deadline\x18\x05 \x01(\bR\vhasDeadline\x12!\n" +
 	"\ftop_instance\x18\x06 \x01(\x06R\vtopInstance\x12\x19\n" +
-	"\btop_wait\x18\a \x01(\x04R\atopWait\"\xdf\x01\n" +
+	"\btop_wait\x18\a \x01(\x04R\atopWait\x122\n" +
+	"\x15has_indirect_deadline\x18\b \x01(\bR\x13hasIndirectDeadline\"\xdf\x01\n" +
 	"\x04Call\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x01(\bR\tcancelled\x12\x1f\n" +
@@ -5261,7 +5325,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"stays_open\x18\t \x01(\bR\tstaysOpen\x12\x18\n" +
 	"\areopens\x18\n" +
-	" \x01(\bR\areopens\"\x8f\x03\n" +
+	" \x01(\bR\areopens\"\xa8\x03\n" +
 	"\x12SubscriptionUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5274,7 +5338,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\ftook_through\x18\b \x01(\x04R\vtookThrough\x12>\n" +
 	"\tsuccessor\x18\t \x01(\v2 .millrace.record.v1.SubscriptionR\tsuccessor\x12!\n" +
 	"\fnothing_owed\x18\n" +
-	" \x01(\bR\vnothingOwed\"\xe5\x02\n" +
+	" \x01(\bR\vnothingOwed\x12\x17\n" +
+	"\aleft_at\x18\v \x01(\x03R\x06leftAt\"\xe5\x02\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5286,14 +5351,12 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"message_id\x18\x06 \x01(\tR\tmessageId\x12\x1a\n" +
 	"\bposition\x18\a \x01(\x04R\bposition\x12B\n" +
 	"\tfollowing\x18\b \x03(\v2$.millrace.record.v1.FollowingMessageR\tfollowing\x12!\n" +
-	"\fnothing_owed\x18\t \x01(\bR\vnothingOwed\"\x86\x01\n" +
+	"\fnothing_owed\x18\t \x01(\bR\vnothingOwed\"m\n" +
 	"\x10FollowingMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\x06R\amessage\x12\x1d\n" +
 	"\n" +
 	"message_id\x18\x02 \x01(\tR\tmessageId\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1d\n" +
-	"\n" +
-	"expires_at\x18\x04 \x01(\x03R\texpiresAt\"\xa4\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bpositionJ\x04\b\x04\x10\x05\"\xa4\x01\n" +
 	"\x14StartedInstanceEnded\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5380,7 +5443,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x04 \x01(\x04R\n" +
-	"definition\"\xc2\x02\n" +
+	"definition\"\xe5\x02\n" +
 	"\aMailbox\x12\x1e\n" +
 	"\n" +
 	"starts_due\x18\x8c\x01 \x01(\bR\tstartsDue\x12\x12\n" +
@@ -5389,10 +5452,11 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\volder_count\x18\x03 \x01(\x04R\n" +
 	"olderCount\x12:\n" +
 	"\tconsumers\x18\x04 \x03(\v2\x1c.millrace.record.v1.ConsumerR\tconsumers\x12#\n" +
-	"\rlatest_expiry\x18\x05 \x01(\x03R\flatestExpiry\x12\x1f\n" +
+	"\rlatest_expiry\x18\x05 \x01(\x03R\flatestExpiry\x12!\n" +
+	"\flongest_life\x18\b \x01(\x03R\vlongestLife\x12\x1f\n" +
 	"\vhas_barrier\x18\x06 \x01(\bR\n" +
 	"hasBarrier\x12#\n" +
-	"\rbarrier_paths\x18\a \x01(\rR\fbarrierPaths\"\xe6\x01\n" +
+	"\rbarrier_paths\x18\a \x01(\rR\fbarrierPaths\"\x88\x02\n" +
 	"\x0fBufferedMessage\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\x06R\amessage\x12 \n" +
@@ -5402,7 +5466,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12#\n" +
 	"\rlatest_expiry\x18\x06 \x01(\x03R\flatestExpiry\x12\x18\n" +
-	"\arenewal\x18\a \x01(\bR\arenewal\"\xfe\x05\n" +
+	"\arenewal\x18\a \x01(\bR\arenewal\x12 \n" +
+	"\ftime_to_live\x18\b \x01(\x03R\n" +
+	"timeToLive\"\xe5\x05\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -5423,12 +5489,12 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\treturning\x18\x0e \x01(\x04R\treturning\x12!\n" +
 	"\fbarrier_from\x18\x0f \x01(\x04R\vbarrierFrom\x12%\n" +
 	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\x12\x1c\n" +
-	"\treopening\x18\x11 \x01(\x04R\treopening\x12\x1d\n" +
-	"\n" +
-	"last_taker\x18\x12 \x01(\x06R\tlastTaker\x12&\n" +
-	"\x0flast_offered_at\x18\x13 \x01(\x03R\rlastOfferedAt\x12\x12\n" +
-	"\x04pace\x18\x14 \x01(\x03R\x04pace\x12\x1b\n" +
-	"\tleft_wait\x18\x15 \x01(\x04R\bleftWait\"2\n" +
+	"\treopening\x18\x11 \x01(\x04R\treopening\x12.\n" +
+	"\x05stays\x18\x16 \x03(\v2\x18.millrace.record.v1.StayR\x05stays\x12'\n" +
+	"\x0fskipped_through\x18\x17 \x01(\x04R\x0eskippedThroughJ\x04\b\x12\x10\x16\"2\n" +
+	"\x04Stay\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"\xb7\x03\n" +
@@ -5545,7 +5611,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),            // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),            // 1: millrace.record.v1.Binding.Kind
@@ -5590,26 +5656,27 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Mailbox)(nil),              // 40: millrace.record.v1.Mailbox
 	(*BufferedMessage)(nil),      // 41: millrace.record.v1.BufferedMessage
 	(*Consumer)(nil),             // 42: millrace.record.v1.Consumer
-	(*Skip)(nil),                 // 43: millrace.record.v1.Skip
-	(*Message)(nil),              // 44: millrace.record.v1.Message
-	(*Interest)(nil),             // 45: millrace.record.v1.Interest
-	(*Broadcast)(nil),            // 46: millrace.record.v1.Broadcast
-	(*Span)(nil),                 // 47: millrace.record.v1.Span
-	(*Fanout)(nil),               // 48: millrace.record.v1.Fanout
-	(*BatchPart)(nil),            // 49: millrace.record.v1.BatchPart
-	(*IncidentCursor)(nil),       // 50: millrace.record.v1.IncidentCursor
-	(*BatchSlice)(nil),           // 51: millrace.record.v1.BatchSlice
-	(*BatchTarget)(nil),          // 52: millrace.record.v1.BatchTarget
-	(*api.Request)(nil),          // 53: millrace.v1.Request
-	(*api.Batch)(nil),            // 54: millrace.v1.Batch
-	(*api.Definition)(nil),       // 55: millrace.v1.Definition
-	(*api.Requirements)(nil),     // 56: millrace.v1.Requirements
-	(*api.Decision)(nil),         // 57: millrace.v1.Decision
-	(*api.Delivery)(nil),         // 58: millrace.v1.Delivery
-	(*api.Place)(nil),            // 59: millrace.v1.Place
+	(*Stay)(nil),                 // 43: millrace.record.v1.Stay
+	(*Skip)(nil),                 // 44: millrace.record.v1.Skip
+	(*Message)(nil),              // 45: millrace.record.v1.Message
+	(*Interest)(nil),             // 46: millrace.record.v1.Interest
+	(*Broadcast)(nil),            // 47: millrace.record.v1.Broadcast
+	(*Span)(nil),                 // 48: millrace.record.v1.Span
+	(*Fanout)(nil),               // 49: millrace.record.v1.Fanout
+	(*BatchPart)(nil),            // 50: millrace.record.v1.BatchPart
+	(*IncidentCursor)(nil),       // 51: millrace.record.v1.IncidentCursor
+	(*BatchSlice)(nil),           // 52: millrace.record.v1.BatchSlice
+	(*BatchTarget)(nil),          // 53: millrace.record.v1.BatchTarget
+	(*api.Request)(nil),          // 54: millrace.v1.Request
+	(*api.Batch)(nil),            // 55: millrace.v1.Batch
+	(*api.Definition)(nil),       // 56: millrace.v1.Definition
+	(*api.Requirements)(nil),     // 57: millrace.v1.Requirements
+	(*api.Decision)(nil),         // 58: millrace.v1.Decision
+	(*api.Delivery)(nil),         // 59: millrace.v1.Delivery
+	(*api.Place)(nil),            // 60: millrace.v1.Place
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	53, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	54, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	15, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
 	24, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	12, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
@@ -5619,14 +5686,14 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	4,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
 	10, // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	3,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
-	54, // 10: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
-	51, // 11: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
+	55, // 10: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
+	52, // 11: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
 	7,  // 12: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
 	5,  // 13: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
 	6,  // 14: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
-	55, // 15: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	56, // 16: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	57, // 17: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	56, // 15: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	57, // 16: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	58, // 17: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
 	29, // 18: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
 	30, // 19: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
 	33, // 20: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
@@ -5660,22 +5727,23 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	41, // 48: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
 	42, // 49: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
 	28, // 50: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
-	43, // 51: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	44, // 51: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
 	28, // 52: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	58, // 53: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	28, // 54: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
-	47, // 55: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	34, // 56: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	54, // 57: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
-	59, // 58: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
-	50, // 59: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
-	52, // 60: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
-	59, // 61: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	43, // 53: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
+	59, // 54: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	28, // 55: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
+	48, // 56: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	34, // 57: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	55, // 58: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	60, // 59: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	51, // 60: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	53, // 61: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	60, // 62: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -5689,7 +5757,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

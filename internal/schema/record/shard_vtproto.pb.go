@@ -1381,6 +1381,16 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasIndirectDeadline {
+		i--
+		if m.HasIndirectDeadline {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.TopWait != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TopWait))
 		i--
@@ -2287,6 +2297,11 @@ func (m *SubscriptionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeftAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftAt))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.NothingOwed {
 		i--
 		if m.NothingOwed {
@@ -2504,11 +2519,6 @@ func (m *FollowingMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ExpiresAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAt))
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Position != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
@@ -3251,6 +3261,11 @@ func (m *Mailbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.LongestLife != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LongestLife))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.BarrierPaths != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierPaths))
 		i--
@@ -3336,6 +3351,11 @@ func (m *BufferedMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeToLive != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeToLive))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Renewal {
 		i--
 		if m.Renewal {
@@ -3413,34 +3433,26 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LeftWait != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftWait))
+	if m.SkippedThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedThrough))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xa8
+		dAtA[i] = 0xb8
 	}
-	if m.Pace != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pace))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
-	}
-	if m.LastOfferedAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastOfferedAt))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x98
-	}
-	if m.LastTaker != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastTaker))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x91
+	if len(m.Stays) > 0 {
+		for iNdEx := len(m.Stays) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Stays[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.Reopening != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reopening))
@@ -3556,6 +3568,49 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ProcessId)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Stay) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Stay) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Stay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Until != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Until))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Since != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Since))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -4964,6 +5019,9 @@ func (m *Caller) SizeVT() (n int) {
 	if m.TopWait != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TopWait))
 	}
+	if m.HasIndirectDeadline {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5320,6 +5378,9 @@ func (m *SubscriptionUpdate) SizeVT() (n int) {
 	if m.NothingOwed {
 		n += 2
 	}
+	if m.LeftAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeftAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5384,9 +5445,6 @@ func (m *FollowingMessage) SizeVT() (n int) {
 	}
 	if m.Position != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Position))
-	}
-	if m.ExpiresAt != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5705,6 +5763,9 @@ func (m *Mailbox) SizeVT() (n int) {
 	if m.BarrierPaths != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierPaths))
 	}
+	if m.LongestLife != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LongestLife))
+	}
 	if m.StartsDue {
 		n += 3
 	}
@@ -5739,6 +5800,9 @@ func (m *BufferedMessage) SizeVT() (n int) {
 	}
 	if m.Renewal {
 		n += 2
+	}
+	if m.TimeToLive != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeToLive))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5807,17 +5871,30 @@ func (m *Consumer) SizeVT() (n int) {
 	if m.Reopening != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reopening))
 	}
-	if m.LastTaker != 0 {
-		n += 10
+	if len(m.Stays) > 0 {
+		for _, e := range m.Stays {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
-	if m.LastOfferedAt != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastOfferedAt))
+	if m.SkippedThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedThrough))
 	}
-	if m.Pace != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Pace))
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Stay) SizeVT() (n int) {
+	if m == nil {
+		return 0
 	}
-	if m.LeftWait != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeftWait))
+	var l int
+	_ = l
+	if m.Since != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Since))
+	}
+	if m.Until != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Until))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9681,6 +9758,26 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasIndirectDeadline", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasIndirectDeadline = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12040,6 +12137,25 @@ func (m *SubscriptionUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NothingOwed = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftAt", wireType)
+			}
+			m.LeftAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12446,25 +12562,6 @@ func (m *FollowingMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Position |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresAt", wireType)
-			}
-			m.ExpiresAt = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ExpiresAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14415,6 +14512,25 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongestLife", wireType)
+			}
+			m.LongestLife = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LongestLife |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartsDue", wireType)
@@ -14615,6 +14731,25 @@ func (m *BufferedMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Renewal = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeToLive", wireType)
+			}
+			m.TimeToLive = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeToLive |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15034,21 +15169,45 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 18:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastTaker", wireType)
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stays", wireType)
 			}
-			m.LastTaker = 0
-			if (iNdEx + 8) > l {
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.LastTaker = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 19:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastOfferedAt", wireType)
+			m.Stays = append(m.Stays, &Stay{})
+			if err := m.Stays[len(m.Stays)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
-			m.LastOfferedAt = 0
+			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedThrough", wireType)
+			}
+			m.SkippedThrough = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15058,16 +15217,67 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LastOfferedAt |= int64(b&0x7F) << shift
+				m.SkippedThrough |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pace", wireType)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
 			}
-			m.Pace = 0
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Stay) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Stay: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Stay: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
+			}
+			m.Since = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15077,16 +15287,16 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Pace |= int64(b&0x7F) << shift
+				m.Since |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 21:
+		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeftWait", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Until", wireType)
 			}
-			m.LeftWait = 0
+			m.Until = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15096,7 +15306,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeftWait |= uint64(b&0x7F) << shift
+				m.Until |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -192,6 +192,8 @@ type wait struct {
 	opened, closed *step
 	// triggers has one step at most, except for a non-interrupting event.
 	triggers []*step
+	// runsOnFrom is set if a message wait opened as the one before it closed; see firstOfItsRun.
+	runsOnFrom *wait
 }
 
 // triggerOf maps the event that opens a wait to the one that it waits for.
@@ -230,6 +232,7 @@ func (s *step) arrival() *step { return cmp.Or(s.consumed, s) }
 // trackWaits relies on the shape of the models; see record.Aside.
 func (in *instance) trackWaits() {
 	var open []*wait
+	var lastForMessage *wait
 	inbox := where(in.steps, (*step).queues)
 	for _, s := range in.steps {
 		if s.Type == record.MessageConsumed && len(inbox) > 0 && inbox[0].Version < s.Version {
@@ -240,6 +243,12 @@ func (in *instance) trackWaits() {
 			w := &wait{opened: s}
 			in.waits = append(in.waits, w)
 			open = append(open, w)
+			if s.Type == record.MessageWaitOpened {
+				if last := lastForMessage; last != nil && last.closed != nil && last.closed.Time == s.Time {
+					w.runsOnFrom = last.firstOfItsRun()
+				}
+				lastForMessage = w
+			}
 		}
 		if s.trigger() != "" {
 			i := slices.IndexFunc(open, func(w *wait) bool { return triggerOf[w.opened.Type] == s.trigger() && w.opened.Element == s.Element })

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -47,7 +48,7 @@ func oneTakerPerProcess(h *history, t *tally) {
 	}
 }
 
-// receiversGetTheirMessages looks for a wait that was open before a message can
+// receiversGetTheirMessages looks for a wait, or a run of them, that was open before a message can
 // have expired, and that either still waits or took a later message instead.
 // Among several instances of a process, only the first proves a loss: the message
 // may have been on its way to another, which then left.
@@ -58,7 +59,11 @@ func receiversGetTheirMessages(h *history, t *tally) {
 				var inTime, slighted []*step
 				for _, in := range receivers {
 					for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
-						if w.opened.by > m.offered.Add(m.TTL) {
+						claim := w
+						if len(receivers) == 1 {
+							claim = w.firstOfItsRun()
+						}
+						if claim.opened.by > m.offered.Add(m.TTL) {
 							continue
 						}
 						inTime = append(inTime, w.opened)
@@ -74,6 +79,10 @@ func receiversGetTheirMessages(h *history, t *tally) {
 		}
 	}
 }
+
+// firstOfItsRun returns the first of the message waits that followed each other up to w, with no time
+// between them. They all have its claim. The models have no other way of coming back to wait for a published message.
+func (w *wait) firstOfItsRun() *wait { return cmp.Or(w.runsOnFrom, w) }
 
 func (w *wait) tookOneSentAfter(moment record.Time) bool {
 	return w.took() != nil && w.took().sent > moment
@@ -104,7 +113,7 @@ func expiredMessagesReachNoLaterWait(h *history, t *tally) {
 		for _, in := range slices.Concat(box.receivers...) {
 			for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
 				for _, m := range box.messages {
-					if w.opened.after > m.acked.Add(m.TTL+drift+h.slack) {
+					if w.firstOfItsRun().opened.after > m.acked.Add(m.TTL+drift+h.slack) {
 						t.expect(w.took() != m || h.mayHaveRenewedFor(m, w), m.acked, "%s had expired before %s and was not renewed, yet reached it", m, w.opened)
 					}
 				}

@@ -82,6 +82,12 @@ func (s script) busyKey() {
 
 func expireOnBusyKey(s script) { s.truncate(640, 5) }
 
+// holdUpBusyKey shows that the first wait opened in time, and the second after both messages' time to live.
+func holdUpBusyKey(s script) {
+	s.read(37_050, 640, record.FromJournal, 2)
+	s.read(39_000, 640, record.FromJournal, 2)
+}
+
 func refuseOnBusyKey(s script) {
 	s.send(37_150, "refused", record.Request{Op: record.Publish, Name: "mail", Box: "busy"}, 503, 0).Title = exhausted
 }
@@ -206,6 +212,9 @@ func TestTheEdgesOfTheAimedRules(t *testing.T) {
 		{"no delivery, after a repeat of unknown outcome", "repeat-renews-message", ignoreRenewal, moveRenewal(36_000, 504), true},
 
 		{"an expiry on a busy key, in a partition", "busy-key-loses-nothing", expireOnBusyKey, partition(37_000, 38_000), true},
+		{"an expiry behind a wait that opened in time", "taker-gets-message", expireOnBusyKey, holdUpBusyKey, false},
+		{"a late delivery, to a wait that followed at once", "expired-reaches-nobody", holdUpBusyKey, asItIs, true},
+		{"a late delivery, to a wait that followed later", "expired-reaches-nobody", holdUpBusyKey, func(s script) { s.event(640, 4).Time = at(38_500) }, false},
 		{"a message shed, with no backlog on its key", "only-starts-shed", refuseOnBusyKey, asItIs, false},
 		{"a message shed, with a backlog on its key", "only-starts-shed", refuseOnBusyKey, pileUpOnBusyKey, true},
 		{"a message shed that would start an instance", "only-starts-shed", shed("invitation"), asItIs, true},

@@ -1,0 +1,141 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// An instance can come back to one mailbox again and again: in a loop, from one wait to the next, or
+// after something else has closed its wait.
+//
+// The problem: a message that is in line behind others, or is held up between two shards, grows old
+// although its taker keeps coming back for it. Nobody can tell at its publication whether it will be
+// reached in time. Holding its acknowledgement is no remedy, because a job between two waits may take
+// days, and that job's own worker may be the sender.
+//
+// The rule: when an instance leaves a wait and may come back, each message to which that wait had a
+// claim begins its time to live again. So a message in line expires only if the process stays away
+// for the whole of its time to live. That is measured between two events of the instance, so the lag
+// between the shards does not count.
+//
+// The steps:
+//
+//  1. The closing of a wait says when it closed, if the model lets a wait for the same message follow.
+//  2. The consumer adds the time for which the wait was open to its stays.
+//     It changes no message, so this costs the same behind any number of them.
+//  3. A message's expiry is worked out from the stays when it is needed.
+//  4. A mailbox refuses publications while maxInLine messages are in line for a consumer, and the first
+//     of them has outlived its own time to live. The sender may be the worker for whose job the instance is
+//     waiting. So the refusals end halfway through an extension, and cannot themselves let the line expire.
+const (
+	maxInLine = maxDelayedAcks
+	maxStays  = 16
+)
+
+// noteDeparture extends the messages that are in line, if an update says that a wait has closed and
+// another may follow. Updates may be repeated, and may come in any order.
+func (mb *mailboxTable) noteDeparture(b *mailbox, consumer *record.Consumer, update *record.SubscriptionUpdate, answersOffer bool) {
+	if update.LeftAt == 0 {
+		return
+	}
+	if consumer.Cursor == b.Last || answersOffer && update.Took != 0 && update.TookThrough == b.Last {
+		consumer.Stays = nil // Nothing is in line.
+		return
+	}
+	t := update.Subscription
+	if known := mb.findSubscription(b, consumer, t); known != nil {
+		t = known // Only that has the leeway.
+	}
+	consumer.Stays = withStay(consumer.Stays, &record.Stay{Since: t.OpenedAt - t.Leeway, Until: update.LeftAt})
+}
+
+// withStay adds a stay to a list, and joins it with those that it touches.
+func withStay(stays []*record.Stay, added *record.Stay) []*record.Stay {
+	stays = slices.DeleteFunc(stays, func(other *record.Stay) bool {
+		touches := other.Since <= added.Until && added.Since <= other.Until
+		if touches {
+			added.Since = min(added.Since, other.Since)
+			added.Until = max(added.Until, other.Until)
+		}
+		return touches
+	})
+	at, _ := slices.BinarySearchFunc(stays, added, func(a, b *record.Stay) int { return cmp.Compare(a.Since, b.Since) })
+	stays = slices.Insert(stays, at, added)
+	if len(stays) <= maxStays {
+		return stays
+	}
+	n := leastTellingAbsence(stays)
+	stays[n-1].Until = stays[n].Until
+	return slices.Delete(stays, n, n+1)
+}
+
+// leastTellingAbsence returns the stay before which an absence is best forgotten. That is the oldest absence
+// which is no longer than a later one, because a message that it lets expire does not outlast the later one either.
+// If each is shorter than the one before, it is the last but one, and a message may live longer than it should.
+func leastTellingAbsence(stays []*record.Stay) int {
+	chosen := len(stays) - 2
+	longest := int64(0)
+	for n := len(stays) - 1; n > 0; n-- {
+		absence := stays[n].Since - stays[n-1].Until
+		if absence <= longest {
+			chosen = n
+		}
+		longest = max(longest, absence)
+	}
+	return chosen
+}
+
+// latestStay returns the latest time throughout which a process was never absent for longer than a time to
+// live. It begins never if the consumer has no stays.
+func latestStay(consumer *record.Consumer, timeToLive int64) (since, until int64) {
+	stays := consumer.GetStays()
+	if len(stays) == 0 {
+		return Never, 0
+	}
+	n := len(stays) - 1
+	for n > 0 && stays[n].Since-stays[n-1].Until <= timeToLive {
+		n--
+	}
+	return stays[n].Since, stays[len(stays)-1].Until
+}
+
+// extendedExpiry returns when a message expires for a consumer's process. A message that the consumer has
+// once skipped as expired is not extended, because an instance may have taken a later one since.
+func extendedExpiry(consumer *record.Consumer, buffered *record.BufferedMessage) int64 {
+	since, until := latestStay(consumer, buffered.TimeToLive)
+	if buffered.ExpiresAt < since || buffered.Position <= consumer.GetSkippedThrough() {
+		return buffered.ExpiresAt
+	}
+	return max(buffered.ExpiresAt, until+buffered.TimeToLive)
+}
+
+// expiryOf returns when a message expires for the last of the processes that have not taken it.
+func (mb *mailboxTable) expiryOf(b *mailbox, msg *record.Message) int64 {
+	expiry := msg.ExpiresAt
+	for _, consumer := range b.Consumers {
+		if len(consumer.Stays) > 0 && !takenBy(msg, consumer.ProcessId) {
+			expiry = max(expiry, extendedExpiry(consumer, mb.bufferedAfter(b, msg.Position-1)))
+		}
+	}
+	return expiry
+}
+
+// overdueConsumer returns a consumer whose line is full and is kept alive only by extensions, or nil.
+func (mb *mailboxTable) overdueConsumer(b *mailbox) *record.Consumer {
+	for _, consumer := range b.Consumers {
+		passed := max(consumer.Cursor, consumer.OfferedPosition)
+		if len(consumer.Stays) == 0 || b.Last-passed < maxInLine {
+			continue
+		}
+		first := mb.bufferedAfter(b, passed)
+		if first == nil || first.ExpiresAt >= mb.meta.Now {
+			continue
+		}
+		if consumer.OfferedTo != nil || extendedExpiry(consumer, first)-mb.meta.Now > first.TimeToLive/2 {
+			return consumer
+		}
+	}
+	return nil
+}
