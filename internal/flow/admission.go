@@ -84,6 +84,8 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 			return c.suspension
 		case c.spent >= depth, congested && c.rate+c.charged > a.floor:
 			return OverShare
+		case ticket.DiskBehind && c.rate+c.charged > lightLevel*speed:
+			return DiskBehind
 		}
 	}
 	for _, c := range accounts {
@@ -108,8 +110,11 @@ func (a *admission) observe(usage Usage, now time.Duration) {
 	c.timersAdded += float64(usage.TimersAdded)
 	c.timerWork += float64(usage.TimerWork)
 	c.timersFired += float64(usage.TimersFired)
-	if usage.Throttled {
+	switch {
+	case usage.Throttled:
 		a.suspend(usage.Process, Throttled, now)
+	case usage.Pause > maxPause:
+		a.suspend(usage.Process, OverShare, now)
 	}
 }
 

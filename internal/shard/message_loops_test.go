@@ -279,6 +279,23 @@ func (c *cluster) mustTakeWhatIsInLine(random *rand.Rand, round int) (extended i
 	return extended
 }
 
+// The newest envelope is the first to arrive, and cannot carry all the others.
+func TestAMessageOutlastsAnyNumberOfWaitsThatItsMailboxHasNotHeardOf(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", comingBack["after its timer"])
+	instance := c.must("r", "k1", start("p", "", nil))
+	message := c.must("m", "", publish("item", "k2", second, nil))
+	for range 2 * maxEarlierUpdates {
+		c.now += 3 * second
+		c.workOff()
+	}
+	envelopes := c.shards[0].outbox()
+	c.deliver(envelopes[len(envelopes)-1])
+	c.settle()
+	require.Equal(t, []uint64{message}, c.messagesTakenBy(instance))
+	c.mustLeaveNothing()
+}
+
 func TestTheStatusOfAMessageInLineFollowsItsExtensions(t *testing.T) {
 	for name, place := range places {
 		t.Run(name, func(t *testing.T) {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -129,6 +131,15 @@ func (mw *messageWaits) earlierUpdates(inst *process.Instance, m *record.Envelop
 		visited++
 		return visited < maxEarlierUpdates
 	})
+	if visited == maxEarlierUpdates {
+		// The departures that were not read are unknown, and doubt goes in the messages' favour.
+		for _, w := range slices.Backward(earlier) {
+			if w.LeftAt != 0 {
+				w.LeftAt = mw.meta.Now
+				break
+			}
+		}
+	}
 	return earlier
 }
 

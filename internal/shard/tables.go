@@ -25,6 +25,7 @@ const (
 	tableInstance    = 12 // instance
 	tableCall        = 30 // slot, parent, wait
 	tableSchedule    = 31 // slot, process
+	tableEvaluation  = 33 // slot, request id
 	tableErased      = 40 // instance
 
 	tableProcessSettings = 41 //
@@ -46,6 +47,7 @@ const (
 	tableFanoutBarrier       = store.Ordered | 13 // fan-out, instance
 	tableMessageStart        = store.Ordered | 20 // name
 	tableSignalStart         = store.Ordered | 21 // name
+	tableTreeSample          = store.Ordered | 22 // the instance and the wait of a top call, child
 	tableBatch               = store.Ordered | 40 // kind, ...
 )
 

@@ -2902,7 +2902,16 @@ type InterestUpdate struct {
 	BusyUntil int64 `protobuf:"varint,6,opt,name=busy_until,json=busyUntil,proto3" json:"busy_until,omitempty"`
 	Cost      int64 `protobuf:"varint,7,opt,name=cost,proto3" json:"cost,omitempty"`
 	// What each adds instead while that shard is still busy, if it is more; see SignalBacklog.
-	Pace          int64 `protobuf:"varint,8,opt,name=pace,proto3" json:"pace,omitempty"`
+	Pace int64 `protobuf:"varint,8,opt,name=pace,proto3" json:"pace,omitempty"`
+	// About how many instances wait for the name in these slots. It can be zero while they are few.
+	Subscribers int64 `protobuf:"varint,9,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
+	// The shard is listening already, so the receipt need not list the name's request ids.
+	Listening bool `protobuf:"varint,10,opt,name=listening,proto3" json:"listening,omitempty"`
+	// Only in a directory's row without a cost: the signals between these two Unix times, in microseconds,
+	// are taken to be cheap. For those before, guessed is the sum of what they might cost.
+	CheapFrom     int64 `protobuf:"varint,11,opt,name=cheap_from,json=cheapFrom,proto3" json:"cheap_from,omitempty"`
+	CheapUntil    int64 `protobuf:"varint,12,opt,name=cheap_until,json=cheapUntil,proto3" json:"cheap_until,omitempty"`
+	Guessed       int64 `protobuf:"varint,13,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2989,6 +2998,41 @@ func (x *InterestUpdate) GetCost() int64 {
 func (x *InterestUpdate) GetPace() int64 {
 	if x != nil {
 		return x.Pace
+	}
+	return 0
+}
+
+func (x *InterestUpdate) GetSubscribers() int64 {
+	if x != nil {
+		return x.Subscribers
+	}
+	return 0
+}
+
+func (x *InterestUpdate) GetListening() bool {
+	if x != nil {
+		return x.Listening
+	}
+	return false
+}
+
+func (x *InterestUpdate) GetCheapFrom() int64 {
+	if x != nil {
+		return x.CheapFrom
+	}
+	return 0
+}
+
+func (x *InterestUpdate) GetCheapUntil() int64 {
+	if x != nil {
+		return x.CheapUntil
+	}
+	return 0
+}
+
+func (x *InterestUpdate) GetGuessed() int64 {
+	if x != nil {
+		return x.Guessed
 	}
 	return 0
 }
@@ -3641,6 +3685,109 @@ func (x *Answer) GetDefinition() uint64 {
 	return 0
 }
 
+// ConditionalEvaluation is a request to evaluate conditional start events, and how far it has come.
+type ConditionalEvaluation struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Key         uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	RequestId   string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Fingerprint uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The definitions that are left, how many start events of the first are done, and meanwhile the variables.
+	Definitions []uint64               `protobuf:"varint,4,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
+	StartsDone  uint32                 `protobuf:"varint,5,opt,name=starts_done,json=startsDone,proto3" json:"starts_done,omitempty"`
+	Variables   []byte                 `protobuf:"bytes,6,opt,name=variables,proto3" json:"variables,omitempty"`
+	Started     []*api.StartedInstance `protobuf:"bytes,7,rep,name=started,proto3" json:"started,omitempty"`
+	// How many of those are known to be past their acknowledgement barriers.
+	Unblocked     uint32 `protobuf:"varint,8,opt,name=unblocked,proto3" json:"unblocked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConditionalEvaluation) Reset() {
+	*x = ConditionalEvaluation{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConditionalEvaluation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConditionalEvaluation) ProtoMessage() {}
+
+func (x *ConditionalEvaluation) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConditionalEvaluation.ProtoReflect.Descriptor instead.
+func (*ConditionalEvaluation) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ConditionalEvaluation) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *ConditionalEvaluation) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ConditionalEvaluation) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *ConditionalEvaluation) GetDefinitions() []uint64 {
+	if x != nil {
+		return x.Definitions
+	}
+	return nil
+}
+
+func (x *ConditionalEvaluation) GetStartsDone() uint32 {
+	if x != nil {
+		return x.StartsDone
+	}
+	return 0
+}
+
+func (x *ConditionalEvaluation) GetVariables() []byte {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+func (x *ConditionalEvaluation) GetStarted() []*api.StartedInstance {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
+func (x *ConditionalEvaluation) GetUnblocked() uint32 {
+	if x != nil {
+		return x.Unblocked
+	}
+	return 0
+}
+
 // Mailbox is where the messages and the waits of one name and correlation key
 // meet. It holds its newest message and each process's oldest wait itself, so
 // the usual mailbox, with one of each, is a single row.
@@ -3667,7 +3814,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3679,7 +3826,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3692,7 +3839,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Mailbox) GetStartsDue() bool {
@@ -3777,7 +3924,7 @@ type BufferedMessage struct {
 
 func (x *BufferedMessage) Reset() {
 	*x = BufferedMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3789,7 +3936,7 @@ func (x *BufferedMessage) String() string {
 func (*BufferedMessage) ProtoMessage() {}
 
 func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3802,7 +3949,7 @@ func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BufferedMessage.ProtoReflect.Descriptor instead.
 func (*BufferedMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BufferedMessage) GetPosition() uint64 {
@@ -3903,7 +4050,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4062,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4075,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Consumer) GetProcessId() string {
@@ -4075,7 +4222,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4087,7 +4234,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4100,7 +4247,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Stay) GetSince() int64 {
@@ -4128,7 +4275,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4287,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4300,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -4193,7 +4340,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +4352,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4365,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Message) GetName() string {
@@ -4318,14 +4465,19 @@ type Interest struct {
 	// Some subscriber may go straight on to another wait for a signal.
 	LeadsToSignalWait bool `protobuf:"varint,5,opt,name=leads_to_signal_wait,json=leadsToSignalWait,proto3" json:"leads_to_signal_wait,omitempty"`
 	// Those of Meta.barrier_paths that would make it so.
-	BarrierPaths  uint32 `protobuf:"varint,6,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
+	BarrierPaths uint32 `protobuf:"varint,6,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
+	// The subscriptions at the last count, and how many instances they belonged to.
+	Subscriptions int64 `protobuf:"varint,7,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
+	Subscribers   int64 `protobuf:"varint,8,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
+	// About how many subscriptions have opened since, less those that have closed.
+	Drift         int64 `protobuf:"varint,9,opt,name=drift,proto3" json:"drift,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4337,7 +4489,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4350,7 +4502,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -4395,6 +4547,27 @@ func (x *Interest) GetBarrierPaths() uint32 {
 	return 0
 }
 
+func (x *Interest) GetSubscriptions() int64 {
+	if x != nil {
+		return x.Subscriptions
+	}
+	return 0
+}
+
+func (x *Interest) GetSubscribers() int64 {
+	if x != nil {
+		return x.Subscribers
+	}
+	return 0
+}
+
+func (x *Interest) GetDrift() int64 {
+	if x != nil {
+		return x.Drift
+	}
+	return 0
+}
+
 // Broadcast is a signal at its origin, the shard of its name.
 type Broadcast struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -4419,14 +4592,16 @@ type Broadcast struct {
 	Unstarted      []uint64 `protobuf:"varint,140,rep,packed,name=unstarted,proto3" json:"unstarted,omitempty"`
 	StartVariables []byte   `protobuf:"bytes,141,opt,name=start_variables,json=startVariables,proto3" json:"start_variables,omitempty"`
 	// Some row of its directory had a cost.
-	Charged       bool `protobuf:"varint,160,opt,name=charged,proto3" json:"charged,omitempty"`
+	Charged bool `protobuf:"varint,160,opt,name=charged,proto3" json:"charged,omitempty"`
+	// Later signals of its name wait for its receipts.
+	Awaited       bool `protobuf:"varint,161,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4438,7 +4613,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4451,7 +4626,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Broadcast) GetName() string {
@@ -4559,6 +4734,13 @@ func (x *Broadcast) GetCharged() bool {
 	return false
 }
 
+func (x *Broadcast) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
 // Span is the slots from first to last, inclusive.
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4570,7 +4752,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4582,7 +4764,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4595,7 +4777,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -4647,7 +4829,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4659,7 +4841,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4672,7 +4854,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Fanout) GetSerial() uint64 {
@@ -4809,7 +4991,7 @@ type BatchPart struct {
 
 func (x *BatchPart) Reset() {
 	*x = BatchPart{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4821,7 +5003,7 @@ func (x *BatchPart) String() string {
 func (*BatchPart) ProtoMessage() {}
 
 func (x *BatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4834,7 +5016,7 @@ func (x *BatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPart.ProtoReflect.Descriptor instead.
 func (*BatchPart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BatchPart) GetBatch() *api.Batch {
@@ -4898,7 +5080,7 @@ type IncidentCursor struct {
 
 func (x *IncidentCursor) Reset() {
 	*x = IncidentCursor{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4910,7 +5092,7 @@ func (x *IncidentCursor) String() string {
 func (*IncidentCursor) ProtoMessage() {}
 
 func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4923,7 +5105,7 @@ func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentCursor.ProtoReflect.Descriptor instead.
 func (*IncidentCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *IncidentCursor) GetInstance() uint64 {
@@ -4966,7 +5148,7 @@ type BatchSlice struct {
 
 func (x *BatchSlice) Reset() {
 	*x = BatchSlice{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4978,7 +5160,7 @@ func (x *BatchSlice) String() string {
 func (*BatchSlice) ProtoMessage() {}
 
 func (x *BatchSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4991,7 +5173,7 @@ func (x *BatchSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSlice.ProtoReflect.Descriptor instead.
 func (*BatchSlice) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BatchSlice) GetBatchKey() uint64 {
@@ -5048,7 +5230,7 @@ type BatchTarget struct {
 
 func (x *BatchTarget) Reset() {
 	*x = BatchTarget{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5060,7 +5242,7 @@ func (x *BatchTarget) String() string {
 func (*BatchTarget) ProtoMessage() {}
 
 func (x *BatchTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5073,7 +5255,7 @@ func (x *BatchTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTarget.ProtoReflect.Descriptor instead.
 func (*BatchTarget) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BatchTarget) GetInstance() uint64 {
@@ -5363,7 +5545,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x03 \x01(\tR\tprocessId\x12\x1a\n" +
 	"\binstance\x18\x04 \x01(\x06R\binstance\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x03R\x05since\"\xdb\x01\n" +
+	"\x05since\x18\x05 \x01(\x03R\x05since\"\xf5\x02\n" +
 	"\x0eInterestUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -5374,7 +5556,15 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"busy_until\x18\x06 \x01(\x03R\tbusyUntil\x12\x12\n" +
 	"\x04cost\x18\a \x01(\x03R\x04cost\x12\x12\n" +
-	"\x04pace\x18\b \x01(\x03R\x04pace\"\x87\x01\n" +
+	"\x04pace\x18\b \x01(\x03R\x04pace\x12 \n" +
+	"\vsubscribers\x18\t \x01(\x03R\vsubscribers\x12\x1c\n" +
+	"\tlistening\x18\n" +
+	" \x01(\bR\tlistening\x12\x1d\n" +
+	"\n" +
+	"cheap_from\x18\v \x01(\x03R\tcheapFrom\x12\x1f\n" +
+	"\vcheap_until\x18\f \x01(\x03R\n" +
+	"cheapUntil\x12\x18\n" +
+	"\aguessed\x18\r \x01(\x03R\aguessed\"\x87\x01\n" +
 	"\x06Signal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -5443,7 +5633,18 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x04 \x01(\x04R\n" +
-	"definition\"\xe5\x02\n" +
+	"definition\"\xa1\x02\n" +
+	"\x15ConditionalEvaluation\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12 \n" +
+	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12 \n" +
+	"\vdefinitions\x18\x04 \x03(\x04R\vdefinitions\x12\x1f\n" +
+	"\vstarts_done\x18\x05 \x01(\rR\n" +
+	"startsDone\x12\x1c\n" +
+	"\tvariables\x18\x06 \x01(\fR\tvariables\x126\n" +
+	"\astarted\x18\a \x03(\v2\x1c.millrace.v1.StartedInstanceR\astarted\x12\x1c\n" +
+	"\tunblocked\x18\b \x01(\rR\tunblocked\"\xe5\x02\n" +
 	"\aMailbox\x12\x1e\n" +
 	"\n" +
 	"starts_due\x18\x8c\x01 \x01(\bR\tstartsDue\x12\x12\n" +
@@ -5515,7 +5716,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\vunconfirmed\x18\n" +
 	" \x03(\v2 .millrace.record.v1.SubscriptionR\vunconfirmed\x12\x1a\n" +
 	"\breferred\x18\v \x01(\bR\breferred\x12%\n" +
-	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\"\xd1\x01\n" +
+	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\"\xaf\x02\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +
@@ -5523,7 +5724,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"review_due\x18\x03 \x01(\bR\treviewDue\x12\x1c\n" +
 	"\tdoublings\x18\x04 \x01(\rR\tdoublings\x12/\n" +
 	"\x14leads_to_signal_wait\x18\x05 \x01(\bR\x11leadsToSignalWait\x12#\n" +
-	"\rbarrier_paths\x18\x06 \x01(\rR\fbarrierPaths\"\xd9\x03\n" +
+	"\rbarrier_paths\x18\x06 \x01(\rR\fbarrierPaths\x12$\n" +
+	"\rsubscriptions\x18\a \x01(\x03R\rsubscriptions\x12 \n" +
+	"\vsubscribers\x18\b \x01(\x03R\vsubscribers\x12\x14\n" +
+	"\x05drift\x18\t \x01(\x03R\x05drift\"\xf4\x03\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -5545,7 +5749,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tcontested\x18! \x01(\bR\tcontested\x12\x1d\n" +
 	"\tunstarted\x18\x8c\x01 \x03(\x04R\tunstarted\x12(\n" +
 	"\x0fstart_variables\x18\x8d\x01 \x01(\fR\x0estartVariables\x12\x19\n" +
-	"\acharged\x18\xa0\x01 \x01(\bR\achargedJ\x04\b\a\x10\b\"0\n" +
+	"\acharged\x18\xa0\x01 \x01(\bR\acharged\x12\x19\n" +
+	"\aawaited\x18\xa1\x01 \x01(\bR\aawaitedJ\x04\b\a\x10\b\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\rR\x04last\"\xc8\x03\n" +
@@ -5611,72 +5816,74 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
-	(Binding_Type)(0),            // 0: millrace.record.v1.Binding.Type
-	(Binding_Kind)(0),            // 1: millrace.record.v1.Binding.Kind
-	(*Command)(nil),              // 2: millrace.record.v1.Command
-	(*DiskState)(nil),            // 3: millrace.record.v1.DiskState
-	(*StartEvents)(nil),          // 4: millrace.record.v1.StartEvents
-	(*ProcessSettings)(nil),      // 5: millrace.record.v1.ProcessSettings
-	(*VariableIndex)(nil),        // 6: millrace.record.v1.VariableIndex
-	(*StartEvent)(nil),           // 7: millrace.record.v1.StartEvent
-	(*StartEventsProgress)(nil),  // 8: millrace.record.v1.StartEventsProgress
-	(*Rollout)(nil),              // 9: millrace.record.v1.Rollout
-	(*SetAside)(nil),             // 10: millrace.record.v1.SetAside
-	(*ControlEntry)(nil),         // 11: millrace.record.v1.ControlEntry
-	(*Work)(nil),                 // 12: millrace.record.v1.Work
-	(*Model)(nil),                // 13: millrace.record.v1.Model
-	(*Settings)(nil),             // 14: millrace.record.v1.Settings
-	(*Envelope)(nil),             // 15: millrace.record.v1.Envelope
-	(*Binding)(nil),              // 16: millrace.record.v1.Binding
-	(*Decide)(nil),               // 17: millrace.record.v1.Decide
-	(*Caller)(nil),               // 18: millrace.record.v1.Caller
-	(*Call)(nil),                 // 19: millrace.record.v1.Call
-	(*ChildUpdate)(nil),          // 20: millrace.record.v1.ChildUpdate
-	(*Throw)(nil),                // 21: millrace.record.v1.Throw
-	(*Schedule)(nil),             // 22: millrace.record.v1.Schedule
-	(*StartTimer)(nil),           // 23: millrace.record.v1.StartTimer
-	(*Confirmation)(nil),         // 24: millrace.record.v1.Confirmation
-	(*Receipt)(nil),              // 25: millrace.record.v1.Receipt
-	(*SignalBacklog)(nil),        // 26: millrace.record.v1.SignalBacklog
-	(*PastSignals)(nil),          // 27: millrace.record.v1.PastSignals
-	(*Subscription)(nil),         // 28: millrace.record.v1.Subscription
-	(*SubscriptionUpdate)(nil),   // 29: millrace.record.v1.SubscriptionUpdate
-	(*Offer)(nil),                // 30: millrace.record.v1.Offer
-	(*FollowingMessage)(nil),     // 31: millrace.record.v1.FollowingMessage
-	(*StartedInstanceEnded)(nil), // 32: millrace.record.v1.StartedInstanceEnded
-	(*InterestUpdate)(nil),       // 33: millrace.record.v1.InterestUpdate
-	(*Signal)(nil),               // 34: millrace.record.v1.Signal
-	(*BroadcastRequest)(nil),     // 35: millrace.record.v1.BroadcastRequest
-	(*SeenSignal)(nil),           // 36: millrace.record.v1.SeenSignal
-	(*FanoutResult)(nil),         // 37: millrace.record.v1.FanoutResult
-	(*Meta)(nil),                 // 38: millrace.record.v1.Meta
-	(*Answer)(nil),               // 39: millrace.record.v1.Answer
-	(*Mailbox)(nil),              // 40: millrace.record.v1.Mailbox
-	(*BufferedMessage)(nil),      // 41: millrace.record.v1.BufferedMessage
-	(*Consumer)(nil),             // 42: millrace.record.v1.Consumer
-	(*Stay)(nil),                 // 43: millrace.record.v1.Stay
-	(*Skip)(nil),                 // 44: millrace.record.v1.Skip
-	(*Message)(nil),              // 45: millrace.record.v1.Message
-	(*Interest)(nil),             // 46: millrace.record.v1.Interest
-	(*Broadcast)(nil),            // 47: millrace.record.v1.Broadcast
-	(*Span)(nil),                 // 48: millrace.record.v1.Span
-	(*Fanout)(nil),               // 49: millrace.record.v1.Fanout
-	(*BatchPart)(nil),            // 50: millrace.record.v1.BatchPart
-	(*IncidentCursor)(nil),       // 51: millrace.record.v1.IncidentCursor
-	(*BatchSlice)(nil),           // 52: millrace.record.v1.BatchSlice
-	(*BatchTarget)(nil),          // 53: millrace.record.v1.BatchTarget
-	(*api.Request)(nil),          // 54: millrace.v1.Request
-	(*api.Batch)(nil),            // 55: millrace.v1.Batch
-	(*api.Definition)(nil),       // 56: millrace.v1.Definition
-	(*api.Requirements)(nil),     // 57: millrace.v1.Requirements
-	(*api.Decision)(nil),         // 58: millrace.v1.Decision
-	(*api.Delivery)(nil),         // 59: millrace.v1.Delivery
-	(*api.Place)(nil),            // 60: millrace.v1.Place
+	(Binding_Type)(0),             // 0: millrace.record.v1.Binding.Type
+	(Binding_Kind)(0),             // 1: millrace.record.v1.Binding.Kind
+	(*Command)(nil),               // 2: millrace.record.v1.Command
+	(*DiskState)(nil),             // 3: millrace.record.v1.DiskState
+	(*StartEvents)(nil),           // 4: millrace.record.v1.StartEvents
+	(*ProcessSettings)(nil),       // 5: millrace.record.v1.ProcessSettings
+	(*VariableIndex)(nil),         // 6: millrace.record.v1.VariableIndex
+	(*StartEvent)(nil),            // 7: millrace.record.v1.StartEvent
+	(*StartEventsProgress)(nil),   // 8: millrace.record.v1.StartEventsProgress
+	(*Rollout)(nil),               // 9: millrace.record.v1.Rollout
+	(*SetAside)(nil),              // 10: millrace.record.v1.SetAside
+	(*ControlEntry)(nil),          // 11: millrace.record.v1.ControlEntry
+	(*Work)(nil),                  // 12: millrace.record.v1.Work
+	(*Model)(nil),                 // 13: millrace.record.v1.Model
+	(*Settings)(nil),              // 14: millrace.record.v1.Settings
+	(*Envelope)(nil),              // 15: millrace.record.v1.Envelope
+	(*Binding)(nil),               // 16: millrace.record.v1.Binding
+	(*Decide)(nil),                // 17: millrace.record.v1.Decide
+	(*Caller)(nil),                // 18: millrace.record.v1.Caller
+	(*Call)(nil),                  // 19: millrace.record.v1.Call
+	(*ChildUpdate)(nil),           // 20: millrace.record.v1.ChildUpdate
+	(*Throw)(nil),                 // 21: millrace.record.v1.Throw
+	(*Schedule)(nil),              // 22: millrace.record.v1.Schedule
+	(*StartTimer)(nil),            // 23: millrace.record.v1.StartTimer
+	(*Confirmation)(nil),          // 24: millrace.record.v1.Confirmation
+	(*Receipt)(nil),               // 25: millrace.record.v1.Receipt
+	(*SignalBacklog)(nil),         // 26: millrace.record.v1.SignalBacklog
+	(*PastSignals)(nil),           // 27: millrace.record.v1.PastSignals
+	(*Subscription)(nil),          // 28: millrace.record.v1.Subscription
+	(*SubscriptionUpdate)(nil),    // 29: millrace.record.v1.SubscriptionUpdate
+	(*Offer)(nil),                 // 30: millrace.record.v1.Offer
+	(*FollowingMessage)(nil),      // 31: millrace.record.v1.FollowingMessage
+	(*StartedInstanceEnded)(nil),  // 32: millrace.record.v1.StartedInstanceEnded
+	(*InterestUpdate)(nil),        // 33: millrace.record.v1.InterestUpdate
+	(*Signal)(nil),                // 34: millrace.record.v1.Signal
+	(*BroadcastRequest)(nil),      // 35: millrace.record.v1.BroadcastRequest
+	(*SeenSignal)(nil),            // 36: millrace.record.v1.SeenSignal
+	(*FanoutResult)(nil),          // 37: millrace.record.v1.FanoutResult
+	(*Meta)(nil),                  // 38: millrace.record.v1.Meta
+	(*Answer)(nil),                // 39: millrace.record.v1.Answer
+	(*ConditionalEvaluation)(nil), // 40: millrace.record.v1.ConditionalEvaluation
+	(*Mailbox)(nil),               // 41: millrace.record.v1.Mailbox
+	(*BufferedMessage)(nil),       // 42: millrace.record.v1.BufferedMessage
+	(*Consumer)(nil),              // 43: millrace.record.v1.Consumer
+	(*Stay)(nil),                  // 44: millrace.record.v1.Stay
+	(*Skip)(nil),                  // 45: millrace.record.v1.Skip
+	(*Message)(nil),               // 46: millrace.record.v1.Message
+	(*Interest)(nil),              // 47: millrace.record.v1.Interest
+	(*Broadcast)(nil),             // 48: millrace.record.v1.Broadcast
+	(*Span)(nil),                  // 49: millrace.record.v1.Span
+	(*Fanout)(nil),                // 50: millrace.record.v1.Fanout
+	(*BatchPart)(nil),             // 51: millrace.record.v1.BatchPart
+	(*IncidentCursor)(nil),        // 52: millrace.record.v1.IncidentCursor
+	(*BatchSlice)(nil),            // 53: millrace.record.v1.BatchSlice
+	(*BatchTarget)(nil),           // 54: millrace.record.v1.BatchTarget
+	(*api.Request)(nil),           // 55: millrace.v1.Request
+	(*api.Batch)(nil),             // 56: millrace.v1.Batch
+	(*api.Definition)(nil),        // 57: millrace.v1.Definition
+	(*api.Requirements)(nil),      // 58: millrace.v1.Requirements
+	(*api.Decision)(nil),          // 59: millrace.v1.Decision
+	(*api.StartedInstance)(nil),   // 60: millrace.v1.StartedInstance
+	(*api.Delivery)(nil),          // 61: millrace.v1.Delivery
+	(*api.Place)(nil),             // 62: millrace.v1.Place
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	54, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	55, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	15, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
 	24, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	12, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
@@ -5686,14 +5893,14 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	4,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
 	10, // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	3,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
-	55, // 10: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
-	52, // 11: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
+	56, // 10: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
+	53, // 11: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
 	7,  // 12: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
 	5,  // 13: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
 	6,  // 14: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
-	56, // 15: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	57, // 16: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	58, // 17: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	57, // 15: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	58, // 16: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	59, // 17: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
 	29, // 18: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
 	30, // 19: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
 	33, // 20: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
@@ -5724,26 +5931,27 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	28, // 45: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
 	31, // 46: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
 	14, // 47: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	41, // 48: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
-	42, // 49: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
-	28, // 50: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
-	44, // 51: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
-	28, // 52: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	43, // 53: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
-	59, // 54: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	28, // 55: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
-	48, // 56: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	34, // 57: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	55, // 58: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
-	60, // 59: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
-	51, // 60: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
-	53, // 61: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
-	60, // 62: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	60, // 48: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
+	42, // 49: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
+	43, // 50: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
+	28, // 51: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
+	45, // 52: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	28, // 53: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
+	44, // 54: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
+	61, // 55: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	28, // 56: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
+	49, // 57: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	34, // 58: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	56, // 59: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	62, // 60: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	52, // 61: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	54, // 62: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	62, // 63: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -5757,7 +5965,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
