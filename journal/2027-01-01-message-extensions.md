@@ -83,4 +83,5 @@ Delivering it and postponing its starts, as for a thrown signal, would accept st
 
 ## What it costs the main job
 
-@COST@
+The main job's wait does not recur, so it has no stays. `BenchmarkShipment` in `shard` shows the same commands, envelopes, log bytes and allocations as before.
+In eight alternating runs on a busy machine, the median was 43.3 µs a shipment before and 43.4 µs after, with a range of 33 to 50 µs. Two earlier pairs of runs were 11% and 19% slower after, which is within that noise.
