@@ -12,7 +12,7 @@ import (
 )
 
 // mailboxTable is the mailbox's side of message correlation, and messageWaits is the instance's side.
-// It owns tableMessage, tableMailbox, tableMessageID, tableBuffered and tableMessageSubscription.
+// It owns tableMessage, tableMailbox, tableMessageID, tableBuffered, tableMessageSubscription and tableLastTaken.
 //
 // The problem: a message and the wait for it can come in either order, and the waiting instance can
 // be on any shard. They meet in a mailbox. There is one for each name and correlation key, in the
@@ -319,6 +319,7 @@ func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *
 		}
 		mb.effects.Released = append(mb.effects.Released, answer.TookFollowing...)
 		consumer.LastFollowing = uint32(len(answer.TookFollowing))
+		mb.noteTaken(b, consumer, answer.Subscription.Instance, answer.TookThrough)
 	}
 	if b.HasBarrier || consumer.BarrierFrom != 0 {
 		mb.effects.Released = append(mb.effects.Released, consumer.OfferedMessage)
@@ -328,7 +329,7 @@ func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *
 	consumer.OfferedPosition = 0
 }
 
-// advance offers the consumer's next message to its first subscription. If there is nothing to offer,
+// advance offers the consumer's next message to its first subscription that may take it. If there is nothing to offer,
 // it lets a message start an instance, unless the last one that it started is still active.
 func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 	if consumer.Cursor > b.Last {
@@ -341,8 +342,8 @@ func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 		return
 	}
 	if consumer.First != nil {
-		if buffered, msg := mb.nextForWait(b, consumer, claimOf(consumer, consumer.First)); buffered != nil {
-			mb.offer(b, consumer, buffered, msg)
+		if m := mb.nextMatch(b, consumer); m.buffered != nil {
+			mb.offer(b, consumer, m)
 			return
 		}
 	}

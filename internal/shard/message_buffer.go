@@ -108,10 +108,7 @@ func (c claim) covers(buffered *record.BufferedMessage) bool {
 
 // earliestExpiry returns a time before which no acknowledged message that the claim covers was to expire.
 func (c claim) earliestExpiry(b *mailbox) int64 {
-	if since, until := latestStay(c.consumer, b.LongestLife); until+b.LongestLife >= c.since {
-		return min(c.since, since)
-	}
-	return c.since
+	return earliestReaching(c.consumer.GetStays(), c.since, b.LongestLife)
 }
 
 func claimOf(consumer *record.Consumer, t *record.Subscription) claim {
@@ -119,7 +116,7 @@ func claimOf(consumer *record.Consumer, t *record.Subscription) claim {
 }
 
 // skipExpired does a binary search from a position, to jump over messages that had all expired before
-// the claim began. It returns the new position, and the latest expiry among those skipped.
+// the claim began. It returns the new position, and a time by which those skipped had expired.
 func (mb *mailboxTable) skipExpired(b *mailbox, position uint64, c claim) (uint64, int64) {
 	expired := int64(0)
 	last := b.Last
@@ -134,7 +131,7 @@ func (mb *mailboxTable) skipExpired(b *mailbox, position uint64, c claim) (uint6
 		middle := position + (high-position)/2
 		if probe := mb.bufferedAfter(b, middle); probe != nil && probe.Position <= last && probe.LatestExpiry < since {
 			position = probe.Position
-			expired = probe.LatestExpiry
+			expired = expiryThrough(c.consumer.GetStays(), probe.LatestExpiry, b.LongestLife)
 		} else {
 			high = middle
 		}
@@ -148,12 +145,11 @@ func (mb *mailboxTable) skipExpired(b *mailbox, position uint64, c claim) (uint6
 func (mb *mailboxTable) nextForWait(b *mailbox, consumer *record.Consumer, c claim) (*record.BufferedMessage, *record.Message) {
 	// A subscription that was slow to arrive may have a claim to messages that a later one skipped.
 	consumer.Cursor, consumer.Skips = rewound(consumer, c.since)
-	return mb.walk(b, consumer.Cursor, c,
-		func(msg *record.Message) bool { return !takenBy(msg, consumer.ProcessId) },
+	return mb.walk(b, consumer.Cursor, c, notTakenBy(consumer),
 		func(position uint64, expiredAt int64) {
 			if expiredAt != 0 {
 				recordSkip(consumer, expiredAt)
-				consumer.SkippedThrough = max(consumer.SkippedThrough, position)
+				noteSkipped(consumer, position)
 			}
 			consumer.Cursor = position
 		})
@@ -207,7 +203,7 @@ func (mb *mailboxTable) walk(b *mailbox, position uint64, c claim, want func(*re
 	}
 	mb.scanBuffer(b, position, func(buffered *record.BufferedMessage) bool {
 		if !c.covers(buffered) {
-			passed(buffered.Position, buffered.ExpiresAt)
+			passed(buffered.Position, extendedExpiry(c.consumer, buffered))
 		} else {
 			msg = mb.messageOf(b, buffered)
 			if want(msg) {
@@ -219,6 +215,10 @@ func (mb *mailboxTable) walk(b *mailbox, position uint64, c claim, want func(*re
 		return found == nil
 	})
 	return found, msg
+}
+
+func notTakenBy(consumer *record.Consumer) func(*record.Message) bool {
+	return func(msg *record.Message) bool { return !takenBy(msg, consumer.ProcessId) }
 }
 
 func takenBy(msg *record.Message, processID string) bool {
@@ -267,6 +267,7 @@ func (mb *mailboxTable) deleteUnlessOffered(b *mailbox, key uint64, msg *record.
 		mb.removeBuffered(b, msg.FirstPosition)
 	}
 	mb.removeBuffered(b, msg.Position)
+	mb.forgetLastTaken(b, msg)
 	mb.rows.Delete(rows.In(tableMessage).Key(key))
 	mb.save(b)
 	return true

@@ -75,13 +75,14 @@ func mustDelayAck(consumer *record.Consumer) bool {
 
 // mayOweAcknowledged reports whether a wait of the consumer may yet be offered a message that has
 // been acknowledged. An offer of an unacknowledged message proves that no acknowledged one is left
-// before it, unless an older subscription, with a claim to older messages, has arrived since.
+// before it, unless an older subscription, with a claim to older messages, has arrived since, or
+// a skipped message has been revived.
 func mayOweAcknowledged(consumer *record.Consumer) bool {
 	if consumer.OfferedTo == nil {
 		return false
 	}
 	offersUnacknowledged := consumer.BarrierFrom != 0 && consumer.OfferedPosition >= consumer.BarrierFrom
-	return !offersUnacknowledged || !sameWait(consumer.OfferedTo, consumer.First)
+	return !offersUnacknowledged || !sameWait(consumer.OfferedTo, consumer.First) || consumer.Cursor < consumer.SkippedThrough
 }
 
 // delaysAcks reports whether any consumer may be delaying an acknowledgement.

@@ -40,15 +40,21 @@ func (mb *mailboxTable) noteDeparture(b *mailbox, consumer *record.Consumer, upd
 	if update.LeftAt == 0 {
 		return
 	}
-	if consumer.Cursor == b.Last || answersOffer && update.Took != 0 && update.TookThrough == b.Last {
-		consumer.Stays = nil // Nothing is in line.
+	lineIsEmpty := consumer.Cursor == b.Last || answersOffer && update.Took != 0 && update.TookThrough == b.Last
+	if lineIsEmpty && consumer.SkippedThrough == 0 {
+		consumer.Stays = nil
 		return
 	}
 	t := update.Subscription
 	if known := mb.findSubscription(b, consumer, t); known != nil {
 		t = known // Only that has the leeway.
 	}
-	consumer.Stays = withStay(consumer.Stays, &record.Stay{Since: t.OpenedAt - t.Leeway, Until: update.LeftAt})
+	since := claimOf(consumer, t).since
+	consumer.Stays = withStay(consumer.Stays, &record.Stay{Since: since, Until: update.LeftAt})
+	if mb.lastTaken(b, consumer, t.Instance) < consumer.SkippedThrough {
+		consumer.SkippedExtendedAt = max(consumer.SkippedExtendedAt, update.LeftAt)
+		consumer.Cursor, consumer.Skips = rewound(consumer, since)
+	}
 }
 
 // withStay adds a stay to a list, and joins it with those that it touches.
@@ -87,35 +93,40 @@ func leastTellingAbsence(stays []*record.Stay) int {
 	return chosen
 }
 
-// latestStay returns the latest time throughout which a process was never absent for longer than a time to
-// live. It begins never if the consumer has no stays.
-func latestStay(consumer *record.Consumer, timeToLive int64) (since, until int64) {
-	stays := consumer.GetStays()
-	if len(stays) == 0 {
-		return Never, 0
+// expiryThrough returns what some stays make of an expiry.
+func expiryThrough(stays []*record.Stay, expiresAt, timeToLive int64) int64 {
+	for _, stay := range stays {
+		if stay.Since <= expiresAt {
+			expiresAt = max(expiresAt, stay.Until+timeToLive)
+		}
 	}
-	n := len(stays) - 1
-	for n > 0 && stays[n].Since-stays[n-1].Until <= timeToLive {
-		n--
-	}
-	return stays[n].Since, stays[len(stays)-1].Until
+	return expiresAt
 }
 
-// extendedExpiry returns when a message expires for a consumer's process. A message that the consumer has
-// once skipped as expired is not extended, because an instance may have taken a later one since.
-func extendedExpiry(consumer *record.Consumer, buffered *record.BufferedMessage) int64 {
-	since, until := latestStay(consumer, buffered.TimeToLive)
-	if buffered.ExpiresAt < since || buffered.Position <= consumer.GetSkippedThrough() {
-		return buffered.ExpiresAt
+// earliestReaching is the inverse of expiryThrough. It returns the earliest expiry that some stays extend up to a moment.
+func earliestReaching(stays []*record.Stay, moment, timeToLive int64) int64 {
+	for _, stay := range slices.Backward(stays) {
+		if stay.Until+timeToLive >= moment {
+			moment = min(moment, stay.Since)
+		}
 	}
-	return max(buffered.ExpiresAt, until+buffered.TimeToLive)
+	return moment
+}
+
+// extendedExpiry returns when a message expires for a consumer's process. The consumer may be nil.
+func extendedExpiry(consumer *record.Consumer, buffered *record.BufferedMessage) int64 {
+	expiry := expiryThrough(consumer.GetStays(), buffered.ExpiresAt, buffered.TimeToLive)
+	if buffered.Position <= consumer.GetSkippedThrough() {
+		return min(expiry, max(buffered.ExpiresAt, consumer.SkippedExtendedAt+buffered.TimeToLive))
+	}
+	return expiry
 }
 
 // expiryOf returns when a message expires for the last of the processes that have not taken it.
 func (mb *mailboxTable) expiryOf(b *mailbox, msg *record.Message) int64 {
 	expiry := msg.ExpiresAt
 	for _, consumer := range b.Consumers {
-		if len(consumer.Stays) > 0 && !takenBy(msg, consumer.ProcessId) {
+		if len(consumer.Stays) > 0 && msg.Position > consumer.Cursor && !takenBy(msg, consumer.ProcessId) {
 			expiry = max(expiry, extendedExpiry(consumer, mb.bufferedAfter(b, msg.Position-1)))
 		}
 	}

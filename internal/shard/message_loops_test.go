@@ -232,22 +232,13 @@ func TestAMessageInLineExpiresOnlyIfItsTakerStaysAwayForItsTimeToLive(t *testing
 
 // mustTakeWhatIsInLine runs one instance, and returns how many messages it took only thanks to an extension.
 func (c *cluster) mustTakeWhatIsInLine(random *rand.Rand, round int) (extended int) {
-	type sentMessage struct {
-		key                   uint64
-		expiresAt, timeToLive int64
-	}
 	var sent []sentMessage
-	// The rule has no need of held acknowledgements, which keep more messages alive.
-	held := map[uint64]bool{}
 	instance := c.must("r", "k1", start("p", "", nil))
 	for step := range 40 {
 		id := fmt.Sprint(round, "-", step)
 		switch n := random.IntN(10); {
 		case n < 4:
-			timeToLive := []int64{0, second, 5 * second}[random.IntN(3)]
-			result := c.submit(c.command(id, "", publish("item", "k2", timeToLive, nil)))
-			sent = append(sent, sentMessage{result.Key, c.now + timeToLive, timeToLive})
-			held[result.Key] = result.Barrier != 0
+			sent = append(sent, c.publishAtRandom(random, id))
 		case n < 6 && c.latestJob(instance) != 0:
 			c.must(id, "", complete(c.latestJob(instance), nil))
 		case n < 7:
@@ -269,8 +260,8 @@ func (c *cluster) mustTakeWhatIsInLine(random *rand.Rand, round int) (extended i
 		if took := slices.IndexFunc(sent, func(m sentMessage) bool { return m.key == s.took }); took >= 0 {
 			m := sent[took]
 			require.False(c.t, slices.ContainsFunc(sent[:took], owed), "round %d: a message was passed over", round)
-			require.True(c.t, owed(m) || held[m.key], "round %d: an expired message was taken", round)
-			if m.expiresAt < s.opened && !held[m.key] {
+			require.True(c.t, owed(m) || m.held, "round %d: an expired message was taken", round)
+			if m.expiresAt < s.opened && !m.held {
 				extended++
 			}
 			sent = sent[took+1:]

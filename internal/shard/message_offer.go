@@ -31,12 +31,12 @@ const (
 	maxRunWork = process.BatchWork / 6
 )
 
-// offer sends a message, and perhaps those after it, to the consumer's first subscription.
-func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, buffered *record.BufferedMessage, msg *record.Message) {
+// offer sends a message, and perhaps those after it, to a subscription.
+func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, next match) {
+	t, buffered, msg := next.subscription, next.buffered, next.message
 	if consumer.OfferedTo != nil {
 		panic(fmt.Sprintf("shard: message %d is offered to %q while message %d still is", buffered.Message, consumer.ProcessId, consumer.OfferedMessage))
 	}
-	t := consumer.First
 	consumer.OfferedTo = t
 	consumer.OfferedMessage = buffered.Message
 	consumer.OfferedPosition = buffered.Position

@@ -39,6 +39,7 @@ var tableOwners = map[byte]owner{
 	tableMessage:             leadingKey,
 	tableMailbox:             leadingSlot,
 	tableMessageID:           leadingSlot,
+	tableLastTaken:           leadingSlot,
 	tableBuffered:            leadingSlot,
 	tableMessageSubscription: leadingSlot,
 

@@ -23,6 +23,7 @@ const (
 	tableBroadcast   = 10 // signal
 	tableMessage     = 11 // message
 	tableInstance    = 12 // instance
+	tableLastTaken   = 13 // mailbox, process, instance
 	tableCall        = 30 // slot, parent, wait
 	tableSchedule    = 31 // slot, process
 	tableEvaluation  = 33 // slot, request id

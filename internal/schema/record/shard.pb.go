@@ -4039,11 +4039,15 @@ type Consumer struct {
 	LastFollowing uint32 `protobuf:"varint,16,opt,name=last_following,json=lastFollowing,proto3" json:"last_following,omitempty"`
 	// How many of its waits have Subscription.reopens.
 	Reopening uint64 `protobuf:"varint,17,opt,name=reopening,proto3" json:"reopening,omitempty"`
-	// The times in which the process has had a wait after which it might come back, oldest first, since its line of
-	// messages was last empty.
+	// The times in which the process has had a wait after which it might come back, oldest first. Until it has skipped
+	// a message, they are dropped whenever its line of messages is empty.
 	Stays []*Stay `protobuf:"bytes,22,rep,name=stays,proto3" json:"stays,omitempty"`
 	// The last position that it has ever skipped as expired.
 	SkippedThrough uint64 `protobuf:"varint,23,opt,name=skipped_through,json=skippedThrough,proto3" json:"skipped_through,omitempty"`
+	// The latest departure that extends the messages up to skipped_through.
+	SkippedExtendedAt int64 `protobuf:"varint,24,opt,name=skipped_extended_at,json=skippedExtendedAt,proto3" json:"skipped_extended_at,omitempty"`
+	// The highest last taken position whose row has been deleted. It stands in for all such rows.
+	ForgottenTaken uint64 `protobuf:"varint,25,opt,name=forgotten_taken,json=forgottenTaken,proto3" json:"forgotten_taken,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -4207,6 +4211,20 @@ func (x *Consumer) GetStays() []*Stay {
 func (x *Consumer) GetSkippedThrough() uint64 {
 	if x != nil {
 		return x.SkippedThrough
+	}
+	return 0
+}
+
+func (x *Consumer) GetSkippedExtendedAt() int64 {
+	if x != nil {
+		return x.SkippedExtendedAt
+	}
+	return 0
+}
+
+func (x *Consumer) GetForgottenTaken() uint64 {
+	if x != nil {
+		return x.ForgottenTaken
 	}
 	return 0
 }
@@ -5669,7 +5687,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rlatest_expiry\x18\x06 \x01(\x03R\flatestExpiry\x12\x18\n" +
 	"\arenewal\x18\a \x01(\bR\arenewal\x12 \n" +
 	"\ftime_to_live\x18\b \x01(\x03R\n" +
-	"timeToLive\"\xe5\x05\n" +
+	"timeToLive\"\xbe\x06\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -5692,7 +5710,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\x12\x1c\n" +
 	"\treopening\x18\x11 \x01(\x04R\treopening\x12.\n" +
 	"\x05stays\x18\x16 \x03(\v2\x18.millrace.record.v1.StayR\x05stays\x12'\n" +
-	"\x0fskipped_through\x18\x17 \x01(\x04R\x0eskippedThroughJ\x04\b\x12\x10\x16\"2\n" +
+	"\x0fskipped_through\x18\x17 \x01(\x04R\x0eskippedThrough\x12.\n" +
+	"\x13skipped_extended_at\x18\x18 \x01(\x03R\x11skippedExtendedAt\x12'\n" +
+	"\x0fforgotten_taken\x18\x19 \x01(\x04R\x0eforgottenTakenJ\x04\b\x12\x10\x16\"2\n" +
 	"\x04Stay\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"2\n" +

@@ -3564,6 +3564,20 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForgottenTaken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenTaken))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.SkippedExtendedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedExtendedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.SkippedThrough != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedThrough))
 		i--
@@ -6095,6 +6109,12 @@ func (m *Consumer) SizeVT() (n int) {
 	}
 	if m.SkippedThrough != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedThrough))
+	}
+	if m.SkippedExtendedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedExtendedAt))
+	}
+	if m.ForgottenTaken != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenTaken))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15827,6 +15847,44 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SkippedThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedExtendedAt", wireType)
+			}
+			m.SkippedExtendedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedExtendedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenTaken", wireType)
+			}
+			m.ForgottenTaken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenTaken |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
