@@ -54,10 +54,11 @@ A test that is named beside "time only" shows the usual course of that edge. The
 | Time to live is judged across two shards' clocks | P2 | Outside the promise | It needs a majority of one shard's clocks to be wrong, which P5 already excludes. With no exchange between two shards, only clocks can order an event on each. Script `message_time_to_live` |
 | One name and key deliver one message at a time | P2 | **Mended** | Acknowledged messages expired behind that queue. `TestABusyKeyDeliversManyMessagesInEachRoundTrip`, `TestAnInstanceThatLoopsTakesEveryAcknowledgedMessageAcrossShards`; [the decision](2027-01-01-message-deadlines.md) |
 | Instances that share a name and key are served one after another | P2 | Time only | A wait that opened before a message expired keeps its claim. Script `message_time_to_live` |
-| A publication waits for a taker that has a deadline or loops | P2, P7 | Time only | It is unknown, or refused before it is stored. `TestAKeyWhoseTakerIsCutOffRefusesPublicationsAndLosesNone` |
+| A publication waits for a taker that has a deadline or may wait again | P2, P7 | Time only | It is unknown, or refused before it is stored. `TestAKeyWhoseTakerIsCutOffRefusesPublicationsAndLosesNone` |
 | A loop loses messages to their time to live if it does other work between its waits | P2: an instance that keeps coming back takes them, or the sender is refused | **Mended** | A message expires only if the loop stays away for its whole time to live. `TestALoopThatWorksBetweenItsWaitsTakesWhatIsAcknowledged`, `TestALoopTakesAllThatItsOwnWorkerPublishes`; [the decision](2027-01-01-message-extensions.md#messages-in-line) |
 | A message expires on its way to a wait that something else closes and opens again | P2: where a key is stored does not decide | **Mended** once the mailbox knows of the wait | `TestAMessageFollowsAWaitThatIsClosedAndOpenedAgain`; [the decision](2027-01-01-message-takers.md#a-wait-that-is-reopened) |
-| Either of these, for messages that were acknowledged before the mailbox heard of the first wait | the same | **Mended**, except beside [a second instance with the same key](2027-01-01-message-extensions.md#what-is-left) | Script `message_expiry_ignores_lag`, `TestAMessageInLineExpiresOnlyIfItsTakerStaysAwayForItsTimeToLive` |
+| Either of these, for messages that were acknowledged before the mailbox heard of the first wait | the same | **Mended**, also beside [a second instance with the same key](2027-01-01-message-extensions.md#instances-that-share-a-key) | Script `message_expiry_ignores_lag`, `TestAMessageInLineExpiresOnlyIfItsTakerStaysAwayForItsTimeToLive` |
+| A message expires because the instance's previous one, of another name or key, is held up (not listed before) | the same | **Mended** once the mailbox knows of the first wait. Before then, two sentences of P2 [contradict each other](2027-01-01-message-extensions.md#a-message-behind-another), and the message expires | `TestAMessageDoesNotExpireBecauseTheOneBeforeItWasHeldUp` |
 | A status reads `EXPIRED`, and later `DELIVERED` (not listed before) | P2 | Impossible (proof 8) | The same script |
 | A timer that leads to a terminate end event beats an acknowledged message | P2 | **Mended** | `TestATimerThatLeadsToATerminateEndEventIsADeadline` |
 | So does a timer that leads to a completion condition (not listed before) | P2 | **Mended** | `TestATimerThatLeadsToACompletionConditionIsADeadline` |
@@ -107,9 +108,9 @@ These lose nothing, but some miss a bound or refuse in the wrong order. They bel
 | The 5 s bounds assume that the nodes can do the work | P5 | **Open** | Timers have been 8.5 s late. Each still fired once. |
 | The jobs of a storm are rationed | Jobs | Time only | They stay in their queue on disk. |
 | Every node keeps every deployed file in memory | P10 | **Mended** | The files are on disk, behind a bounded cache. |
-| Starts that no client asked for wait | P7, P10 | Time only for each start; **open** for P10 | A process that calls itself twice grows until the disks are nearly full. `TestStartsThatNobodyAskedForWaitForRoomOnTheDisk` |
-| A signal or a keyed message is taken under overload with what it starts | P7 | **Open** | P7 counts these as starts, to be refused first. |
-| A signal with large variables is delivered only as fast as the disks take it | P3: 5 s | **Open** for the bound | Every delivery is made. |
+| Starts that no client asked for wait | P7, P10 | Time only | A tree of calls now has a limit on each shard. `TestStartsThatNobodyAskedForWaitForRoomOnTheDisk` |
+| A signal or a message that would start an instance is refused under overload, although live instances wait for it | P7 | Time only | P7 counts these as starts, and [the refusal is true](2027-01-01-message-extensions.md#signals-that-start-a-process-under-overload). |
+| A signal with large variables is delivered only as fast as the disks take it | P3: 5 s | **Open** for the bound, if an instance throws it | Every delivery is made. A client's signal is refused beforehand. |
 
 ## Paths that find no room
 

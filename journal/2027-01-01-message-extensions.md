@@ -54,10 +54,33 @@ That test holds envelopes up at random, and then checks from the journal that ea
 `expired-reaches-nobody` and the same rule in `FuzzStorm` forbade these deliveries, so they had to change. In `verify`, message waits that follow each other with no time between them now share the opening of the first.
 That excuses no wait after any absence. `taker-gets-message` uses the same opening, so it now demands each delivery that the other rule has come to allow. `FuzzStorm` works the extensions out from the journals.
 
-### What is left
+### Instances that share a key
 
-Two instances of one process can wait for one key while the key's shard has heard of only one. A message that this one has passed over as expired is not extended for the other, although the other's first wait keeps its own claim.
-Reviving it could give it to the first instance after a later message, and the mailbox keeps no order for each instance.
+Two instances of one process can wait for one key while the key's shard has heard of only one. At first, a message that this one had passed over as expired was never extended for the other, because the first might
+already have taken a later message. `TestInstancesThatShareAKeyLoseNoMessageThatEitherWouldTakeAlone` showed that this loses messages: it failed within 26 rounds for each of its six models, and now passes 2,500 of each.
+
+| option, weighed on paper | why not |
+|---|---|
+| Renew the message at the end of the line | Both instances could get it after a later one. |
+| Extend a message only by each instance's own stays | A stay that is known early cannot be kept for every instance that might turn out to be hidden, without a row for each. Every loop would pay for that. |
+| Keep the last position of a few instances in the mailbox's row | One instance too many brings the loss back. |
+| **A row for each instance with the last position that it took, once the process has skipped any message** | It costs a mailbox nothing until a message has expired in it. |
+
+The cursor then waits in front of such a message, while the instances that have overtaken it are served from their own positions (`shard/message_overtaken.go`). Their stays do not extend it, or else it would hold the cursor for ever.
+
+## A message behind another
+
+Extensions work within one mailbox. An instance that waits for "paid" and then for "sent" has two. Both publications were acknowledged while its shard was cut off from the key's. Afterwards it took the first,
+opened its second wait too late, and waited for ever. On the key's shard it would have taken both, so the place of the key decided, against P2. No edge listed this. `TestAMessageDoesNotExpireBecauseTheOneBeforeItWasHeldUp` shows it.
+
+The acknowledgement of the first message now waits until it is taken, if the model lets any message wait follow. This replaces the narrower rule for a loop that is still taking earlier messages.
+It cannot deadlock a worker that feeds its own loop, because only a wait that is open holds anything back. The price is three commits instead of one before such an acknowledgement, when the two shards differ, and a 504 in an outage.
+Holding back only for a wait that follows at once would be cheaper, but loses the message if a short job lies between the two. Extending across mailboxes would need a departure to be sent to keys that the instance has not computed yet.
+
+**Two sentences of P2 contradict each other in what remains.** One judges the time to live "against the moment the wait opened", and keeps a message only that long "if nobody waits". The other says that "where a key is stored does not decide whether its messages expire".
+Let the outage begin before the key's shard has heard of the wait for "paid". That shard must then acknowledge both messages, by [proof 6](2027-01-01-edges.md#proofs), and the wait for "sent" opens after its message has expired.
+The first sentence forbids the delivery, and the second demands it. The first prevails here. To deliver, every wait would have to be [dated back](2027-01-01-message-lag.md) by whatever had delayed its instance, and that delivered messages for which nobody had waited on any timeline.
+The status reads `EXPIRED`, which is true, and a repeat renews the message.
 
 ## Indirect deadlines
 
@@ -83,5 +106,5 @@ Delivering it and postponing its starts, as for a thrown signal, would accept st
 
 ## What it costs the main job
 
-The main job's wait does not recur, so it has no stays. `BenchmarkShipment` in `shard` shows the same commands, envelopes, log bytes and allocations as before.
+No wait follows the main job's message, so it leaves no stay and is acknowledged after one commit. `BenchmarkShipment` in `shard` shows the same commands, envelopes, log bytes and allocations as before.
 In eight alternating runs on a busy machine, the median was 43.3 µs a shipment before and 43.4 µs after, with a range of 33 to 50 µs. Two earlier pairs of runs were 11% and 19% slower after, which is within that noise.

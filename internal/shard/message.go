@@ -446,7 +446,7 @@ func (mb *mailboxTable) findSubscription(b *mailbox, consumer *record.Consumer, 
 func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, received *record.Subscription) {
 	t := &record.Subscription{
 		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, HasBarrier: received.HasBarrier, BarrierPaths: received.BarrierPaths,
-		HasDeadline: received.HasDeadline, Returns: received.Returns, Reopens: received.Reopens, StaysOpen: received.StaysOpen,
+		HasDeadline: received.HasDeadline, Returns: received.Returns, Followed: received.Followed, Reopens: received.Reopens, StaysOpen: received.StaysOpen,
 	}
 	// However the two shards' clocks differ, the wait is open by now.
 	t.Leeway = max(received.Leeway, t.OpenedAt-mb.meta.Now)
@@ -473,14 +473,14 @@ func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, r
 // away, because an older update can arrive after a newer one.
 func (mb *mailboxTable) updateSubscription(b *mailbox, consumer *record.Consumer, known, received *record.Subscription) {
 	gained := &record.Subscription{
-		HasDeadline: received.HasDeadline && !known.HasDeadline, Returns: received.Returns && !known.Returns, Reopens: received.Reopens && !known.Reopens,
+		HasDeadline: received.HasDeadline && !known.HasDeadline, Followed: received.Followed && !known.Followed, Reopens: received.Reopens && !known.Reopens,
 	}
-	if !gained.HasDeadline && !gained.Returns && !gained.Reopens {
+	if !gained.HasDeadline && !gained.Followed && !gained.Reopens {
 		return
 	}
 	countSubscription(consumer, gained)
 	known.HasDeadline = known.HasDeadline || gained.HasDeadline
-	known.Returns = known.Returns || gained.Returns
+	known.Followed = known.Followed || gained.Followed
 	known.Reopens = known.Reopens || gained.Reopens
 	if known != consumer.First {
 		mb.rows.Put(messageSubscriptionKey(b, consumer, known), mb.encode(known))

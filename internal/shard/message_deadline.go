@@ -13,20 +13,19 @@ import (
 // could go wrong:
 //
 //   - The wait's deadline could pass, although the message was acknowledged before it.
-//   - An instance that loops on the key could come back to wait only after the message had expired.
+//   - The instance could reach its next wait, at any mailbox, only after the message for that one had expired.
 //   - Something else could close the wait and open it again, after the message had expired.
 //
 // The invariant: a consumer with such a wait has no acknowledged message stranded behind an offer.
 // For new messages, the mailbox keeps it by delaying their acknowledgements:
 //
-//  1. A subscription says whether its wait has a deadline, whether its instance may come straight
-//     back, and whether it may be reopened. The closing of such a wait names the one that follows it.
-//  2. A publication's acknowledgement is delayed if the consumer has a wait with a deadline or one
-//     that may be reopened, or if the message has to queue behind an offer to a wait that may come back.
+//  1. A subscription says whether its wait has a deadline, whether another wait may follow
+//     its message, and whether it may be reopened. The closing of such a wait names the one that follows it.
+//  2. A publication's acknowledgement is delayed if the consumer has a wait of any of those three kinds.
 //     Those of all later messages are then delayed too (Consumer.barrier_from).
 //  3. It is acknowledged once the process has taken it, or the consumer has no wait any more.
 //     Until then it does not expire for that process: for its sender, it has not been published yet.
-//  4. A mailbox refuses further publications while one consumer delays maxDelayedAcks of them.
+//  4. A mailbox refuses further publications while one consumer delays maxDelayedAcks of them behind its offer.
 //
 // That leaves the messages that were acknowledged before the mailbox knew of the wait:
 //
@@ -44,8 +43,8 @@ func countSubscription(consumer *record.Consumer, t *record.Subscription) {
 	if t.HasDeadline {
 		consumer.WithDeadline++
 	}
-	if t.Returns {
-		consumer.Returning++
+	if t.Followed {
+		consumer.Followed++
 	}
 	if t.Reopens {
 		consumer.Reopening++
@@ -53,14 +52,14 @@ func countSubscription(consumer *record.Consumer, t *record.Subscription) {
 }
 
 func uncountSubscription(consumer *record.Consumer, t *record.Subscription) {
-	if t.HasDeadline && consumer.WithDeadline == 0 || t.Returns && consumer.Returning == 0 || t.Reopens && consumer.Reopening == 0 {
+	if t.HasDeadline && consumer.WithDeadline == 0 || t.Followed && consumer.Followed == 0 || t.Reopens && consumer.Reopening == 0 {
 		panic(fmt.Sprintf("shard: the wait %v is not counted in its consumer %v", t, consumer))
 	}
 	if t.HasDeadline {
 		consumer.WithDeadline--
 	}
-	if t.Returns {
-		consumer.Returning--
+	if t.Followed {
+		consumer.Followed--
 	}
 	if t.Reopens {
 		consumer.Reopening--
@@ -70,7 +69,7 @@ func uncountSubscription(consumer *record.Consumer, t *record.Subscription) {
 // mustDelayAck reports whether a consumer must delay the acknowledgement of a message that arrives
 // now.
 func mustDelayAck(consumer *record.Consumer) bool {
-	return consumer.WithDeadline > 0 || consumer.Reopening > 0 || consumer.Returning > 0 && consumer.OfferedTo != nil
+	return consumer.WithDeadline > 0 || consumer.Reopening > 0 || consumer.Followed > 0
 }
 
 // mayOweAcknowledged reports whether a wait of the consumer may yet be offered a message that has
@@ -100,7 +99,7 @@ func (b *mailbox) delaysAckOf(msg *record.Message) bool {
 // congestedConsumer returns a consumer that delays as many acknowledgements as it may, or nil.
 func (b *mailbox) congestedConsumer() *record.Consumer {
 	for _, consumer := range b.Consumers {
-		if consumer.BarrierFrom != 0 && b.Last+1-max(consumer.BarrierFrom, consumer.OfferedPosition) >= maxDelayedAcks {
+		if consumer.BarrierFrom != 0 && b.Last-max(consumer.BarrierFrom-1, consumer.OfferedPosition) >= maxDelayedAcks {
 			return consumer
 		}
 	}

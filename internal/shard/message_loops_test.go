@@ -81,6 +81,39 @@ func (c *cluster) mustEndEverything() {
 	c.mustLeaveNothing()
 }
 
+// A sender publishes an instance's second message once the first is acknowledged, and the instance's shard is cut off
+// for longer than they live. On the key's shard the instance would take both, so it must do that here too.
+func TestAMessageDoesNotExpireBecauseTheOneBeforeItWasHeldUp(t *testing.T) {
+	const paid = "paid: receiveTask; message paid k2\n"
+	const sent = "sent: receiveTask; message sent k2\n"
+	for name, model := range map[string]string{
+		"straight after it": paid + sent + "start -> paid -> sent",
+		"after a job":       paid + sent + "work: serviceTask; job work\nstart -> paid -> work -> sent",
+		"in a child":        paid + "call: callActivity; call sender\nstart -> paid -> call",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("sender", sent+"start -> sent")
+			c.deploy("p", model)
+			instance := c.must("r", "k1", start("p", "", nil))
+			c.settle()
+			for _, message := range []string{"paid", "sent"} {
+				for !c.acknowledged(message, publish(message, "k2", 5*second, nil)) {
+					c.now += minute
+					c.settle()
+				}
+			}
+			if !c.hasEvent(instance, "MESSAGE_RECEIVED") {
+				c.now += minute // The outage has held up no acknowledgement, and is still to end.
+			}
+			c.settle()
+			c.finishTurn(instance, second)
+			require.True(t, c.hasEvent(instance, "INSTANCE_COMPLETED"))
+			c.mustLeaveNothing()
+		})
+	}
+}
+
 const workingLoop = "take: receiveTask; message item k2\nwork: serviceTask; job work\nstart -> take -> work -> take"
 
 // places are where an instance can be, for the correlation key k2.

@@ -33,7 +33,9 @@ const (
 
 // offer sends a message, and perhaps those after it, to a subscription.
 func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, next match) {
-	t, buffered, msg := next.subscription, next.buffered, next.message
+	t := next.subscription
+	buffered := next.buffered
+	msg := next.message
 	if consumer.OfferedTo != nil {
 		panic(fmt.Sprintf("shard: message %d is offered to %q while message %d still is", buffered.Message, consumer.ProcessId, consumer.OfferedMessage))
 	}

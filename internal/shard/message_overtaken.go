@@ -47,7 +47,8 @@ func (mb *mailboxTable) nextMatch(b *mailbox, consumer *record.Consumer) match {
 	best := mb.matchAfter(b, consumer, first, last)
 	for _, t := range mb.queuedAfterFirst(b, consumer, maxOvertakers) {
 		// Beyond the skipped messages, the first subscription may take all that t may.
-		if last = mb.lastTaken(b, consumer, t.Instance); last >= consumer.SkippedThrough {
+		last := mb.lastTaken(b, consumer, t.Instance)
+		if last >= consumer.SkippedThrough {
 			continue
 		}
 		other := mb.matchAfter(b, consumer, t, max(last, consumer.Cursor))

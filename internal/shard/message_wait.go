@@ -51,6 +51,7 @@ func (mw *messageWaits) updateForOpen(inst *process.Instance, w *process.Wait) *
 	subscription.Leeway = mw.meta.Now - mw.meta.Passed
 	subscription.HasDeadline = inst.HasDeadline(w)
 	subscription.Returns = w.Returns()
+	subscription.Followed = inst.IsFollowed(w)
 	subscription.Reopens = w.Reopens()
 	subscription.StaysOpen = w.StaysOpen()
 	return update
@@ -75,7 +76,7 @@ func (mw *messageWaits) opening(inst *process.Instance, w *process.Wait) *record
 }
 
 // migrate applies a Migrate request. It tells the mailboxes of the waits that stay open, since the
-// new model may give them a deadline or make their instance come back.
+// new model may give them a deadline or let another wait follow them.
 func (mw *messageWaits) migrate(inst *process.Instance, cause process.Cause, op *api.Migrate) ([]byte, *process.Refusal) {
 	before := inst.Version
 	step, refusal := mw.runner.Migrate(inst, cause, op)
@@ -83,7 +84,7 @@ func (mw *messageWaits) migrate(inst *process.Instance, cause process.Cause, op 
 		return nil, refusal
 	}
 	for w := range inst.Waits() {
-		if w.Kind != process.MessageWait || w.ID > before || !inst.HasDeadline(w) && !w.Returns() && !w.Reopens() {
+		if w.Kind != process.MessageWait || w.ID > before || !inst.HasDeadline(w) && !inst.IsFollowed(w) && !w.Reopens() {
 			continue
 		}
 		// This replaces the wait's last update in the outbox, and so must also say what the wait took.

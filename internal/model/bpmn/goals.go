@@ -77,6 +77,28 @@ func markGoals(p *Process) {
 	}
 	markEnders(p, effects)
 	markReopenings(p)
+	markFollowed(p, causes)
+}
+
+// markFollowed sets Followed. It adds to the graph of causes what needs further input, such as a job's result.
+func markFollowed(p *Process, causes map[moment][]moment) {
+	var goals []moment
+	for _, e := range p.Elements[1:] {
+		effects := []moment{ending(e), hearing(e.Scope)} // Hearing stands for an error or an escalation here.
+		for _, event := range slices.Concat(e.Catches, e.Handlers) {
+			effects = append(effects, ending(event))
+		}
+		for _, effect := range effects {
+			causes[effect] = append(causes[effect], entering(e))
+		}
+		if awaitsMessage(e) || e.Kind == CallActivity || e.Kind == Compensate {
+			goals = append(goals, entering(e))
+		}
+	}
+	reaching := connected(goals, causes)
+	for _, catch := range p.messageCatches() {
+		catch.Followed = reaching[ending(catch)]
+	}
 }
 
 // markReopenings sets Reopens. Like markGoals it may mark too much, and it does not compare names.

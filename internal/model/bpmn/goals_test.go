@@ -66,6 +66,27 @@ func TestOnlyAWaitThatCanComeAgainRecurs(t *testing.T) {
 }
 
 // The mark delays acknowledgements, so the usual ways of calling must have none.
+func TestOnlyAWaitWhoseMessageCanLeadToAnotherIsFollowed(t *testing.T) {
+	followed := func(e *Element) bool { return e.Followed }
+	require.Empty(t, marks(t, models.Shipment, followed))
+
+	const take = "take: receiveTask; message item k\nwork: serviceTask; job work\n"
+	const next = "next: receiveTask; message other k\n"
+	for sketch, want := range map[string][]string{
+		take + "start -> take -> work": nil,
+		take + "late: boundaryEvent; on take; duration PT1S\nstart -> take -> work\nlate -> take":      nil,
+		take + next + "start -> take -> work\nstart -> next":                                           nil,
+		take + next + "start -> take -> work -> next":                                                  {"take"},
+		take + next + "failed: boundaryEvent; on work; error E\nstart -> take -> work\nfailed -> next": {"take"},
+		take + "call: callActivity; call child\nstart -> take -> work -> call":                         {"take"},
+		"take: receiveTask; message item =n; each n =[1,2]; sequential\nstart -> take":                 {"take"},
+		"sub: subProcess\n  take: receiveTask; message item k\n  fail: endEvent; error E\n  sub-start -> take -> fail\n" +
+			next + "failed: boundaryEvent; on sub; error E\nstart -> sub\nfailed -> next": {"take"},
+	} {
+		require.Equal(t, want, marks(t, bpmntest.Sketch("p", sketch), followed), sketch)
+	}
+}
+
 func TestAChildEndsOnlyTheWaitsThatCanRunBesideIt(t *testing.T) {
 	const both = "take: receiveTask; message item k\ncall: callActivity; call leg\nstop: endEvent; terminate\n"
 	for sketch, want := range map[string][]string{

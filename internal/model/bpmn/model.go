@@ -145,6 +145,8 @@ type Element struct {
 	// Recurs marks a message catch whose instance may wait for the same message again, at any later time.
 	// RecursAfterMessage says that it may also do so after this catch has taken a message.
 	Recurs, RecursAfterMessage bool
+	// Followed marks a message catch whose message may lead to a wait for any message, or to a call, at any later time.
+	Followed bool
 
 	// Start is a subprocess's start event.
 	Start *Element

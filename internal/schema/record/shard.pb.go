@@ -2401,7 +2401,9 @@ type Subscription struct {
 	// It is a non-interrupting event, which takes any number of messages.
 	StaysOpen bool `protobuf:"varint,9,opt,name=stays_open,json=staysOpen,proto3" json:"stays_open,omitempty"`
 	// Something other than a message may close the wait, and open another message wait at once.
-	Reopens       bool `protobuf:"varint,10,opt,name=reopens,proto3" json:"reopens,omitempty"`
+	Reopens bool `protobuf:"varint,10,opt,name=reopens,proto3" json:"reopens,omitempty"`
+	// The message that it takes may lead, at any later time, to another message wait in its tree of calls.
+	Followed      bool `protobuf:"varint,11,opt,name=followed,proto3" json:"followed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2502,6 +2504,13 @@ func (x *Subscription) GetStaysOpen() bool {
 func (x *Subscription) GetReopens() bool {
 	if x != nil {
 		return x.Reopens
+	}
+	return false
+}
+
+func (x *Subscription) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
 	}
 	return false
 }
@@ -4030,9 +4039,9 @@ type Consumer struct {
 	// is known not to.
 	Startable   bool   `protobuf:"varint,11,opt,name=startable,proto3" json:"startable,omitempty"`
 	StartCursor uint64 `protobuf:"varint,12,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
-	// How many of its waits have Subscription.has_deadline, and how many have Subscription.returns.
+	// How many of its waits have Subscription.has_deadline, and how many have Subscription.followed.
 	WithDeadline uint64 `protobuf:"varint,13,opt,name=with_deadline,json=withDeadline,proto3" json:"with_deadline,omitempty"`
-	Returning    uint64 `protobuf:"varint,14,opt,name=returning,proto3" json:"returning,omitempty"`
+	Followed     uint64 `protobuf:"varint,14,opt,name=followed,proto3" json:"followed,omitempty"`
 	// From this position on, a publication is not acknowledged until the process has taken it. Zero for none.
 	BarrierFrom uint64 `protobuf:"varint,15,opt,name=barrier_from,json=barrierFrom,proto3" json:"barrier_from,omitempty"`
 	// How many of Offer.following the last accepted offer delivered.
@@ -4173,9 +4182,9 @@ func (x *Consumer) GetWithDeadline() uint64 {
 	return 0
 }
 
-func (x *Consumer) GetReturning() uint64 {
+func (x *Consumer) GetFollowed() uint64 {
 	if x != nil {
-		return x.Returning
+		return x.Followed
 	}
 	return 0
 }
@@ -5511,7 +5520,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04pace\x18\x03 \x01(\x03R\x04pace\"F\n" +
 	"\vPastSignals\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
-	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xaf\x02\n" +
+	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xcb\x02\n" +
 	"\fSubscription\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x1b\n" +
@@ -5525,7 +5534,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"stays_open\x18\t \x01(\bR\tstaysOpen\x12\x18\n" +
 	"\areopens\x18\n" +
-	" \x01(\bR\areopens\"\xa8\x03\n" +
+	" \x01(\bR\areopens\x12\x1a\n" +
+	"\bfollowed\x18\v \x01(\bR\bfollowed\"\xa8\x03\n" +
 	"\x12SubscriptionUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5687,7 +5697,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rlatest_expiry\x18\x06 \x01(\x03R\flatestExpiry\x12\x18\n" +
 	"\arenewal\x18\a \x01(\bR\arenewal\x12 \n" +
 	"\ftime_to_live\x18\b \x01(\x03R\n" +
-	"timeToLive\"\xbe\x06\n" +
+	"timeToLive\"\xbc\x06\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -5704,8 +5714,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	" \x01(\x03R\x0estartedEndedAt\x12\x1c\n" +
 	"\tstartable\x18\v \x01(\bR\tstartable\x12!\n" +
 	"\fstart_cursor\x18\f \x01(\x04R\vstartCursor\x12#\n" +
-	"\rwith_deadline\x18\r \x01(\x04R\fwithDeadline\x12\x1c\n" +
-	"\treturning\x18\x0e \x01(\x04R\treturning\x12!\n" +
+	"\rwith_deadline\x18\r \x01(\x04R\fwithDeadline\x12\x1a\n" +
+	"\bfollowed\x18\x0e \x01(\x04R\bfollowed\x12!\n" +
 	"\fbarrier_from\x18\x0f \x01(\x04R\vbarrierFrom\x12%\n" +
 	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\x12\x1c\n" +
 	"\treopening\x18\x11 \x01(\x04R\treopening\x12.\n" +

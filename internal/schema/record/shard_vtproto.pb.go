@@ -2188,6 +2188,16 @@ func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Followed {
+		i--
+		if m.Followed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Reopens {
 		i--
 		if m.Reopens {
@@ -3618,8 +3628,8 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.Returning != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Returning))
+	if m.Followed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Followed))
 		i--
 		dAtA[i] = 0x70
 	}
@@ -5505,6 +5515,9 @@ func (m *Subscription) SizeVT() (n int) {
 	if m.Reopens {
 		n += 2
 	}
+	if m.Followed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6089,8 +6102,8 @@ func (m *Consumer) SizeVT() (n int) {
 	if m.WithDeadline != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WithDeadline))
 	}
-	if m.Returning != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Returning))
+	if m.Followed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Followed))
 	}
 	if m.BarrierFrom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierFrom))
@@ -12045,6 +12058,26 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reopens = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Followed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Followed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15724,9 +15757,9 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 14:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Returning", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Followed", wireType)
 			}
-			m.Returning = 0
+			m.Followed = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15736,7 +15769,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Returning |= uint64(b&0x7F) << shift
+				m.Followed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
