@@ -14,14 +14,14 @@ import (
 // A condition is checked when its wait opens, and again when one of its variables changes in the scope of
 // the wait or in a scope around it. The checks run between elements, and before the next arrival. A check
 // that finds the condition false leaves no event. If the step runs out of budget, it journals the checks
-// that are left, and the step that resumes it finds them as Pending waits.
+// that are left, and the step that resumes it finds them as deferred waits.
 type conditionChecks struct {
 	// changes has the watched variables that have changed, by the ID of their scope. The value says
 	// whether the variable is new.
 	changes map[uint64]map[string]bool
 	// due has the IDs of the waits to check, in ascending order. A wait may have closed since.
 	due []uint64
-	// mayHaveDeferred is set until the Pending waits have been added to due.
+	// mayHaveDeferred is set until the deferred waits have been added to due.
 	mayHaveDeferred bool
 }
 
@@ -114,7 +114,7 @@ func (r *Runner) findDeferredConditions() {
 	r.inst.loadAll()
 	r.work += len(r.inst.waits) / tokensPerWork
 	for _, w := range r.inst.waits {
-		if w.Kind == ConditionWait && w.Pending {
+		if w.deferred {
 			r.conditions.due = append(r.conditions.due, w.ID)
 		}
 	}
@@ -137,7 +137,7 @@ func (r *Runner) checkNextCondition() {
 	if w == nil {
 		return
 	}
-	if w.Pending {
+	if w.deferred {
 		r.emit(&event{kind: conditionResumed, element: w.element, subject: w.ID})
 	}
 	r.scope.reset(w.token)
@@ -152,7 +152,7 @@ func (r *Runner) checkNextCondition() {
 // deferConditions journals the checks that a step has no budget for. maxLoad bounds their number.
 func (r *Runner) deferConditions() {
 	for _, id := range r.conditions.due {
-		if w := r.inst.Wait(id); w != nil && !w.Pending {
+		if w := r.inst.Wait(id); w != nil && !w.deferred {
 			r.emit(&event{kind: conditionDeferred, element: w.element, subject: w.ID})
 		}
 	}
@@ -162,6 +162,6 @@ func applyToCondition(w *Wait, e *event) bool {
 	if w == nil || w.Kind != ConditionWait {
 		return false
 	}
-	w.Pending = e.kind == conditionDeferred
+	w.deferred = e.kind == conditionDeferred
 	return true
 }

@@ -124,7 +124,7 @@ func (inst *Instance) Describe(fetch ...string) *api.Instance {
 	inst.loadAll()
 	described := &api.Instance{Summary: inst.Summary().View(inst.Key), Variables: inst.Variables(fetch), Elements: inst.countElements()}
 	for _, w := range inst.waits {
-		if w.Pending && w.Kind == SignalWait {
+		if w.Pending {
 			continue // A reader would take it for open, and send a signal that it misses.
 		}
 		shown := &api.Wait{

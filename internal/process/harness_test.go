@@ -354,7 +354,8 @@ func (h *harness) checkTree(t *token) {
 	check(t.parent == nil || !t.parent.termination.begun || t.termination.begun, "is running in a scope that is terminating")
 	for w := t.waits; w != nil; w = w.next {
 		check(!t.termination.begun || t.listeners.stage == cancelingTask && w.element == t.element || w == inst.pause, "is terminating and still waits for an event")
-		check(w.Kind != ConditionWait || !w.Pending || inst.paused(), "has a deferred condition that nothing will check")
+		check(!w.Pending || w.Kind == SignalWait, "has a pending wait that no signal's directory will confirm")
+		check(!w.deferred || inst.paused(), "has a deferred condition that nothing will check")
 	}
 	if t.element.IsScope() || t.spawns() {
 		// An ad-hoc subprocess may wait for a client to activate something.

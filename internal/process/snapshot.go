@@ -58,6 +58,9 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 	for _, w := range waits {
 		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.JobKey)
 		b = appendBytes(appendBytes(b, w.Name), w.CorrelationKey)
+		if w.Kind == ConditionWait {
+			b = appendNumbers(b, bit(w.deferred))
+		}
 		if w.Kind == ChildWait {
 			b = appendNumbers(b, w.Child, bit(w.CallHasDeadline))
 		}
@@ -281,6 +284,9 @@ func (r *restorer) wait() {
 	w := &Wait{
 		ID: r.uint(), token: r.knownToken(), element: r.element(), Kind: WaitKind(r.below(len(waitKindNames))), Pending: r.uint() != 0,
 		OpenedAt: int64(r.uint()), DueAt: int64(r.uint()), JobKey: r.uint(), Name: r.string(), CorrelationKey: r.string(),
+	}
+	if w.Kind == ConditionWait {
+		w.deferred = r.uint() != 0
 	}
 	if w.Kind == ChildWait {
 		w.Child = r.uint()

@@ -38,14 +38,15 @@ var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL", "USER_TASK"
 func (k WaitKind) String() string { return waitKindNames[k] }
 
 // A Wait is an instance's open interest in something outside it, such as a job's result or a timer.
-// Only Pending and Child ever change.
+// Only Pending, deferred and Child ever change.
 type Wait struct {
 	// ID is the version of the event that opened the wait.
 	ID   uint64
 	Kind WaitKind
-	// Pending marks a signal wait that the journal does not yet show as open, and a condition that a
-	// later step has to check.
+	// Pending marks a signal wait that the journal does not yet show as open.
 	Pending bool
+	// deferred marks a condition that a later step has to check.
+	deferred bool
 	// CallHasDeadline is Caller.HasDeadline as a ChildWait's child was told it. A migration does not change it.
 	CallHasDeadline bool
 	OpenedAt, DueAt int64
