@@ -54,10 +54,9 @@ type header struct {
 	// the receiver, and so acknowledge it. held is how long ago that frame arrived.
 	echoBoot   uint64
 	echo, held time.Duration
-	// previous is the sent of the frame before this one, by which the receiver notices a lost
-	// frame. gaps counts the losses that the sender has noticed in the other direction.
-	previous time.Duration
-	gaps     uint64
+	// number counts the sender's frames to the receiver in this boot, from one. It shows a frame that is
+	// lost or repeated. gaps counts the losses that the sender has noticed in the other direction.
+	number, gaps uint64
 	// asksDirect asks the receiver not to relay its frames to the sender for a while.
 	asksDirect bool
 }
@@ -87,7 +86,7 @@ func parsePreamble(frame []byte) (p preamble, rest []byte, ok bool) {
 func (h *header) append(b []byte) []byte {
 	b = binary.LittleEndian.AppendUint64(b, h.boot)
 	b = binary.LittleEndian.AppendUint64(b, h.echoBoot)
-	for _, field := range [...]uint64{h.from, h.to, uint64(h.sent), uint64(h.echo), uint64(h.held), uint64(h.sent - h.previous), h.gaps} {
+	for _, field := range [...]uint64{h.from, h.to, uint64(h.sent), uint64(h.echo), uint64(h.held), h.number, h.gaps} {
 		b = binary.AppendUvarint(b, field)
 	}
 	if h.asksDirect {
@@ -105,7 +104,7 @@ func parseHeader(frame []byte) (h header, rest []byte, ok bool) {
 	h.sent = time.Duration(in.uvarint())
 	h.echo = time.Duration(in.uvarint())
 	h.held = time.Duration(in.uvarint())
-	h.previous = h.sent - time.Duration(in.uvarint())
+	h.number = in.uvarint()
 	h.gaps = in.uvarint()
 	h.asksDirect = in.byte() != 0
 	return h, in.rest, !in.failed

@@ -201,10 +201,11 @@ func (m *Mesh) sendFrame(p *peer) {
 // only a header, which acknowledges p's frames and needs no acknowledgement itself.
 func (m *Mesh) finishFrame(frame []byte, p *peer) []byte {
 	now := m.Runtime.Now()
+	p.framesSent++
 	h := header{
 		from: m.Self, to: p.id, boot: m.Boot, sent: now,
 		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
-		previous: p.lastSent, gaps: p.gaps, asksDirect: now < p.directUntil,
+		number: p.framesSent, gaps: p.gaps, asksDirect: now < p.directUntil,
 	}
 	frame = append(h.append(frame), p.frame...)
 	if p.frame != nil {
@@ -253,6 +254,9 @@ func (m *Mesh) receiveFrame(frame []byte, first *preamble) {
 	p := m.peer(h.from)
 	if p == nil {
 		return
+	}
+	if first == nil && h.boot == p.boot && p.received.has(h.number) {
+		return // It has already come by its other path.
 	}
 	m.activate(p)
 	if !m.acceptHeader(p, &h, first) {

@@ -29,75 +29,99 @@ const (
 
 const lateAfter, silentAfter = 250 * time.Millisecond, 2 * time.Second
 
-// A pathTable has the shortest paths from this node. It is rebuilt when the overlay or the state of a link changes.
+// A pathTable has up to two paths from this node to each other. The first is a shortest one, and the second
+// shares no relay with it. The table is rebuilt when the overlay or the state of a link changes.
 type pathTable struct {
 	overlay Overlay
-	// previous maps each node that can be reached to the one before it on its path. It is nil while the table is out of date.
-	previous map[uint64]uint64
-	// path is reused for each result.
-	path []uint64
-	// meanHops is a moving average of the length of the paths that were asked for.
+	// to is nil while the table is out of date.
+	to map[uint64]pathPair
+	// meanHops is a moving average of the length of the first paths that were asked for.
 	meanHops float64
 	// usedAt is when a path was last asked for.
 	usedAt time.Duration
 }
 
+// A path has the nodes that a frame visits, the last of which is its destination.
+type path []uint64
+
+func (p path) destination() uint64 { return p[len(p)-1] }
+func (p path) relays() []uint64    { return p[:len(p)-1] }
+
+// A pathPair has the paths to one node. One that does not exist is empty.
+type pathPair struct{ first, second path }
+
 func (m *Mesh) isLink(node uint64) bool { return slices.Contains(m.Overlay().Links(m.Self), node) }
 
-// pathTo returns the nodes that a frame visits, the last of which is the destination. It is empty
-// if there is no way, and is valid until the next call.
-func (m *Mesh) pathTo(node uint64) []uint64 {
+// pathsTo returns the paths to a node, which must not be changed.
+func (m *Mesh) pathsTo(node uint64) pathPair {
 	t := &m.paths
-	if overlay := m.Overlay(); t.previous == nil || t.overlay != overlay {
+	if overlay := m.Overlay(); t.to == nil || t.overlay != overlay {
 		t.overlay = overlay
 		m.findPaths()
 	}
 	t.usedAt = m.Runtime.Now()
-	t.path = t.path[:0]
-	for ; node != m.Self && node != 0; node = t.previous[node] {
-		t.path = append(t.path, node)
+	paths := t.to[node]
+	if hops := float64(len(paths.first)); hops > 0 {
+		t.meanHops = cmp.Or(t.meanHops, hops)
+		t.meanHops += (hops - t.meanHops) / 256
 	}
-	if node == 0 || len(t.path) > maxHops {
-		return nil
-	}
-	t.meanHops = cmp.Or(t.meanHops, float64(len(t.path)))
-	t.meanHops += (float64(len(t.path)) - t.meanHops) / 256
-	slices.Reverse(t.path)
-	return t.path
+	return paths
 }
 
 // findPaths searches breadth first, through the links that answer and then through those that are late.
 // All links look late when it is this node that has been held up.
 func (m *Mesh) findPaths() {
 	t := &m.paths
-	links := t.overlay.Links(m.Self)
-	t.previous = map[uint64]uint64{m.Self: m.Self}
-	for _, link := range links {
-		t.previous[link] = m.Self
+	t.to = map[uint64]pathPair{}
+	byState := map[peerState][]path{}
+	for _, link := range t.overlay.Links(m.Self) {
+		direct := path{link}
+		t.to[link] = pathPair{first: direct}
+		byState[m.stateOf(link)] = append(byState[m.stateOf(link)], direct)
 	}
-	in := func(state peerState) []uint64 {
-		return slices.DeleteFunc(slices.Clone(links), func(link uint64) bool { return m.stateOf(link) != state })
-	}
-	reached := append(t.extend(in(answering)), in(slow)...)
+	reached := append(m.extend(byState[answering]), byState[slow]...)
 	for len(reached) > 0 {
-		reached = t.extend(reached)
+		reached = m.extend(reached)
 	}
-	for reached = in(late); len(reached) > 0; {
-		reached = t.extend(reached)
+	for reached = byState[late]; len(reached) > 0; {
+		reached = m.extend(reached)
 	}
 }
 
-// extend adds the paths that are one hop longer than those to some nodes, and returns the nodes that they reach.
-func (t *pathTable) extend(from []uint64) (reached []uint64) {
-	for _, node := range from {
-		for _, next := range t.overlay.Links(node) {
-			if t.previous[next] == 0 {
-				t.previous[next] = node
-				reached = append(reached, next)
+// extend makes some paths one hop longer, and returns the results that the table has a use for.
+func (m *Mesh) extend(from []path) (added []path) {
+	t := &m.paths
+	for _, relays := range from {
+		if len(relays) == maxHops {
+			continue
+		}
+		for _, next := range t.overlay.Links(relays.destination()) {
+			known := t.to[next]
+			if next == m.Self || slices.Contains(relays, next) || !known.hasUseFor(relays) {
+				continue
 			}
+			longer := append(slices.Clip(relays), next)
+			t.to[next] = known.with(longer)
+			added = append(added, longer)
 		}
 	}
-	return reached
+	return added
+}
+
+// hasUseFor reports whether a path through some relays would add to the pair. A link needs no second path.
+func (p pathPair) hasUseFor(relays []uint64) bool {
+	if p.first == nil {
+		return true
+	}
+	shared := func(relay uint64) bool { return slices.Contains(relays, relay) }
+	return len(p.first) > 1 && p.second == nil && !slices.ContainsFunc(p.first.relays(), shared)
+}
+
+func (p pathPair) with(another path) pathPair {
+	if p.first == nil {
+		return pathPair{first: another}
+	}
+	return pathPair{p.first, another}
 }
 
 func (m *Mesh) stateOf(node uint64) peerState {
@@ -121,7 +145,7 @@ func (m *Mesh) reviewState(p *peer, now time.Duration) {
 		p.state = answering
 	}
 	if p.state != before && m.isLink(p.id) {
-		m.paths.previous = nil
+		m.paths.to = nil
 	}
 }
 

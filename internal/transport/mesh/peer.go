@@ -38,6 +38,7 @@ type peer struct {
 	// frame is the next frame, as far as it has been built, or nil.
 	frame                     []byte
 	lastSent                  time.Duration
+	framesSent                uint64
 	hasImmediate, awaitsFlush bool
 	// carriesRelayed says that the frame holds other nodes' frames, and so must not be relayed.
 	carriesRelayed bool
@@ -51,6 +52,7 @@ type peer struct {
 	boot          uint64
 	sent, heardAt time.Duration
 	owedEcho      bool
+	received      frameWindow
 	// gaps counts the losses that we have noticed in the peer's frames, and remoteGaps those that
 	// it has noticed in ours. lossAt is when the latest loss or restart was noticed.
 	gaps, remoteGaps uint64
@@ -69,6 +71,26 @@ type peer struct {
 	slowUntil time.Duration
 }
 
+// A frameWindow records which of a peer's latest 64 frames have arrived.
+type frameWindow struct {
+	highest uint64
+	// Bit i of arrived stands for the frame whose number is highest-i.
+	arrived uint64
+}
+
+func (w *frameWindow) add(number uint64) {
+	if number > w.highest {
+		w.arrived <<= number - w.highest
+		w.highest = number
+	}
+	w.arrived |= 1 << (w.highest - number)
+}
+
+// has reports whether a frame is known to have arrived.
+func (w *frameWindow) has(number uint64) bool {
+	return number <= w.highest && w.arrived>>(w.highest-number)&1 == 1
+}
+
 // peer returns the state for a node, and creates it if need be. It returns nil for a node without
 // an address, so that ids from the network cannot use up memory. A node that has just joined is
 // soon known, and retries.
@@ -85,7 +107,8 @@ func (m *Mesh) peer(id uint64) *peer {
 // is recent enough to be delivered.
 func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
 	now := m.Runtime.Now()
-	if h.boot == p.boot && h.sent <= p.sent {
+	if h.boot == p.boot && h.number <= p.received.highest {
+		p.received.add(h.number)
 		return now-p.heardAt+p.sent-h.sent <= staleAfter
 	}
 	// Boots have no order, so the peer's live run is taken to be the one that has echoed our latest
@@ -96,6 +119,9 @@ func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
 		p.owedEcho = true
 		return false
 	}
+	if h.boot != p.boot {
+		p.received = frameWindow{}
+	}
 	if p.detectLoss(h, now) && m.usesRelays && !p.overlayHasTurn(now) {
 		m.bypass(p, now) // The cause may be a relay that cannot reach the next.
 	}
@@ -103,6 +129,7 @@ func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
 		p.asksDirectUntil = now + directFor/2
 	}
 	p.boot = h.boot
+	p.received.add(h.number)
 	p.sent = h.sent
 	p.heardAt = now
 	if h.echoBoot == m.Boot && h.echo <= p.lastSent {
@@ -158,10 +185,11 @@ func (m *Mesh) LostSince(node uint64, t time.Duration) bool {
 // detectLoss compares a peer's newest frame with the one before, to find losses and restarts. It
 // reports whether a frame is missing.
 func (p *peer) detectLoss(h *header, now time.Duration) (missing bool) {
-	if h.previous > p.sent {
+	skipped := h.number > p.received.highest+1
+	if skipped {
 		p.gaps++
 	}
-	missing = h.previous > p.sent || h.gaps != p.remoteGaps
+	missing = skipped || h.gaps != p.remoteGaps
 	if missing || h.boot != p.boot {
 		p.remoteGaps = h.gaps
 		p.lossAt = now

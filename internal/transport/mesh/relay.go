@@ -15,8 +15,10 @@ import (
 //
 // The steps:
 //
-//  1. The sender finds a shortest path through the overlay (paths.go). It encloses the path and its
-//     frame in the next frame to the first node on that path.
+//  1. The sender finds two paths through the overlay that share no relay (paths.go). For each, it
+//     encloses the path and a copy of its frame in the next frame to the first node on that path.
+//     The receiver takes whichever copy comes first, so a relay that stalls or dies delays nothing.
+//     The second copy costs bytes but hardly any packets, since each link is flushed anyway.
 //  2. Each relay removes itself from the path, and encloses the rest in its frame to the next node. If
 //     that node has stopped answering, the relay replaces the path with one of its own.
 //  3. Relays do not read the frame. The two ends therefore notice a loss or a dead peer just as they
@@ -24,6 +26,8 @@ import (
 const (
 	// A frame larger than largestRelayed is worth a packet of its own.
 	largestRelayed = 64 << 10
+	// A frame larger than largestCopied is bulk work, and takes only the first path.
+	largestCopied = 8 << 10
 	// maxHops ends a frame that detours keep sending round.
 	maxHops = 16
 	// bypassAfter is how long an echo may take before the overlay is bypassed. It is well below
@@ -45,6 +49,8 @@ type relaying struct {
 	bypassesEnd [maxBypasses]time.Duration
 	nextBypass  int
 	passedOn    uint64
+	// finished is reused for each frame that is relayed.
+	finished []byte
 }
 
 // Relayed counts the frames that this node has passed on for others.
@@ -65,11 +71,16 @@ func (m *Mesh) relay(p *peer) bool {
 	if p.carriesRelayed || now < p.directUntil || now < p.asksDirectUntil {
 		return false
 	}
-	path := m.pathTo(p.id)
-	if len(path) < 2 {
+	paths := m.pathsTo(p.id)
+	if len(paths.first) < 2 || m.peer(paths.first[0]) == nil {
 		return false
 	}
-	return m.enclose(path, 0, func(outer []byte) []byte { return m.finishFrame(outer, p) })
+	m.finished = m.finishFrame(m.finished[:0], p)
+	m.enclose(paths.first, 0, m.finished)
+	if paths.second != nil && len(m.finished) <= largestCopied {
+		m.enclose(paths.second, 0, m.finished)
+	}
+	return true
 }
 
 // overlayHasTurn reports whether p has lately been reached directly. The overlay then gets an equal
@@ -97,19 +108,19 @@ func (m *Mesh) bypass(p *peer, now time.Duration) {
 }
 
 // enclose adds a relayed message to the frame for the first node of a path, and reports whether that
-// node is known. The message has the number of hops made, the rest of the path, and what write appends.
-func (m *Mesh) enclose(path []uint64, hops byte, write func(outer []byte) []byte) bool {
-	next := m.peer(path[0])
+// node is known. The message has the number of hops made, the rest of the path, and the frame.
+func (m *Mesh) enclose(way path, hops byte, frame []byte) bool {
+	next := m.peer(way[0])
 	if next == nil {
 		return false
 	}
 	next.carriesRelayed = true
 	m.SendBytes(next.id, relayed, Batched, func(outer []byte) []byte {
-		outer = append(outer, hops+1, byte(len(path)-1))
-		for _, node := range path[1:] {
+		outer = append(outer, hops+1, byte(len(way)-1))
+		for _, node := range way[1:] {
 			outer = binary.AppendUvarint(outer, node)
 		}
-		return write(outer)
+		return append(outer, frame...)
 	})
 	return true
 }
@@ -123,21 +134,21 @@ func (m *Mesh) receiveRelayed(payload []byte) {
 		return
 	}
 	var room [maxHops]uint64
-	path := room[:remaining]
-	for i := range path {
-		path[i] = in.uvarint()
+	way := path(room[:remaining])
+	for i := range way {
+		way[i] = in.uvarint()
 	}
 	if in.failed {
 		return
 	}
-	if len(path) == 0 {
+	if len(way) == 0 {
 		m.receiveFrame(in.rest, nil)
 		return
 	}
-	if next := m.peers[path[0]]; len(path) > 1 && next != nil && next.state >= late {
-		path = m.pathTo(path[len(path)-1])
+	if len(way) > 1 && m.stateOf(way[0]) >= late {
+		way = m.pathsTo(way.destination()).first
 	}
-	if len(path) > 0 && path[0] != m.Self && m.enclose(path, hops, func(outer []byte) []byte { return append(outer, in.rest...) }) {
+	if len(way) > 0 && way[0] != m.Self && m.enclose(way, hops, in.rest) {
 		m.passedOn++
 	}
 }

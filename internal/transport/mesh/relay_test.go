@@ -1,7 +1,10 @@
 package mesh
 
 import (
+	"math/rand/v2"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,6 +66,85 @@ func TestADeadRelayIsGoneAroundBeforeThePeerIsBlamed(t *testing.T) {
 	before := relay.Relayed()
 	r.count(from, to, 2*directFor)
 	require.Greater(t, relay.Relayed(), before+100)
+}
+
+func TestARelayThatStallsOrDiesDelaysNothingWhileThereIsASecondPath(t *testing.T) {
+	faults := map[string]func(relay *node){
+		"stalls": func(relay *node) { relay.slowness = 40 * time.Millisecond },
+		"dies":   func(relay *node) { relay.mute = true },
+	}
+	for name, strike := range faults {
+		for relay := uint64(2); relay <= 4; relay += 2 {
+			r := ringRig(4)
+			from := r.nodes[1]
+			to := r.nodes[3]
+			said := r.count(from, to, time.Second)
+			strike(r.nodes[relay])
+			for range 100 {
+				from.say(to.Self, Batched, "call")
+				said = append(said, "call")
+				r.Advance(20 * time.Millisecond)
+				require.Equal(t, said, to.got, "node %d %s", relay, name)
+			}
+			require.False(t, from.LostSince(to.Self, tick), "no call needs to be sent again")
+			require.Equal(t, map[uint64]bool{2: true, 4: true}, from.wroteTo)
+		}
+	}
+}
+
+func TestALargeFrameTakesOnlyOnePath(t *testing.T) {
+	r := ringRig(4)
+	r.nodes[1].say(3, Batched, strings.Repeat("x", largestCopied))
+	r.Advance(tick / 2)
+	require.Len(t, r.nodes[3].got, 1)
+	require.Equal(t, map[uint64]bool{2: true}, r.nodes[1].wroteTo)
+}
+
+func TestEveryNodeOfARandomGraphHasTwoPathsThatShareNoRelay(t *testing.T) {
+	const size = 400
+	r := ringRig(size)
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2 {
+		order := random.Perm(size)
+		for i := range order {
+			a := uint64(order[i] + 1)
+			b := uint64(order[(i+1)%size] + 1)
+			if !slices.Contains(r.overlay.Links(a), b) {
+				(*r.overlay)[a] = append(r.overlay.Links(a), b)
+				(*r.overlay)[b] = append(r.overlay.Links(b), a)
+			}
+		}
+	}
+	from := r.nodes[1]
+	for id := uint64(2); id <= size; id++ {
+		paths := from.pathsTo(id)
+		if from.isLink(id) {
+			require.Equal(t, pathPair{first: path{id}}, paths)
+			continue
+		}
+		for _, way := range []path{paths.first, paths.second} {
+			require.Equal(t, id, way.destination())
+			for i, node := range way {
+				require.Contains(t, r.overlay.Links(append(path{from.Self}, way...)[i]), node)
+			}
+		}
+		for _, relay := range paths.first.relays() {
+			require.NotContains(t, paths.second, relay)
+		}
+		require.LessOrEqual(t, len(paths.first), len(paths.second))
+	}
+}
+
+func TestAWindowKnowsWhichRecentFramesHaveArrived(t *testing.T) {
+	var w frameWindow
+	w.add(1)
+	w.add(3)
+	require.Equal(t, []bool{true, false, true, false}, []bool{w.has(1), w.has(2), w.has(3), w.has(4)})
+	w.add(2)
+	require.True(t, w.has(2))
+	w.add(66)
+	w.add(1)
+	require.Equal(t, []bool{false, true, false, true}, []bool{w.has(2), w.has(3), w.has(65), w.has(66)}, "frame 2 has left the window")
 }
 
 func TestImmediateMessagesAreNotRelayed(t *testing.T) {
@@ -138,8 +220,8 @@ func TestAFrameCrossesSeveralRelaysAndSoDoItsEchoes(t *testing.T) {
 		r.Advance(4 * tick)
 	}
 	require.Len(t, to.got, 10)
-	require.Equal(t, map[uint64]bool{2: true}, from.wroteTo)
-	require.Equal(t, map[uint64]bool{4: true}, to.wroteTo)
+	require.Equal(t, map[uint64]bool{2: true, 9: true}, from.wroteTo)
+	require.Equal(t, map[uint64]bool{4: true, 6: true}, to.wroteTo)
 }
 
 func TestARelayFindsAWayRoundADeadOneThatTheEndsDoNotKnowOf(t *testing.T) {
@@ -219,7 +301,7 @@ func TestOnlyANodeWithManyActivePeersRelays(t *testing.T) {
 	require.Equal(t, map[uint64]bool{4: true, 5: true}, sayTo(4, 5))
 }
 
-func TestASlowNodeKnowsItsLagAndIsNotUsedAsARelay(t *testing.T) {
+func TestASlowNodeKnowsItsLagAndRelaysOnlySecondCopies(t *testing.T) {
 	r := ringRig(7)
 	*r.overlay = graph{1: {2, 3, 5, 6, 7}, 2: {1, 4}, 3: {1, 4}, 4: {2, 3}, 5: {1}, 6: {1}, 7: {1}}
 	from := r.nodes[1]
@@ -236,7 +318,7 @@ func TestASlowNodeKnowsItsLagAndIsNotUsedAsARelay(t *testing.T) {
 	talk()
 	require.Equal(t, 2*time.Millisecond, from.Lag())
 	require.Equal(t, 22*time.Millisecond, slow.Lag())
-	require.Equal(t, []uint64{3, 4}, from.pathTo(4))
+	require.Equal(t, pathPair{path{3, 4}, path{2, 4}}, from.pathsTo(4))
 }
 
 func TestAFrameIsNotPassedBackAndForthInFrontOfSlowRelays(t *testing.T) {
