@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
@@ -23,6 +24,9 @@ type leadership struct {
 
 	// firstIndex is the term's first entry, or zero until that is committed.
 	firstIndex uint64
+
+	// inheritedPresentAt is when no stamp of an earlier leader can lie in the future any more.
+	inheritedPresentAt time.Duration
 
 	// lastFlush is when the last batch was flushed, and flushScheduled says that a timer is set for the next.
 	lastFlush      time.Duration
@@ -122,7 +126,7 @@ func (rn *raftNode) proposeBatch() {
 		if !rn.propose(encodeEntry(at, e.commands, e.bytes)) {
 			return
 		}
-		l.proposals.onProposed(rn.appended, rn.host.Runtime.Now())
+		l.proposals.onProposed(rn.appended, at, rn.host.Runtime.Now())
 	}
 	if l.proposals.scheduler.Len() > 0 && !l.proposals.ready() {
 		rn.host.load.reportCrowded()
@@ -148,7 +152,8 @@ func (rn *raftNode) propose(entry []byte) bool {
 // Otherwise a slow link or a wrong clock would drag the shard's time along and fire timers early.
 //
 // The steps: the leader takes the upper bound when it forms the batch, and waits until the lower
-// bound has passed that. On a healthy network there is no wait at all.
+// bound has passed that. The last few milliseconds of the wait, which on a healthy network are all
+// of it, pass while the entry is replicated. If it is committed sooner, applyPresent holds it back.
 func (rn *raftNode) awaitClockUncertainty() (Stamp, bool) {
 	l := &rn.leadership
 	now, ok := rn.readClock()
@@ -156,13 +161,13 @@ func (rn *raftNode) awaitClockUncertainty() (Stamp, bool) {
 		return now, false
 	}
 	at, uncertainty := l.proposals.stampBatch(now, rn.host.Runtime.Now())
-	if uncertainty > roundingUncertainty && !l.awaitingClock {
-		wait := time.Duration(uncertainty-roundingUncertainty) * time.Millisecond
+	wait := time.Duration(uncertainty-roundingUncertainty-overlappedUncertainty) * time.Millisecond
+	if wait > 0 && !l.awaitingClock {
 		l.awaitingClock = true
 		l.readsAwaitClock = wait < rn.host.Mesh.BatchInterval()/2
 		rn.host.Loop.After(wait, rn.onClockAwaited)
 	}
-	return at, uncertainty <= roundingUncertainty
+	return at, wait <= 0
 }
 
 func (rn *raftNode) onClockAwaited() {
@@ -177,6 +182,21 @@ func (rn *raftNode) onClockAwaited() {
 		rn.flushBatch()
 	}
 	rn.host.wake()
+}
+
+// applyPresent passes on the committed entries, up to the first whose stamp may still lie in the future.
+func (rn *raftNode) applyPresent() {
+	l := &rn.leadership
+	for len(rn.held) > 0 {
+		m := rn.held[0]
+		presentAt := max(l.inheritedPresentAt, l.proposals.presentAt(m.Entries[len(m.Entries)-1].GetIndex()))
+		if wait := presentAt - rn.host.Runtime.Now(); wait > 0 {
+			rn.host.Loop.After(wait, rn.host.wake)
+			return
+		}
+		rn.held = slices.Delete(rn.held, 0, 1)
+		rn.apply(m)
+	}
 }
 
 // readClock returns the bounds of the time, if a quorum of clocks agrees. It also sets the state machine's clock.

@@ -18,6 +18,8 @@ const (
 	// roundingUncertainty is the uncertainty, in milliseconds, that comes from rounding alone. A
 	// stamp is ahead of the true time by no more.
 	roundingUncertainty = 1
+	// overlappedUncertainty is how many more milliseconds are waited out during replication instead of before it.
+	overlappedUncertainty = 4
 )
 
 // A proposalQueue holds a leader's commands from their arrival until their entries are committed.
@@ -61,6 +63,8 @@ type proposal struct {
 	index      uint64
 	replies    []Reply
 	proposedAt time.Duration
+	// presentAt is when its stamp can no longer lie in the future.
+	presentAt time.Duration
 }
 
 // ready reports whether there are commands that may be proposed now.
@@ -99,13 +103,25 @@ func (q *proposalQueue) takeEntry(now time.Duration) batchedEntry {
 }
 
 // onProposed says that Raft has put the batch's first entry at an index.
-func (q *proposalQueue) onProposed(index uint64, now time.Duration) {
+func (q *proposalQueue) onProposed(index uint64, at Stamp, now time.Duration) {
 	if last := len(q.inflight) - 1; last >= 0 && q.inflight[last].index >= index {
 		panic(fmt.Sprintf("replica: entry %d is proposed after entry %d", index, q.inflight[last].index))
 	}
-	q.inflight = append(q.inflight, proposal{index, q.batch[0].replies, now})
+	ahead := time.Duration(at.Latest-at.Earliest-roundingUncertainty) * time.Millisecond
+	q.inflight = append(q.inflight, proposal{index, q.batch[0].replies, now, now + max(0, ahead)})
 	q.batch = slices.Delete(q.batch, 0, 1)
 	q.stuck = 0
+}
+
+// presentAt returns when no stamp up to an index can lie in the future any more.
+func (q *proposalQueue) presentAt(index uint64) (at time.Duration) {
+	for _, p := range q.inflight {
+		if p.index > index {
+			break
+		}
+		at = max(at, p.presentAt)
+	}
+	return at
 }
 
 // onCommitted returns the proposal for an entry, which is empty if nobody waits for it.

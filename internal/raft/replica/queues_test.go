@@ -21,7 +21,7 @@ func (a answers) of(caller string) Reply {
 
 func proposeNext(q *proposalQueue, index uint64) int {
 	commands := len(q.batch[0].commands)
-	q.onProposed(index, 0)
+	q.onProposed(index, Stamp{}, 0)
 	return commands
 }
 
@@ -69,6 +69,17 @@ func TestACommandThatArrivesDuringTheClockWaitGetsALaterStamp(t *testing.T) {
 
 	at, _ = q.stampBatch(Stamp{120, 140}, 0)
 	require.Equal(t, Stamp{120, 140}, at)
+}
+
+func TestAnEntryIsPresentOnceItsUncertaintyAndThatOfAllBeforeItHasPassed(t *testing.T) {
+	const ms = time.Millisecond
+	q := newProposalQueue(0)
+	for i, at := range []Stamp{{100, 101}, {101, 106}, {102, 104}} {
+		q.add(cheap, []byte("a"), nil, 0)
+		q.stampBatch(at, 0)
+		q.onProposed(uint64(i+1), at, time.Duration(i)*ms)
+	}
+	require.Equal(t, []time.Duration{0, 5 * ms, 5 * ms}, []time.Duration{q.presentAt(1), q.presentAt(2), q.presentAt(3)})
 }
 
 func TestALargeBatchBecomesSeveralEntries(t *testing.T) {

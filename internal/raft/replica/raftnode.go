@@ -54,6 +54,9 @@ type raftNode struct {
 	// reach is the shortest round trip to another replica, as of the last tick; see slowness.go.
 	reach time.Duration
 
+	// held has the messages in which Raft has committed entries that are not in the backlog yet.
+	held []*raftpb.Message
+
 	election   election
 	leadership leadership
 	stall      stallDetector
@@ -100,16 +103,16 @@ func (rn *raftNode) handleReady() {
 
 // drain does all that Raft asks for now.
 func (rn *raftNode) drain() {
+	rn.passOnCommitted()
 	for rn.raft.HasReady() {
 		ready := rn.raft.Ready()
-		handed := rn.backlog.handed
 		rn.observe()
 		for _, m := range ready.Messages {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:
 				rn.append(m)
 			case raft.LocalApplyThread:
-				rn.apply(m)
+				rn.held = append(rn.held, m)
 			default:
 				rn.send(m, priorityOf(m, len(ready.Entries) > 0))
 			}
@@ -117,10 +120,17 @@ func (rn *raftNode) drain() {
 		for _, confirmed := range ready.ReadStates {
 			rn.leadership.reads.onConfirmed(rn.term, confirmed)
 		}
-		rn.releaseReads()
-		if rn.leading && rn.backlog.handed > handed {
-			rn.replica.applier.Post(func() { rn.host.Loop.Post(rn.host.Mesh.FlushHint) }) // This runs after the replies have been queued.
-		}
+		rn.passOnCommitted()
+	}
+}
+
+// passOnCommitted gives the apply loop the entries and the reads that are ready for it.
+func (rn *raftNode) passOnCommitted() {
+	handed := rn.backlog.handed
+	rn.applyPresent()
+	rn.releaseReads()
+	if rn.leading && rn.backlog.handed > handed {
+		rn.replica.applier.Post(func() { rn.host.Loop.Post(rn.host.Mesh.FlushHint) }) // This runs after the replies have been queued.
 	}
 }
 
@@ -146,7 +156,11 @@ func (rn *raftNode) observe() {
 	if leading && !rn.leading {
 		rn.logger.Info("leading", "term", rn.term)
 		rn.leading = true
-		rn.leadership = leadership{preamble: rn.replica.Preamble, proposals: newProposalQueue(rn.host.Runtime.Now())}
+		now := rn.host.Runtime.Now()
+		rn.leadership = leadership{
+			preamble: rn.replica.Preamble, proposals: newProposalQueue(now),
+			inheritedPresentAt: now + overlappedUncertainty*time.Millisecond,
+		}
 	}
 }
 
