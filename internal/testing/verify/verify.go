@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
 	"github.com/millrace-io/millrace/internal/testing/verify/check"
 	"github.com/millrace-io/millrace/internal/testing/verify/faults"
@@ -39,6 +41,8 @@ type Config struct {
 	// Episodes names aimed episodes, which then take the place of the random Faults.
 	// Each is played at least once, even if that takes longer than Duration.
 	Episodes []string
+	// Floods names shapes in which a neighbour overloads the cluster, in the place of any faults. They need OwnOnly.
+	Floods []string
 	// OwnOnly keeps the run from reading or disturbing other instances, of which there may be very many.
 	OwnOnly bool
 	// Skew is how far the nodes' right clocks may be from this machine's.
@@ -67,10 +71,7 @@ func Record(ctx context.Context, cfg Config) (err error) {
 	}
 
 	cluster := localcluster.Config{Nodes: cfg.Nodes, Binary: cfg.Binary, Dir: cfg.Dir}
-	if len(cfg.Episodes) > 0 {
-		cluster.Env = []string{faults.AimedFenceAfter}
-	}
-	injector, err := faults.Start(cluster, log)
+	injector, err := faults.Start(cluster, len(cfg.Episodes) > 0, log)
 	if err != nil {
 		return err
 	}
@@ -80,11 +81,16 @@ func Record(ctx context.Context, cfg Config) (err error) {
 	if err := injector.Cluster.WaitReady(founding); err != nil {
 		return err
 	}
-	var supervisor sync.WaitGroup
-	defer supervisor.Wait()
+	var watchers errgroup.Group
+	defer func() { err = errors.Join(err, watchers.Wait()) }()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	supervisor.Go(func() { injector.Supervise(ctx) })
+	watchers.Go(func() error { return injector.WatchDisk(ctx) })
+	watchers.Go(func() error { return injector.WatchRecorder(ctx) })
+	watchers.Go(func() error {
+		injector.Supervise(ctx)
+		return nil
+	})
 	cfg.Addresses = injector.Cluster.HTTPAddresses()
 	return drive(ctx, cfg, log, injector)
 }
@@ -101,12 +107,17 @@ func drive(ctx context.Context, cfg Config, log *record.Writer, injector *faults
 	until := time.Now().Add(cfg.Duration)
 	running, stop := context.WithCancel(ctx)
 	defer stop()
-	if !aimed {
+	if !aimed && len(cfg.Floods) == 0 {
 		defer time.AfterFunc(cfg.Duration, stop).Stop()
 	}
 	progress := func(f *record.Fault) { fmt.Fprintln(cfg.Progress, f) }
 	var injecting sync.WaitGroup
 	switch {
+	case len(cfg.Floods) > 0:
+		injecting.Go(func() {
+			defer stop()
+			err = load.Aim(running).Flood(until, cfg.Floods, progress)
+		})
 	case aimed:
 		injecting.Go(func() {
 			defer stop()
