@@ -248,6 +248,9 @@ func (s *Store) applyWrite(row rowWrite, scratch *[]byte) (ok bool) {
 	case row.action == actionDelete:
 		s.Delete(row.key)
 	case row.action == actionInsert:
+		if s.knownToExist(row.key) {
+			return false
+		}
 		s.Insert(row.key, row.rest)
 	case row.kept == 0:
 		s.Put(row.key, row.rest)
@@ -263,6 +266,16 @@ func (s *Store) applyWrite(row rowWrite, scratch *[]byte) (ok bool) {
 		s.Put(row.key, *scratch)
 	}
 	return true
+}
+
+// knownToExist reports whether a row exists, as far as can be told without reading the disk. A strict
+// store reads that too.
+func (s *Store) knownToExist(key []byte) bool {
+	value, ok := s.inMemory(key)
+	if !ok && s.strict {
+		value = s.read(key)
+	}
+	return value != nil
 }
 
 // decodeWrite decodes the first write in b, and returns its encoded size.

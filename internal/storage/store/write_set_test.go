@@ -111,6 +111,18 @@ func TestAWriteSetIsRefusedByAStoreWhoseRowDiffers(t *testing.T) {
 	}
 }
 
+func TestAWriteSetIsRefusedByAStoreThatHasARowWhichItInserts(t *testing.T) {
+	key := numbered(plain, 1)
+	leader := open(t, vfs.NewMem())
+	leader.Record(true)
+	leader.Insert(key, []byte("the leader's"))
+
+	follower := open(t, vfs.NewMem())
+	follower.Put(key, []byte("the follower's"))
+	require.Equal(t, key, follower.ApplyWriteSet(writeSetOf(t, leader)))
+	require.Equal(t, []byte("the follower's"), follower.Get(key))
+}
+
 func TestCheckWriteSetNamesARowThatCameOutDifferently(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	leader := recording(t)

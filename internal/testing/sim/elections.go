@@ -68,7 +68,8 @@ func (h electionWatch) Handle(ctx context.Context, r slog.Record) error {
 				h.world.failf("%s finds that group %d has lost committed entries", h.at, h.group)
 			}
 		case replica.DifferenceMessage:
-			if !h.world.plantsRows {
+			// Logs that fork within one term look alike to Raft, and show only in their rows.
+			if !h.world.plantsRows && !h.world.expectsFork {
 				h.world.failf("%s finds that the replicas of group %d differ", h.at, h.group)
 			}
 		}
