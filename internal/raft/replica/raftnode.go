@@ -48,6 +48,8 @@ type raftNode struct {
 	campaigning bool
 	// appended is the last index given to the log. On a follower that is behind, committed is greater.
 	appended, committed, applied uint64
+	// committedTerm is the latest term from which there is word of commits; see hearOfCommit.
+	committedTerm uint64
 	// forkedAt is an applied entry in whose place a leader has another, or zero; see noticesFork.
 	forkedAt uint64
 	// peerTraits and peerConditions have what each of the others last said about itself.
@@ -137,6 +139,7 @@ func (rn *raftNode) observe() {
 		panic(fmt.Sprintf("replica: the term of group %d went back from %d to %d", rn.replica.ID, rn.term, status.GetTerm()))
 	}
 	leading := status.RaftState == raft.StateLeader
+	rn.hearOfCommit(status.GetTerm(), 0)
 	rn.committed = max(rn.committed, status.GetCommit())
 	if rn.leading && (!leading || status.GetTerm() != rn.term) {
 		rn.logger.Info("no longer leading", "term", rn.term)
@@ -144,15 +147,25 @@ func (rn *raftNode) observe() {
 		vote := status.GetVote()
 		rn.election.onDeposed(vote != 0 && vote != rn.host.Self)
 	}
-	if status.GetTerm() != rn.term {
-		rn.flow.onNewTerm()
-	}
 	rn.term = status.GetTerm()
 	rn.leader = status.Lead
 	if leading && !rn.leading {
 		rn.logger.Info("leading", "term", rn.term)
 		rn.leading = true
 		rn.leadership = leadership{preamble: rn.replica.Preamble, proposals: newProposalQueue(rn.host.Runtime.Now())}
+	}
+}
+
+// hearOfCommit takes a replica's word for how much of the log is committed in its term. A later term
+// voids the word of earlier ones, because an operator may have accepted the loss of those entries.
+func (rn *raftNode) hearOfCommit(term, index uint64) {
+	if term > rn.committedTerm {
+		rn.committedTerm = term
+		rn.committed = rn.raft.BasicStatus().GetCommit()
+		rn.flow.onNewTerm()
+	}
+	if term == rn.committedTerm {
+		rn.committed = max(rn.committed, index)
 	}
 }
 
@@ -274,7 +287,10 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 		return
 	}
 	rn := r.node
-	rn.committed = max(rn.committed, committed)
+	// The term of a pre-vote has not begun, and that of a fenced replica may be one that this group never has.
+	if kind := msg.GetType(); kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp && !r.recovery.Fences(from) {
+		rn.hearOfCommit(msg.GetTerm(), committed)
+	}
 	rn.peerConditions[from] = condition{
 		syncTime: time.Duration(syncMillis) * time.Millisecond, lag: time.Duration(lagMicros) * time.Microsecond,
 		reach: time.Duration(reachMillis) * time.Millisecond, work: flow.Work(work),

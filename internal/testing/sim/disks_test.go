@@ -129,6 +129,25 @@ func TestAnOperatorCanAcceptTheLoss(t *testing.T) {
 	}
 }
 
+// A's last heartbeats tell C how much was committed. The log may not grow that long again for a long time.
+func TestAReplicaIsNotBehindWritesWhoseLossWasAccepted(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		v := play(t, plainPlan(seed, 3), func(w *world) {
+			c := w.nodes[2]
+			c.lag = 110 * time.Millisecond
+			_, restartA := lostWrites{stop: record.Kill, disk: record.Wipe}.inject(w)
+			c.lag = 0
+			w.nodes[0].disk.replace(dataDir, nil)
+			restartA()
+			w.sleep(5 * time.Second)
+			w.acceptLoss(w.nodes[1])
+			w.awaitReady()
+		})
+		require.NotZero(t, v.rules["acknowledged-durable"].Violations, v.details)
+	})
+}
+
 // acceptLoss overrides each of a node's replicas that waits, for node 1 alone.
 func (w *world) acceptLoss(n *node) {
 	health, _ := n.health()
