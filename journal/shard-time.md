@@ -42,9 +42,15 @@ Now the leader notes the later time when it takes a batch, and proposes it only 
 The stamp is then after every request's sending and before the present by both clocks, whichever is wrong. It costs a
 wait as long as the doubt, which on a sound network is none. Two excuses in the simulation's rules went with it.
 
+The simulation's random runs hardly notice if an entry is applied while its stamp still lies ahead, because their right clocks may be 2 ms off and their commits are slow.
+`TestAQuickCommitShowsNoTimeThatLiesAhead` has exact clocks and quick commits. It failed in 12 of 12 runs when the hold in `applyPresent` was taken out.
+
 ## Two clocks that differ a little
 
 The tolerance for two clocks was 100 ms, from when a wrong one could drag the time by that much. Twelve virtual machines without
 NTP had drifted up to 290 ms apart after an hour. When one lost power, the other two of its cell took no write until it was back, and
 timers were 20 s late. Since a leader waits its doubt out, a difference drags nothing and costs only its own length, so the tolerance is now
 750 ms: what still fits, twice over, into a timer's 5 s beside an election.
+
+A leader took that wait for overload, and refused a start in 8 of 120 runs with clocks 400 ms apart and seven starts a second. Its scheduler now allows for the wait, as it does for the disk's delay.
+One limit remains. A leader logs only about 30 commands of a kind in each batch until it knows their cost. With 100 starts a second and 400 ms between batches, some were still refused in the first two seconds.

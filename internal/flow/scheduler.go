@@ -29,8 +29,9 @@ type Scheduler[T any] struct {
 	logged    []entry[T]
 	unapplied Work
 
-	speed     speed
-	diskDelay time.Duration
+	speed speed
+	// fixedDelay is how long a commit waits for disks and clocks, which no refusal would shorten.
+	fixedDelay time.Duration
 	// commitDelay is the recent time from the proposal of an entry to its commit.
 	commitDelay time.Duration
 	// rivals is the recent sum of the weights of the flows with a backlog, apart from Deliveries.
@@ -135,7 +136,7 @@ func (s *Scheduler[T]) judge(q *queue[T], ticket Ticket, now time.Duration) Refu
 		return QueueFull
 	case class != Start || ticket.InDoubt:
 		return ""
-	case backlog > maxStartWait+s.diskDelay:
+	case backlog > maxStartWait+s.fixedDelay:
 		return OverShare
 	default:
 		return s.admission.admit(ticket, s.speed.perTick(), s.delay(now), now)
@@ -152,7 +153,7 @@ func (s *Scheduler[T]) delay(now time.Duration) time.Duration {
 	if len(s.logged) == 0 {
 		return 0
 	}
-	return now - s.logged[0].queuedAt - s.diskDelay
+	return now - s.logged[0].queuedAt - s.fixedDelay
 }
 
 func (s *Scheduler[T]) queue(id ID, now time.Duration) *queue[T] {
@@ -173,7 +174,7 @@ func (s *Scheduler[T]) HasRoom() bool {
 		return false
 	}
 	q := s.waiting[0]
-	inTransit := s.diskDelay
+	inTransit := s.fixedDelay
 	if q.id.Class == Due {
 		// Work that has a deadline must not leave the apply loop idle while slow followers store it.
 		inTransit = max(inTransit, s.commitDelay)
@@ -309,7 +310,7 @@ func (s *Scheduler[T]) Applied(report Report, now time.Duration) {
 	for _, usage := range report.Usage {
 		s.admission.observe(usage, now)
 	}
-	if now-e.queuedAt < targetDelay+s.diskDelay {
+	if now-e.queuedAt < targetDelay+s.fixedDelay {
 		s.promptAt = now
 	}
 }
@@ -323,10 +324,9 @@ func (q *queue[T]) learn(cost Work) {
 	q.learned = true
 }
 
-// Tick moves the level, and hands the requests that have waited too long to refuse. diskDelay is
-// how long a commit spends on disks, which no refusal would shorten.
-func (s *Scheduler[T]) Tick(now, diskDelay time.Duration, refuse func(T)) {
-	s.diskDelay = diskDelay
+// Tick moves the level, and hands the requests that have waited too long to refuse.
+func (s *Scheduler[T]) Tick(now, fixedDelay time.Duration, refuse func(T)) {
+	s.fixedDelay = fixedDelay
 	if s.commands == 0 && len(s.logged) == 0 {
 		s.promptAt = now
 	}

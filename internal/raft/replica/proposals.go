@@ -33,6 +33,8 @@ type proposalQueue struct {
 	// sentBy, in milliseconds.
 	batch  []batchedEntry
 	sentBy int64
+	// clockWait is how long the latest batch had to wait for the time to be certain.
+	clockWait time.Duration
 	// stuck counts the ticks for which commands were ready without a batch getting through.
 	stuck int
 
@@ -80,6 +82,7 @@ func (q *proposalQueue) stampBatch(now Stamp, monotonic time.Duration) (_ Stamp,
 			q.batch = append(q.batch, q.takeEntry(monotonic))
 		}
 		q.sentBy = now.Latest
+		q.clockWait = time.Duration(max(0, now.Latest-now.Earliest-roundingUncertainty)) * time.Millisecond
 	}
 	return Stamp{Earliest: now.Earliest, Latest: max(now.Earliest, q.sentBy)}, q.sentBy - now.Earliest
 }
@@ -143,7 +146,8 @@ func (p proposal) timedReplies(runtime loop.Runtime) []Reply {
 // tick refuses the commands that have waited too long. Those that cannot be proposed at all are
 // told to look for another leader.
 func (q *proposalQueue) tick(now, diskDelay time.Duration) {
-	q.scheduler.Tick(now, diskDelay, func(c queuedCommand) { refuse(c.reply, flow.QueueFull) })
+	// A command waits for the clocks with the batch before its own, and then with its own.
+	q.scheduler.Tick(now, diskDelay+2*q.clockWait, func(c queuedCommand) { refuse(c.reply, flow.QueueFull) })
 	if !q.ready() {
 		return
 	}

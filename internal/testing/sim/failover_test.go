@@ -261,3 +261,61 @@ func TestLosingABusyRelayCostsAMoment(t *testing.T) {
 		})
 	})
 }
+
+// Each batch waits out the difference between the clocks, and refusing starts would not shorten that.
+func TestWaitingForTheClocksIsNotTakenForOverload(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "400ms", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 3), func(w *world) {
+			n := w.nodes[0]
+			n.clockError = 400 * time.Millisecond
+			mend := w.logFault(record.Clock, n.clockError.String(), []*node{n}, nil)
+			restart := w.stop(record.Kill, w.nodes[2])
+			w.sleep(3 * time.Second)
+			all(w, make([]int, 100), func(int) {
+				w.sleep(w.between(0, 3*time.Second))
+				c := w.call(n, w.waiter())
+				w.must(c.OK(), "a start got %s", c.Exchange)
+			})
+			n.clockError = 0
+			mend()
+			restart()
+		})
+	})
+}
+
+// A commit here is quicker than the part of the clocks' uncertainty that a leader waits out during replication.
+// The right clocks are exact, so the rules allow for nothing but rounding.
+func TestAQuickCommitShowsNoTimeThatLiesAhead(t *testing.T) {
+	t.Parallel()
+	for _, ahead := range []time.Duration{4 * time.Millisecond, 80 * time.Millisecond} {
+		eachSeed(t, ahead.String(), func(t *testing.T, seed uint64) {
+			p := reliablePlan(seed, 3)
+			p.linkLatency = 50 * time.Microsecond
+			p.syncLatency = 50 * time.Microsecond
+			mustHold(t, p, func(w *world) {
+				w.makeClocksExact()
+				n := w.nodes[0]
+				n.clockError = ahead
+				mend := w.logFault(record.Clock, ahead.String(), []*node{n}, nil)
+				restart := w.stop(record.Kill, w.nodes[2])
+				w.sleep(3 * time.Second)
+				for range 20 {
+					c := w.call(n, w.waiter())
+					w.must(c.OK(), "a start got %s", c.Exchange)
+					w.mustKeep([]*record.Call{c})
+				}
+				n.clockError = 0
+				mend()
+				restart()
+			})
+		})
+	}
+}
+
+func (w *world) makeClocksExact() {
+	for _, n := range w.nodes {
+		n.skew = 0
+	}
+	w.history.Run.Skew = 0
+}
