@@ -39,12 +39,28 @@ At first a leader compared itself only with followers that were not suspect. All
 ## The result
 
 The test passes with 20 seeds at each of 200, 700 and 900 ms. `TestSeedsWithSlowLinks` mixes such delays with the other faults.
-The independent check's program was run once more, on three real nodes with 40 starts a second. No write through the other two nodes got 504. Of all 5,762 starts, through any node, 37 were refused for load.
+The independent check's program was run once more, on three real nodes with 40 starts a second. No write through the other two nodes got 504. Of all 5,762 starts, through any node, 37 were refused.
 
 | delay each way, ms | 200 | 300 | 400 | 500 | 700 | 1,000 | 1,300 |
 |---|---|---|---|---|---|---|---|
 | slowest answer through those nodes, s | 0.8 | 1.2 | 2.2 | 2.0 | 3.7 | 4.5 | 1.3 |
 
+## A route that never left the former leader
+
+The rules hold no shard to a deadline while one of its replicas has slow links, so the random runs said little about time there.
+`TestSeveralSlowRelaysBreakNoBoundOnTime` slows two to four of twelve relaying nodes by 100 to 1,300 ms each way, and holds all the others to every deadline. It failed in 12 of 400 runs, each with a 504.
+
+The relays were not the cause. A node learned of a new leader only from the old one's refusal. With over 1,250 ms each way, that came after the router had given the attempt up, and was ignored.
+The slow node was not suspect either, since its acknowledgements came without a gap. So each new attempt went to it again, even from the node that now led.
+
+| option | verdict |
+|---|---|
+| Read the refusals of attempts that were given up | The route would move only after a slow round trip, however long that is. |
+| Forget the route when an attempt times out | It costs 2.5 s, and holds up all calls to a leader that is only busy. |
+| Ping all replicas once a call has waited for a second, and keep the route meanwhile | Chosen. It costs a node at most one round of pings for each route in 2.5 s. |
+
+All 400 runs pass with it. The first two options were weighed on paper only.
+
 ## What is left
 
-A node learns of the new leader from the old one's refusal, which takes another slow round trip. Requests through the slow node itself are still slow, and can be left unknown.
+Requests through the slow node itself are still slow, and can be left unknown.

@@ -53,12 +53,16 @@ func TestANodeBehindSlowLinksCostsTheOthersNoAnswer(t *testing.T) {
 
 func TestSeedsWithSlowLinks(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, drawSlowLinksPlan, max(1, *seedCount/20))
+	runSeeds(t, func(seed uint64) plan { return withSlowLinks(drawPlan(seed)) }, max(1, *seedCount/20))
 }
 
-// drawSlowLinksPlan makes every third fault a node behind slow links.
-func drawSlowLinksPlan(seed uint64) plan {
-	p := drawPlan(seed)
+func TestSeedsWithSlowRelays(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(seed uint64) plan { return withSlowLinks(drawRelayingPlan(seed)) }, max(1, *seedCount/50))
+}
+
+// withSlowLinks makes every third fault a node behind slow links.
+func withSlowLinks(p plan) plan {
 	slow := fault{strike: func(w *world) {
 		heal := w.slowLinks(w.anyNode(), w.between(100*time.Millisecond, 1300*time.Millisecond))
 		w.sleep(2 * w.faultDuration())
@@ -66,4 +70,44 @@ func drawSlowLinksPlan(seed uint64) plan {
 	}}
 	p.deck = append(p.deck, slices.Repeat([]fault{slow}, (len(p.deck)+1)/2)...)
 	return p
+}
+
+// Every shard keeps a quick majority, but some frames have a slow relay on both of their paths.
+// The rules hold no shard to a deadline while it has a replica behind slow links. So the log of faults
+// has these nodes as having slow disks, which excuses nobody else.
+func TestSeveralSlowRelaysBreakNoBoundOnTime(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "12-nodes", func(t *testing.T, seed uint64) {
+		p := reliablePlan(seed, 12)
+		p.sizes.DirectPeers = 0
+		p.length = 15 * time.Second
+		p.storyGap = 100 * time.Millisecond
+		mustHold(t, p, func(w *world) {
+			w.sleep(5 * time.Second)
+			w.meanwhile(0, w.tellStories)
+			w.sleep(3 * time.Second)
+			slow := w.nodesThatShareNoGroup(2 + int(seed%3))
+			end := w.logFault(record.SlowDisk, "in truth, slow links", slow, nil)
+			for _, n := range slow {
+				n.lag = w.between(100*time.Millisecond, 1300*time.Millisecond)
+			}
+			w.sleep(10 * time.Second)
+			for _, n := range slow {
+				n.lag = 0
+			}
+			w.sleep(3 * time.Second) // Their last slow frames are still under way.
+			end()
+		})
+	})
+}
+
+// nodesThatShareNoGroup draws up to so many.
+func (w *world) nodesThatShareNoGroup(most int) (drawn []*node) {
+	for candidates := w.others(); len(candidates) > 0 && len(drawn) < most; {
+		n := oneOf(w.rand, candidates...)
+		drawn = append(drawn, n)
+		peers := w.groupPeers(n)
+		candidates = without(candidates, func(other *node) bool { return other == n || slices.Contains(peers, other) })
+	}
+	return drawn
 }

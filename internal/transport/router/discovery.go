@@ -24,11 +24,15 @@ import (
 //     that is in proportion to the size of the cluster.
 //  4. A replica holds a ping for that interval, and passes it to the next leader as soon as there is one
 //     (serve.go). So a long interval does not delay the end of an outage.
+//  5. A former leader behind slow links is not suspect, and its refusal comes late. So a call that has long had no
+//     answer also makes the node ping all replicas. The route stays in use until a later leader answers.
 const (
 	// firstPingTimeout is how long the one ping for a new group has, before all replicas are asked.
 	firstPingTimeout = 4 * tick
 	// directSearch is how long a search for a leader asks only the group's replicas.
 	directSearch = 4 * tick
+	// checkRouteAfter is how long a call goes without an answer before its route is checked.
+	checkRouteAfter = time.Second
 	// pingsPerTick is how many pings a replica is to get in a tick, if all nodes look for its leader.
 	pingsPerTick = 32
 )
@@ -113,6 +117,15 @@ func (r *Router) ping(route *route) {
 	}
 }
 
+// checkRoute asks whether a route that is slow to answer still ends at the leader.
+func (r *Router) checkRoute(route *route) {
+	now := r.Runtime.Now()
+	if route.via != 0 && now >= route.nextCheck {
+		route.nextCheck = now + max(resendAfter, r.pingInterval())
+		r.pingReplicas(route)
+	}
+}
+
 func (r *Router) pingReplicas(route *route) {
 	route.pingsHeldUntil = r.Runtime.Now() + r.holdTime()
 	r.pingAll(route, r.ShardMap().Placement(route.group).GetReplicas())
@@ -127,7 +140,7 @@ func (r *Router) pingAll(route *route, nodes []uint64) {
 }
 
 // receivePingReply sends the parked requests once a leader has answered. A direct answer replaces a route
-// through another node, but not the reverse.
+// through another node, but not the reverse. The late answer of an earlier leader replaces no route.
 func (r *Router) receivePingReply(from uint64, reply *wire.Reply) {
 	route := r.routes[reply.Group]
 	if route == nil {
@@ -144,7 +157,7 @@ func (r *Router) receivePingReply(from uint64, reply *wire.Reply) {
 	if route.moved || reply.Status != wire.Reply_DONE {
 		return
 	}
-	if from == reply.Leader || route.via == 0 {
+	if from == reply.Leader && reply.Term >= route.term || route.via == 0 {
 		route.learnLeader(reply, from)
 	}
 	r.sendParked(route)

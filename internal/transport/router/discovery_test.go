@@ -91,3 +91,26 @@ func TestAHeldPingIsAnsweredOnceItsReplicaServes(t *testing.T) {
 	require.EqualValues(t, 5, r.sent[0].reply.Id)
 	require.EqualValues(t, 4, r.sent[0].reply.Term)
 }
+
+// Node 2 has been replaced. It acknowledges frames, but its refusals come after their attempts have been given up.
+func TestACallLeavesAFormerLeaderThatIsSlowToRefuseIt(t *testing.T) {
+	r := newRig(t)
+	req, _ := r.sendToLeader(wire.Call_WRITE)
+	r.clock.Advance(checkRouteAfter)
+	r.answerPing(3, shard, 3, 2)
+	r.answerPing(2, shard, 2, 1)
+	r.clock.Advance(tick)
+	r.answer(r.takeAttempt(3), wire.Reply_DONE)
+	require.NotNil(t, req.reply)
+}
+
+func TestManySlowCallsCheckTheirRouteOnceAndKeepIt(t *testing.T) {
+	r := newRig(t)
+	r.sendToLeader(wire.Call_WRITE)
+	for range resendAfter/tick - 2 {
+		r.request(Slot(0), wire.Call_WRITE)
+		r.takeAttempt(2)
+		r.clock.Advance(tick)
+	}
+	require.Len(t, r.sent, len(r.groups[shard].Replicas))
+}

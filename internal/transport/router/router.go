@@ -131,6 +131,8 @@ type route struct {
 	search search
 	// pingsHeldUntil is how long the replicas hold the last pings that all of them were sent.
 	pingsHeldUntil time.Duration
+	// nextCheck is the earliest time at which checkRoute pings again.
+	nextCheck time.Duration
 	// moved says that the group is known to have ended.
 	moved bool
 }
@@ -283,6 +285,9 @@ func (r *Router) reviewAttempts() {
 		timedOut := now-req.sentAt > resendAfter
 		if timedOut && route.via == req.via && route.via != route.leader {
 			route.forgetLeader()
+		}
+		if now-req.sentAt > checkRouteAfter {
+			r.checkRoute(route)
 		}
 		// A leader that is merely slow answers in the end. One that has been replaced, or has missed a frame, may
 		// never answer.
