@@ -18,6 +18,8 @@ const (
 	// roundingUncertainty is the uncertainty, in milliseconds, that comes from rounding alone. A
 	// stamp is ahead of the true time by no more.
 	roundingUncertainty = 1
+	// overlappedUncertainty is how many more milliseconds are waited out during replication instead of before it.
+	overlappedUncertainty = 4
 )
 
 // A proposalQueue holds a leader's commands from their arrival until their entries are committed.
@@ -33,6 +35,8 @@ type proposalQueue struct {
 	// sentBy, in milliseconds.
 	batch  []batchedEntry
 	sentBy int64
+	// clockWait is how long the latest batch had to wait for the time to be certain.
+	clockWait time.Duration
 	// stuck counts the ticks for which commands were ready without a batch getting through.
 	stuck int
 
@@ -61,6 +65,8 @@ type proposal struct {
 	index      uint64
 	replies    []Reply
 	proposedAt time.Duration
+	// presentAt is when its stamp can no longer lie in the future.
+	presentAt time.Duration
 }
 
 // ready reports whether there are commands that may be proposed now.
@@ -80,6 +86,7 @@ func (q *proposalQueue) stampBatch(now Stamp, monotonic time.Duration) (_ Stamp,
 			q.batch = append(q.batch, q.takeEntry(monotonic))
 		}
 		q.sentBy = now.Latest
+		q.clockWait = time.Duration(max(0, now.Latest-now.Earliest-roundingUncertainty)) * time.Millisecond
 	}
 	return Stamp{Earliest: now.Earliest, Latest: max(now.Earliest, q.sentBy)}, q.sentBy - now.Earliest
 }
@@ -99,13 +106,25 @@ func (q *proposalQueue) takeEntry(now time.Duration) batchedEntry {
 }
 
 // onProposed says that Raft has put the batch's first entry at an index.
-func (q *proposalQueue) onProposed(index uint64, now time.Duration) {
+func (q *proposalQueue) onProposed(index uint64, at Stamp, now time.Duration) {
 	if last := len(q.inflight) - 1; last >= 0 && q.inflight[last].index >= index {
 		panic(fmt.Sprintf("replica: entry %d is proposed after entry %d", index, q.inflight[last].index))
 	}
-	q.inflight = append(q.inflight, proposal{index, q.batch[0].replies, now})
+	ahead := time.Duration(at.Latest-at.Earliest-roundingUncertainty) * time.Millisecond
+	q.inflight = append(q.inflight, proposal{index, q.batch[0].replies, now, now + max(0, ahead)})
 	q.batch = slices.Delete(q.batch, 0, 1)
 	q.stuck = 0
+}
+
+// presentAt returns when no stamp up to an index can lie in the future any more.
+func (q *proposalQueue) presentAt(index uint64) (at time.Duration) {
+	for _, p := range q.inflight {
+		if p.index > index {
+			break
+		}
+		at = max(at, p.presentAt)
+	}
+	return at
 }
 
 // onCommitted returns the proposal for an entry, which is empty if nobody waits for it.
@@ -143,7 +162,8 @@ func (p proposal) timedReplies(runtime loop.Runtime) []Reply {
 // tick refuses the commands that have waited too long. Those that cannot be proposed at all are
 // told to look for another leader.
 func (q *proposalQueue) tick(now, diskDelay time.Duration) {
-	q.scheduler.Tick(now, diskDelay, func(c queuedCommand) { refuse(c.reply, flow.QueueFull) })
+	// A command waits for the clocks with the batch before its own, and then with its own.
+	q.scheduler.Tick(now, diskDelay+2*q.clockWait, func(c queuedCommand) { refuse(c.reply, flow.QueueFull) })
 	if !q.ready() {
 		return
 	}

@@ -48,6 +48,8 @@ type raftNode struct {
 	campaigning bool
 	// appended is the last index given to the log. On a follower that is behind, committed is greater.
 	appended, committed, applied uint64
+	// committedTerm is the latest term from which there is word of commits; see hearOfCommit.
+	committedTerm uint64
 	// forkedAt is an applied entry in whose place a leader has another, or zero; see noticesFork.
 	forkedAt uint64
 	// peerTraits and peerConditions have what each of the others last said about itself.
@@ -55,6 +57,9 @@ type raftNode struct {
 	peerConditions map[uint64]condition
 	// reach is the shortest round trip to another replica, as of the last tick; see slowness.go.
 	reach time.Duration
+
+	// held has the messages in which Raft has committed entries that are not in the backlog yet.
+	held []*raftpb.Message
 
 	election   election
 	leadership leadership
@@ -102,20 +107,20 @@ func (rn *raftNode) handleReady() {
 
 // drain does all that Raft asks for now.
 func (rn *raftNode) drain() {
+	rn.passOnCommitted()
 	// Raft panics if it is to apply an entry that the log has lost. The node is stopping then.
 	for rn.log.Err() == nil && rn.raft.HasReady() {
 		ready := rn.raft.Ready()
 		if len(ready.Messages) == 0 && len(ready.ReadStates) == 0 && ready.SoftState == nil {
 			return // Committed entries are still on their way from the disk.
 		}
-		handed := rn.backlog.handed
 		rn.observe()
 		for _, m := range ready.Messages {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:
 				rn.append(m)
 			case raft.LocalApplyThread:
-				rn.apply(m)
+				rn.held = append(rn.held, m)
 			default:
 				rn.send(m, priorityOf(m, len(ready.Entries) > 0))
 			}
@@ -123,10 +128,17 @@ func (rn *raftNode) drain() {
 		for _, confirmed := range ready.ReadStates {
 			rn.leadership.reads.onConfirmed(rn.term, confirmed)
 		}
-		rn.releaseReads()
-		if rn.leading && rn.backlog.handed > handed {
-			rn.replica.applier.Post(func() { rn.host.Loop.Post(rn.host.Mesh.FlushHint) }) // This runs after the replies have been queued.
-		}
+		rn.passOnCommitted()
+	}
+}
+
+// passOnCommitted gives the apply loop the entries and the reads that are ready for it.
+func (rn *raftNode) passOnCommitted() {
+	handed := rn.backlog.handed
+	rn.applyPresent()
+	rn.releaseReads()
+	if rn.leading && rn.backlog.handed > handed {
+		rn.replica.applier.Post(func() { rn.host.Loop.Post(rn.host.Mesh.FlushHint) }) // This runs after the replies have been queued.
 	}
 }
 
@@ -137,6 +149,7 @@ func (rn *raftNode) observe() {
 		panic(fmt.Sprintf("replica: the term of group %d went back from %d to %d", rn.replica.ID, rn.term, status.GetTerm()))
 	}
 	leading := status.RaftState == raft.StateLeader
+	rn.hearOfCommit(status.GetTerm(), 0)
 	rn.committed = max(rn.committed, status.GetCommit())
 	if rn.leading && (!leading || status.GetTerm() != rn.term) {
 		rn.logger.Info("no longer leading", "term", rn.term)
@@ -144,15 +157,29 @@ func (rn *raftNode) observe() {
 		vote := status.GetVote()
 		rn.election.onDeposed(vote != 0 && vote != rn.host.Self)
 	}
-	if status.GetTerm() != rn.term {
-		rn.flow.onNewTerm()
-	}
 	rn.term = status.GetTerm()
 	rn.leader = status.Lead
 	if leading && !rn.leading {
 		rn.logger.Info("leading", "term", rn.term)
 		rn.leading = true
-		rn.leadership = leadership{preamble: rn.replica.Preamble, proposals: newProposalQueue(rn.host.Runtime.Now())}
+		now := rn.host.Runtime.Now()
+		rn.leadership = leadership{
+			preamble: rn.replica.Preamble, proposals: newProposalQueue(now),
+			inheritedPresentAt: now + overlappedUncertainty*time.Millisecond,
+		}
+	}
+}
+
+// hearOfCommit takes a replica's word for how much of the log is committed in its term. A later term
+// voids the word of earlier ones, because an operator may have accepted the loss of those entries.
+func (rn *raftNode) hearOfCommit(term, index uint64) {
+	if term > rn.committedTerm {
+		rn.committedTerm = term
+		rn.committed = rn.raft.BasicStatus().GetCommit()
+		rn.flow.onNewTerm()
+	}
+	if term == rn.committedTerm {
+		rn.committed = max(rn.committed, index)
 	}
 }
 
@@ -274,7 +301,10 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 		return
 	}
 	rn := r.node
-	rn.committed = max(rn.committed, committed)
+	// The term of a pre-vote has not begun, and that of a fenced replica may be one that this group never has.
+	if kind := msg.GetType(); kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp && !r.recovery.Fences(from) {
+		rn.hearOfCommit(msg.GetTerm(), committed)
+	}
 	rn.peerConditions[from] = condition{
 		syncTime: time.Duration(syncMillis) * time.Millisecond, lag: time.Duration(lagMicros) * time.Microsecond,
 		reach: time.Duration(reachMillis) * time.Millisecond, work: flow.Work(work),
