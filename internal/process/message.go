@@ -53,7 +53,9 @@ func (w *Wait) RecursAfterMessage() bool { return w.element.RecursAfterMessage }
 
 // IsFollowed reports whether the message that w takes may lead to another message wait in the instance's tree of calls.
 // A child does not know its parent's model, so it assumes that.
-func (inst *Instance) IsFollowed(w *Wait) bool { return w.element.Followed || inst.Caller.Instance != 0 }
+func (inst *Instance) IsFollowed(w *Wait) bool {
+	return w.element.Followed || inst.Caller.Instance != 0
+}
 
 // HasLeftMessageWait reports whether any message wait of the instance has closed.
 func (inst *Instance) HasLeftMessageWait() bool { return inst.leftMessageWait }
