@@ -108,3 +108,4 @@ Delivering it and postponing its starts, as for a thrown signal, would accept st
 
 No wait follows the main job's message, so it leaves no stay and is acknowledged after one commit. `BenchmarkShipment` in `shard` shows the same commands, envelopes, log bytes and allocations as before.
 In eight alternating runs on a busy machine, the median was 43.3 µs a shipment before and 43.4 µs after, with a range of 33 to 50 µs. Two earlier pairs of runs were 11% and 19% slower after, which is within that noise.
+With the changes for shared keys and for a message behind another, the medians of 25 shorter alternating runs were 37.9 µs before and 38.2 µs after, with a range of 30 to 62 µs. Six longer runs gave 27.5 and 29.8 µs.
