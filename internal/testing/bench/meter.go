@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"encoding/json"
+	"sync/atomic"
 	"time"
 
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
@@ -27,9 +28,10 @@ const (
 	kindFloodSignal      kind = "floodSignal"
 	kindBystanderStart   kind = "bystanderStart"
 	kindBystanderPublish kind = "bystanderPublish"
-	// These two ask every shard, and have a limit of their own.
-	kindPage   kind = "firstPage"
-	kindCounts kind = "counts"
+	// These ask every shard, and have a limit of their own.
+	kindPage       kind = "firstPage"
+	kindCounts     kind = "counts"
+	kindByVariable kind = "byVariable"
 	// A night also has messages to residents, the console's reads of the cluster and searches by business id.
 	kindCustoms kind = "residentMessage"
 	kindCluster kind = "cluster"
@@ -40,7 +42,7 @@ func (k kind) judged() bool { return k != kindBurst && k != kindFlood && k != ki
 
 func (k kind) ofBystander() bool { return k == kindBystanderStart || k == kindBystanderPublish }
 
-func (k kind) asksEveryShard() bool { return k == kindPage || k == kindCounts }
+func (k kind) asksEveryShard() bool { return k == kindPage || k == kindCounts || k == kindByVariable }
 
 func (k kind) ofOnlooker() bool { return k.asksEveryShard() || k == kindCluster || k == kindLookUp }
 
@@ -62,6 +64,7 @@ const (
 	countResidentsEnded counter = "residentsFinished"
 	countStormTimers    counter = "stormTimers"
 	countSubscribers    counter = "subscribers"
+	countBatchChanges   counter = "batchChanges"
 	countCensuses       counter = "censuses"
 	countRepliesLost    counter = "repliesLost"
 	countTotals         counter = "totals"
@@ -87,6 +90,9 @@ const (
 	signalSeen     series = "signalSeen"
 	signalShards   series = "signalShards"
 	recoveryTime   series = "recoveryTime"
+	batchTime      series = "batchTime"
+	batchOverrun   series = "batchOverrun"
+	batchP99       series = "batchP99"
 	transit        series = "transit"
 	viewLag        series = "viewLag"
 )
@@ -102,6 +108,8 @@ type meter struct {
 	updates combiner
 	// deaf leaves requests out, which spares the generator their cost.
 	deaf bool
+	// window is nil until a batch operation begins.
+	window atomic.Pointer[window]
 
 	Start    time.Time          `json:"start"`
 	Duration time.Duration      `json:"duration"`
@@ -151,9 +159,13 @@ func (m *meter) tally(k kind, update func(*tally)) {
 	})
 }
 
-// tallyPlanned also counts a request in a night's timeline, unless it is a poll or a burst's result.
+// tallyPlanned also counts a request in the window that covers it. It counts it in a night's timeline too,
+// unless it is a poll or a burst's result.
 func (m *meter) tallyPlanned(k kind, planned time.Time, update func(*tally)) {
 	m.tally(k, update)
+	if w := m.window.Load(); w != nil && w.covers(planned) {
+		w.tally(k, update)
+	}
 	if k != kindActivate && k != kindBurst {
 		m.during(planned, func(s *moment) { update(s.tally(k)) })
 	}

@@ -15,12 +15,8 @@ func (r *run) lookOn(m *meter) {
 	if r.cfg.Generator > 0 {
 		return
 	}
-	var endpoints []*restEndpoint
-	for _, address := range r.servers.http {
-		d := newRESTEndpoint(r.servers.login, address)
-		defer d.Close()
-		endpoints = append(endpoints, d)
-	}
+	endpoints, hangUp := r.dialREST()
+	defer hangUp()
 	var looks sync.WaitGroup
 	for k, question := range map[kind]func(*restEndpoint) error{
 		kindCluster: func(d *restEndpoint) error { return d.call(r.ctx, "/api/v1/cluster", "", nil, nil) },
@@ -42,16 +38,21 @@ func (r *run) lookUpResident(d *restEndpoint) error {
 		return nil
 	}
 	it := item{waiting, rand.N(forCustoms.count)}
+	return r.findOnly(d, it, object{"processDefinitionId": shipmentProcess, "businessId": r.trackingNumber(it)})
+}
+
+// findOnly makes a search that must find one item and no other, with one request.
+func (r *run) findOnly(d *restEndpoint, it item, filter object) error {
 	var reply struct {
 		Items         []struct{ BusinessID string }
+		Page          struct{ HasMore bool }
 		MissingShards []int64
 	}
-	filter := object{"processDefinitionId": shipmentProcess, "businessId": r.trackingNumber(it)}
 	err := d.call(r.ctx, "/v2/process-instances/search", "", object{"filter": filter}, &reply)
 	switch {
 	case err != nil:
 		return err
-	case len(reply.MissingShards) > 0:
+	case len(reply.MissingShards) > 0 || reply.Page.HasMore && len(reply.Items) == 0:
 		return errPartial
 	case len(reply.Items) != 1 || reply.Items[0].BusinessID != r.trackingNumber(it):
 		r.wrong(it, "a search for it found %v", reply.Items)

@@ -63,6 +63,9 @@ func (r *Report) printScenario(w io.Writer) {
 		fmt.Fprintf(w, "deliveries\tthe last after %.0f ms; %d missed, %d doubled\n", r.LastDeliveryMs, r.DeliveriesMissed, r.DeliveriesDoubled)
 		fmt.Fprintf(w, "shards touched\t%.2f on average, %.0f at most\n", r.ShardsTouchedMean, r.ShardsTouchedMax)
 	}
+	if r.BatchFigures != nil {
+		fmt.Fprintf(w, "batch operation\t%d instances changed in %.0f ms; meanwhile the worst p99 was %.0f ms\n", r.BatchChanges, r.BatchMs, r.P99DuringBatchMs)
+	}
 	if r.NightFigures != nil {
 		for _, outage := range r.Outages {
 			fmt.Fprintf(w, "lost\t%s, which last answered %+.1f s from the due time\n", outage.Address, outage.From.Sub(r.At).Seconds())

@@ -81,6 +81,7 @@ type Report struct {
 	*StormFigures
 	*SignalFigures
 	*OverloadFigures
+	*BatchFigures
 	*NightFigures
 
 	NodeLoads []NodeLoad `json:"nodeLoads,omitempty"`
@@ -132,6 +133,14 @@ type SignalFigures struct {
 type OverloadFigures struct {
 	Recovered  bool    `json:"recovered"`
 	RecoveryMs float64 `json:"recoveryMs"`
+}
+
+// BatchFigures describe a batch operation, and the shipments while it ran.
+type BatchFigures struct {
+	BatchChanges     int64   `json:"batchChanges"`
+	BatchMs          float64 `json:"batchMs"`
+	BatchOverrunMs   float64 `json:"batchOverrunMs"`
+	P99DuringBatchMs float64 `json:"p99DuringBatchMs"`
 }
 
 func round(x float64) float64 { return math.Round(x*1000) / 1000 }
@@ -220,6 +229,9 @@ func (r *Report) addScenarioFigures(m *meter) {
 			ShardsTouchedMean: round(samples[signalShards].mean()), ShardsTouchedMax: samples[signalShards].Max,
 		}
 	}
+	if samples[batchTime].Count > 0 {
+		r.BatchFigures = &BatchFigures{counts[countBatchChanges], samples[batchTime].Max, samples[batchOverrun].Max, samples[batchP99].Max}
+	}
 	if m.Night != nil {
 		r.NightFigures = newNightFigures(m)
 	}
@@ -269,7 +281,11 @@ func (f RequestFigures) missedOf(k kind, limit time.Duration) (missed []string) 
 
 func (r *Report) missedLimits() (missed []string) {
 	for _, k := range slices.Sorted(maps.Keys(r.Requests)) {
-		if k.judged() && r.NightFigures == nil {
+		switch {
+		case !k.judged() || r.NightFigures != nil:
+		case r.BatchFigures != nil:
+			missed = append(missed, r.Requests[k].missedOf(k, batchLimit)...)
+		default:
 			missed = append(missed, r.Requests[k].missed(k)...)
 		}
 	}
@@ -286,6 +302,9 @@ func (r *Report) missedLimits() (missed []string) {
 	over(r.BacklogGrowthMs, growthLimit, "a backlog grew by %.0f ms")
 	if r.SignalFigures != nil {
 		over(r.LastDeliveryMs, lateLimit, "a signal took %.0f ms to deliver")
+	}
+	if r.BatchFigures != nil {
+		over(r.BatchOverrunMs, 0, "the batch operation outlasted the shipments by %.0f ms: raise --duration")
 	}
 	if _, flooded := r.Requests[kindFlood]; flooded && r.OverloadFigures != nil {
 		over(r.RecoveryMs, recoveryLimit, "the recovery took %.0f ms")

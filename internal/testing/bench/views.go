@@ -21,17 +21,25 @@ var errPartial = &client.Error{Code: client.CodeUnavailable, Outcome: client.Ref
 // views is the main job, with operators looking on.
 func (r *run) views() *meter {
 	r.chooseRate(1)
-	var endpoints []*restEndpoint
-	for _, address := range r.servers.http {
-		d := newRESTEndpoint(r.servers.login, address)
-		defer d.Close()
-		endpoints = append(endpoints, d)
-	}
+	endpoints, hangUp := r.dialREST()
+	defer hangUp()
 	t := r.shipmentTrial(r.rate, r.cfg.Duration)
 	t.drive = append(t.drive,
 		func(m *meter) { r.keepAsking(m, kindPage, questionGap, endpoints, r.firstPage) },
 		func(m *meter) { r.keepAsking(m, kindCounts, questionGap, endpoints, r.counts) })
 	return r.conduct(t)
+}
+
+// dialREST returns an endpoint for each of the generator's nodes, and what closes them.
+func (r *run) dialREST() (endpoints []*restEndpoint, hangUp func()) {
+	for _, address := range r.servers.http {
+		endpoints = append(endpoints, newRESTEndpoint(r.servers.login, address))
+	}
+	return endpoints, func() {
+		for _, d := range endpoints {
+			d.Close()
+		}
+	}
 }
 
 // keepAsking puts a question to random nodes at its planned times, whatever became of the earlier ones.

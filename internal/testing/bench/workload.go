@@ -54,6 +54,7 @@ const (
 	narrow     role = 'N' // One of many small signals.
 	flooding   role = 'O' // A request of a flood.
 	bystanding role = 'B' // An instance that runs beside a flood.
+	ordered    role = 'R' // An order, which an operator works on.
 )
 
 func (r role) isShipment() bool {
