@@ -18,7 +18,7 @@ PLATFORMS   ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 
-.PHONY: build release demo test test-unit test-race test-cluster test-e2e test-disk test-clients test-openapi test-postgres test-s3 test-console
+.PHONY: build release demo test test-unit compile-nodes test-race test-cluster test-e2e test-disk test-clients test-openapi test-postgres test-s3 test-console
 .PHONY: console lint lint-console generate soak test-feel test-alerts test-helm test-systemd test-image fuzz bench
 
 build:
@@ -40,12 +40,18 @@ demo: build
 
 # First, all at once, what does not mind waiting for a core. Then the real nodes, with the machine to themselves.
 test:
-	$(MAKE) -j test-unit lint lint-console tools
+	$(MAKE) -j test-unit lint lint-console tools compile-nodes
 	$(MAKE) -j1 test-race test-cluster test-e2e test-disk
 
 # On two cores the simulation outlasts the ten minutes that Go allows by default.
 test-unit:
 	go test -timeout 40m $(UNIT_TESTS)
+
+# Fills Go's cache with the builds that the second stage needs. That stage would make them one by one, with most cores idle.
+compile-nodes:
+	go build -o /dev/null ./cmd/millrace
+	go build -o /dev/null -tags forgetful ./cmd/millrace
+	@if [ "$$(go env CGO_ENABLED)" = 1 ]; then set -x; go test -race -run '^$$' $(RACE_TESTS) ./e2e >/dev/null; fi
 
 test-race:
 	@if [ "$$(go env CGO_ENABLED)" = 1 ]; then set -x; go test -race $(RACE_TESTS) && $(TEST_NODES) -race -run '$(RACE_E2E)' ./e2e; \

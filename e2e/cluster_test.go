@@ -28,7 +28,7 @@ import (
 const hangTimeout = 2 * time.Minute
 
 // coresPerTest keeps tests from starving each other's nodes, which would take that for a fault.
-const coresPerTest = 6
+const coresPerTest = 4
 
 var binary string
 
@@ -90,7 +90,14 @@ func found(t *testing.T, nodes int, flags ...string) *cluster {
 	return c
 }
 
-func (c *cluster) endpoint(node int) endpoint { return endpoint{c.t, c.Nodes[node%len(c.Nodes)].HTTP} }
+// Commands reach the endpoint of a secure cluster as its admin.
+func (c *cluster) endpoint(node int) endpoint {
+	d := endpoint{t: c.t, address: c.Nodes[node%len(c.Nodes)].HTTP}
+	if c.Admin.Token != "" {
+		d.login = []string{"MILLRACE_CA=" + c.Admin.CA, "MILLRACE_TOKEN=" + c.Admin.Token}
+	}
+	return d
+}
 
 func (c *cluster) log(n *localcluster.Node) []byte {
 	log, err := os.ReadFile(n.LogFile)
@@ -154,7 +161,7 @@ func (c *cluster) digests() map[uint64]rest.Digest {
 			seen = nil
 			for _, id := range replicas {
 				n := picture.Nodes[slices.IndexFunc(picture.Nodes, func(n rest.Node) bool { return n.ID == id })]
-				seen = append(seen, read[rest.Digest](endpoint{c.t, n.Address}, "/api/v1/shards/%d/digest", group))
+				seen = append(seen, read[rest.Digest](endpoint{t: c.t, address: n.Address}, "/api/v1/shards/%d/digest", group))
 			}
 			return !slices.ContainsFunc(seen, func(d rest.Digest) bool { return d.Applied != seen[0].Applied })
 		})

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -17,7 +18,7 @@ import (
 
 func (d endpoint) command(args []string) (string, error) {
 	cmd := exec.CommandContext(boundedContext(d.t), binary, args...)
-	cmd.Env = append(os.Environ(), "MILLRACE_ADDRESS="+d.address)
+	cmd.Env = slices.Concat(os.Environ(), d.login, []string{"MILLRACE_ADDRESS=" + d.address})
 	output, err := cmd.CombinedOutput()
 	return string(output), err
 }

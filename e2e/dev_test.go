@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"bufio"
+	"os"
+	"path/filepath"
 	"regexp"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/millrace-io/millrace/examples/models"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
 
@@ -24,7 +27,7 @@ func launchDev(t *testing.T) (d endpoint, httpAddress, grpcAddress string) {
 	require.NoError(t, err)
 	addresses := regexp.MustCompile(`127\.0\.0\.1:\d+`).FindAllString(ready, -1)
 	require.Len(t, addresses, 2, ready)
-	return endpoint{t, addresses[0]}, addresses[0], addresses[1]
+	return endpoint{t: t, address: addresses[0]}, addresses[0], addresses[1]
 }
 
 func pinning(at time.Time) request {
@@ -73,4 +76,13 @@ func TestAnOrdinaryNodeRefusesTheClockAndThePurge(t *testing.T) {
 	for _, r := range []request{pinning(time.Now().Add(time.Hour)), post(nil, "/v2/clock/reset"), post(nil, "/api/v1/purge")} {
 		require.Equal(t, 403, d.try(r).status)
 	}
+}
+
+func TestADevNodeShowsItsVersionAndADeploymentItsWarnings(t *testing.T) {
+	t.Parallel()
+	d, _, _ := launchDev(t)
+	require.NotEmpty(t, d.cluster().Nodes[0].Version)
+	file := filepath.Join(t.TempDir(), "leftover.bpmn")
+	require.NoError(t, os.WriteFile(file, bpmntest.Sketch("leftover", "look: userTask; with userTask; job old\nstart -> look"), 0o600))
+	require.Regexp(t, `^Warning: .*leftover.bpmn:.* ignores zeebe:taskDefinition.*\nDeployed leftover`, d.run("deploy", file))
 }

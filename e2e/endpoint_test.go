@@ -30,6 +30,8 @@ var web = &http.Client{Timeout: hangTimeout, Transport: &http.Transport{MaxIdleC
 type endpoint struct {
 	t       *testing.T
 	address string
+	// login has the variables with which commands reach a secure node.
+	login []string
 }
 
 type request struct{ method, path, body, contentType, id string }

@@ -134,7 +134,7 @@ func (l *load) audit() {
 		auditors.Go(func() {
 			l.t.Run("audit", func(t *testing.T) {
 				for i, key := range part {
-					requireWrites(endpoint{t, l.endpoint(i).address}, key, all[key])
+					requireWrites(endpoint{t: t, address: l.endpoint(i).address}, key, all[key])
 				}
 			})
 		})

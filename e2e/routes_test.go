@@ -42,7 +42,7 @@ func watched(d endpoint, due func(pattern string, operation any) bool) endpoint 
 			assert.Fail(d.t, fmt.Sprint(pattern, " was not tested"))
 		}
 	})
-	return endpoint{d.t, server.Listener.Addr().String()}
+	return endpoint{t: d.t, address: server.Listener.Addr().String()}
 }
 
 func TestEveryRouteWorks(t *testing.T) {

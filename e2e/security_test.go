@@ -19,11 +19,9 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
 
-// foundSecure returns a cluster with TLS, tokens and the process "order". Commands reach it as its admin.
+// foundSecure returns a cluster with TLS, tokens and the process "order".
 func foundSecure(t *testing.T, flags ...string) *cluster {
 	c := launch(t, localcluster.Config{Nodes: 3, Secure: true, Flags: flags})
-	t.Setenv("MILLRACE_CA", c.Admin.CA)
-	t.Setenv("MILLRACE_TOKEN", c.Admin.Token)
 	c.endpoint(0).run("deploy", "testdata/order.bpmn")
 	return c
 }
@@ -39,6 +37,7 @@ func (c *cluster) dialAs(flags login.Flags) *client.Client {
 }
 
 func TestTheCommandsAndTheClientLogIn(t *testing.T) {
+	t.Parallel()
 	c := foundSecure(t)
 	d := c.endpoint(1)
 	ctx := boundedContext(t)
@@ -66,6 +65,7 @@ func TestTheCommandsAndTheClientLogIn(t *testing.T) {
 }
 
 func TestAClientOutlivesItsOAuthTokens(t *testing.T) {
+	t.Parallel()
 	provider := authtest.Start(t, 3*time.Second)
 	c := foundSecure(t, "--oidc-issuer", provider.URL, "--oidc-audience", authtest.Audience)
 	flow := login.Flags{TokenURL: provider.URL + authtest.TokenPath, ClientID: "write", ClientSecret: authtest.Secret, Audience: authtest.Audience}
@@ -86,6 +86,7 @@ func TestAClientOutlivesItsOAuthTokens(t *testing.T) {
 }
 
 func TestANodeWithAForeignCertificateCannotJoin(t *testing.T) {
+	t.Parallel()
 	c := foundSecure(t)
 	d := c.endpoint(0)
 	foreign := t.TempDir()
@@ -126,6 +127,7 @@ func trustAlso(file, authority string) error {
 }
 
 func TestNeitherVariablesNorTokensAreLogged(t *testing.T) {
+	t.Parallel()
 	const secret = "4111-1111-1111-1111"
 	c := foundSecure(t)
 	dialed := c.dialAs(c.Admin)

@@ -25,7 +25,7 @@ func TestTheDemoStaysUpAtATerminal(t *testing.T) {
 		require.True(t, lines.Scan(), "the demo ended:\n%s", shown)
 	}
 	require.Contains(t, shown, "accounted for")
-	d := endpoint{t, ready.FindStringSubmatch(shown)[1]}
+	d := endpoint{t: t, address: ready.FindStringSubmatch(shown)[1]}
 	require.Contains(t, d.must(get("/")).body, "console/app.js")
 	await(t, "there is an incident to look at", func() bool {
 		return read[rest.Counts](d, "/api/v1/counts").Definitions[0].WithIncident > 0

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -131,6 +132,21 @@ func TestTheVariantsOfTheMainJobGetRightAnswers(t *testing.T) {
 	d := found(t, 3).endpoint(0)
 	for _, variant := range []string{"large", "tasks", "cold"} {
 		require.Regexp(t, `\ncompleted +[1-9]`, d.run("bench", variant, "--rate", "20", "--duration", "1s", "--residents", "0"))
+	}
+}
+
+func TestTheBenchmarksOfOrdersFindOneAndChangeAll(t *testing.T) {
+	t.Parallel()
+	for scenario, want := range map[string]string{
+		"by-variable": `\nbyVariable +20 +0 +0 `, "batch-resolve": `operation +300 instances changed`, "batch-migrate": `operation +600 instances changed`,
+	} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			output, err := exec.CommandContext(boundedContext(t), binary, "bench", scenario, "--nodes", "3", "--unpinned",
+				"--residents", "200", "--rate", "20", "--duration", "1s").CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			require.Regexp(t, want, string(output))
+		})
 	}
 }
 

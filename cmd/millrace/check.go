@@ -50,14 +50,21 @@ func checkCommand() *cobra.Command {
 	return cmd
 }
 
-func judge(files []string) (*verdict, error) {
-	var resources []*api.Resource
+func readResources(files []string) (resources []*api.Resource, err error) {
 	for _, file := range files {
 		content, err := os.ReadFile(file)
 		if err != nil {
 			return nil, err
 		}
 		resources = append(resources, &api.Resource{Name: file, Content: content})
+	}
+	return resources, nil
+}
+
+func judge(files []string) (*verdict, error) {
+	resources, err := readResources(files)
+	if err != nil {
+		return nil, err
 	}
 	v := &verdict{Problems: []string{}, Warnings: append([]string{}, deployment.Warnings(resources)...), Processes: []string{}, Decisions: []string{}, Forms: []string{}}
 	deploy := &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: resources}}}

@@ -7,12 +7,13 @@ import (
 	"io"
 	"mime/multipart"
 	"net/http"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/model/deployment"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 func init() { root.AddCommand(deployCommand()) }
@@ -24,7 +25,11 @@ func deployCommand() *cobra.Command {
 		Example: "  millrace deploy examples/models/shipment.bpmn",
 		Args:    cobra.MinimumNArgs(1),
 	}, func(ctx context.Context, r *remote, files []string) error {
-		call, err := deploymentCall(files)
+		resources, err := readResources(files)
+		if err != nil {
+			return err
+		}
+		call, err := deploymentCall(resources)
 		if err != nil {
 			return err
 		}
@@ -33,6 +38,9 @@ func deployCommand() *cobra.Command {
 			return err
 		}
 		return r.report(reply, func(w io.Writer) {
+			for _, warning := range deployment.Warnings(resources) {
+				fmt.Fprintln(w, "Warning:", warning)
+			}
 			for _, deployed := range reply.Deployments {
 				printDeployed(w, deployed)
 			}
@@ -57,19 +65,15 @@ func printDeployed(w io.Writer, d rest.Deployed) {
 	}
 }
 
-func deploymentCall(files []string) (remoteCall, error) {
+func deploymentCall(resources []*api.Resource) (remoteCall, error) {
 	var body bytes.Buffer
 	form := multipart.NewWriter(&body)
-	for _, file := range files {
-		content, err := os.ReadFile(file)
+	for _, resource := range resources {
+		part, err := form.CreateFormFile("resources", filepath.Base(resource.Name))
 		if err != nil {
 			return remoteCall{}, err
 		}
-		part, err := form.CreateFormFile("resources", filepath.Base(file))
-		if err != nil {
-			return remoteCall{}, err
-		}
-		if _, err := part.Write(content); err != nil {
+		if _, err := part.Write(resource.Content); err != nil {
 			return remoteCall{}, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/platform/version"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shardhost"
@@ -58,7 +59,7 @@ func startRun(ctx context.Context, c Config, at time.Time) (*run, error) {
 	files := vfs.NewMem()
 	config := engine.Config{
 		Runtime: runtime{r.system, &r.clock}, Network: noNetwork{}, Logger: c.Logger, Fatal: r.end,
-		FS: files, Dir: "data", MarkFS: files, MarkDir: "marks", Expect: 1, Isolated: true,
+		FS: files, Dir: "data", MarkFS: files, MarkDir: "marks", Expect: 1, Isolated: true, Version: version.Current(),
 		// A node with one core has one shard, so a single probe sees all that is pending.
 		Self: &record.Member{
 			PeerAddress: "sandbox", Machine: "sandbox", HttpAddress: c.HTTPAddress, GrpcAddress: c.GRPCAddress,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -70,27 +71,38 @@ func (r *run) loadOrders() *cohort {
 
 // raiseIncidents fails the job of each faulty order, leaving it no retries.
 func (r *run) raiseIncidents(orders *cohort) {
-	var outstanding atomic.Int64
-	outstanding.Store(int64(len(orders.keys) / 2))
-	poll := client.ActivateJobsRequest{Type: r.orderJobType(true), Timeout: stallTimeout, MaxJobs: jobsPerPoll, RequestTimeout: pollWait}
+	total := int64(len(orders.keys) / 2)
+	var raised atomic.Int64
+	defer every(progressInterval, func() { r.say("raising incidents: %d of %d", raised.Load(), total) })()
 	watch := newVigil()
-	r.say("raising %d incidents", outstanding.Load())
-	r.each("polling for faulty orders", callsPerEndpoint, func(int) {
-		for outstanding.Load() > 0 && r.ctx.Err() == nil {
-			if !watch.goesOn() {
-				r.abort(errors.New("the jobs of some orders were never handed out"))
-			}
-			jobs, _ := ask(r, func(ctx context.Context) ([]client.Job, error) { return r.reader.ActivateJobs(ctx, poll) })
-			for _, job := range jobs {
-				failure := client.FailJobRequest{JobKey: job.Key, ErrorMessage: "the warehouse did not answer"}
-				// A job that a change of leader has handed out twice is refused the second time.
-				if _, err := ask(r, func(ctx context.Context) (any, error) { return nil, r.reader.FailJob(ctx, failure) }); err == nil {
-					outstanding.Add(-1)
+	var workers sync.WaitGroup
+	for range callsPerEndpoint {
+		workers.Go(func() {
+			for raised.Load() < total && r.ctx.Err() == nil {
+				if failed := r.failFaultyJobs(); failed > 0 {
+					raised.Add(failed)
 					watch.arrived()
+				} else if !watch.goesOn() {
+					r.abort(errors.New("the jobs of some orders were never handed out"))
 				}
 			}
+		})
+	}
+	workers.Wait()
+}
+
+// failFaultyJobs polls once, and returns how many of the jobs it has failed.
+func (r *run) failFaultyJobs() (failed int64) {
+	poll := client.ActivateJobsRequest{Type: r.orderJobType(true), Timeout: lease, MaxJobs: jobsPerPoll, RequestTimeout: pollWait}
+	jobs, _ := ask(r, func(ctx context.Context) ([]client.Job, error) { return r.reader.ActivateJobs(ctx, poll) })
+	for _, job := range jobs {
+		failure := client.FailJobRequest{JobKey: job.Key, ErrorMessage: "the warehouse did not answer"}
+		// A job that was handed out twice is refused the second time.
+		if _, err := ask(r, func(ctx context.Context) (any, error) { return nil, r.reader.FailJob(ctx, failure) }); err == nil {
+			failed++
 		}
-	})
+	}
+	return failed
 }
 
 // byVariable is the main job, while an operator finds orders by their indexed variable.
