@@ -42,3 +42,7 @@ Only the variables that some condition of the model mentions are compared, and o
 Conditional events can trigger each other without passing a flow, which is where a nearly full disk stops other loops. They therefore have a stop of their own.
 
 A conditional start of a process is not served. One request may start instances on several shards, and would need the bookkeeping of a signal to be refused or acknowledged as a whole.
+
+## What a shipment pays
+
+A shipment uses none of these elements. Together with the other changes from `d6824da` to `c14e87f`, they raised the median of its CPU time from 211 to 218 µs, or by 3.3%. [Performance](../docs/performance.md#what-the-features-cost) has all nine pairs of runs.
