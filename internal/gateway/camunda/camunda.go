@@ -6,7 +6,7 @@ import "github.com/millrace-io/millrace/internal/schema/api"
 
 // Version is the version of the APIs that are followed. Clients choose their
 // features by the versions in the topology, so it is not Millrace's own.
-const Version = "8.8.0"
+const Version = "8.9.0"
 
 // DefaultTenant is the only tenant. Others are refused, so that no client believes that its data is
 // isolated.
