@@ -45,6 +45,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [signal-detour](signal-detour.md) | The fallback broadcast, and the acknowledgement barrier |
 | [two-commit-signals](2027-01-01-two-commit-signals.md) | Acknowledging a signal before its confirmations are logged |
 | [message-takers](2027-01-01-message-takers.md) | Messages for a child under a deadline, for a wait that is reopened, and for a loop that works between its waits |
+| [message-extensions](2027-01-01-message-extensions.md) | Keeping messages alive in line for an instance that comes back, indirect deadlines, and withdrawing a correlation |
 | [calls](calls.md) | Child instances and timer start events |
 | [runaway-calls](2027-01-01-runaway-calls.md) | Letting a cancellation overtake a tree of calls |
 | [start-events](2027-01-01-start-events.md) | Letting shards decide what a message or a signal starts |

@@ -1381,6 +1381,16 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasIndirectDeadline {
+		i--
+		if m.HasIndirectDeadline {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.TopWait != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TopWait))
 		i--
@@ -2178,6 +2188,16 @@ func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Followed {
+		i--
+		if m.Followed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Reopens {
 		i--
 		if m.Reopens {
@@ -2286,6 +2306,11 @@ func (m *SubscriptionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeftAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftAt))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.NothingOwed {
 		i--
@@ -2504,11 +2529,6 @@ func (m *FollowingMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ExpiresAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAt))
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Position != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
@@ -3382,6 +3402,11 @@ func (m *Mailbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.LongestLife != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LongestLife))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.BarrierPaths != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierPaths))
 		i--
@@ -3467,6 +3492,11 @@ func (m *BufferedMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeToLive != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeToLive))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Renewal {
 		i--
 		if m.Renewal {
@@ -3544,34 +3574,40 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LeftWait != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftWait))
+	if m.ForgottenTaken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenTaken))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xa8
+		dAtA[i] = 0xc8
 	}
-	if m.Pace != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pace))
+	if m.SkippedExtendedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedExtendedAt))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xa0
+		dAtA[i] = 0xc0
 	}
-	if m.LastOfferedAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastOfferedAt))
+	if m.SkippedThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedThrough))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0x98
+		dAtA[i] = 0xb8
 	}
-	if m.LastTaker != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastTaker))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x91
+	if len(m.Stays) > 0 {
+		for iNdEx := len(m.Stays) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Stays[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.Reopening != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reopening))
@@ -3592,8 +3628,8 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.Returning != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Returning))
+	if m.Followed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Followed))
 		i--
 		dAtA[i] = 0x70
 	}
@@ -3687,6 +3723,49 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ProcessId)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Stay) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Stay) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Stay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Until != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Until))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Since != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Since))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -5122,6 +5201,9 @@ func (m *Caller) SizeVT() (n int) {
 	if m.TopWait != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TopWait))
 	}
+	if m.HasIndirectDeadline {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5433,6 +5515,9 @@ func (m *Subscription) SizeVT() (n int) {
 	if m.Reopens {
 		n += 2
 	}
+	if m.Followed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5477,6 +5562,9 @@ func (m *SubscriptionUpdate) SizeVT() (n int) {
 	}
 	if m.NothingOwed {
 		n += 2
+	}
+	if m.LeftAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeftAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5542,9 +5630,6 @@ func (m *FollowingMessage) SizeVT() (n int) {
 	}
 	if m.Position != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Position))
-	}
-	if m.ExpiresAt != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5921,6 +6006,9 @@ func (m *Mailbox) SizeVT() (n int) {
 	if m.BarrierPaths != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierPaths))
 	}
+	if m.LongestLife != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LongestLife))
+	}
 	if m.StartsDue {
 		n += 3
 	}
@@ -5955,6 +6043,9 @@ func (m *BufferedMessage) SizeVT() (n int) {
 	}
 	if m.Renewal {
 		n += 2
+	}
+	if m.TimeToLive != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeToLive))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6011,8 +6102,8 @@ func (m *Consumer) SizeVT() (n int) {
 	if m.WithDeadline != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WithDeadline))
 	}
-	if m.Returning != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Returning))
+	if m.Followed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Followed))
 	}
 	if m.BarrierFrom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BarrierFrom))
@@ -6023,17 +6114,36 @@ func (m *Consumer) SizeVT() (n int) {
 	if m.Reopening != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reopening))
 	}
-	if m.LastTaker != 0 {
-		n += 10
+	if len(m.Stays) > 0 {
+		for _, e := range m.Stays {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
-	if m.LastOfferedAt != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastOfferedAt))
+	if m.SkippedThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedThrough))
 	}
-	if m.Pace != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Pace))
+	if m.SkippedExtendedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedExtendedAt))
 	}
-	if m.LeftWait != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeftWait))
+	if m.ForgottenTaken != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenTaken))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Stay) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Since != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Since))
+	}
+	if m.Until != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Until))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9909,6 +10019,26 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasIndirectDeadline", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasIndirectDeadline = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11928,6 +12058,26 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reopens = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Followed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Followed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12268,6 +12418,25 @@ func (m *SubscriptionUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NothingOwed = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftAt", wireType)
+			}
+			m.LeftAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12674,25 +12843,6 @@ func (m *FollowingMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Position |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresAt", wireType)
-			}
-			m.ExpiresAt = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ExpiresAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15024,6 +15174,25 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongestLife", wireType)
+			}
+			m.LongestLife = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LongestLife |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartsDue", wireType)
@@ -15224,6 +15393,25 @@ func (m *BufferedMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Renewal = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeToLive", wireType)
+			}
+			m.TimeToLive = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeToLive |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15569,9 +15757,9 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 14:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Returning", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Followed", wireType)
 			}
-			m.Returning = 0
+			m.Followed = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15581,7 +15769,7 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Returning |= uint64(b&0x7F) << shift
+				m.Followed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15643,21 +15831,45 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 18:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastTaker", wireType)
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stays", wireType)
 			}
-			m.LastTaker = 0
-			if (iNdEx + 8) > l {
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.LastTaker = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 19:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastOfferedAt", wireType)
+			m.Stays = append(m.Stays, &Stay{})
+			if err := m.Stays[len(m.Stays)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
-			m.LastOfferedAt = 0
+			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedThrough", wireType)
+			}
+			m.SkippedThrough = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15667,16 +15879,16 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LastOfferedAt |= int64(b&0x7F) << shift
+				m.SkippedThrough |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 20:
+		case 24:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pace", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedExtendedAt", wireType)
 			}
-			m.Pace = 0
+			m.SkippedExtendedAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15686,16 +15898,16 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Pace |= int64(b&0x7F) << shift
+				m.SkippedExtendedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 21:
+		case 25:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeftWait", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenTaken", wireType)
 			}
-			m.LeftWait = 0
+			m.ForgottenTaken = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15705,7 +15917,96 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeftWait |= uint64(b&0x7F) << shift
+				m.ForgottenTaken |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Stay) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Stay: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Stay: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Since", wireType)
+			}
+			m.Since = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Since |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Until", wireType)
+			}
+			m.Until = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Until |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
