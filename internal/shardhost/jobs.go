@@ -84,7 +84,7 @@ func (h *Host) jobsChanged(changes []shard.JobChange) {
 		switch {
 		case c.Withheld:
 		case c.Lease == nil && !c.Queued:
-			delete(h.leases, c.Place.Key)
+			h.endLease(c.Place)
 		case h.leader == nil:
 		case c.Lease != nil:
 			h.leader.jobs.renew(c)
@@ -94,6 +94,14 @@ func (h *Host) jobsChanged(changes []shard.JobChange) {
 				h.leader.jobs.countBurstJob(h.leader.jobs.queues[c.Type])
 			}
 		}
+	}
+}
+
+// endLease drops the lease of a job that has left a place in its queue. A lease for another place stays, because
+// a replica that has been reopened replays the failures that came before the leases that it holds.
+func (h *Host) endLease(place shard.JobPlace) {
+	if h.leases[place.Key].place == place {
+		delete(h.leases, place.Key)
 	}
 }
 
