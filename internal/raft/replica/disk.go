@@ -12,6 +12,8 @@ const (
 	// The disk is nearly full when less than reserveBytes, and less than one reserveShare-th of it, would
 	// be free if the stores wrote all that they hold in memory.
 	reserveBytes, reserveShare = 1 << 30, 10
+	// idleAfter is how long after its last write the log counts as idle.
+	idleAfter = time.Second
 )
 
 // LogWrites counts the batches written to the log, each with its fsync.
@@ -72,6 +74,11 @@ func (h *Host) reportedSyncTime() time.Duration {
 // provenSyncTime is a time that the disk has not beaten lately.
 func (h *Host) provenSyncTime() time.Duration {
 	return max(min(h.SyncTime(), h.disk.recent.quickest), h.unfinishedSyncTime())
+}
+
+// logIsIdle reports whether nothing has been written to the log lately.
+func (h *Host) logIsIdle() bool {
+	return !h.writing && h.Runtime.Now()-h.disk.writeBegan > idleAfter
 }
 
 // unfinishedSyncTime is how long the current sync has lasted, less one tick in which a busy node may not notice

@@ -91,3 +91,18 @@ func TestALeaderThatAppliesNothingHandsOver(t *testing.T) {
 		})
 	})
 }
+
+// Without writes, what the nodes last measured of their disks never changes.
+func TestAnIdleNodeWhoseDiskWasALittleSlowerTakesItsLeadBack(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 3), func(w *world) {
+			shard := w.groups()[1]
+			preferred := shard.nodes[0]
+			w.pause(preferred, 2*time.Second)
+			w.meanwhile(0, func() { w.slowDisk(preferred, 22*time.Millisecond, 2*time.Second) })
+			w.startWaiters()
+			w.must(w.eventually(10*time.Second, func() bool { return preferred.leads(shard.id) }), "%s does not take the lead back", preferred)
+		})
+	})
+}
