@@ -36,7 +36,7 @@ func TestFollowersTakeRowsAgainAfterBeingCutOff(t *testing.T) {
 		mustHold(t, p, func(w *world) {
 			w.sleep(5 * time.Second)
 			w.meanwhile(0, w.tellStories)
-			w.sleep(time.Second)
+			w.sleep(3 * time.Second) // The shards log their models meanwhile, which are too large for a write set.
 			n := w.nodes[2]
 			awhile := func() { w.sleep(5 * time.Second) }
 			before := n.writeSetShare(awhile)
