@@ -43,6 +43,10 @@ Extending the expiry in place would break the binary search over expired letters
 opened in time and is heard of late. So a renewed message has two letters, its first and its latest. Its key no longer says where it stands, so a wait that stays open
 now recognises a repeated offer by position.
 
+The simulation later found a message that was renewed although an instance had taken it, because the answer to its offer was still on its way. It then reached a second process, whose wait had opened too late.
+Such a repeat now waits for that answer, so it is unknown while the taker's shard is down. The alternative was to acknowledge it at once and renew the message later, if the offer was declined.
+A message that was sent after that acknowledgement could then have overtaken it.
+
 ## Messages without a correlation key
 
 One whose name started a process never reached a wait for the empty key, since it stayed on the shard of its id so that the starts would spread. Each shard's table of

@@ -157,8 +157,7 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		if op.NeedsReceiver && !mb.hasReceiver(b, cmd.Definitions) && mb.withdraw(b, first.Message) {
 			return noReceiver
 		}
-		mb.renewIfExpired(cmd, b, first)
-		return mb.publicationResult(cmd, b, first.Message)
+		return mb.publishAgain(cmd, b, first)
 	}
 	if op.CorrelationKey == "" && !cmd.Referred && mb.refer(cmd, op, b) {
 		return Result{Receipt: &record.Receipt{Referred: true}}
@@ -217,20 +216,38 @@ func (mb *mailboxTable) hasReceiver(b *mailbox, starts []uint64) bool {
 	return slices.ContainsFunc(b.Consumers, subscribed) || slices.ContainsFunc(starts, free)
 }
 
-// renewIfExpired gives a new time to live to a repeated message that expired without being taken.
+// publishAgain answers a repeat, which renews a message that has expired without being taken. Whether one that may be
+// on offer has been taken is not known until that offer is answered, so the repeat waits for that.
+func (mb *mailboxTable) publishAgain(cmd *record.Command, b *mailbox, known *record.BufferedMessage) Result {
+	if msg := mb.expiredUntaken(known); msg != nil {
+		if consumer := b.offerer(msg); consumer != nil {
+			consumer.OfferAwaited = true
+			mb.save(b)
+			return Result{Key: known.Message, Barrier: consumer.OfferedMessage, Provisional: true}
+		}
+		mb.renew(cmd, b, known, msg)
+	}
+	return mb.publicationResult(cmd, b, known.Message)
+}
+
+// expiredUntaken returns a buffered message if it has expired and no delivery of it is known, or else nil.
+func (mb *mailboxTable) expiredUntaken(known *record.BufferedMessage) *record.Message {
+	if known.ExpiresAt >= mb.meta.Now {
+		return nil
+	}
+	if msg := mb.message(known.Message); msg.ExpiresAt < mb.meta.Now && len(msg.Deliveries) == 0 {
+		return msg
+	}
+	return nil
+}
+
+// renew gives a new time to live to a message.
 //
 // The consumers' cursors may have passed its place in the buffer, so it gets a second place at the
 // end. It keeps the first too, so that a wait which opened in time, but whose subscription arrives
 // late, gets it in the original order. A consumer skips whichever place it comes to second, because
 // the message's row says which processes have taken it.
-func (mb *mailboxTable) renewIfExpired(cmd *record.Command, b *mailbox, known *record.BufferedMessage) {
-	if known.ExpiresAt >= mb.meta.Now {
-		return
-	}
-	msg := mb.message(known.Message)
-	if msg.ExpiresAt >= mb.meta.Now || len(msg.Deliveries) > 0 {
-		return
-	}
+func (mb *mailboxTable) renew(cmd *record.Command, b *mailbox, known *record.BufferedMessage, msg *record.Message) {
 	if msg.FirstPosition == 0 {
 		msg.FirstPosition = msg.Position
 	} else {
@@ -321,12 +338,13 @@ func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *
 		consumer.LastFollowing = uint32(len(answer.TookFollowing))
 		mb.noteTaken(b, consumer, answer.Subscription.Instance, answer.TookThrough)
 	}
-	if b.HasBarrier || consumer.BarrierFrom != 0 {
+	if b.HasBarrier || consumer.BarrierFrom != 0 || consumer.OfferAwaited {
 		mb.effects.Released = append(mb.effects.Released, consumer.OfferedMessage)
 	}
 	consumer.OfferedTo = nil
 	consumer.OfferedMessage = 0
 	consumer.OfferedPosition = 0
+	consumer.OfferAwaited = false
 }
 
 // advance offers the consumer's next message to its first subscription that may take it. If there is nothing to offer,

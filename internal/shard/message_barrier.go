@@ -52,7 +52,9 @@ func (mb *mailboxTable) barrierStands(key uint64) bool {
 		return false
 	}
 	b := mb.loadFor(key, msg)
-	offeredWithBarrier := b.HasBarrier && slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.OfferedMessage == key })
+	offeredWithBarrier := slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool {
+		return consumer.OfferedMessage == key && (b.HasBarrier || consumer.OfferAwaited)
+	})
 	return len(msg.Unconfirmed) > 0 || offeredWithBarrier || b.delaysAckOf(msg)
 }
 

@@ -231,13 +231,16 @@ func takenBy(msg *record.Message, processID string) bool {
 }
 
 // offering reports whether a message is on offer, or in line behind one that is.
-func (b *mailbox) offering(msg *record.Message) bool {
+func (b *mailbox) offering(msg *record.Message) bool { return b.offerer(msg) != nil }
+
+// offerer returns a consumer for which offering holds, or nil.
+func (b *mailbox) offerer(msg *record.Message) *record.Consumer {
 	for _, consumer := range b.Consumers {
 		if consumer.OfferedTo != nil && consumer.OfferedPosition <= msg.Position {
-			return true
+			return consumer
 		}
 	}
-	return false
+	return nil
 }
 
 // forgetMessage deletes a message and its id. It reports false if the message may yet be taken, and

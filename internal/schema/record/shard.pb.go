@@ -4031,6 +4031,8 @@ type Consumer struct {
 	OfferedTo       *Subscription `protobuf:"bytes,6,opt,name=offered_to,json=offeredTo,proto3" json:"offered_to,omitempty"`
 	OfferedMessage  uint64        `protobuf:"fixed64,7,opt,name=offered_message,json=offeredMessage,proto3" json:"offered_message,omitempty"`
 	OfferedPosition uint64        `protobuf:"varint,8,opt,name=offered_position,json=offeredPosition,proto3" json:"offered_position,omitempty"`
+	// A repeated publication waits for the answer to that offer.
+	OfferAwaited bool `protobuf:"varint,26,opt,name=offer_awaited,json=offerAwaited,proto3" json:"offer_awaited,omitempty"`
 	// The active instance that a message of this mailbox started, and when the
 	// last such instance ended.
 	Started        uint64 `protobuf:"fixed64,9,opt,name=started,proto3" json:"started,omitempty"`
@@ -4145,6 +4147,13 @@ func (x *Consumer) GetOfferedPosition() uint64 {
 		return x.OfferedPosition
 	}
 	return 0
+}
+
+func (x *Consumer) GetOfferAwaited() bool {
+	if x != nil {
+		return x.OfferAwaited
+	}
+	return false
 }
 
 func (x *Consumer) GetStarted() uint64 {
@@ -5697,7 +5706,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rlatest_expiry\x18\x06 \x01(\x03R\flatestExpiry\x12\x18\n" +
 	"\arenewal\x18\a \x01(\bR\arenewal\x12 \n" +
 	"\ftime_to_live\x18\b \x01(\x03R\n" +
-	"timeToLive\"\xbc\x06\n" +
+	"timeToLive\"\xe1\x06\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -5708,7 +5717,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"offered_to\x18\x06 \x01(\v2 .millrace.record.v1.SubscriptionR\tofferedTo\x12'\n" +
 	"\x0foffered_message\x18\a \x01(\x06R\x0eofferedMessage\x12)\n" +
-	"\x10offered_position\x18\b \x01(\x04R\x0fofferedPosition\x12\x18\n" +
+	"\x10offered_position\x18\b \x01(\x04R\x0fofferedPosition\x12#\n" +
+	"\roffer_awaited\x18\x1a \x01(\bR\fofferAwaited\x12\x18\n" +
 	"\astarted\x18\t \x01(\x06R\astarted\x12(\n" +
 	"\x10started_ended_at\x18\n" +
 	" \x01(\x03R\x0estartedEndedAt\x12\x1c\n" +

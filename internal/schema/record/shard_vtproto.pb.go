@@ -3574,6 +3574,18 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OfferAwaited {
+		i--
+		if m.OfferAwaited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ForgottenTaken != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenTaken))
 		i--
@@ -6128,6 +6140,9 @@ func (m *Consumer) SizeVT() (n int) {
 	}
 	if m.ForgottenTaken != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenTaken))
+	}
+	if m.OfferAwaited {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15922,6 +15937,26 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfferAwaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OfferAwaited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
