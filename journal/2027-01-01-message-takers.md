@@ -1,7 +1,7 @@
 # Messages whose taker is a child, is reopened, or works between its waits
 
 Date: 2027-01-01
-Status: current
+Status: current, but [extensions](2027-01-01-message-extensions.md) have replaced the refusal by pace, and mend what was left.
 
 [The edges](2027-01-01-edges.md#messages) listed three ways in which an acknowledged message could lose to a timer or to its time to live. [Dating waits back](2027-01-01-message-lag.md) had been
 tried for two of them and removed. Nothing here changes the contract, the time at which a wait counts as opened, or a rule on expiry in any checker. The options that lost were weighed on paper.
