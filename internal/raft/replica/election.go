@@ -49,8 +49,8 @@ type election struct {
 	place int
 	// silence counts the ticks since the leader was heard. The replica campaigns when it reaches campaignAt.
 	silence, campaignAt int
-	// attempts counts its turns to campaign since then.
-	attempts int
+	// attempts counts its turns to campaign since then, and attemptedAt is the silence at the latest.
+	attempts, attemptedAt int
 	// fit says that it was fit to lead at the last tick.
 	fit bool
 	// healthyTicks counts the ticks for which it has been a fit follower that keeps up.
@@ -91,7 +91,13 @@ func (e *election) onBallot() { e.campaignAt = max(e.campaignAt, e.silence+ballo
 // onAttempt schedules the next turn to campaign, with a back-off and some ticks of jitter.
 func (e *election) onAttempt(jitter int) {
 	e.attempts++
+	e.attemptedAt = e.silence
 	e.campaignAt = e.silence + 1 + min(e.attempts, 8) + jitter
+}
+
+// goesBefore reports whether the replica has just had its turn to campaign, and has an earlier place than a rival.
+func (e *election) goesBefore(rivalPlace int) bool {
+	return e.attempts > 0 && e.silence-e.attemptedAt <= 1 && e.place < rivalPlace
 }
 
 // tickLeader reports whether the leader is to look for a replica to transfer the lead to.
@@ -317,6 +323,15 @@ func (rn *raftNode) abdicate() {
 	}
 }
 
+// winsTieWith reports whether a pre-vote is to be withheld. Two replicas with equal logs that campaign at the
+// same moment would each grant the other's, and then each vote for itself.
+func (rn *raftNode) winsTieWith(preVote *raftpb.Message) bool {
+	last := rn.replica.last()
+	return preVote.GetIndex() == last.Index && preVote.GetLogTerm() == last.Term &&
+		rn.raft.BasicStatus().RaftState == raft.StatePreCandidate &&
+		rn.election.goesBefore(slices.Index(rn.replica.Replicas, preVote.GetFrom()))
+}
+
 // admitRaft records what a message says about its sender, and reports whether Raft should see it.
 func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 	from := m.GetFrom()
@@ -356,6 +371,8 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 		}
 		if m.GetType() == raftpb.MsgVote {
 			rn.election.onBallot()
+		} else if rn.winsTieWith(m) {
+			return false
 		}
 		return rn.replica.recovery.MayVoteFor(recovery.Position{Index: m.GetIndex(), Term: m.GetLogTerm()})
 	case raftpb.MsgTimeoutNow:

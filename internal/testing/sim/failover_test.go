@@ -319,3 +319,28 @@ func (w *world) makeClocksExact() {
 	}
 	w.history.Run.Skew = 0
 }
+
+// The followers' timeouts differ by one tick, and the one with the longer timeout misses the last heartbeat.
+func TestFollowersThatCampaignAtOnceDoNotSplitTheVote(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		p := reliablePlan(seed, 3)
+		p.linkLatency = 10 * time.Millisecond
+		mustHold(t, p, func(w *world) {
+			shard := w.groups()[1]
+			leader := shard.nodes[0]
+			follower := shard.nodes[1]
+			w.sleep(10 * time.Second)
+			w.must(leader.leads(shard.id), "%s does not lead its shard", leader)
+			term := follower.replica(shard.id).Term
+			heal := w.cut([]*node{leader}, shard.nodes[2:])
+			w.sleep(100 * time.Millisecond)
+			restart := w.stop(record.Kill, leader)
+			heal()
+			w.sleep(3 * time.Second)
+			elections := follower.replica(shard.id).Term - term
+			w.must(elections == 1, "it took %d elections to replace the leader", elections)
+			restart()
+		})
+	})
+}
