@@ -105,7 +105,7 @@ type Sizes struct {
 	// CompareEvery and AuditOneIn say how closely replicas check each other; see replica.Config.
 	CompareEvery time.Duration
 	AuditOneIn   uint64
-	// DirectPeers is how many active peers a node writes to directly, for each of its cores. With more, it relays.
+	// DirectPeers is how many active peers a node writes to directly. With more, it relays.
 	DirectPeers int
 }
 
@@ -326,7 +326,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Logger: e.Logger,
 		Cluster: m.Cluster, Self: e.self, Boot: e.rand.Uint64(),
 		Address: func(node uint64) string { return e.catalog.Map().Member(node).GetPeerAddress() },
-		Overlay: func() mesh.Overlay { return e.catalog.Map().Overlay }, DirectPeers: e.Sizes.DirectPeers * max(1, int(e.Self.Cores)),
+		Overlay: func() mesh.Overlay { return e.catalog.Map().Overlay }, DirectPeers: e.Sizes.DirectPeers,
 	})
 	e.host, err = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,

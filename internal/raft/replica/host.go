@@ -108,6 +108,7 @@ type Host struct {
 	// logWasReplaced says, until the first Arrangement, that the log is not the one that this node last wrote.
 	logWasReplaced bool
 
+	batches         batchTimer
 	readyPosted     bool
 	handleReadyFunc func()
 	// writing says that the sync loop has a batch of the log. afterBatch is what to do once that is
@@ -132,6 +133,7 @@ func NewHost(config Config) (*Host, error) {
 	}
 	h.readers = newReaders(config.Runtime)
 	h.load.runtime = config.Runtime
+	h.batches.host = h
 	h.handleReadyFunc = h.handleReady
 	h.scrubber = newScrubber(h)
 	h.logWasReplaced = h.Log.RolledBack() || h.Log.Damaged()
@@ -301,9 +303,10 @@ func (h *Host) wake() {
 func (h *Host) handleReady() {
 	for _, r := range h.replicas {
 		if r.node != nil {
-			r.node.handleReady()
+			r.node.drain()
 		}
 	}
+	h.batches.flushIfDue()
 	h.readyPosted = false
 	if !h.writing && h.Log.Pending() {
 		h.writing = true

@@ -28,9 +28,6 @@ type leadership struct {
 	// inheritedPresentAt is when no stamp of an earlier leader can lie in the future any more.
 	inheritedPresentAt time.Duration
 
-	// lastFlush is when the last batch was flushed, and flushScheduled says that a timer is set for the next.
-	lastFlush      time.Duration
-	flushScheduled bool
 	// awaitingClock says that a timer is set for the end of the batch's clock uncertainty. If that
 	// is soon, readsAwaitClock has the reads wait too, so that they share the batch's frames.
 	awaitingClock, readsAwaitClock bool
@@ -76,26 +73,6 @@ func (rn *raftNode) enqueue(ticket flow.Ticket, command []byte, reply Reply) {
 		return
 	}
 	rn.host.wake()
-}
-
-// flushBatchIfDue flushes at most once in each batch interval, because Raft's cost is per entry and
-// per frame, and hardly per command. A group that has been quiet does not wait.
-func (rn *raftNode) flushBatchIfDue() {
-	l := &rn.leadership
-	if !rn.leading || l.flushScheduled || !l.proposals.ready() && l.reads.empty() {
-		return
-	}
-	now := rn.host.Runtime.Now()
-	if wait := l.lastFlush + rn.host.Mesh.BatchInterval() - now; wait > 0 {
-		l.flushScheduled = true
-		rn.host.Loop.After(wait, func() {
-			rn.leadership.flushScheduled = false
-			rn.host.wake()
-		})
-		return
-	}
-	l.lastFlush = now
-	rn.flushBatch()
 }
 
 // flushBatch sends the new entries, and the heartbeat that confirms the reads, in one frame.

@@ -100,11 +100,6 @@ func (rn *raftNode) stop() {
 	rn.stepDown()
 }
 
-func (rn *raftNode) handleReady() {
-	rn.drain()
-	rn.flushBatchIfDue()
-}
-
 // drain does all that Raft asks for now.
 func (rn *raftNode) drain() {
 	rn.passOnCommitted()
@@ -138,7 +133,7 @@ func (rn *raftNode) passOnCommitted() {
 	rn.applyPresent()
 	rn.releaseReads()
 	if rn.leading && rn.backlog.handed > handed {
-		rn.replica.applier.Post(func() { rn.host.Loop.Post(rn.host.Mesh.FlushHint) }) // This runs after the replies have been queued.
+		rn.replica.applier.Post(func() { rn.host.Loop.Post(rn.host.batches.onBatchApplied) }) // This runs after the replies have been queued.
 	}
 }
 
