@@ -109,6 +109,7 @@ func (l *leaderState) tick() {
 
 // committed answers the callers of one applied entry, and acts on the entry's effects.
 func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replies []replica.Reply, effects *shard.Effects) {
+	held := 0
 	for i, reply := range replies {
 		switch r := results[i]; {
 		case r.PutOff && l.env.BackedUp():
@@ -122,8 +123,10 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 			reply(replyTo(shard.Result{Receipt: &record.Receipt{AskAgain: true}}))
 		default:
 			l.barriers.hold(r.Barrier, heldReply{reply, replyTo(r), l.Runtime.Now()})
+			held++
 		}
 	}
+	l.env.CountReplies(len(replies), held)
 	for _, key := range effects.Released {
 		if l.barriers.holds(key) && !l.shard.HasBarrier(key) {
 			l.barriers.release(key)

@@ -128,6 +128,7 @@ func (*rig) BackedUp() bool               { return false }
 func (*rig) NearlyFull() bool             { return false }
 func (*rig) Yield()                       {}
 func (*rig) ReportLateness(time.Duration) {}
+func (*rig) CountReplies(int, int)        {}
 
 func (*rig) Owner(uint32) keys.Range { return keys.Range{Last: keys.Slots - 1} }
 

@@ -12,6 +12,8 @@ import "time"
 //     the call takes both halves, because the reply leaves as soon as its entry has been applied.
 //   - The leader gathers its batch: one whole interval.
 //
+// A request that waits for a second commit on another shard, as a signal does, meets the last two twice.
+//
 // The interval grows with the node's load (load.go), but never so far that the sum exceeds waitBudget.
 // That leaves the rest of 100 ms for the work itself, the network and the disk.
 const (
@@ -23,10 +25,11 @@ const (
 	mostBudgetedHops = 3
 )
 
-// LongestBatchInterval returns the interval at which a request uses the whole budget, if it makes so many hops each way.
-func LongestBatchInterval(hops float64) time.Duration {
+// LongestBatchInterval returns the interval at which a request uses the whole budget, if it waits for so many
+// commits in a row, and makes so many hops each way for each.
+func LongestBatchInterval(hops, commits float64) time.Duration {
 	hops = min(max(1, hops), mostBudgetedHops)
-	intervals := 2*lingerShare + 2*hops*hopShare + 1
+	intervals := 2*lingerShare + commits*(2*hops*hopShare+1)
 	return time.Duration(float64(waitBudget) / intervals).Round(100 * time.Microsecond)
 }
 

@@ -55,7 +55,7 @@ func (g *gauge) end(now time.Duration) {
 		g.busyFor = 0
 		g.opened = now
 		along := min(1, max(0, (g.share-g.light)/(g.heavy-g.light)))
-		g.extraInterval.Store(int64(along * float64(LongestBatchInterval(1)-shortestBatchInterval)))
+		g.extraInterval.Store(int64(along * float64(LongestBatchInterval(1, 1)-shortestBatchInterval)))
 	}
 }
 

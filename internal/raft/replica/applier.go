@@ -92,6 +92,8 @@ func (a *applier) Loop() loop.Loop                { return &a.gate }
 func (a *applier) Store() *store.Store            { return a.store }
 func (a *applier) ReportLateness(d time.Duration) { a.lateness.Store(int64(d)) }
 
+func (a *applier) CountReplies(replies, chained int) { a.host.Mesh.CountReplies(replies, chained) }
+
 func (a *applier) Now() int64 { return a.host.Runtime.Now().Milliseconds() + a.clockOffset.Load() }
 
 func (a *applier) BackedUp() bool {

@@ -66,6 +66,8 @@ type Env interface {
 	ReadAhead(keys [][]byte, done func()) bool
 	// ReportLateness says how far the machine's own work has fallen behind.
 	ReportLateness(time.Duration)
+	// CountReplies says how many replies a commit has made, and how many of them wait for another commit.
+	CountReplies(replies, chained int)
 }
 
 // entryFormat is the first byte of an entry. The stamp and the commands follow.

@@ -36,6 +36,9 @@ type Attempt struct {
 func findLimit(first, stride float64, passes func(rate float64, hold bool) bool) float64 {
 	good := 0.0
 	bad := math.Inf(1)
+	// The first load finds the nodes and the generators without the memory that they need. A probe that
+	// failed for that would bound the whole search, so one comes first whose result is not used.
+	passes(first, false)
 	for rate := first; bad > good*resolution && rate >= lowestRate; {
 		if passes(rate, false) {
 			good = rate

@@ -1,9 +1,7 @@
 package mesh
 
 import (
-	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
@@ -19,24 +17,6 @@ type flushSchedule struct {
 	// peersPerFlush is a moving average of how many peers a flush goes to.
 	peersPerFlush  float64
 	flushScheduled bool
-	// relayedInterval is the longest batch interval for the paths in use, or zero while the node does not relay.
-	relayedInterval atomic.Int64
-}
-
-// BudgetedInterval returns the batch interval that the node's load or the length of its paths calls
-// for. A relaying node always uses its whole budget, because even a light load gives it something to
-// send on every link in every flush. Unlike the other methods, this one is safe on any goroutine.
-func (m *Mesh) BudgetedInterval() time.Duration {
-	return cmp.Or(time.Duration(m.relayedInterval.Load()), m.Runtime.BatchInterval())
-}
-
-// reviewBudget runs at each tick.
-func (m *Mesh) reviewBudget() {
-	if m.usesRelays && m.paths.meanHops > 0 {
-		m.relayedInterval.Store(int64(loop.LongestBatchInterval(m.paths.meanHops)))
-	} else {
-		m.relayedInterval.Store(0)
-	}
 }
 
 // BatchInterval returns how long work should gather before it is sent or proposed. When direct flushes
@@ -47,7 +27,7 @@ func (m *Mesh) BatchInterval() time.Duration {
 		return interval
 	}
 	crowding := 3 * m.peersPerFlush / float64(max(1, m.DirectPeers))
-	return max(interval, min(time.Duration(float64(interval)*crowding), loop.LongestBatchInterval(1)))
+	return max(interval, min(time.Duration(float64(interval)*crowding), time.Duration(m.budget.longest.Load())))
 }
 
 // FlushHint says that now is a good time to flush. A leader's replies come all at once, once in

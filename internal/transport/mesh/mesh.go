@@ -71,6 +71,7 @@ type Mesh struct {
 	// immediate has the peers for which an Immediate message is queued.
 	immediate []*peer
 	flushSchedule
+	budget budget
 	relaying
 	// buffers are spare buffers to build frames in. A frame's size is not known beforehand, and one
 	// exact copy costs less than growing a new buffer each time.
@@ -92,6 +93,7 @@ func New(config Config) *Mesh {
 		}
 		m.immediate = m.immediate[:0]
 	}
+	m.reviewBudget()
 	loop.Every(m.Loop, tick, m.tick)
 	return m
 }

@@ -1,0 +1,60 @@
+package mesh
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
+)
+
+const (
+	// The budget allows for two commits in a row once chainedShare of a node's replies wait for a second.
+	chainedShare = 0.05
+	// fewestReplies keeps one such reply on a quiet node from passing for a share.
+	fewestReplies = 60
+	// At each tick, the counts of replies so far are multiplied by replyDecay.
+	replyDecay = 0.7
+)
+
+// A budget fits the latency budget of package loop to the hops and the commits that requests need at present.
+type budget struct {
+	// longest is the longest batch interval that they allow, and isSpent says that it applies at any load.
+	longest atomic.Int64
+	isSpent atomic.Bool
+	// These count the replies of this node's leaders since the last tick, and those that waited for a second commit.
+	newReplies, newChained atomic.Int64
+	replies, chained       float64
+}
+
+// CountReplies says how many replies a commit has made, and how many of them wait for another commit.
+// It is safe on any goroutine.
+func (m *Mesh) CountReplies(replies, chained int) {
+	m.budget.newReplies.Add(int64(replies))
+	m.budget.newChained.Add(int64(chained))
+}
+
+// BudgetedInterval returns the batch interval that the node's load calls for, as far as the budget allows.
+// A relaying node always spends its whole budget, because even a light load gives it something to
+// send on every link in every flush. This method is safe on any goroutine.
+func (m *Mesh) BudgetedInterval() time.Duration {
+	longest := time.Duration(m.budget.longest.Load())
+	if m.budget.isSpent.Load() {
+		return longest
+	}
+	return min(longest, m.Runtime.BatchInterval())
+}
+
+// reviewBudget runs at each tick.
+func (m *Mesh) reviewBudget() {
+	b := &m.budget
+	b.replies = b.replies*replyDecay + float64(b.newReplies.Swap(0))
+	b.chained = b.chained*replyDecay + float64(b.newChained.Swap(0))
+	commits := 1 + min(1, b.chained/max(fewestReplies, b.replies)/chainedShare)
+	relays := m.usesRelays && m.paths.meanHops > 0
+	hops := 1.0
+	if relays {
+		hops = m.paths.meanHops
+	}
+	b.longest.Store(int64(loop.LongestBatchInterval(hops, commits)))
+	b.isSpent.Store(relays)
+}
