@@ -101,6 +101,7 @@ func (d *disk) open(cache *Cache) error {
 		o.FileCache = cache.files
 	}
 	d.watch(o)
+	prefetchOnlyForScans(o)
 	d.db, err = pebble.Open(d.dir, o)
 	switch {
 	case d.failure() != nil:
