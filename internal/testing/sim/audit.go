@@ -63,6 +63,7 @@ func (w *world) list() map[record.Key][]int {
 	for _, s := range w.layout().Shards {
 		for after, more := uint64(0), true; more; {
 			_, response := w.ask(&api.Request{Op: &api.Request_ListInstances{ListInstances: &api.ListInstances{Shard: uint64(s.ID), After: after}}})
+			w.must(response.Code == api.Code_OK, "shard %d cannot be listed: %s", s.ID, response.Detail)
 			more = false
 			for _, key := range response.GetKeys().GetKeys() {
 				listed[record.Key(key)] = append(listed[record.Key(key)], s.ID)
