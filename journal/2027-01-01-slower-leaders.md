@@ -35,5 +35,6 @@ With this, the slow node hands over once, no start is refused, and the p99 is 63
 ## What is left
 
 - A leader whose processor is slow, but which still applies its log, does not hand over. Followers do not run the entries, so they have no speed to compare it with.
-- The median moves only when there are writes. In an idle cluster, a node that has recovered takes the lead back only after a few of them, if its disk had made it unfit.
-  A smaller difference does not count while the log is idle. It once kept the lead from its preferred replica for good, when two equal disks had last measured 45 and 15 ms by chance.
+- The median moves only when there are writes. In an idle cluster the lead therefore once stayed away for good, after two equal disks had last measured 45 and 15 ms by chance.
+  A preferred replica that is held back by its sync time now has its idle log write an empty batch twice a second, which goes on for as long as its disk is really slower.
+  Ignoring a small difference while the log is idle was tried first. It did nothing for a replica that its last measurement had made unfit.

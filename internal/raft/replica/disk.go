@@ -13,7 +13,7 @@ const (
 	// be free if the stores wrote all that they hold in memory.
 	reserveBytes, reserveShare = 1 << 30, 10
 	// idleAfter is how long after its last write the log counts as idle.
-	idleAfter = time.Second
+	idleAfter = 400 * time.Millisecond
 )
 
 // LogWrites counts the batches written to the log, each with its fsync.
@@ -76,9 +76,11 @@ func (h *Host) provenSyncTime() time.Duration {
 	return max(min(h.SyncTime(), h.disk.recent.quickest), h.unfinishedSyncTime())
 }
 
-// logIsIdle reports whether nothing has been written to the log lately.
-func (h *Host) logIsIdle() bool {
-	return !h.writing && h.Runtime.Now()-h.disk.writeBegan > idleAfter
+// keepSyncTimeFresh has an idle log write an empty batch, since only writes show that a disk has recovered.
+func (h *Host) keepSyncTimeFresh() {
+	if !h.writing && h.Runtime.Now()-h.disk.writeBegan > idleAfter {
+		h.Log.RequestBatch()
+	}
 }
 
 // unfinishedSyncTime is how long the current sync has lasted, less one tick in which a busy node may not notice

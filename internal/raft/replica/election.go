@@ -186,8 +186,10 @@ func (rn *raftNode) tickFollower() {
 	own := rn.condition()
 	leader := rn.peerConditions[rn.leader]
 	loanIsOver := rn.election.loan.tickFollower(own, leader, rn.host.Runtime.Now())
-	// Sync times are not measured again while nothing is written, so a chance difference would last for good.
-	quickEnough := rn.host.logIsIdle() || nearlyAsQuick(own.syncTime, leader.syncTime)
+	quickEnough := nearlyAsQuick(own.syncTime, leader.syncTime)
+	if !quickEnough && rn.leader != 0 && rn.election.preferred() {
+		rn.host.keepSyncTimeFresh()
+	}
 	if rn.election.tickReclaim(loanIsOver && rn.replica.whyNotReady() == "" && quickEnough) {
 		rn.raft.TransferLeader(rn.host.Self)
 	}

@@ -123,6 +123,9 @@ func (l *Log) Forget(id uint64) {
 // Pending reports whether something is staged that needs a batch.
 func (l *Log) Pending() bool { return l.pending }
 
+// RequestBatch makes the log pending, even if nothing is staged.
+func (l *Log) RequestBatch() { l.pending = true }
+
 // Bytes is the size of the finished batches that the log still holds.
 func (l *Log) Bytes() int64 {
 	if len(l.segments) == 0 {

@@ -92,17 +92,19 @@ func TestALeaderThatAppliesNothingHandsOver(t *testing.T) {
 	})
 }
 
-// Without writes, what the nodes last measured of their disks never changes.
-func TestAnIdleNodeWhoseDiskWasALittleSlowerTakesItsLeadBack(t *testing.T) {
+// The first disk is too slow to take the lead back, and the second also makes its replica unfit to lead.
+func TestAnIdleNodeWhoseDiskWasSlowerTakesItsLeadBack(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
-		mustHold(t, reliablePlan(seed, 3), func(w *world) {
-			shard := w.groups()[1]
-			preferred := shard.nodes[0]
-			w.pause(preferred, 2*time.Second)
-			w.meanwhile(0, func() { w.slowDisk(preferred, 22*time.Millisecond, 2*time.Second) })
-			w.startWaiters()
-			w.must(w.eventually(10*time.Second, func() bool { return preferred.leads(shard.id) }), "%s does not take the lead back", preferred)
+	for _, syncTime := range []time.Duration{22 * time.Millisecond, 100 * time.Millisecond} {
+		eachSeed(t, syncTime.String(), func(t *testing.T, seed uint64) {
+			mustHold(t, reliablePlan(seed, 3), func(w *world) {
+				shard := w.groups()[1]
+				preferred := shard.nodes[0]
+				w.pause(preferred, 2*time.Second)
+				w.meanwhile(0, func() { w.slowDisk(preferred, syncTime, 2*time.Second) })
+				w.startWaiters()
+				w.must(w.eventually(10*time.Second, func() bool { return preferred.leads(shard.id) }), "%s does not take the lead back", preferred)
+			})
 		})
-	})
+	}
 }
