@@ -88,6 +88,19 @@ func holdUpBusyKey(s script) {
 	s.read(39_000, 640, record.FromJournal, 2)
 }
 
+// passOnBusyKey has instance 640 take the first message long after both have expired. The second goes to
+// instance 641, which begins to wait at some time.
+func passOnBusyKey(waitsFrom int) func(script) {
+	return func(s script) {
+		s.truncate(640, 5)
+		s.event(640, 3).Time = at(39_000)
+		s.event(640, 4).Time = at(39_000)
+		s.start(waitsFrom, 641, "inbox", record.Request{Box: "busy"})
+		s.log(waitsFrom+5, 641, record.MessageWaitOpened, "receive", "")
+		s.log(waitsFrom+200, 641, record.MessageReceived, "receive", "tock")
+	}
+}
+
 func refuseOnBusyKey(s script) {
 	s.send(37_150, "refused", record.Request{Op: record.Publish, Name: "mail", Box: "busy"}, 503, 0).Title = exhausted
 }
@@ -215,6 +228,9 @@ func TestTheEdgesOfTheAimedRules(t *testing.T) {
 		{"an expiry behind a wait that opened in time", "taker-gets-message", expireOnBusyKey, holdUpBusyKey, false},
 		{"a late delivery, to a wait that followed at once", "expired-reaches-nobody", holdUpBusyKey, asItIs, true},
 		{"a late delivery, to a wait that followed later", "expired-reaches-nobody", holdUpBusyKey, func(s script) { s.event(640, 4).Time = at(38_500) }, false},
+		{"a late delivery, within another instance's extension", "expired-reaches-nobody", passOnBusyKey(39_900), asItIs, true},
+		{"a late delivery, after another instance's extension", "expired-reaches-nobody", passOnBusyKey(40_200), asItIs, false},
+		{"a late delivery, beside another instance that did not come back", "expired-reaches-nobody", passOnBusyKey(39_900), func(s script) { s.truncate(640, 4) }, false},
 		{"a message shed, with no backlog on its key", "only-starts-shed", refuseOnBusyKey, asItIs, false},
 		{"a message shed, with a backlog on its key", "only-starts-shed", refuseOnBusyKey, pileUpOnBusyKey, true},
 		{"a message shed that would start an instance", "only-starts-shed", shed("invitation"), asItIs, true},
