@@ -54,14 +54,17 @@ A test that is named beside "time only" shows the usual course of that edge. The
 | Time to live is judged across two shards' clocks | P2 | Outside the promise | It needs a majority of one shard's clocks to be wrong, which P5 already excludes. With no exchange between two shards, only clocks can order an event on each. Script `message_time_to_live` |
 | One name and key deliver one message at a time | P2 | **Mended** | Acknowledged messages expired behind that queue. `TestABusyKeyDeliversManyMessagesInEachRoundTrip`, `TestAnInstanceThatLoopsTakesEveryAcknowledgedMessageAcrossShards`; [the decision](2027-01-01-message-deadlines.md) |
 | Instances that share a name and key are served one after another | P2 | Time only | A wait that opened before a message expired keeps its claim. Script `message_time_to_live` |
-| A publication waits for a taker that has a deadline or loops | P2, P7 | Time only | It is unknown, or refused before it is stored. `TestAKeyWhoseTakerIsCutOffRefusesPublicationsAndLosesNone` |
-| A loop loses messages to their time to live if it does other work between its waits | P2: an instance that keeps coming back takes them, or the sender is refused | **Mended** for a steady loop with turns of under 10 s; **open** for slower ones and for [a worker that feeds its own loop](2027-01-01-review-of-changed-tests.md#the-proofs-about-messages); impossible in general (proof 7) | The sender is [refused by the loop's pace](2027-01-01-message-takers.md#a-loop-that-works-between-its-waits). `TestALoopThatWorksBetweenItsWaitsTakesWhatIsAcknowledged` |
+| A publication waits for a taker that has a deadline or may wait again | P2, P7 | Time only | It is unknown, or refused before it is stored. `TestAKeyWhoseTakerIsCutOffRefusesPublicationsAndLosesNone` |
+| A loop loses messages to their time to live if it does other work between its waits | P2: an instance that keeps coming back takes them, or the sender is refused | **Mended** | A message expires only if the loop stays away for its whole time to live. `TestALoopThatWorksBetweenItsWaitsTakesWhatIsAcknowledged`, `TestALoopTakesAllThatItsOwnWorkerPublishes`; [the decision](2027-01-01-message-extensions.md#messages-in-line) |
 | A message expires on its way to a wait that something else closes and opens again | P2: where a key is stored does not decide | **Mended** once the mailbox knows of the wait | `TestAMessageFollowsAWaitThatIsClosedAndOpenedAgain`; [the decision](2027-01-01-message-takers.md#a-wait-that-is-reopened) |
-| Either of these, for messages that were acknowledged before the mailbox heard of the first wait | the same | Impossible beside another sentence of P2 (proof 6); **open** where an acknowledged request opened that wait | Script `message_expiry_depends_on_lag` |
+| Either of these, for messages that were acknowledged before the mailbox heard of the first wait | the same | **Mended**, also beside [a second instance with the same key](2027-01-01-message-extensions.md#instances-that-share-a-key) | Script `message_expiry_ignores_lag`, `TestAMessageInLineExpiresOnlyIfItsTakerStaysAwayForItsTimeToLive` |
+| A message expires because the instance's previous one, of another name or key, is held up (not listed before) | the same | **Mended** once the mailbox knows of the first wait. Before then, two sentences of P2 [contradict each other](2027-01-01-message-extensions.md#a-message-behind-another), and the message expires | `TestAMessageDoesNotExpireBecauseTheOneBeforeItWasHeldUp` |
 | A status reads `EXPIRED`, and later `DELIVERED` (not listed before) | P2 | Impossible (proof 8) | The same script |
 | A timer that leads to a terminate end event beats an acknowledged message | P2 | **Mended** | `TestATimerThatLeadsToATerminateEndEventIsADeadline` |
 | So does a timer that leads to a completion condition (not listed before) | P2 | **Mended** | `TestATimerThatLeadsToACompletionConditionIsADeadline` |
-| A loop whose message leads to a signal wait never refuses its sender (not listed before) | P2 | **Mended** | About 42 of 60 acknowledged messages expired. The opening of such a wait is sent again after its barrier, and the offer to the closed wait restarted the measurement of the pace. `TestARepeatedOpeningDoesNotHideALoopsPace` |
+| A loop whose message leads to a signal wait never refuses its sender (not listed before) | P2 | **Mended** | About 42 of 60 acknowledged messages expired. The measurement of the pace was at fault, and has since been removed. |
+| A timer beats an acknowledged message through a child, a signal or the end of a subprocess | P2 | **Mended** | `TestATimerInAChildIsADeadlineForItsParentAndSiblings`, `TestATimerThatThrowsASignalIsADeadline`, `TestATimerThatEndsTheActivityOfAMessageEventIsADeadline`; [the decision](2027-01-01-message-extensions.md#indirect-deadlines) |
+| A correlation whose wait closes gets 504 for good | Outcomes | **Mended** | Script `message_withdrawn`, `TestACorrelationIsRefusedOnlyIfNothingWasStored` |
 | A child takes its message in time, and the parent's timer beats its result | P2 | **Mended** | `TestAMessageThatEndsAChildIsAcknowledgedOnlyOnceItHasBeatenTheParentsTimer`, `TestAParentsTimerNeverBeatsAnAcknowledgedMessageWithoutANote`; [the decision](2027-01-01-message-takers.md#a-deadline-on-a-call) |
 | A message without a correlation key either starts instances or meets waits | P2 | **Mended** | `TestAMessageWithoutAKeyBothStartsAndMeetsWaits`, `TestAMessageWithoutAKeyMeetsAWaitWhoseNameIsAnExpression` |
 
@@ -105,9 +108,9 @@ These lose nothing, but some miss a bound or refuse in the wrong order. They bel
 | The 5 s bounds assume that the nodes can do the work | P5 | **Open** | Timers have been 8.5 s late. Each still fired once. |
 | The jobs of a storm are rationed | Jobs | Time only | They stay in their queue on disk. |
 | Every node keeps every deployed file in memory | P10 | **Mended** | The files are on disk, behind a bounded cache. |
-| Starts that no client asked for wait | P7, P10 | Time only for each start; **open** for P10 | A process that calls itself twice grows until the disks are nearly full. `TestStartsThatNobodyAskedForWaitForRoomOnTheDisk` |
-| A signal or a keyed message is taken under overload with what it starts | P7 | **Open** | P7 counts these as starts, to be refused first. |
-| A signal with large variables is delivered only as fast as the disks take it | P3: 5 s | **Open** for the bound | Every delivery is made. |
+| Starts that no client asked for wait | P7, P10 | Time only | A tree of calls now has a limit on each shard. `TestStartsThatNobodyAskedForWaitForRoomOnTheDisk` |
+| A signal or a message that would start an instance is refused under overload, although live instances wait for it | P7 | Time only | P7 counts these as starts, and [the refusal is true](2027-01-01-message-extensions.md#signals-that-start-a-process-under-overload). |
+| A signal with large variables is delivered only as fast as the disks take it | P3: 5 s | **Open** for the bound, if an instance throws it | Every delivery is made. A client's signal is refused beforehand. |
 
 ## Paths that find no room
 
@@ -153,8 +156,10 @@ entry themselves, so that a leader never passes a wrong row on, but that gives u
    So it does in the second. The instance cannot leave its first wait before the outage ends, so its second wait opens after both messages have expired. If that wait takes the second message, the time to live was not judged against
    the moment that the wait opened. If it does not, the place of the key has decided, because on the key's shard the loop takes both. The argument is the same for one message and a wait that a timer or a signal reopens during the outage, since P5 and P3 do not let those wait.
    One sentence of P2 has to give way, and it is the one about where a key is stored. A contract that let a wait inherit the claim of the one that it directly replaces could keep that sentence instead.
+   That choice [has since been made](2027-01-01-message-extensions.md#messages-in-line), because it loses no message.
 7. **A loop with a job between its waits.** A message is published while the job runs. In one execution the job ends within the message's time to live, or the instance never comes back. In the other it ends later, and the instance comes back.
    Nothing tells them apart at the time of the publication, even on one shard. An acknowledgement lets the message expire in the second. A refusal, or a reply that waits for the job, means in the first that a message for which nobody waits is
    not kept, and it never ends if the job's own worker is the sender. So a rule can only estimate.
+   This assumed that a message cannot outlive its time to live. With [extensions](2027-01-01-message-extensions.md#messages-in-line), it shows only that a job which outlasts the whole time to live lets a message expire.
 8. **A status of `EXPIRED`.** In the first execution of proof 6, the status must come to read `EXPIRED`. In the second it therefore does too, and P2 then gives the first message to the wait that opened in time.
    Only a status that stayed `BUFFERED` for the whole dedup window would be final, and that would hide every real expiry for a day.

@@ -38,16 +38,19 @@ var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL", "USER_TASK"
 func (k WaitKind) String() string { return waitKindNames[k] }
 
 // A Wait is an instance's open interest in something outside it, such as a job's result or a timer.
-// Only Pending and Child ever change.
+// Only Pending, deferred and Child ever change.
 type Wait struct {
 	// ID is the version of the event that opened the wait.
 	ID   uint64
 	Kind WaitKind
-	// Pending marks a signal wait that the journal does not yet show as open, and a condition that a
-	// later step has to check.
+	// Pending marks a signal wait that the journal does not yet show as open.
 	Pending bool
+	// deferred marks a condition that a later step has to check.
+	deferred bool
 	// CallHasDeadline is Caller.HasDeadline as a ChildWait's child was told it. A migration does not change it.
 	CallHasDeadline bool
+	// timedOut is set in the step in which a deadline closes the wait.
+	timedOut        bool
 	OpenedAt, DueAt int64
 	// Name is a job's type, a message's or a signal's name, a timer's cycle, a called
 	// process's, a decision's or a form's id, or a thrown code.
@@ -152,6 +155,8 @@ func (w *Wait) closed() *event {
 	return &event{kind: waitClosed, element: w.element, subject: w.ID, name: w.Name, correlationKey: w.CorrelationKey, dueAt: w.DueAt}
 }
 
+func byID(a, b *Wait) int { return cmp.Compare(a.ID, b.ID) }
+
 func (inst *Instance) waitIndex(id uint64) (int, bool) {
 	if last := len(inst.waits) - 1; last >= 0 && inst.waits[last].ID == id {
 		return last, true
@@ -179,6 +184,7 @@ func (inst *Instance) closeWait(w *Wait) {
 	inst.waits = without(inst.waits, i)
 	inst.waiting[w.Kind]--
 	inst.outlook.count(w, -1)
+	inst.leftMessageWait = inst.leftMessageWait || w.Kind == MessageWait
 	if w == inst.pause {
 		inst.pause = nil
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // mailboxTable is the mailbox's side of message correlation, and messageWaits is the instance's side.
-// It owns tableMessage, tableMailbox, tableMessageID, tableBuffered and tableMessageSubscription.
+// It owns tableMessage, tableMailbox, tableMessageID, tableBuffered, tableMessageSubscription and tableLastTaken.
 //
 // The problem: a message and the wait for it can come in either order, and the waiting instance can
 // be on any shard. They meet in a mailbox. There is one for each name and correlation key, in the
@@ -35,7 +35,7 @@ import (
 //
 // A consumer has one offer in flight at a time. With more, a message whose subscription had closed
 // could go on to an instance that has already taken a later one. One offer can carry many messages
-// instead.
+// instead. message_extension.go keeps the messages alive that are in line for an instance which comes back.
 type mailboxTable struct {
 	*state
 	models      *modelTable
@@ -154,23 +154,25 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		if first.Fingerprint != cmd.Fingerprint {
 			return reused(id)
 		}
-		mb.renewIfExpired(cmd, b, first)
-		return mb.publicationResult(cmd, b, first.Message)
+		if op.NeedsReceiver && !mb.hasReceiver(b, cmd.Definitions) && mb.withdraw(b, first.Message) {
+			return noReceiver
+		}
+		return mb.publishAgain(cmd, b, first)
 	}
 	if op.CorrelationKey == "" && !cmd.Referred && mb.refer(cmd, op, b) {
 		return Result{Receipt: &record.Receipt{Referred: true}}
 	}
 	if op.NeedsReceiver && !mb.hasReceiver(b, cmd.Definitions) {
-		return refuse(api.Code_NOT_FOUND, "no instance waits for a message of this name and correlation key, and it can start none: publish it to have it kept")
+		return noReceiver
 	}
 	if consumer := b.congestedConsumer(); consumer != nil {
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
 			"%d messages of this name and correlation key are already waiting to be taken by process %q; nothing was stored, try again later", maxDelayedAcks, consumer.ProcessId)
 	}
-	if consumer, wait := mb.outpacedConsumer(b, op.TimeToLive); consumer != nil {
+	if consumer := mb.overdueConsumer(b); consumer != nil {
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
-			"process %q needs about %d ms for the earlier messages of this name and correlation key, so this one could expire; "+
-				"nothing was stored, try again later or give it a longer time to live", consumer.ProcessId, wait)
+			"process %q is %d messages of this name and correlation key behind, and they are outliving their time to live; "+
+				"nothing was stored, try again later", consumer.ProcessId, maxInLine)
 	}
 
 	key := mb.newKey(cmd.Slot)
@@ -180,8 +182,17 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 	}
 	mb.rows.Insert(rows.In(tableMessage).Key(key), mb.encode(msg))
 	mb.sweeps.at(msg.ExpiresAt+mb.meta.Settings.DedupWindow, sweepMessage, rows.NumberValue(key))
-	mb.enqueue(b, &record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id, ExpiresAt: msg.ExpiresAt}, msg)
+	mb.enqueue(b, &record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id}, msg, op.TimeToLive)
 	return mb.publicationResult(cmd, b, key)
+}
+
+var noReceiver = refuse(api.Code_NOT_FOUND, "no instance waits for a message of this name and correlation key, and it can start none: publish it to have it kept")
+
+// withdraw deletes a message that needs a receiver and has lost it, so that no wait can take it any more
+// and its sender can be refused. It reports false if the message has been taken, or may be on its way.
+func (mb *mailboxTable) withdraw(b *mailbox, key uint64) bool {
+	msg := mb.message(key)
+	return len(msg.Deliveries) == 0 && mb.deleteUnlessOffered(b, key, msg)
 }
 
 // wouldStart reports whether publishing a message with a correlation key would create an instance now. It would not
@@ -205,36 +216,55 @@ func (mb *mailboxTable) hasReceiver(b *mailbox, starts []uint64) bool {
 	return slices.ContainsFunc(b.Consumers, subscribed) || slices.ContainsFunc(starts, free)
 }
 
-// renewIfExpired gives a new time to live to a repeated message that expired without being taken.
+// publishAgain answers a repeat, which renews a message that has expired without being taken. Whether one that may be
+// on offer has been taken is not known until that offer is answered, so the repeat waits for that.
+func (mb *mailboxTable) publishAgain(cmd *record.Command, b *mailbox, known *record.BufferedMessage) Result {
+	if msg := mb.expiredUntaken(known); msg != nil {
+		if consumer := b.offerer(msg); consumer != nil {
+			consumer.OfferAwaited = true
+			mb.save(b)
+			return Result{Key: known.Message, Barrier: consumer.OfferedMessage, Provisional: true}
+		}
+		mb.renew(cmd, b, known, msg)
+	}
+	return mb.publicationResult(cmd, b, known.Message)
+}
+
+// expiredUntaken returns a buffered message if it has expired and no delivery of it is known, or else nil.
+func (mb *mailboxTable) expiredUntaken(known *record.BufferedMessage) *record.Message {
+	if known.ExpiresAt >= mb.meta.Now {
+		return nil
+	}
+	if msg := mb.message(known.Message); msg.ExpiresAt < mb.meta.Now && len(msg.Deliveries) == 0 {
+		return msg
+	}
+	return nil
+}
+
+// renew gives a new time to live to a message.
 //
 // The consumers' cursors may have passed its place in the buffer, so it gets a second place at the
 // end. It keeps the first too, so that a wait which opened in time, but whose subscription arrives
 // late, gets it in the original order. A consumer skips whichever place it comes to second, because
 // the message's row says which processes have taken it.
-func (mb *mailboxTable) renewIfExpired(cmd *record.Command, b *mailbox, known *record.BufferedMessage) {
-	if known.ExpiresAt >= mb.meta.Now {
-		return
-	}
-	msg := mb.message(known.Message)
-	if msg.ExpiresAt >= mb.meta.Now || len(msg.Deliveries) > 0 {
-		return
-	}
+func (mb *mailboxTable) renew(cmd *record.Command, b *mailbox, known *record.BufferedMessage, msg *record.Message) {
 	if msg.FirstPosition == 0 {
 		msg.FirstPosition = msg.Position
 	} else {
 		mb.removeBuffered(b, msg.Position)
 	}
 	msg.Position = b.Last + 1
-	msg.ExpiresAt = mb.meta.Now + cmd.Request.GetPublish().TimeToLive
+	timeToLive := cmd.Request.GetPublish().TimeToLive
+	msg.ExpiresAt = mb.meta.Now + timeToLive
 	msg.Starts = cmd.Definitions
 	mb.rows.Put(rows.In(tableMessage).Key(known.Message), mb.encode(msg))
-	mb.enqueue(b, &record.BufferedMessage{
-		Message: known.Message, Fingerprint: known.Fingerprint, MessageId: msg.MessageId, ExpiresAt: msg.ExpiresAt, Renewal: true,
-	}, msg)
+	mb.enqueue(b, &record.BufferedMessage{Message: known.Message, Fingerprint: known.Fingerprint, MessageId: msg.MessageId, Renewal: true}, msg, timeToLive)
 }
 
 // enqueue adds a stored message to the end of its mailbox, and lets each consumer act on it.
-func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, msg *record.Message) {
+func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, msg *record.Message, timeToLive int64) {
+	buffered.ExpiresAt = msg.ExpiresAt
+	buffered.TimeToLive = timeToLive
 	mb.addBuffered(b, buffered)
 	b.published = msg
 	for _, definition := range msg.Starts {
@@ -254,26 +284,18 @@ func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, ms
 
 // onSubscriptionUpdate applies what an instance says about one of its waits, which may be the answer
 // to an offer. If the wait has a barrier and is offered a message as it opens, the reply
-// waits for that message's barrier.
-func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.SubscriptionUpdate) (result Result) {
+// waits for that message's barrier. before has the updates of earlier waits that were sent along with it.
+func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.SubscriptionUpdate, before []*record.SubscriptionUpdate) Result {
 	b := mb.load(slot, update.Name, update.CorrelationKey, "")
 	consumer := b.consumer(update.ProcessId)
-	answersOffer := sameWait(consumer.OfferedTo, update.Subscription) && (update.Closed || update.Took == consumer.OfferedMessage)
-	if answersOffer {
-		mb.endOffer(b, consumer, update)
-		noteDeparture(consumer, update)
+	for _, earlier := range before {
+		its := b.consumer(earlier.ProcessId)
+		mb.applyUpdate(b, its, earlier)
+		if its != consumer { // A migration has moved the instance to another process.
+			mb.advance(b, its)
+		}
 	}
-	mb.measurePace(consumer, update)
-	// An answer does not queue a wait that is not in the queue: the wait's closing has overtaken that
-	// answer.
-	if update.Closed {
-		mb.removeSubscription(b, consumer, update.Subscription)
-	} else if update.Took == 0 || mb.isSubscribed(b, consumer, update.Subscription) {
-		mb.addSubscription(b, consumer, update.Subscription)
-	}
-	if update.Successor != nil && (answersOffer || update.Subscription.Reopens) {
-		mb.addSubscription(b, consumer, update.Successor)
-	}
+	mb.applyUpdate(b, consumer, update)
 	mb.advance(b, consumer)
 	mb.save(b)
 
@@ -286,6 +308,25 @@ func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.Subscri
 	return Result{}
 }
 
+// applyUpdate changes a consumer's offer, stays and queue. The consumer must be advanced afterwards.
+func (mb *mailboxTable) applyUpdate(b *mailbox, consumer *record.Consumer, update *record.SubscriptionUpdate) {
+	answersOffer := sameWait(consumer.OfferedTo, update.Subscription) && (update.Closed || update.Took == consumer.OfferedMessage)
+	if answersOffer {
+		mb.endOffer(b, consumer, update)
+	}
+	mb.noteDeparture(b, consumer, update, answersOffer)
+	// An answer does not queue a wait that is not in the queue: the wait's closing has overtaken that
+	// answer.
+	if update.Closed {
+		mb.removeSubscription(b, consumer, update.Subscription)
+	} else if update.Took == 0 || mb.isSubscribed(b, consumer, update.Subscription) {
+		mb.addSubscription(b, consumer, update.Subscription)
+	}
+	if update.Successor != nil && (answersOffer || update.Subscription.Reopens) {
+		mb.addSubscription(b, consumer, update.Successor)
+	}
+}
+
 // endOffer records which messages of the consumer's offer were taken, if any.
 func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *record.SubscriptionUpdate) {
 	if answer.Took == consumer.OfferedMessage {
@@ -295,16 +336,18 @@ func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *
 		}
 		mb.effects.Released = append(mb.effects.Released, answer.TookFollowing...)
 		consumer.LastFollowing = uint32(len(answer.TookFollowing))
+		mb.noteTaken(b, consumer, answer.Subscription.Instance, answer.TookThrough)
 	}
-	if b.HasBarrier || consumer.BarrierFrom != 0 {
+	if b.HasBarrier || consumer.BarrierFrom != 0 || consumer.OfferAwaited {
 		mb.effects.Released = append(mb.effects.Released, consumer.OfferedMessage)
 	}
 	consumer.OfferedTo = nil
 	consumer.OfferedMessage = 0
 	consumer.OfferedPosition = 0
+	consumer.OfferAwaited = false
 }
 
-// advance offers the consumer's next message to its first subscription. If there is nothing to offer,
+// advance offers the consumer's next message to its first subscription that may take it. If there is nothing to offer,
 // it lets a message start an instance, unless the last one that it started is still active.
 func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 	if consumer.Cursor > b.Last {
@@ -317,8 +360,8 @@ func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 		return
 	}
 	if consumer.First != nil {
-		if buffered, msg := mb.nextForWait(b, consumer, claimOf(consumer, consumer.First)); buffered != nil {
-			mb.offer(b, consumer, buffered, msg)
+		if m := mb.nextMatch(b, consumer); m.buffered != nil {
+			mb.offer(b, consumer, m)
 			return
 		}
 	}
@@ -421,7 +464,7 @@ func (mb *mailboxTable) findSubscription(b *mailbox, consumer *record.Consumer, 
 func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, received *record.Subscription) {
 	t := &record.Subscription{
 		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, HasBarrier: received.HasBarrier, BarrierPaths: received.BarrierPaths,
-		HasDeadline: received.HasDeadline, Returns: received.Returns, Reopens: received.Reopens, StaysOpen: received.StaysOpen,
+		HasDeadline: received.HasDeadline, Returns: received.Returns, Followed: received.Followed, Reopens: received.Reopens, StaysOpen: received.StaysOpen,
 	}
 	// However the two shards' clocks differ, the wait is open by now.
 	t.Leeway = max(received.Leeway, t.OpenedAt-mb.meta.Now)
@@ -448,14 +491,14 @@ func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, r
 // away, because an older update can arrive after a newer one.
 func (mb *mailboxTable) updateSubscription(b *mailbox, consumer *record.Consumer, known, received *record.Subscription) {
 	gained := &record.Subscription{
-		HasDeadline: received.HasDeadline && !known.HasDeadline, Returns: received.Returns && !known.Returns, Reopens: received.Reopens && !known.Reopens,
+		HasDeadline: received.HasDeadline && !known.HasDeadline, Followed: received.Followed && !known.Followed, Reopens: received.Reopens && !known.Reopens,
 	}
-	if !gained.HasDeadline && !gained.Returns && !gained.Reopens {
+	if !gained.HasDeadline && !gained.Followed && !gained.Reopens {
 		return
 	}
 	countSubscription(consumer, gained)
 	known.HasDeadline = known.HasDeadline || gained.HasDeadline
-	known.Returns = known.Returns || gained.Returns
+	known.Followed = known.Followed || gained.Followed
 	known.Reopens = known.Reopens || gained.Reopens
 	if known != consumer.First {
 		mb.rows.Put(messageSubscriptionKey(b, consumer, known), mb.encode(known))
@@ -490,8 +533,10 @@ func (mb *mailboxTable) status(key uint64, msg *record.Message, now int64) *api.
 	}
 	if len(msg.Deliveries) > 0 {
 		status.State = api.MessageStatus_DELIVERED
-	} else if now > msg.ExpiresAt && !mb.loadFor(key, msg).offering(msg) {
-		status.State = api.MessageStatus_EXPIRED
+	} else if now > msg.ExpiresAt {
+		if b := mb.loadFor(key, msg); !b.offering(msg) && now > mb.expiryOf(b, msg) {
+			status.State = api.MessageStatus_EXPIRED
+		}
 	}
 	return status
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
@@ -24,9 +25,9 @@ type leadership struct {
 	// firstIndex is the term's first entry, or zero until that is committed.
 	firstIndex uint64
 
-	// lastFlush is when the last batch was flushed, and flushScheduled says that a timer is set for the next.
-	lastFlush      time.Duration
-	flushScheduled bool
+	// inheritedPresentAt is when no stamp of an earlier leader can lie in the future any more.
+	inheritedPresentAt time.Duration
+
 	// awaitingClock says that a timer is set for the end of the batch's clock uncertainty. If that
 	// is soon, readsAwaitClock has the reads wait too, so that they share the batch's frames.
 	awaitingClock, readsAwaitClock bool
@@ -74,26 +75,6 @@ func (rn *raftNode) enqueue(ticket flow.Ticket, command []byte, reply Reply) {
 	rn.host.wake()
 }
 
-// flushBatchIfDue flushes at most once in each batch interval, because Raft's cost is per entry and
-// per frame, and hardly per command. A group that has been quiet does not wait.
-func (rn *raftNode) flushBatchIfDue() {
-	l := &rn.leadership
-	if !rn.leading || l.flushScheduled || !l.proposals.ready() && l.reads.empty() {
-		return
-	}
-	now := rn.host.Runtime.Now()
-	if wait := l.lastFlush + rn.host.Mesh.BatchInterval() - now; wait > 0 {
-		l.flushScheduled = true
-		rn.host.Loop.After(wait, func() {
-			rn.leadership.flushScheduled = false
-			rn.host.wake()
-		})
-		return
-	}
-	l.lastFlush = now
-	rn.flushBatch()
-}
-
 // flushBatch sends the new entries, and the heartbeat that confirms the reads, in one frame.
 func (rn *raftNode) flushBatch() {
 	l := &rn.leadership
@@ -122,7 +103,7 @@ func (rn *raftNode) proposeBatch() {
 		if !rn.propose(encodeEntry(at, e.commands, e.bytes)) {
 			return
 		}
-		l.proposals.onProposed(rn.appended, rn.host.Runtime.Now())
+		l.proposals.onProposed(rn.appended, at, rn.host.Runtime.Now())
 	}
 	if l.proposals.scheduler.Len() > 0 && !l.proposals.ready() {
 		rn.host.load.reportCrowded()
@@ -148,7 +129,8 @@ func (rn *raftNode) propose(entry []byte) bool {
 // Otherwise a slow link or a wrong clock would drag the shard's time along and fire timers early.
 //
 // The steps: the leader takes the upper bound when it forms the batch, and waits until the lower
-// bound has passed that. On a healthy network there is no wait at all.
+// bound has passed that. The last few milliseconds of the wait, which on a healthy network are all
+// of it, pass while the entry is replicated. If it is committed sooner, applyPresent holds it back.
 func (rn *raftNode) awaitClockUncertainty() (Stamp, bool) {
 	l := &rn.leadership
 	now, ok := rn.readClock()
@@ -156,13 +138,13 @@ func (rn *raftNode) awaitClockUncertainty() (Stamp, bool) {
 		return now, false
 	}
 	at, uncertainty := l.proposals.stampBatch(now, rn.host.Runtime.Now())
-	if uncertainty > roundingUncertainty && !l.awaitingClock {
-		wait := time.Duration(uncertainty-roundingUncertainty) * time.Millisecond
+	wait := time.Duration(uncertainty-roundingUncertainty-overlappedUncertainty) * time.Millisecond
+	if wait > 0 && !l.awaitingClock {
 		l.awaitingClock = true
 		l.readsAwaitClock = wait < rn.host.Mesh.BatchInterval()/2
 		rn.host.Loop.After(wait, rn.onClockAwaited)
 	}
-	return at, uncertainty <= roundingUncertainty
+	return at, wait <= 0
 }
 
 func (rn *raftNode) onClockAwaited() {
@@ -177,6 +159,21 @@ func (rn *raftNode) onClockAwaited() {
 		rn.flushBatch()
 	}
 	rn.host.wake()
+}
+
+// applyPresent passes on the committed entries, up to the first whose stamp may still lie in the future.
+func (rn *raftNode) applyPresent() {
+	l := &rn.leadership
+	for len(rn.held) > 0 {
+		m := rn.held[0]
+		presentAt := max(l.inheritedPresentAt, l.proposals.presentAt(m.Entries[len(m.Entries)-1].GetIndex()))
+		if wait := presentAt - rn.host.Runtime.Now(); wait > 0 {
+			rn.host.Loop.After(wait, rn.host.wake)
+			return
+		}
+		rn.held = slices.Delete(rn.held, 0, 1)
+		rn.apply(m)
+	}
 }
 
 // readClock returns the bounds of the time, if a quorum of clocks agrees. It also sets the state machine's clock.

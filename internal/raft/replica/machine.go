@@ -54,8 +54,6 @@ type Env interface {
 	BackedUp() bool
 	// NearlyFull reports whether starts are refused for want of room on the disk.
 	NearlyFull() bool
-	// Yield is for Apply to call every millisecond or so, to let other loops run.
-	Yield()
 	// Crowded reports whether any of the node's replicas is short of time to apply its log.
 	Crowded() bool
 	// ReportBurst says that the machine is working off a storm or a fan-out, so that the node's
@@ -66,6 +64,8 @@ type Env interface {
 	ReadAhead(keys [][]byte, done func()) bool
 	// ReportLateness says how far the machine's own work has fallen behind.
 	ReportLateness(time.Duration)
+	// CountReplies says how many replies a commit has made, and how many of them wait for another commit.
+	CountReplies(replies, chained int)
 }
 
 // entryFormat is the first byte of an entry. The stamp and the commands follow.

@@ -71,6 +71,7 @@ type Mesh struct {
 	// immediate has the peers for which an Immediate message is queued.
 	immediate []*peer
 	flushSchedule
+	budget budget
 	relaying
 	// buffers are spare buffers to build frames in. A frame's size is not known beforehand, and one
 	// exact copy costs less than growing a new buffer each time.
@@ -92,6 +93,7 @@ func New(config Config) *Mesh {
 		}
 		m.immediate = m.immediate[:0]
 	}
+	m.reviewBudget()
 	loop.Every(m.Loop, tick, m.tick)
 	return m
 }
@@ -201,10 +203,11 @@ func (m *Mesh) sendFrame(p *peer) {
 // only a header, which acknowledges p's frames and needs no acknowledgement itself.
 func (m *Mesh) finishFrame(frame []byte, p *peer) []byte {
 	now := m.Runtime.Now()
+	p.framesSent++
 	h := header{
 		from: m.Self, to: p.id, boot: m.Boot, sent: now,
 		echoBoot: p.boot, echo: p.sent, held: now - p.heardAt,
-		previous: p.lastSent, gaps: p.gaps, asksDirect: now < p.directUntil,
+		number: p.framesSent, gaps: p.gaps, asksDirect: now < p.directUntil,
 	}
 	frame = append(h.append(frame), p.frame...)
 	if p.frame != nil {
@@ -253,6 +256,9 @@ func (m *Mesh) receiveFrame(frame []byte, first *preamble) {
 	p := m.peer(h.from)
 	if p == nil {
 		return
+	}
+	if first == nil && h.boot == p.boot && p.received.has(h.number) {
+		return // It has already come by its other path.
 	}
 	m.activate(p)
 	if !m.acceptHeader(p, &h, first) {
