@@ -67,6 +67,24 @@ func TestAFrameThatWasHeldUpDoesNotSetTheClockBack(t *testing.T) {
 	requireTrue(t, r)
 }
 
+// A node whose own clock is wrong depends on the bounds of both its peers.
+func TestASenderThatStallsBetweenReadingItsClocksMovesNeitherBound(t *testing.T) {
+	for _, skew := range []time.Duration{-200 * time.Millisecond, 200 * time.Millisecond} {
+		r := newRig(time.Millisecond)
+		r.nodes[1].skew = skew
+		r.chat(time.Second)
+		r.Advance(tick / 4)
+		sender := r.nodes[2]
+		sender.afterReading = func() {
+			sender.afterReading = nil
+			r.Advance(tick / 4)
+		}
+		sender.sendFrame(sender.peer(1))
+		r.Advance(r.delay)
+		requireTrue(t, r)
+	}
+}
+
 func TestALoneNodeGoesByItsOwnClock(t *testing.T) {
 	r := newRig(0)
 	earliest, latest, ok := r.nodes[1].Time([]uint64{1})

@@ -194,15 +194,17 @@ func (m *Mesh) sendFrameIfAny(p *peer) {
 
 // sendFrame sends all that is queued for p directly.
 func (m *Mesh) sendFrame(p *peer) {
+	// The header says that the wall clock was read no earlier than now; see clockBounds. The process can
+	// stall between any two readings, so they must be taken in this order.
+	now := m.Runtime.Now()
 	first := preamble{cluster: m.Cluster, wall: time.Duration(m.Runtime.Wall().UnixNano()), backup: m.backup}
 	frame := first.append(buffers.Get(maxHeaderSize + len(p.frame))[:0])
-	m.Network.Send(m.Address(p.id), m.finishFrame(frame, p))
+	m.Network.Send(m.Address(p.id), m.finishFrame(frame, p, now))
 }
 
 // finishFrame appends a header and all that is queued for p. If nothing is queued, the frame is
 // only a header, which acknowledges p's frames and needs no acknowledgement itself.
-func (m *Mesh) finishFrame(frame []byte, p *peer) []byte {
-	now := m.Runtime.Now()
+func (m *Mesh) finishFrame(frame []byte, p *peer, now time.Duration) []byte {
 	p.framesSent++
 	h := header{
 		from: m.Self, to: p.id, boot: m.Boot, sent: now,

@@ -75,7 +75,7 @@ func (m *Mesh) relay(p *peer) bool {
 	if len(paths.first) < 2 || m.peer(paths.first[0]) == nil {
 		return false
 	}
-	m.finished = m.finishFrame(m.finished[:0], p)
+	m.finished = m.finishFrame(m.finished[:0], p, now)
 	m.enclose(paths.first, 0, m.finished)
 	if paths.second != nil && len(m.finished) <= largestCopied {
 		m.enclose(paths.second, 0, m.finished)

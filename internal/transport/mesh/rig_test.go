@@ -28,6 +28,8 @@ type node struct {
 	// Its monotonic clock began at bootedAt, and its wall clock is wrong by skew.
 	bootedAt, skew time.Duration
 	mute, deaf     bool
+	// afterReading runs after each reading of either clock, if it is set.
+	afterReading func()
 	// slowness is added to the delay of its frames in both directions, and cutFrom is a node that its frames do not reach.
 	slowness time.Duration
 	cutFrom  uint64
@@ -73,8 +75,22 @@ func (r *rig) boot(id uint64) {
 	r.nodes[id] = n
 }
 
-func (n *node) Now() time.Duration            { return n.rig.Now() - n.bootedAt }
-func (n *node) Wall() time.Time               { return n.rig.Wall().Add(n.skew) }
+func (n *node) Now() time.Duration {
+	defer n.finishReading()
+	return n.rig.Now() - n.bootedAt
+}
+
+func (n *node) Wall() time.Time {
+	defer n.finishReading()
+	return n.rig.Wall().Add(n.skew)
+}
+
+func (n *node) finishReading() {
+	if n.afterReading != nil {
+		n.afterReading()
+	}
+}
+
 func (n *node) BatchInterval() time.Duration  { return 4 * time.Millisecond }
 func (n *node) Yield()                        {}
 func (n *node) RunLow(f func(giveWay func())) { f(func() {}) }
