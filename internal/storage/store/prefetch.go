@@ -1,15 +1,21 @@
 package store
 
 import (
-	"sync/atomic"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// leastScanReads is how many reads must each begin where the last one ended, before they pass for a scan.
-const leastScanReads = 3
+const (
+	// leastScanReads is how many reads must each begin near where the last one ended, before they pass for a scan.
+	leastScanReads = 3
+	// maxScanGap is how near, and covers two blocks. Reading those too costs a disk less than another request would.
+	maxScanGap = 10 << 10
+	// watchedSeries is more than the readers that a file has at one time.
+	watchedSeries = 16
+)
 
 // prefetchOnlyForScans keeps reads of single rows from fetching the whole store.
 //
@@ -33,25 +39,53 @@ func (fs scanWatchingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, er
 	return &scanWatchingFile{File: file}, nil
 }
 
-// A scanWatchingFile is shared by all the readers of a file. One that interrupts a scan costs it one prefetch at most.
+// A scanWatchingFile is shared by all the readers of a file, so it follows several series of reads at once.
 type scanWatchingFile struct {
 	vfs.File
-	// end is where the last read ended, and adjacent counts the reads in a row that have begun at such an end.
-	end, adjacent atomic.Int64
+
+	mu     sync.Mutex
+	series [watchedSeries]readSeries
+	// oldest is the series that the next new one replaces.
+	oldest int
+}
+
+// A readSeries is some reads that have each begun near the end of the one before.
+type readSeries struct {
+	end   int64
+	reads int
+}
+
+// continuedBy returns the series that a read at an offset would belong to, or nil.
+func (f *scanWatchingFile) continuedBy(offset int64) *readSeries {
+	for i := range f.series {
+		if s := &f.series[i]; s.reads > 0 && s.end <= offset && offset <= s.end+maxScanGap {
+			return s
+		}
+	}
+	return nil
 }
 
 func (f *scanWatchingFile) ReadAt(p []byte, offset int64) (int, error) {
-	if f.end.Swap(offset+int64(len(p))) == offset {
-		f.adjacent.Add(1)
-	} else {
-		f.adjacent.Store(0)
+	f.mu.Lock()
+	s := f.continuedBy(offset)
+	if s == nil {
+		s = &f.series[f.oldest]
+		s.reads = 0
+		f.oldest = (f.oldest + 1) % watchedSeries
 	}
+	s.end = offset + int64(len(p))
+	s.reads++
+	f.mu.Unlock()
 	return f.File.ReadAt(p, offset)
 }
 
 // Prefetch is called just before the read at offset.
 func (f *scanWatchingFile) Prefetch(offset, length int64) error {
-	if f.end.Load() != offset || f.adjacent.Load()+1 < leastScanReads {
+	f.mu.Lock()
+	s := f.continuedBy(offset)
+	isScan := s != nil && s.reads+1 >= leastScanReads
+	f.mu.Unlock()
+	if !isScan {
 		return nil
 	}
 	return f.File.Prefetch(offset, length)

@@ -64,6 +64,12 @@ func TestAScanIsPrefetchedAndScatteredRowsAreNot(t *testing.T) {
 	scanned := prefetchedBy(func(s *Store) {
 		s.Scan([]byte{plain}, nil, func(_, _ []byte) bool { return true })
 	})
+	dense := prefetchedBy(func(s *Store) {
+		for i := 0; i < rows; i += 15 {
+			require.NotNil(t, s.Get(numbered(plain, i)))
+		}
+	})
+	require.Greater(t, dense, int64(rows*rowBytes/2), "rows that are a block or two apart are as good as a scan")
 	require.Less(t, scattered, int64(rows*rowBytes/20))
 	require.Greater(t, scanned, int64(rows*rowBytes*9/10))
 }

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
@@ -77,10 +76,6 @@ func tuning() *pebble.Options {
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	o.Experimental.ReadSamplingMultiplier = -1 // Reads trigger no compactions.
 	o.Experimental.FileCacheShards = openFileShards
-	// Pebble takes rows that lie near each other for a scan, and prefetches up to 256 KB. By default it then leaves
-	// that to the kernel, which may read megabytes for each row of a storm or a fan-out.
-	o.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
-	o.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 	return o
 }
 
