@@ -59,3 +59,18 @@ and of its own process. We did not infer them from the nodes' silence, because t
 | Two freezes of 12 s by `fsfreeze`, with pauses and partitions, seed 5 | 311 late answers, and six other rules broken | All held. The probe measured two stalls, of 24.1 s in all. |
 | The episodes `frozen-disk` and `frozen-disks`, seed 3 | 110 late answers with an unspooled log. With the spool, 18 refusals after the thaw. | All held. |
 | Seven minutes of random faults with the hour's seed, and 13 freezes of up to 12 s by `fsfreeze` | not run | All held. The longest wait with a live majority was 2.4 s. |
+
+## The hour again
+
+We repeated the hour with the nodes' data, their logs and the record on a `tmpfs`, so that no other program's use of the disk could disturb it. The recorder and up to eight nodes shared six cores of a busy machine.
+
+```sh
+millrace verify --nodes 5 --duration 1h --seed 1639923477 --data "$tmpfs/run"
+```
+
+| Commit | Writes sent | Faults that bit | Measured stalls | Longest wait with a live majority | Verdict |
+|---|---|---|---|---|---|
+| [`2b35ef2`](../docs/results/verify-hour-third.txt) | 1,070,276 | 971 of 998 | none | 2,625 ms | **Broke P5 once:** a timer was due 4.5 ms early, for [another reason](shard-time.md#the-order-of-two-readings). |
+
+None of the four rules that `f77f5f5` had broken was broken again. That agrees with a stalled disk as the cause, but does not prove it, because the code has changed too.
+In memory an fsync costs nothing, so this says nothing about an hour on a disk.

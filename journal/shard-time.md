@@ -54,3 +54,18 @@ timers were 20 s late. Since a leader waits its doubt out, a difference drags no
 
 A leader took that wait for overload, and refused a start in 8 of 120 runs with clocks 400 ms apart and seven starts a second. Its scheduler now allows for the wait, as it does for the disk's delay.
 One limit remains. A leader logs only about 30 commands of a kind in each batch until it knows their cost. With 100 starts a second and 400 ms between batches, some were still refused in the first two seconds.
+
+## The order of two readings
+
+In [an hour of `verify`](../docs/results/verify-hour-third.txt) at `2b35ef2`, one of 94,742 timers counted its duration from 4.5 ms before its request was sent. The leader's clock was 200 ms slow.
+
+A frame carries its sender's wall clock, and says how long the sender held the frame that it echoes. The receiver concludes that the wall clock was read no earlier than the end of that hold.
+But the sender read the wall clock first, then took a buffer, and only then measured the hold. If it stalled in between, its clock looked slow by the length of the stall. The bounds did not overlap the
+previous ones, so the receiver took them for a jump and believed them until the next frame. Beside two right clocks the median hides that. Beside a slow leader it makes two slow clocks of three.
+
+The logs do not show that particular stall. So we timed the same stretch of code in two minutes of `verify` on six cores. It took over 1 ms eight times, and 5.7 ms at most.
+
+The sender now measures the hold first (`5fe2aa6`). A stall then only widens the bounds, and the fix costs nothing. Ignoring a single reading that looks like a jump would have hidden most of these too, but not a
+stall so short that the bounds still overlap, and it would keep wrong bounds after a real jump.
+
+The simulation could not find this, because no time passes there between two statements of the control loop. `TestASenderThatStallsBetweenReadingItsClocksMovesNeitherBound` lets 25 ms pass, and the later bound was 24 ms too early before the fix.
