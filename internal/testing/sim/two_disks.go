@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
@@ -45,7 +46,7 @@ func (w *world) spoilTwoDisks() {
 	if !w.eventually(10*time.Second, func() bool { return first.ready() && second.ready() }) {
 		// If the second node has recovered and gone on, then its former disk is an older copy by now. Putting
 		// that back while the first is still empty would lose two disks for good, and the shard must then wait.
-		w.eventually(time.Minute, func() bool { return second.awaitsRecovery() || first.ready() })
+		w.eventually(time.Minute, func() bool { return second.awaitsRecovery() || first.isStranded() || first.ready() })
 		w.putBack(second, sound)
 	}
 	for _, n := range pair {
@@ -60,6 +61,13 @@ func (n *node) awaitsRecovery() bool {
 	health, ok := n.health()
 	waits := func(r replica.Status) bool { return r.Wait.Reason != "" && r.Wait.Lost }
 	return ok && (len(health.Replicas) == 0 || slices.ContainsFunc(health.Replicas, waits))
+}
+
+// isStranded reports whether a running node has a replica that waits because it has only the end
+// of the log. The rest is on the disk that was taken away.
+func (n *node) isStranded() bool {
+	health, _ := n.health()
+	return slices.ContainsFunc(health.Replicas, func(r replica.Status) bool { return strings.Contains(r.Wait.Reason, "only the end of the log") })
 }
 
 // loseNoticeably restarts a node with an empty or an older disk, and returns the one that it had.
