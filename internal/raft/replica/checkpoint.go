@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"github.com/millrace-io/millrace/internal/lab"
 	"sync/atomic"
 	"time"
 
@@ -86,7 +87,9 @@ func (c *checkpointer) begin() {
 	c.writing = true
 	c.replayTime = 0
 	c.postpone()
+	t0 := time.Now()
 	c.write(a.store.Freeze(a.applied), a.applied)
+	lab.Event("freeze", time.Since(t0))
 }
 
 func (c *checkpointer) postpone() { c.dueAt = c.applier.host.Runtime.Now() + c.interval }
@@ -94,6 +97,8 @@ func (c *checkpointer) postpone() { c.dueAt = c.applier.host.Runtime.Now() + c.i
 func (c *checkpointer) write(frozen *store.Checkpoint, at store.Position) {
 	a := c.applier
 	a.host.checkpoints.post(func() {
+		t0 := time.Now()
+		defer func() { lab.Event("ckpt", time.Since(t0)) }()
 		if err := frozen.Write(); err != nil {
 			a.After(retryDiskAfter, func() {
 				a.replica.logger.Error("cannot write a checkpoint; trying again", "error", err)

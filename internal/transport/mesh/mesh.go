@@ -12,6 +12,7 @@ package mesh
 import (
 	"encoding/binary"
 	"fmt"
+	"github.com/millrace-io/millrace/internal/lab"
 	"log/slog"
 	"slices"
 	"time"
@@ -78,6 +79,7 @@ type Mesh struct {
 	sendImmediate func()
 	nextWarning   time.Duration
 	backup        uint64
+	hist          *[64]int
 	lag           time.Duration
 	startedAt     time.Duration
 }
@@ -192,7 +194,8 @@ func (m *Mesh) sendFrameIfAny(p *peer) {
 
 // sendFrame sends all that is queued for p directly.
 func (m *Mesh) sendFrame(p *peer) {
-	first := preamble{cluster: m.Cluster, wall: time.Duration(m.Runtime.Wall().UnixNano()), backup: m.backup}
+	first := preamble{cluster: m.Cluster, wall: time.Duration(m.Runtime.Wall().UnixNano()), backup: m.backup, beat: lab.Beat()}
+	lab.Frames.Add(1)
 	frame := first.append(buffers.Get(maxHeaderSize + len(p.frame))[:0])
 	m.Network.Send(m.Address(p.id), m.finishFrame(frame, p))
 }
@@ -238,6 +241,12 @@ func (m *Mesh) Receive(frame []byte) {
 		return
 	}
 	m.HearOfBackup(first.backup)
+	if d := lab.Hear(first.beat); d > 15*time.Millisecond && d < time.Second {
+		lab.Event("net", d)
+	}
+	if m.hist == nil {
+		m.hist = new([64]int)
+	}
 	m.receiveFrame(rest, &first)
 }
 
@@ -324,8 +333,11 @@ func (m *Mesh) tick() {
 		p.active = p.frame != nil || p.owedEcho || p.needsPings(now) || now-p.lastSent < activeFor
 		return !p.active
 	})
-	if len(m.active) < m.DirectPeers*3/4 {
+	if len(m.active) < m.DirectPeers*3/4 || lab.Get("relay") == 2 {
 		m.usesRelays = false
+	}
+	if lab.Get("relay") == 1 {
+		m.usesRelays = true
 	}
 	m.reviewBudget()
 }

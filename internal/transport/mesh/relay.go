@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"encoding/binary"
+	"github.com/millrace-io/millrace/internal/lab"
 	"time"
 )
 
@@ -77,7 +78,7 @@ func (m *Mesh) relay(p *peer) bool {
 	}
 	m.finished = m.finishFrame(m.finished[:0], p)
 	m.enclose(paths.first, 0, m.finished)
-	if paths.second != nil && len(m.finished) <= largestCopied {
+	if lab.Get("single") == 0 && paths.second != nil && len(m.finished) <= largestCopied {
 		m.enclose(paths.second, 0, m.finished)
 	}
 	return true
