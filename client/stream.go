@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"github.com/millrace-io/millrace/internal/lab"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -15,7 +14,7 @@ import (
 
 // firstLinger applies until a node asks for another linger, and maxLinger bounds what it can ask
 // for.
-const firstLinger, maxLinger = time.Millisecond, 30 * time.Millisecond
+const firstLinger, maxLinger = time.Millisecond, 20 * time.Millisecond
 
 // A stream is one Exchange call and the attempts that wait on it.
 type stream struct {
@@ -180,14 +179,6 @@ func (s *stream) receive(rpc api.Millrace_ExchangeClient) error {
 			return err
 		}
 		s.asked.Store(batch.LingerMicroseconds)
-		lab.See(batch.LingerMicroseconds & 31)
-		if batch.LingerMicroseconds&32 != 0 {
-			s.asked.Store(30000)
-			select {
-			case s.outbox.Kick <- struct{}{}:
-			default:
-			}
-		}
 		for i, a := range s.removeAnswered(batch.Responses) {
 			if a != nil {
 				a.reply <- batch.Responses[i]

@@ -8,7 +8,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"github.com/millrace-io/millrace/internal/lab"
 	"log/slog"
 	"net"
 	"os"
@@ -134,7 +133,6 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 		followClockFile(ctx, c.TestClockFile, system)
 	}
 	config := c.engine(system, network, self, shares.engine, stop)
-	go lab.Run()
 	go steerHeap(ctx, heapBase())
 	config.Backups = backups
 	config.Restore = restore

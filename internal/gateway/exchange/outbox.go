@@ -13,13 +13,10 @@ type Outbox[T any] struct {
 	mu    sync.Mutex
 	items []T
 	wake  chan struct{}
-	Kick  chan struct{}
 }
 
 // NewOutbox returns an empty Outbox.
-func NewOutbox[T any]() *Outbox[T] {
-	return &Outbox[T]{wake: make(chan struct{}, 1), Kick: make(chan struct{}, 1)}
-}
+func NewOutbox[T any]() *Outbox[T] { return &Outbox[T]{wake: make(chan struct{}, 1)} }
 
 // Put queues item and never blocks.
 func (o *Outbox[T]) Put(item T) {
@@ -48,7 +45,6 @@ func (o *Outbox[T]) Drain(ctx context.Context, linger func() time.Duration, send
 			return context.Cause(ctx)
 		}
 		began := time.Now()
-		pause := linger()
 		o.mu.Lock()
 		taken, o.items = o.items, taken[:0]
 		o.mu.Unlock()
@@ -56,10 +52,9 @@ func (o *Outbox[T]) Drain(ctx context.Context, linger func() time.Duration, send
 			return err
 		}
 		clear(taken)
-		timer.Reset(pause - time.Since(began))
+		timer.Reset(linger() - time.Since(began))
 		select {
 		case <-timer.C:
-		case <-o.Kick:
 		case <-ctx.Done():
 		}
 	}

@@ -3,10 +3,8 @@
 package stream
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"github.com/millrace-io/millrace/internal/lab"
 	"io"
 	"math"
 	"sync/atomic"
@@ -65,13 +63,7 @@ type server struct {
 	open          context.Context
 }
 
-func (s *server) linger() time.Duration { return cmp.Or(lab.Ms("lin"), loop.Linger(s.batchInterval())) }
-func (s *server) pause() time.Duration {
-	if lab.Get("pong") > 0 {
-		return lab.Until(cmp.Or(lab.Ms("cP"), lab.Ms("beat")), lab.Ms("cp"))
-	}
-	return s.linger()
-}
+func (s *server) linger() time.Duration { return loop.Linger(s.batchInterval()) }
 
 // A session is one stream, with a goroutine that reads and one that writes.
 type session struct {
@@ -116,7 +108,7 @@ func (s *server) Exchange(rpc api.Millrace_ExchangeServer) error {
 	})()
 
 	w := &exchange.Writer{Stream: rpc}
-	err := c.outbox.Drain(ctx, s.pause, func(answers []answer) error { return c.write(w, answers) })
+	err := c.outbox.Drain(ctx, s.linger, func(answers []answer) error { return c.write(w, answers) })
 	switch {
 	case errors.Is(err, io.EOF):
 		return nil
@@ -211,7 +203,7 @@ func (c *session) waitUntilBelow(ctx context.Context, requests int64) bool {
 
 func (c *session) write(w *exchange.Writer, answers []answer) error {
 	var bytes, held int64
-	w.Linger = time.Duration(c.linger().Microseconds()&^63|int64(lab.ID())|int64(lab.Get("pong"))<<5) * time.Microsecond
+	w.Linger = c.linger()
 	for _, a := range answers {
 		if err := w.Add(a.tag, a.resp); err != nil {
 			return err

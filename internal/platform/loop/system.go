@@ -2,11 +2,7 @@ package loop
 
 import (
 	"context"
-	"github.com/millrace-io/millrace/internal/lab"
-	"reflect"
-	"runtime"
 	"runtime/pprof"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,7 +39,7 @@ func (s *System) SetWallOffset(d time.Duration) { s.offset.Store(int64(d)) }
 
 // NewLoop implements Runtime.
 func (s *System) NewLoop(kind Kind) Loop {
-	l := &goroutine{kind: kind, system: s, gauges: s.gauges(kind), wake: make(chan struct{}, 1)}
+	l := &goroutine{system: s, gauges: s.gauges(kind), wake: make(chan struct{}, 1)}
 	s.running.Go(func() {
 		// The label lets a CPU profile be divided by the kind of loop.
 		pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("loop", kind.String())))
@@ -62,7 +58,6 @@ func (s *System) Stop() {
 
 type goroutine struct {
 	system *System
-	kind   Kind
 	gauges []*gauge
 	wake   chan struct{}
 
@@ -107,11 +102,7 @@ func (l *goroutine) run() {
 				if l.system.stopped.Load() {
 					return
 				}
-				t0 := time.Now()
 				f()
-				if d := time.Since(t0); d > 10*time.Millisecond && l.kind <= Apply {
-					lab.Event("f"+strings.ReplaceAll(runtime.FuncForPC(reflect.ValueOf(f).Pointer()).Name(), "github.com/millrace-io/millrace/internal/", ""), d)
-				}
 			}
 		}
 		for _, g := range l.gauges {

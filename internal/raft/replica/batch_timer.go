@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/millrace-io/millrace/internal/lab"
 	"slices"
 	"time"
 )
@@ -19,22 +18,6 @@ type batchTimer struct {
 // flushIfDue flushes the batches now, or wakes the host when they are due. A node that has been quiet does not wait.
 func (t *batchTimer) flushIfDue() {
 	h := t.host
-	if lab.Get("own") == 1 {
-		for _, r := range h.replicas {
-			if rn := r.node; r.hasBatch() && !rn.leadership.fs {
-				l := &rn.leadership
-				now := h.Runtime.Now()
-				if wait := l.lf + h.Mesh.BatchInterval() - now; wait > 0 {
-					l.fs = true
-					h.Loop.After(wait, func() { rn.leadership.fs = false; h.wake() })
-					continue
-				}
-				l.lf = now
-				rn.flushBatch()
-			}
-		}
-		return
-	}
 	if t.scheduled || !slices.ContainsFunc(h.replicas, (*Replica).hasBatch) {
 		return
 	}
@@ -58,7 +41,7 @@ func (t *batchTimer) flushIfDue() {
 // onBatchApplied has the replies sent once the last of the node's leaders has queued its own.
 func (t *batchTimer) onBatchApplied() {
 	applying := func(r *Replica) bool { return r.node != nil && r.node.leading && r.node.applying() }
-	if lab.Get("own") == 1 || !slices.ContainsFunc(t.host.replicas, applying) {
+	if !slices.ContainsFunc(t.host.replicas, applying) {
 		t.host.Mesh.FlushHint()
 	}
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"github.com/millrace-io/millrace/internal/lab"
 	"sync/atomic"
 	"time"
 
@@ -87,9 +86,7 @@ func (c *checkpointer) begin() {
 	c.writing = true
 	c.replayTime = 0
 	c.postpone()
-	t0 := time.Now()
 	c.write(a.store.Freeze(a.applied), a.applied)
-	lab.Event("freeze", time.Since(t0))
 }
 
 func (c *checkpointer) postpone() { c.dueAt = c.applier.host.Runtime.Now() + c.interval }
@@ -97,8 +94,6 @@ func (c *checkpointer) postpone() { c.dueAt = c.applier.host.Runtime.Now() + c.i
 func (c *checkpointer) write(frozen *store.Checkpoint, at store.Position) {
 	a := c.applier
 	a.host.checkpoints.post(func() {
-		t0 := time.Now()
-		defer func() { lab.Event("ckpt", time.Since(t0)) }()
 		if err := frozen.Write(); err != nil {
 			a.After(retryDiskAfter, func() {
 				a.replica.logger.Error("cannot write a checkpoint; trying again", "error", err)

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"github.com/millrace-io/millrace/internal/lab"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -309,14 +308,7 @@ func (h *Host) handleReady() {
 	}
 	h.batches.flushIfDue()
 	h.readyPosted = false
-	if sw := lab.Ms("sw"); sw > 0 && !h.writing && h.Log.Pending() {
-		if u := lab.Until(lab.Ms("iv"), lab.Ms("bp")+sw); u <= sw {
-			h.Loop.After(u, h.wake)
-			return
-		}
-	}
 	if !h.writing && h.Log.Pending() {
-		lab.Syncs.Add(1)
 		h.writing = true
 		h.disk.writeBegan = h.Runtime.Now()
 		h.afterBatch, h.afterNext = h.afterNext, h.afterBatch
@@ -352,9 +344,6 @@ func (h *Host) write(batch *wal.Batch) {
 		return
 	}
 	took := h.Runtime.Now() - began
-	if took > 10*time.Millisecond {
-		lab.Event("sync", took)
-	}
 	h.Loop.Post(func() {
 		h.Log.Finish(batch)
 		h.disk.wrote(took)

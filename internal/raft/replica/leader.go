@@ -28,8 +28,6 @@ type leadership struct {
 	// inheritedPresentAt is when no stamp of an earlier leader can lie in the future any more.
 	inheritedPresentAt time.Duration
 
-	lf time.Duration
-	fs bool
 	// awaitingClock says that a timer is set for the end of the batch's clock uncertainty. If that
 	// is soon, readsAwaitClock has the reads wait too, so that they share the batch's frames.
 	awaitingClock, readsAwaitClock bool

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"github.com/millrace-io/millrace/internal/lab"
 	"math/rand/v2"
 	"time"
 
@@ -142,14 +141,6 @@ func (m *meter) firstAttempt(k kind, planned time.Time, err error) {
 
 func (m *meter) answered(k kind, planned time.Time) {
 	latency := time.Since(planned)
-	switch k {
-	case kindStart, kindPublish:
-		lab.Record(0, latency)
-	case kindComplete:
-		lab.Record(1, latency)
-	case kindView:
-		lab.Record(2, latency)
-	}
 	m.tallyPlanned(k, planned, func(t *tally) { t.Latency.record(latency) })
 }
 

@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"cmp"
-	"github.com/millrace-io/millrace/internal/lab"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,7 +27,7 @@ type flushSchedule struct {
 // for. A relaying node always uses its whole budget, because even a light load gives it something to
 // send on every link in every flush. Unlike the other methods, this one is safe on any goroutine.
 func (m *Mesh) BudgetedInterval() time.Duration {
-	return cmp.Or(lab.Ms("iv"), time.Duration(m.relayedInterval.Load()), m.Runtime.BatchInterval())
+	return cmp.Or(time.Duration(m.relayedInterval.Load()), m.Runtime.BatchInterval())
 }
 
 // reviewBudget runs at each tick.
@@ -44,7 +43,7 @@ func (m *Mesh) reviewBudget() {
 // go to more than a third of DirectPeers, it grows in proportion.
 func (m *Mesh) BatchInterval() time.Duration {
 	interval := m.BudgetedInterval()
-	if m.usesRelays || lab.Ms("iv") > 0 {
+	if m.usesRelays {
 		return interval
 	}
 	crowding := 3 * m.peersPerFlush / float64(max(1, m.DirectPeers))
@@ -54,9 +53,6 @@ func (m *Mesh) BatchInterval() time.Duration {
 // FlushHint says that now is a good time to flush. A leader's replies come all at once, once in
 // each batch interval, and a flush on its own schedule would delay them.
 func (m *Mesh) FlushHint() {
-	if lab.Ms("beat") > 0 {
-		return
-	}
 	now := m.Runtime.Now()
 	interval := m.BatchInterval()
 	justFlushed := m.usesRelays && now-m.lastFlush < loop.HopInterval(interval)/2
@@ -77,14 +73,9 @@ func (m *Mesh) scheduleFlush() {
 		return
 	}
 	m.flushScheduled = true
-	wait := m.untilFlush()
-	due := m.Runtime.Now() + max(0, wait)
-	m.Loop.After(wait, func() {
-		if d := m.Runtime.Now() - due; d > 10*time.Millisecond {
-			lab.Event("late", d)
-		}
+	m.Loop.After(m.untilFlush(), func() {
 		m.flushScheduled = false
-		if lab.Ms("beat") > 0 || m.untilFlush() <= 0 {
+		if m.untilFlush() <= 0 {
 			m.flush()
 		}
 		m.scheduleFlush()
@@ -94,13 +85,10 @@ func (m *Mesh) scheduleFlush() {
 // untilFlush returns the time until the next flush is due. When a hint is expected, it allows for
 // that to be a little late. A relayed message waits for a flush at each hop, so those are more frequent.
 func (m *Mesh) untilFlush() time.Duration {
-	if b := lab.Ms("beat"); b > 0 {
-		return lab.Until(b, 0)
-	}
 	now := m.Runtime.Now()
 	interval := m.BatchInterval()
 	if m.usesRelays {
-		interval = cmp.Or(lab.Ms("hop"), loop.HopInterval(interval))
+		interval = loop.HopInterval(interval)
 	} else if m.lastFlush == m.lastHint {
 		interval += interval / 2
 	}
@@ -122,7 +110,7 @@ func (m *Mesh) flush() {
 	m.batched = slices.DeleteFunc(m.batched, func(p *peer) bool {
 		// A peer that has just had an Immediate message will soon have another, which takes the
 		// frame along.
-		p.awaitsFlush = lab.Get("cell") == 0 && (m.usesRelays || lab.Get("dcell") == 1) && p.frame != nil && m.lastFlush-p.lastImmediate < m.BatchInterval()
+		p.awaitsFlush = m.usesRelays && p.frame != nil && m.lastFlush-p.lastImmediate < m.BatchInterval()
 		if !p.awaitsFlush {
 			m.sendFrameIfAny(p)
 		}

@@ -40,7 +40,6 @@ type preamble struct {
 	wall time.Duration
 	// backup is the id of the latest backup that the sender has heard of.
 	backup uint64
-	beat   time.Duration
 }
 
 // A header is what the two ends of a frame tell each other. Messages follow it, each as a kind, a
@@ -64,7 +63,7 @@ type header struct {
 
 const (
 	// maxHeaderSize is the most that a preamble and a header take together.
-	maxHeaderSize = 2 + 5*8 + 8*binary.MaxVarintLen64
+	maxHeaderSize = 2 + 4*8 + 8*binary.MaxVarintLen64
 	prefixSize    = 1 + 4
 )
 
@@ -72,7 +71,6 @@ func (p *preamble) append(b []byte) []byte {
 	b = append(b, Version)
 	b = binary.LittleEndian.AppendUint64(b, p.cluster)
 	b = binary.LittleEndian.AppendUint64(b, uint64(p.wall))
-	b = binary.LittleEndian.AppendUint64(b, uint64(p.beat))
 	return binary.AppendUvarint(b, p.backup)
 }
 
@@ -81,7 +79,6 @@ func parsePreamble(frame []byte) (p preamble, rest []byte, ok bool) {
 	version := in.byte()
 	p.cluster = in.fixed()
 	p.wall = time.Duration(in.fixed())
-	p.beat = time.Duration(in.fixed())
 	p.backup = in.uvarint()
 	return p, in.rest, !in.failed && version == Version
 }

@@ -12,7 +12,6 @@ package mesh
 import (
 	"encoding/binary"
 	"fmt"
-	"github.com/millrace-io/millrace/internal/lab"
 	"log/slog"
 	"slices"
 	"time"
@@ -79,7 +78,6 @@ type Mesh struct {
 	sendImmediate func()
 	nextWarning   time.Duration
 	backup        uint64
-	hist          *[64]int
 	lag           time.Duration
 	startedAt     time.Duration
 }
@@ -194,8 +192,7 @@ func (m *Mesh) sendFrameIfAny(p *peer) {
 
 // sendFrame sends all that is queued for p directly.
 func (m *Mesh) sendFrame(p *peer) {
-	first := preamble{cluster: m.Cluster, wall: time.Duration(m.Runtime.Wall().UnixNano()), backup: m.backup, beat: lab.Beat()}
-	lab.Frames.Add(1)
+	first := preamble{cluster: m.Cluster, wall: time.Duration(m.Runtime.Wall().UnixNano()), backup: m.backup}
 	frame := first.append(buffers.Get(maxHeaderSize + len(p.frame))[:0])
 	m.Network.Send(m.Address(p.id), m.finishFrame(frame, p))
 }
@@ -241,12 +238,6 @@ func (m *Mesh) Receive(frame []byte) {
 		return
 	}
 	m.HearOfBackup(first.backup)
-	if d := lab.Hear(first.beat); d > 15*time.Millisecond && d < time.Second {
-		lab.Event("net", d)
-	}
-	if m.hist == nil {
-		m.hist = new([64]int)
-	}
 	m.receiveFrame(rest, &first)
 }
 
@@ -333,11 +324,8 @@ func (m *Mesh) tick() {
 		p.active = p.frame != nil || p.owedEcho || p.needsPings(now) || now-p.lastSent < activeFor
 		return !p.active
 	})
-	if len(m.active) < m.DirectPeers*3/4 || lab.Get("relay") == 2 {
+	if len(m.active) < m.DirectPeers*3/4 {
 		m.usesRelays = false
-	}
-	if lab.Get("relay") == 1 {
-		m.usesRelays = true
 	}
 	m.reviewBudget()
 }

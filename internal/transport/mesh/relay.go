@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"encoding/binary"
-	"github.com/millrace-io/millrace/internal/lab"
 	"time"
 )
 
@@ -78,7 +77,7 @@ func (m *Mesh) relay(p *peer) bool {
 	}
 	m.finished = m.finishFrame(m.finished[:0], p)
 	m.enclose(paths.first, 0, m.finished)
-	if lab.Get("single") == 0 && paths.second != nil && len(m.finished) <= largestCopied {
+	if paths.second != nil && len(m.finished) <= largestCopied {
 		m.enclose(paths.second, 0, m.finished)
 	}
 	return true
