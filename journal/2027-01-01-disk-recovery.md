@@ -45,6 +45,8 @@ Ten thousand runs and the aimed episodes of `verify` then found more:
 
 - **A disk that was put back counted as lost,** because the mark described the empty log that had stood in for it. The mark now remembers the logs that it has displaced,
   and which groups have gone on since. A returning disk is an older copy only for those.
+  The term that a recovering replica skips does not outdate such a log either. No vote is cast in that term, and the replica asks its peers and skips a term again when the former disk is back.
+  Before, a shard needed `millrace recover` if a second disk went bad between that step and the replica's first entry, even though the first disk was then put back.
 - **A late answer raised a false alarm** of lost writes. The alarm now needs a disk that is known to be bad.
 - **The new fault let a loss of power erase the marks,** which it meant to spare. Five runs in 5,000 so met the case below, or a stale mark.
 

@@ -93,7 +93,7 @@ func (r *Replica) saveRecovery() {
 	r.log.SetVerified(m.Phase() == recovery.Verified)
 	r.log.SetAbstaining(!m.MayRun())
 	if term := m.TakeTerm(); term != 0 {
-		r.log.SetHardState(term, h.Self, r.log.HardState().GetCommit())
+		r.log.SkipToTerm(term, h.Self)
 	}
 	if h.Log.Pending() {
 		h.wake()

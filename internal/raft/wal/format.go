@@ -172,7 +172,7 @@ type change struct {
 	// reset also drops the entries up to after.
 	reset bool
 	slots []slot
-	// promises says that the change has entries, a reset, a new term or a new vote, on which a peer
+	// promises says that the change has entries, a reset, or a term or a vote from Raft, on which a peer
 	// may come to rely because the replica takes part in Raft. It is not stored.
 	promises bool
 	// entries is nil during replay, which leaves them on disk.

@@ -49,6 +49,8 @@ type slot struct {
 
 // staged is the state that a group will have after its next batch.
 type staged struct {
+	// skippedTo is the term given to SkipToTerm, or zero.
+	skippedTo uint64
 	hard     hardState
 	recovery uint64
 	verified bool
@@ -176,6 +178,13 @@ func (g *Group) SetHardState(term, vote, commit uint64) {
 	}
 }
 
+// SkipToTerm stages a term in which the replica's vote is spent without being cast. No peer relies on that, so
+// it does not make an older copy of a log that this one has displaced. That log's replica skips a term again.
+func (g *Group) SkipToTerm(term, self uint64) {
+	g.SetHardState(term, self, g.HardState().GetCommit())
+	g.staged.skippedTo = term
+}
+
 // Reset stages the removal of all entries: the log continues after (index, term),
 // as after a snapshot, and index is committed. Reset(0, 0) blanks the log. The term
 // and vote stay.
@@ -290,7 +299,8 @@ func (g *Group) takeChange() *change {
 	g.staged = staged{hard: s.hard, recovery: s.recovery, verified: s.verified}
 
 	c := &change{group: g.id, hard: s.hard, recovery: s.recovery, after: g.idAt(g.last()), entries: s.entries}
-	advances := len(s.entries) > 0 && !s.carried || s.reset != nil || s.hard.term != g.hard.term || s.hard.vote != g.hard.vote
+	votes := (s.hard.term != g.hard.term || s.hard.vote != g.hard.vote) && (s.skippedTo == 0 || s.hard.term != s.skippedTo)
+	advances := len(s.entries) > 0 && !s.carried || s.reset != nil || votes
 	c.promises = advances && !g.abstaining
 	floor := g.base.index
 	if s.reset != nil {

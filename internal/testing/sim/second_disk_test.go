@@ -138,6 +138,34 @@ func TestAReplicaThatOnlyWaitedDoesNotOutdateItsFormerDisk(t *testing.T) {
 	})
 }
 
+// A is wiped, hears from both others and skips a term. B is wiped before A has voted or stored an entry.
+func TestAReplicaThatOnlySkippedATermDoesNotOutdateItsFormerDisk(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 3), func(w *world) {
+			a := w.nodes[0]
+			b := w.nodes[1]
+			starts := w.startWaiters()
+			restartA := w.stop(record.Wipe, a)
+			sound := a.backUp()
+			a.disk.replace(dataDir, nil)
+			restartA()
+			for shard := w.groups()[1]; a.replica(shard.id).Term == 0; {
+				w.sleep(100 * time.Microsecond)
+			}
+			restartA = w.stop(record.Kill, a)
+			restartB := w.stop(record.Wipe, b)
+			b.disk.replace(dataDir, nil)
+			restartA()
+			restartB()
+			w.mustSay(a, "has lost its data, and so have nodes")
+			w.putBack(a, sound)
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
 func TestAnOnlyReplicaThatLostItsLogWaits(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "1-node", func(t *testing.T, seed uint64) {
