@@ -82,7 +82,7 @@ func (r *mailboxPool) blank() *mailbox {
 // message_keyless.go.
 func (mb *mailboxTable) load(slot uint32, name, correlationKey, messageID string) *mailbox {
 	b := mb.pool.blank()
-	b.key = appendMailboxKey(b.key, slot, name, correlationKey)
+	b.key = append(b.key, tableMailbox).Slot(slot).Text(name).Text(correlationKey)
 	b.name = name
 	b.correlationKey = correlationKey
 	if correlationKey == "" && messageID != "" {
@@ -93,10 +93,6 @@ func (mb *mailboxTable) load(slot uint32, name, correlationKey, messageID string
 	b.stored = row != nil
 	b.HasBarrier = b.HasBarrier || mb.barriers.pathDeployed(b.BarrierPaths)
 	return b
-}
-
-func appendMailboxKey(key rows.Key, slot uint32, name, correlationKey string) rows.Key {
-	return append(key, tableMailbox).Slot(slot).Text(name).Text(correlationKey)
 }
 
 // loadFor loads the mailbox of a stored message.

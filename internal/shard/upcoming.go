@@ -3,11 +3,10 @@ package shard
 import (
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// The functions in this file tell a leader which rows it will soon load, so that it
+// The functions in this file tell a leader which instances its own work will soon load, so that it
 // can have them read ahead. They are not metered, and change nothing.
 
 // UpcomingTimers returns the row keys of up to limit instances of a process whose timers are due before
@@ -29,11 +28,6 @@ func (s *Shard) WideFanouts(limit int) (serials []uint64) {
 func (s *Shard) UpcomingSubscribers(serial uint64, cursor []byte, limit int) (instances [][]byte, next []byte) {
 	f := s.fanouts.open().bySerial[serial]
 	return s.instancesIn(slices.MaxFunc([][]byte{cursor, f.Cursor}, slices.Compare), rows.In(tableSignalSubscription).Text(f.Name).End(), limit)
-}
-
-// UpcomingMailbox returns the row key of the mailbox that a subscription update is for.
-func UpcomingMailbox(m *record.Envelope) []byte {
-	return appendMailboxKey(nil, m.Slot, m.Wait.GetName(), m.Wait.GetCorrelationKey())
 }
 
 // instancesIn reads rows whose keys end in an instance and a wait.

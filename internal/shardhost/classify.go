@@ -8,8 +8,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/keys"
-	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard"
 )
 
 // These are field numbers of record.Command, api.Request and record.Envelope. A test holds them to the schema.
@@ -24,8 +22,6 @@ const (
 	envelopeVariables, envelopeWait, envelopeOffer = 3, 4, 5
 	// The process's id is the third field of a subscription update and of an offer.
 	processIDField = 3
-	// These are fields of a subscription update.
-	updateClosed, updateTook = 5, 6
 )
 
 // nameBuckets bounds the number of flows that clients can make up. Names that collide share a queue.
@@ -68,10 +64,6 @@ func liveSource(part, kind protowire.Number, bucket uint64) uint64 {
 	return uint64(part)<<48 | uint64(kind)<<16 | bucket
 }
 
-func isOfSubscriptionUpdates(id flow.ID) bool {
-	return id.Class == flow.Live && id.Source == liveSource(commandEnvelope, envelopeWait, id.Source%nameBuckets)
-}
-
 // classifyRequest also returns the key that the request addresses, or zero.
 func classifyRequest(request []byte) (source, key uint64) {
 	for kind, op := range messageFields(request) {
@@ -104,61 +96,22 @@ func classifyEnvelope(envelope []byte) uint64 {
 
 // bucketOf hashes a text field of an encoded message.
 func bucketOf(message []byte, field protowire.Number) uint64 {
-	return xxhash.Sum64(fieldOf(message, field)) % nameBuckets
-}
-
-// fieldOf returns a length-delimited field of an encoded message, or nil.
-func fieldOf(message []byte, field protowire.Number) []byte {
-	for number, value := range messageFields(message) {
+	for number, text := range messageFields(message) {
 		if number == field {
-			return value
+			return xxhash.Sum64(text) % nameBuckets
 		}
 	}
-	return nil
-}
-
-// hasField reports whether an encoded message has a field of any type.
-func hasField(message []byte, field protowire.Number) bool {
-	for len(message) > 0 {
-		number, _, size := protowire.ConsumeField(message)
-		if size < 0 || number == field {
-			return size > 0
-		}
-		message = message[size:]
-	}
-	return false
+	return 0
 }
 
 // Classify implements replica.Classifier. A request to an instance goes by the instance's process if that is
 // known, and the result of a job by the job's type too. The jobs of a fan-out then do not delay the same process's others.
 func (h *Host) Classify(command []byte) flow.Ticket {
 	ticket := Classify(command)
-	if isOfSubscriptionUpdates(ticket.Flow) {
-		h.readAheadFor(command)
-	}
 	if source := h.sources.lookUp(ticket.Subject); source != 0 {
 		ticket.Flow.Source = uint64(source)
 	}
 	return ticket
-}
-
-// readAheadFor has the mailbox read if a subscription update says that its wait has closed without a
-// message. In every other case the mailbox is new, or has just been used.
-func (h *Host) readAheadFor(command []byte) {
-	encoded := fieldOf(command, commandEnvelope)
-	if update := fieldOf(encoded, envelopeWait); !hasField(update, updateClosed) || hasField(update, updateTook) {
-		return
-	}
-	var envelope record.Envelope
-	if envelope.UnmarshalVT(encoded) != nil {
-		return
-	}
-	key := shard.UpcomingMailbox(&envelope)
-	h.loop.Post(func() {
-		if h.leader != nil {
-			h.leader.readAhead.expectMailbox(key)
-		}
-	})
 }
 
 // cachedSources is far more than the jobs that are with workers at one time.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
@@ -17,29 +16,6 @@ func (r *rig) evict() {
 		require.NoError(r.t, c.Write())
 		r.rows.Finish(c)
 	}
-}
-
-func TestAColdMailboxIsReadWhenItsWaitHasClosedWithoutAMessage(t *testing.T) {
-	r := newRig(t)
-	update := func(closed bool, took uint64) *record.Command {
-		return &record.Command{Envelope: &record.Envelope{Slot: 7, Wait: &record.SubscriptionUpdate{
-			Name: "cleared", CorrelationKey: "a", ProcessId: "parcel", Subscription: &record.Subscription{Instance: 1, Wait: 1}, Closed: closed, Took: took,
-		}}}
-	}
-	readsFor := func(cmd *record.Command) int {
-		r.reads = 0
-		r.host.Classify(encoded(cmd))
-		r.clock.Advance(roundTrip)
-		return r.reads
-	}
-	r.log(update(false, 0))
-	r.clock.Advance(roundTrip)
-	require.Zero(t, readsFor(update(true, 0)), "the row is in memory")
-
-	r.evict()
-	require.Equal(t, 1, readsFor(update(true, 0)))
-	require.Zero(t, readsFor(update(true, 5)))
-	require.Zero(t, readsFor(update(false, 0)))
 }
 
 func TestEachColdInstanceIsReadOnceShortlyBeforeItsTimer(t *testing.T) {

@@ -109,7 +109,7 @@ func (r *rig) commit() {
 	r.host.Apply(replica.Stamp{Earliest: r.Now(), Latest: r.Now()}, commands, replies)
 }
 
-func (r *rig) ReadAhead(keys [][]byte, _ replica.ReadBy, done func()) bool {
+func (r *rig) ReadAhead(keys [][]byte, done func()) bool {
 	if r.rows.ReadAhead(keys) == nil {
 		return false
 	}

@@ -20,16 +20,6 @@ const (
 	maxFollowerReads = 1024
 )
 
-// ReadBy says which replicas need some rows.
-type ReadBy uint8
-
-const (
-	// AllReplicas is for rows that will be extended.
-	AllReplicas ReadBy = iota
-	// LeaderOnly is for rows that will be deleted, which a follower can do without reading them.
-	LeaderOnly
-)
-
 // readers are safe on any loop.
 type readers struct {
 	loops        []loop.Loop
@@ -48,7 +38,7 @@ func newReaders(runtime loop.Runtime) *readers {
 func (r *readers) post(f func()) { r.loops[r.turn.Add(1)%readLoops].Post(f) }
 
 // ReadAhead implements Env.
-func (a *applier) ReadAhead(keys [][]byte, by ReadBy, done func()) bool {
+func (a *applier) ReadAhead(keys [][]byte, done func()) bool {
 	read := a.store.ReadAhead(keys)
 	if read == nil {
 		return false
@@ -57,13 +47,6 @@ func (a *applier) ReadAhead(keys [][]byte, by ReadBy, done func()) bool {
 		read()
 		a.Post(done)
 	})
-	if by == AllReplicas {
-		a.hintToFollowers(keys)
-	}
-	return true
-}
-
-func (a *applier) hintToFollowers(keys [][]byte) {
 	hint := binary.AppendUvarint(nil, a.replica.ID)
 	for _, key := range keys {
 		hint = append(binary.AppendUvarint(hint, uint64(len(key))), key...)
@@ -73,6 +56,7 @@ func (a *applier) hintToFollowers(keys [][]byte) {
 			r.host.Mesh.SendBytes(follower, mesh.ReadAhead, mesh.Batched, func(frame []byte) []byte { return append(frame, hint...) })
 		}
 	})
+	return true
 }
 
 // decodeReadAhead returns no keys if the hint is malformed.
