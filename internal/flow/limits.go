@@ -25,8 +25,6 @@ const (
 	maxWait = 2 * time.Second
 	// No start joins a queue that is older than this.
 	maxStartWait = 200 * time.Millisecond
-	// A flow counts as overloaded for this long after a refusal.
-	overloadLasts = 10 * time.Second
 	// These bound the bytes in one flow's queue, and in all of them.
 	maxFlowBytes, maxBytes = 16 << 20, 64 << 20
 	// MaxLateness is how late a process's timers may be before its starts are refused. It is half of their bound.
@@ -55,8 +53,8 @@ const (
 	// What is known of a flow or a process is dropped once it has been idle for this long.
 	forgetAfter = time.Minute
 
-	// A node that hears of refusals cuts the rate of starts that it passes on by shedCut in each tick, down to
-	// minShedLimit a second. That limit has doubled shedDoubling after the last refusal, and is lifted after shedFor.
-	shedCut, minShedLimit = 0.93, 5
-	shedDoubling, shedFor = 3 * time.Second, 5 * time.Second
+	// A node sheds a flow for shedFor after a refusal. The share that it passes on falls by shedCut
+	// at most twice a tick while refusals come, and creeps up by shedRise with each start passed.
+	shedFor                         = time.Second
+	shedCut, shedRise, minShedShare = 0.85, 1.0003, 0.01
 )

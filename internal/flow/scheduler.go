@@ -52,8 +52,6 @@ type queue[T any] struct {
 	// nextServed is in virtual time, which advances by cost over weight.
 	nextServed Work
 	usedAt     time.Duration
-	// overloadedUntil is overloadLasts after its last refusal.
-	overloadedUntil time.Duration
 	// served is the cost of what it has been given since the last tick.
 	served Work
 	// unapplied is the cost of its commands in the log.
@@ -104,7 +102,6 @@ func (s *Scheduler[T]) Add(ticket Ticket, value T, now time.Duration) Refusal {
 	}
 	q := s.queue(ticket.Flow, now)
 	if refusal := s.judge(q, ticket, now); refusal != "" {
-		q.overloadedUntil = now + overloadLasts
 		return refusal
 	}
 	if ticket.Late {
@@ -139,20 +136,11 @@ func (s *Scheduler[T]) judge(q *queue[T], ticket Ticket, now time.Duration) Refu
 		return QueueFull
 	case class != Start || ticket.InDoubt:
 		return ""
-	case backlog > q.longestStartWait(now)+s.fixedDelay:
+	case backlog > maxStartWait+s.fixedDelay:
 		return OverShare
 	default:
 		return s.admission.admit(ticket, s.speed.perTick(), s.delay(now), now)
 	}
-}
-
-// longestStartWait lets a queue ride out a hiccup, but keeps it short once its process is known to bring too much.
-// A long queue then only takes in more starts than their later steps will leave room for.
-func (q *queue[T]) longestStartWait(now time.Duration) time.Duration {
-	if now < q.overloadedUntil {
-		return targetDelay
-	}
-	return maxStartWait
 }
 
 // isBusy reports whether the log holds enough unapplied work to be the reason for a queue.

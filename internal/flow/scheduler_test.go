@@ -301,17 +301,3 @@ func TestADiskThatIsBehindRefusesOnlyHeavyProcesses(t *testing.T) {
 	require.Equal(t, DiskBehind, l.Add(Ticket{Flow: heavyStarts, DiskBehind: true}, job{}, l.now))
 	require.Empty(t, l.Add(Ticket{Flow: lightStarts, DiskBehind: true}, job{}, l.now))
 }
-
-func TestAFlowThatWasLatelyRefusedKeepsAShortQueue(t *testing.T) {
-	s := NewScheduler[int](0)
-	s.Add(Ticket{Flow: heavyTimers, Cost: Work(time.Second)}, 0, 0)
-	s.Take()
-	require.Empty(t, s.Add(Ticket{Flow: heavyStarts}, 0, 0))
-	require.Empty(t, s.Add(Ticket{Flow: lightStarts}, 0, maxStartWait/2))
-	require.Equal(t, OverShare, s.Add(Ticket{Flow: heavyStarts}, 0, maxStartWait+ms))
-	require.Empty(t, s.Add(Ticket{Flow: lightStarts}, 0, maxStartWait+ms))
-
-	s.Drain(func(int) {})
-	require.Empty(t, s.Add(Ticket{Flow: heavyStarts}, 0, time.Second))
-	require.Equal(t, OverShare, s.Add(Ticket{Flow: heavyStarts}, 0, time.Second+maxStartWait/2))
-}

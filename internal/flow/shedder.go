@@ -2,7 +2,6 @@ package flow
 
 import (
 	"maps"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,38 +20,11 @@ type Shedder struct {
 
 type shedKey struct{ shard, process uint64 }
 
-// A shedding limits the rate at which one process's starts are passed on to one shard. The limit is cut while
-// refusals come, and then rises, slowly at first. If it were lifted at once, the whole excess would hit the shard again.
 type shedding struct {
 	reason Refusal
-	// limit is in starts a second, as of cutAt. It is infinite until a second refusal has shown the rate.
-	limit float64
-	cutAt time.Duration
-	// passed counts the starts since cutAt.
-	passed int
-	// spent is what a token bucket lacked of being full at spentAt.
-	spent   float64
-	spentAt time.Duration
-}
-
-func (s *shedding) isOver(now time.Duration) bool { return now-s.cutAt >= shedFor }
-
-func (s *shedding) limitAt(now time.Duration) float64 {
-	doublings := math.Pow(float64(now-s.cutAt)/float64(shedDoubling), 2)
-	return s.limit * math.Exp2(doublings)
-}
-
-func (s *shedding) pass(now time.Duration) bool {
-	if limit := s.limitAt(now); !math.IsInf(limit, 1) {
-		s.spent = max(0, s.spent-limit*max(0, now-s.spentAt).Seconds())
-		s.spentAt = max(s.spentAt, now)
-		if s.spent > limit*Tick.Seconds() {
-			return false
-		}
-		s.spent++
-	}
-	s.passed++
-	return true
+	until  time.Duration
+	// share of the starts are passed on, each time that credit reaches one.
+	share, credit float64
 }
 
 // Judge says why a start is not to be sent to a shard, or is empty.
@@ -63,13 +35,19 @@ func (s *Shedder) Judge(shard, process uint64, now time.Duration) Refusal {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	state := s.shedding[shedKey{shard, process}]
-	if state == nil || state.isOver(now) || state.pass(now) {
+	if state == nil || now >= state.until {
 		return ""
 	}
-	return state.reason
+	state.credit += state.share
+	if state.credit < 1 {
+		return state.reason
+	}
+	state.credit--
+	state.share = min(1, state.share*shedRise)
+	return ""
 }
 
-// Refused notes that a shard has refused a start. The refusals of one tick count as one, or a
+// Refused notes that a shard has refused a start. The refusals of one batch count as one, or a
 // single burst would stop all starts.
 func (s *Shedder) Refused(shard, process uint64, reason Refusal, now time.Duration) {
 	s.mu.Lock()
@@ -78,23 +56,19 @@ func (s *Shedder) Refused(shard, process uint64, reason Refusal, now time.Durati
 		s.shedding = map[shedKey]*shedding{}
 	}
 	if now >= s.pruneAt {
-		maps.DeleteFunc(s.shedding, func(_ shedKey, state *shedding) bool { return state.isOver(now) })
+		maps.DeleteFunc(s.shedding, func(_ shedKey, state *shedding) bool { return now >= state.until })
 		s.pruneAt = now + forgetAfter
 	}
 	key := shedKey{shard, process}
 	state := s.shedding[key]
-	switch {
-	case state == nil || state.isOver(now):
-		state = &shedding{limit: math.Inf(1)}
+	if state == nil || now >= state.until {
+		state = &shedding{share: 1}
 		s.shedding[key] = state
-	case now-state.cutAt < Tick:
-		return
-	default:
-		passedPerSecond := float64(state.passed) / (now - state.cutAt).Seconds()
-		state.limit = max(minShedLimit, shedCut*min(state.limitAt(now), passedPerSecond))
 	}
-	state.reason = reason
-	state.cutAt = now
-	state.passed = 0
-	s.until.Store(int64(now + shedFor))
+	if sinceLast := now + shedFor - state.until; sinceLast > Tick/2 {
+		state.reason = reason
+		state.until = now + shedFor
+		state.share = max(minShedShare, state.share*shedCut)
+		s.until.Store(int64(state.until))
+	}
 }
