@@ -43,12 +43,25 @@ func TestExtremeModels(t *testing.T) {
 		d.must(post(object{"processDefinitionId": "heavy"}, "/v2/process-instances"))
 	}
 	// A job is handed out again after a change of leader, which a busy disk can bring about.
-	got := map[rest.Key]bool{}
+	handedOut := map[rest.Key]int{}
+	electionsBefore := c.elections()
 	await(t, "every job has been handed out", func() bool {
 		poll := post(object{"type": "heavy", "timeout": 3_600_000, "maxJobsToActivate": jobs, "requestTimeout": -1}, "/v2/jobs/activation")
 		for _, j := range answer[struct{ Jobs []job }](d, poll).Jobs {
-			got[j.JobKey] = true
+			handedOut[j.JobKey]++
 		}
-		return len(got) == jobs
+		return len(handedOut) == jobs
 	})
+	changesOfLeader := c.elections() - electionsBefore
+	for key, times := range handedOut {
+		require.LessOrEqual(t, times, 1+changesOfLeader, "job %d was handed out again by the same leader", key)
+	}
+}
+
+// elections counts the times that a replica has begun to lead.
+func (c *cluster) elections() (count int) {
+	for _, n := range c.Nodes {
+		count += strings.Count(string(c.log(n)), "msg=leading ")
+	}
+	return count
 }

@@ -190,7 +190,7 @@ func mustHaveDeadline(t *testing.T, model string) {
 	passDeadline()
 	require.Equal(t, api.State_COMPLETED, c.describe(unknown).Summary.State)
 	require.True(t, c.anyHasEvent("MESSAGE_MAY_HAVE_BEEN_MISSED"))
-	c.mustEndEverything()
+	c.mustLeaveNothing()
 }
 
 func (c *cluster) awaitsMessage(instance uint64) bool {

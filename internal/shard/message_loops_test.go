@@ -75,9 +75,7 @@ func TestAMessageFollowsAWaitThatIsClosedAndOpenedAgain(t *testing.T) {
 func (c *cluster) mustEndEverything() {
 	c.cancelAll()
 	c.outliveEverything()
-	for _, name := range []string{"s1", "s3"} {
-		c.must("the end", "", broadcast(name, nil))
-	}
+	c.must("the end", "", broadcast("s1", nil))
 	c.mustLeaveNothing()
 }
 
@@ -157,6 +155,38 @@ func TestALoopThatWorksBetweenItsWaitsTakesWhatIsAcknowledged(t *testing.T) {
 				c.mustLeaveNothing()
 			})
 		}
+	}
+}
+
+// A sender publishes a hundred messages a second, which live for 5 s. The loop's job takes 100 ms, and
+// envelopes move only every 20 ms. The loop needs minutes for what it is sent in 15 s.
+func TestALoopBehindSlowEnvelopesTakesWhatIsAcknowledged(t *testing.T) {
+	for name, place := range places {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newDayLongCluster(t)
+			c.deploy("p", workingLoop)
+			instance := c.must("r", place, start("p", "", nil))
+			var accepted []uint64
+			busyFor := 0
+			for tick := range 25_000 {
+				c.now += 10
+				if tick < 1500 {
+					accepted = append(accepted, c.must(fmt.Sprint(tick), "", publish("item", "k2", 5*second, nil)))
+				}
+				if tick%2 == 0 {
+					c.deliverOnce()
+				}
+				if job := c.latestJob(instance); job != 0 {
+					busyFor++
+					if busyFor%10 == 0 {
+						c.must("done", "", complete(job, nil))
+					}
+				}
+			}
+			require.Equal(t, accepted, c.messagesTakenBy(instance))
+			c.mustLeaveNothing()
+		})
 	}
 }
 

@@ -272,7 +272,7 @@ func (p *randomClients) endAll() {
 	// An envelope that a fault has held back may be repeated this late.
 	p.sleep(20 * time.Second)
 	p.everyInstance(func(key uint64) {
-		if p.waitsOnlyForCancelingListeners(key) {
+		if p.waitsOnlyForCancelingListeners(key) && p.isTerminating(key) {
 			p.tell(key, &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key}}})
 		}
 		p.must(p.instance(key).Summary.State != api.State_ACTIVE, "instance %d has outlived its parent", key)
@@ -288,6 +288,21 @@ func (p *randomClients) waitsOnlyForCancelingListeners(key uint64) bool {
 		_, response := p.ask(&api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: w.ElementInstanceKey}}})
 		return response.GetUserTask().GetState() != api.UserTask_CANCELING
 	})
+}
+
+// isTerminating reports whether the whole instance has been told to end. A boundary event also cancels a user task.
+func (p *randomClients) isTerminating(key uint64) bool {
+	for from := uint64(1); ; {
+		_, response := p.ask(&api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: key, From: from}}})
+		events := response.GetJournal().GetEvents()
+		if len(events) == 0 {
+			return false
+		}
+		if slices.ContainsFunc(events, func(e *api.Event) bool { return e.Type == "INSTANCE_TERMINATING" }) {
+			return true
+		}
+		from += uint64(len(events))
+	}
 }
 
 func (p *randomClients) mustLeaveNothing() {

@@ -74,11 +74,11 @@ func TestAReplicaSaysThatTheOthersHaveLostWhatItApplied(t *testing.T) {
 		p := plainPlan(seed, 3)
 		p.trustDisks = true
 		w := simulate(t, p, logs(), func(w *world) {
-			w.expectsFork = true
 			w.open()
 			w.awaitReady()
 			_, restartA := lostWrites{stop: record.Reboot, disk: record.Rollback}.inject(w)
 			w.startWaiters()
+			w.expectsFork = true // B and C agree with each other, so there is nothing to report before A is back.
 			restartA()
 			w.mustSay(w.nodes[0], "that the other replicas have lost")
 		})
@@ -205,9 +205,7 @@ func TestAFencedReplicaIsAdmittedAgainOnlyWithBothOthers(t *testing.T) {
 	t.Parallel()
 	for _, released := range []bool{false, true} {
 		eachSeed(t, fmt.Sprint("released-", released), func(t *testing.T, seed uint64) {
-			p := fencingPlan(seed)
-			p.lostReplies = 0 // The script judges one start by its reply.
-			mustHold(t, p, func(w *world) {
+			mustHold(t, fencingPlan(seed), func(w *world) {
 				a := w.nodes[0]
 				b := w.nodes[1]
 				c := w.nodes[2]
@@ -222,7 +220,9 @@ func TestAFencedReplicaIsAdmittedAgainOnlyWithBothOthers(t *testing.T) {
 				heal := w.sever([]*node{a}, []*node{b, c})
 				if released {
 					w.sleep(3 * time.Second)
-					w.must(w.call(b, w.waiter()).OK(), "B and C are no majority again")
+					w.call(b, w.waiter())
+					recorded := w.history.Calls[len(w.history.Calls)-1] // This has the reply even if that was lost.
+					w.must(recorded.OK(), "B and C are no majority again")
 				} else {
 					excuse := w.logFault(record.SlowDisk, "fenced", []*node{c}, nil)
 					restartC()

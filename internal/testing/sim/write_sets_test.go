@@ -38,11 +38,10 @@ func TestFollowersTakeRowsAgainAfterBeingCutOff(t *testing.T) {
 			w.meanwhile(0, w.tellStories)
 			w.sleep(3 * time.Second) // The shards log their models meanwhile, which are too large for a write set.
 			n := w.nodes[2]
-			awhile := func() { w.sleep(5 * time.Second) }
-			before := n.writeSetShare(awhile)
+			before := n.writeSetShare(func() { w.sleep(3 * time.Second) })
 			w.block(record.Partition, []*node{n}, w.others(n), 3*time.Second)
 			w.sleep(10 * time.Second) // It takes its own shard back meanwhile.
-			after := n.writeSetShare(awhile)
+			after := n.writeSetShare(func() { w.sleep(5 * time.Second) })
 			w.must(before > 0.9 && after > 0.9, "it took rows for %.2f of its entries, and afterwards for %.2f", before, after)
 		})
 	})

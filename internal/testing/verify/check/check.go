@@ -25,6 +25,14 @@ const (
 
 // Check applies every rule to r.
 func Check(r *record.Record) *Report {
+	report := applyRules(r)
+	if slices.ContainsFunc(r.Faults, isStall) {
+		report.ExcusedByStalls = report.excusedIn(applyRules(withoutStalls(r)))
+	}
+	return report
+}
+
+func applyRules(r *record.Record) *Report {
 	h := newHistory(r)
 	report := &Report{Seed: r.Run.Seed, Promises: make([]Promise, len(promises))}
 	var group errgroup.Group

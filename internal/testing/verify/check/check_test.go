@@ -268,6 +268,7 @@ func TestAnAbandonedAuditAccusesNobodyOfLosingWrites(t *testing.T) {
 
 // The checker must be no stricter than the contract either.
 func TestWhatTheContractExcuses(t *testing.T) {
+	beginInThePast := func(s script) { s.call("wind1").Due = at(169_500) }
 	for _, c := range []struct {
 		name, rule     string
 		plant, context func(script)
@@ -333,7 +334,8 @@ func TestWhatTheContractExcuses(t *testing.T) {
 		{"a late timer start, with a view stalled", "timer-start-within-5s", chimeLate, func(s script) { s.fault(175_000, 176_000, record.StallView, "a", "b") }, false},
 		{"a turn left out, with no outage", "timer-start-within-5s", func(s script) { s.event(803, 2).DueAt = at(175_500) }, asItIs, false},
 		{"a cycle off its beat", "timer-start-once", func(s script) { s.call("wind1").Due = at(170_900) }, asItIs, false},
-		{"a cycle off its beat, deployed after its start", "timer-start-once", func(s script) { s.call("wind1").Due = at(169_500) }, asItIs, true},
+		{"a cycle that began in the past, and is first due during its deployment", "timer-start-once", beginInThePast, func(s script) { s.call("wind1").Done = at(171_000) }, true},
+		{"a cycle that began in the past, and is first due after its deployment", "timer-start-once", beginInThePast, asItIs, false},
 		{"a cycle that stops short", "timer-start-once", func(s script) { s.call("wind2").Turns = 3 }, asItIs, false},
 		{"a signal that starts nothing", "signal-starts-once", func(s script) { s.truncate(810, 2) }, asItIs, false},
 		{"a result that is not the child's", "result-reaches-parent", func(s script) { s.recause(700, 4, "start701") }, asItIs, false},

@@ -73,3 +73,12 @@ func TestAnOnlyReplicaWaitsOnlyForNodesThatHadJoined(t *testing.T) {
 		require.Equal(t, wantLive, newLiveness(s.Record).keyUp(1, at(30_000), at(31_000)), rebootAt)
 	}
 }
+
+func TestAReportNamesWhatOnlyAStallHasExcused(t *testing.T) {
+	s := clean()
+	plants["timer-within-5s"](s)
+	s.fault(8000, 9000, record.DiskStall)
+	report := Check(s.Record)
+	require.Equal(t, map[string]int{"timer-within-5s": 1}, report.ExcusedByStalls)
+	require.Contains(t, report.String(), "Excused only by these stalls: 1 of timer-within-5s")
+}

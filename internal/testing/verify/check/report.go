@@ -2,6 +2,8 @@ package check
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -31,6 +33,9 @@ type Report struct {
 	// No replica counts as live during these.
 	DiskStalls     Stalls `json:"diskStalls"`
 	RecorderStalls Stalls `json:"recorderStalls"`
+	// ExcusedByStalls counts, by rule, the violations that the run would have but for those stalls.
+	// The nodes may have caused a stall themselves, so these must not pass unseen.
+	ExcusedByStalls map[string]int `json:"excusedByStalls,omitempty"`
 
 	Seconds     float64 `json:"seconds"`
 	Instances   int     `json:"instances"`
@@ -136,6 +141,9 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(&text, "Faults that bit: %d of %d (%s)\n", bit, injected, strings.Join(kinds, ", "))
 	fmt.Fprintf(&text, "Measured stalls: of the disk %s, of the recorder %s\n", r.DiskStalls, r.RecorderStalls)
+	for _, rule := range slices.Sorted(maps.Keys(r.ExcusedByStalls)) {
+		fmt.Fprintf(&text, "Excused only by these stalls: %d of %s\n", r.ExcusedByStalls[rule], rule)
+	}
 	fmt.Fprintf(&text, "Greatest timer lateness: %d ms with a live majority, %d ms counting outages\n", r.TimerLateMaxMs, r.TimerLateAfterOutageMaxMs)
 	fmt.Fprintf(&text, "Longest wait with a live majority: %d ms %s\n", r.LongestWaitMs, r.LongestWait)
 	return text.String()

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
@@ -39,4 +40,25 @@ func (h *history) recorderStalled(from, until record.Time) (total time.Duration)
 		}
 	}
 	return total
+}
+
+func isStall(f *record.Fault) bool { return f.Kind.Measured() }
+
+func withoutStalls(r *record.Record) *record.Record {
+	stripped := *r
+	stripped.Faults = slices.DeleteFunc(slices.Clone(r.Faults), isStall)
+	return &stripped
+}
+
+// excusedIn counts, by rule, the violations that a stricter report on the same run has in addition.
+func (r *Report) excusedIn(stricter *Report) map[string]int {
+	excused := map[string]int{}
+	for i, p := range stricter.Promises {
+		for j, rule := range p.Rules {
+			if more := rule.Violations - r.Promises[i].Rules[j].Violations; more > 0 {
+				excused[rule.Name] = more
+			}
+		}
+	}
+	return excused
 }

@@ -19,6 +19,8 @@ type cycle struct {
 	next *cycle
 	// first says that it replaces none, so that it owes every turn after its acknowledgement.
 	first bool
+	// replacedUntil is when the last turn of the cycles before it was due, or zero.
+	replacedUntil record.Time
 }
 
 func (c *cycle) String() string {
@@ -38,6 +40,10 @@ func (h *history) cycles() (all []*cycle) {
 		slices.SortFunc(c.firings, func(a, b *step) int { return cmp.Compare(a.DueAt, b.DueAt) })
 		if before := latest[r.Process]; before != nil {
 			before.next = c
+			c.replacedUntil = before.replacedUntil
+			for _, s := range before.firings {
+				c.replacedUntil = max(c.replacedUntil, s.DueAt)
+			}
 		} else {
 			c.first = true
 		}
@@ -73,7 +79,8 @@ func timersStartOnceATurn(h *history, t *tally) {
 func (h *history) mayBeginAt(c *cycle, due record.Time) bool {
 	onBeat := due == c.Due || !c.first && due > c.Due && due.Sub(c.Due)%c.Delay == 0
 	mayBeLate := c.Due.Add(-h.slack-lead) < c.acked
-	return onBeat || mayBeLate && due > c.Due && due.Add(h.slack) >= c.sent
+	atDeployment := c.sent <= due.Add(h.slack) && due.Add(-h.slack-lead) <= max(c.acked, c.replacedUntil)
+	return onBeat || mayBeLate && due > c.Due && atDeployment
 }
 
 func timerStartsAreNeverEarly(h *history, t *tally) {
