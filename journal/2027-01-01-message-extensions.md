@@ -54,8 +54,8 @@ That test holds envelopes up at random, and then checks from the journal that ea
 `expired-reaches-nobody` and the same rule in `FuzzStorm` forbade these deliveries, so they had to change. In `verify`, message waits that follow each other with no time between them now share the opening of the first.
 That excuses no wait after any absence. `taker-gets-message` uses the same opening, so it now demands each delivery that the other rule has come to allow. `FuzzStorm` works the extensions out from the journals.
 
-An extension holds for the whole process, which that rule overlooked. In one run of the simulation, an outage held up four messages for a loop that had opened in time. The loop took three, and the fourth went to
-a second instance that had begun to wait meanwhile. The rule now allows that, but only within one time to live of the moment at which the first instance came back.
+An extension holds for the whole process, which that rule does not allow. In one run of the simulation, an outage held up four messages for a loop that had opened in time. The loop took three, and the fourth went to
+a second instance that had begun to wait meanwhile. `6ef5c99` let the rule allow that, and [a review](2027-01-01-review-of-changed-tests.md#messages-that-outlive-their-time-to-live) took this back, because P2 does not.
 
 ### Instances that share a key
 

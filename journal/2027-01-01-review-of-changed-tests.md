@@ -189,3 +189,56 @@ An instance that nobody was told of, and that both the feed and the search lack,
 Since `ed34e23`, shipments use the 200 ports of their residents even if an earlier run loaded those. That is the main job, which has 200 ports and whose residents are full shipments. Runs without `--population` always did so, and are unchanged.
 It is easier than the 400 ports were, because a shipment more often finds that its shard already waits for its port. The first night on 400 nodes had 400 ports and the others 200, so their p99 cannot be compared as a measure of the engine.
 `TestShipmentsAndResidentsShareTwoHundredPorts` now pins the number, and counts 400 without the change.
+
+## A review of the changes since `c14e87f`
+
+It was again made by someone who wrote none of the changes. A *mutation* below is a defect that was planted in the engine for one run, to see whether a test finds it.
+
+### Messages that outlive their time to live
+
+P2 judges the time to live "against the moment the wait opened". [Extensions](2027-01-01-message-extensions.md) deliver messages later than that, and three rules were loosened for them. The cases differ.
+
+| a message reaches | was the old rule wrong? | now |
+|---|---|---|
+| the same instance, at a wait that follows at once | Yes. Two sentences of P2 contradict each other here, by [proof 6](2027-01-01-edges.md#proofs), so no engine can keep both. | The change stands, as do the scripts `message_expiry_ignores_lag` and `message_run_cut_short`. `taker-gets-message` demands the deliveries that it allows. |
+| the same instance, after a job | Partly. P2 has a loop take what is acknowledged, which no estimate can ensure. But it asks for refusals, and the line now grows to 2,048 or more first. | The change stands, and the guarantees list the difference as an open edge. |
+| another instance, whose first wait opened after the expiry | No. Nothing in P2 asks for this delivery, and it needs no fault. | `verify` forbids it again. **The engine is not mended,** so that rule can fail. |
+
+The script `message_extended_for_another_instance` shows the last case on one shard: a message that lives for 5 s reaches an instance that is started after 8 s.
+The mend is not small, because the queue of subscriptions and the cursor rely on one order of claims for the whole process. `FuzzStorm` still allows the case, and its usual seeds fail without that allowance. It is therefore weaker than it was.
+
+Within the new rule the tests are strict. `FuzzStorm` finds each of four mutations: extending by twice the time to live, extending without a claim, extending for a model that cannot come back, and extending when the instance has ended.
+The simulation's `expired-reaches-nobody` finds an expiry that is 1 s late.
+
+### Weaker, and now restored
+
+| test | what had happened | now |
+|---|---|---|
+| `timer-start-once` | A cycle that began in the past could first be due at any time after its deployment was sent. Its own planted case was a second after the acknowledgement. | It must be due by the acknowledgement, or just after the last turn of the cycle that it replaces. That planted case is a violation. |
+| Measured stalls in `verify` | P5 does excuse a crawling disk, and a stalled recorder cuts every link. But the nodes can cause either, and a stall of 1 s silently lifted every deadline around it. | Such a run is judged a second time without its stalls, and the report counts what they alone have excused. With the recorder stopped for 7 s, it named 8 violations of three rules. |
+| `TestExtremeModels` | The old count was wrong, since a new leader may hand a job out again. The new one accepted any repeat. | A job may be repeated once for each election. That finds a mutation which ends leases after 3 s. |
+| `TestAFencedReplicaIsAdmittedAgainOnlyWithBothOthers` | It was wrong to judge a start by a reply that the simulation may lose, but all lost replies were switched off. | They are back, and the start is judged by the recorded reply. |
+| `TestFollowersTakeRowsAgainAfterBeingCutOff` | With 1 seed of 300, the share before the fault was 0.90, because it took in the logging of models. The whole script was then put off by 2 s. | The fault and the measurement after it have their old times. Only the first measurement is shorter. All 300 seeds pass. |
+| `TestAReplicaSaysThatTheOthersHaveLostWhatItApplied` | It accepted "the replicas differ" throughout. A difference is true once the log has forked on purpose, but not before. | Both reports are accepted only once the replica with the lost entries is back. The run that needed the allowance was not found again in 10,000 seeds. |
+| The test of a loop that works between its waits | Its new workload delivered every envelope at once. | The old workload is back beside it, as `TestALoopBehindSlowEnvelopesTakesWhatIsAcknowledged`. The loop now needs minutes for what it accepts in 15 s. |
+| `mustHaveDeadline` | It broadcast signals before it looked for rows that are left. | It passes without them, and sends none. |
+| The end of `TestRandomModels` | A child that waited only for `canceling` listeners was cancelled directly, even if its parent's end had never reached it. | Its journal must show `INSTANCE_TERMINATING` first. |
+| The simulation's wait for rest | A pause of 200 ms was added to its limit. | The pause counts towards the limit. |
+
+### As strict as before
+
+| change | why it holds |
+|---|---|
+| A correlation whose wait has closed gets 404 | The message is deleted first, so the refusal is true. The scripts find a mutation that refuses without deleting, and one that deletes a message which was taken. The test still demands 504 if the deletion is not logged. |
+| The mesh's tests of a slow relay and of a ring | They name both paths exactly. The mesh's tests find four mutations: ignoring a slow link, ignoring a dead one, delivering both copies, and making no detour at a relay. So the second path hides none of these. |
+| `spoilTwoDisks` waits for a replica that says it has lost data | The old fault could spoil a sound disk. The disk is still always put back. In 200 runs that happened 26 times, after a wait of at most 4.2 s. |
+| The script `message_renewed` settles earlier | The race that it lost is in `message_renewed_on_offer`. |
+| A start cycle from the past fires at once | The contract asks for Camunda's documented meaning. |
+| The tests of the Raft log stage their reads | They demand the same entries, and now also that asking for one reads no file. |
+| The end-to-end tests run one for every 4 cores | That is more load, under the same limits. |
+
+### The benchmark
+
+The main job is not easier. The search's first probe is listed among its attempts, a wrong answer in it still fails the run, and the score still needs a full hold.
+The generator's larger heap does not touch the servers. The night drops the page cache once more, which is harder. A look-up whose page is empty and has more now counts as refused and not as wrong, as the guarantees have it.
+The limit of 250 ms applies only to the two new scenarios with a batch operation. Those send nothing to the node that they kill, so they do not show what its own clients see.

@@ -76,8 +76,9 @@ func (w *world) atRest() bool {
 
 // settle waits until the shards have come to rest, and has that layout recorded.
 func (w *world) settle(limit time.Duration) {
-	w.sleep(200 * time.Millisecond) // A drain that has just been acknowledged may be in no node's cache yet.
-	w.must(w.eventually(limit, w.atRest), "the cluster has not come to rest in %s: %v", limit, w.catalog().Moves)
+	const gossipTime = 200 * time.Millisecond
+	w.sleep(gossipTime) // A drain that has just been acknowledged may be in no node's cache yet.
+	w.must(w.eventually(limit-gossipTime, w.atRest), "the cluster has not come to rest in %s: %v", limit, w.catalog().Moves)
 	w.persist(w.survey)
 }
 

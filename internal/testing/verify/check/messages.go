@@ -110,36 +110,16 @@ func messagesStartInstances(h *history, t *tally) {
 
 func expiredMessagesReachNoLaterWait(h *history, t *tally) {
 	for _, box := range h.mailboxes() {
-		for _, receivers := range box.receivers {
-			var waits []*wait
-			for _, in := range receivers {
-				waits = append(waits, in.waitsOpenedBy(record.MessageWaitOpened)...)
-			}
-			for _, w := range waits {
+		for _, in := range slices.Concat(box.receivers...) {
+			for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
 				for _, m := range box.messages {
 					if w.firstOfItsRun().opened.after > m.acked.Add(m.TTL+drift+h.slack) {
-						ok := w.took() != m || h.mayHaveRenewedFor(m, w) || h.mayHaveExtendedFor(m, w, waits)
-						t.expect(ok, m.acked, "%s had expired before %s and was not renewed, yet reached it", m, w.opened)
+						t.expect(w.took() != m || h.mayHaveRenewedFor(m, w), m.acked, "%s had expired before %s and was not renewed, yet reached it", m, w.opened)
 					}
 				}
 			}
 		}
 	}
-}
-
-// mayHaveExtendedFor reports whether other instances of w's process can have kept a message alive until w's run began.
-// The time to live begins again whenever an instance with a claim to the message goes from one wait to the next.
-func (h *history) mayHaveExtendedFor(m *request, w *wait, waitsOfProcess []*wait) bool {
-	returns := where(waitsOfProcess, func(other *wait) bool { return other.runsOnFrom != nil && other.opened.in != w.opened.in })
-	slices.SortFunc(returns, func(a, b *wait) int { return cmp.Compare(a.runsOnFrom.opened.after, b.runsOnFrom.opened.after) })
-	life := m.TTL + drift + h.slack
-	expiry := m.acked.Add(life)
-	for _, other := range returns {
-		if other.runsOnFrom.opened.after <= expiry {
-			expiry = max(expiry, other.opened.Time.Add(life))
-		}
-	}
-	return w.firstOfItsRun().opened.after <= expiry
 }
 
 func messagesKeepTheirOrder(h *history, t *tally) {
