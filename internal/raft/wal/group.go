@@ -51,9 +51,9 @@ type slot struct {
 type staged struct {
 	// skippedTo is the term given to SkipToTerm, or zero.
 	skippedTo uint64
-	hard     hardState
-	recovery uint64
-	verified bool
+	hard      hardState
+	recovery  uint64
+	verified  bool
 
 	hardChanged bool
 	reset       *entryID
