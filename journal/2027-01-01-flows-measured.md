@@ -2,7 +2,7 @@
 
 Date: 2027-01-01
 
-Status: current. It continues [flows](2027-01-01-flows.md), and replaces what [storms](storms.md) says about the heap warmer.
+Status: current, except that [a later entry](2027-01-01-turns-in-a-burst.md) takes up what is left. It continues [flows](2027-01-01-flows.md), and replaces what [storms](storms.md) says about the heap warmer.
 
 ## The problem
 

@@ -85,6 +85,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 
 | Entry | Subject |
 |---|---|
+| [turns in a burst](2027-01-01-turns-in-a-burst.md) | Why requests waited beside a storm, and what a cold fan-out costs. |
 | [flows, measured](2027-01-01-flows-measured.md) | What still delayed bystanders and signals under a flood, and which of the older aids are worth keeping. |
 | [flows](2027-01-01-flows.md) | Sharing a leader fairly between processes, and refusing the starts of the heaviest. It supersedes the throttle of [admission](admission.md). |
 | [repeats-under-overload](2027-01-01-repeats-under-overload.md) | Answering the repeat of a stored start while starts are refused |
