@@ -74,11 +74,11 @@ func TestAReplicaSaysThatTheOthersHaveLostWhatItApplied(t *testing.T) {
 		p := plainPlan(seed, 3)
 		p.trustDisks = true
 		w := simulate(t, p, logs(), func(w *world) {
-			w.expectsFork = true
 			w.open()
 			w.awaitReady()
 			_, restartA := lostWrites{stop: record.Reboot, disk: record.Rollback}.inject(w)
 			w.startWaiters()
+			w.expectsFork = true // B and C agree with each other, so there is nothing to report before A is back.
 			restartA()
 			w.mustSay(w.nodes[0], "that the other replicas have lost")
 		})
@@ -127,6 +127,34 @@ func TestAReplicaThatOnlyWaitedDoesNotOutdateItsFormerDisk(t *testing.T) {
 			restartB := w.stop(record.Wipe, b)
 			sound := a.backUp()
 			a.disk.find(a.disk.nodeDir()).replace("log", nil)
+			b.disk.replace(dataDir, nil)
+			restartA()
+			restartB()
+			w.mustSay(a, "has lost its data, and so have nodes")
+			w.putBack(a, sound)
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+// A is wiped, hears from both others and skips a term. B is wiped before A has voted or stored an entry.
+func TestAReplicaThatOnlySkippedATermDoesNotOutdateItsFormerDisk(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 3), func(w *world) {
+			a := w.nodes[0]
+			b := w.nodes[1]
+			starts := w.startWaiters()
+			restartA := w.stop(record.Wipe, a)
+			sound := a.backUp()
+			a.disk.replace(dataDir, nil)
+			restartA()
+			for shard := w.groups()[1]; a.replica(shard.id).Term == 0; {
+				w.sleep(100 * time.Microsecond)
+			}
+			restartA = w.stop(record.Kill, a)
+			restartB := w.stop(record.Wipe, b)
 			b.disk.replace(dataDir, nil)
 			restartA()
 			restartB()
@@ -205,9 +233,7 @@ func TestAFencedReplicaIsAdmittedAgainOnlyWithBothOthers(t *testing.T) {
 	t.Parallel()
 	for _, released := range []bool{false, true} {
 		eachSeed(t, fmt.Sprint("released-", released), func(t *testing.T, seed uint64) {
-			p := fencingPlan(seed)
-			p.lostReplies = 0 // The script judges one start by its reply.
-			mustHold(t, p, func(w *world) {
+			mustHold(t, fencingPlan(seed), func(w *world) {
 				a := w.nodes[0]
 				b := w.nodes[1]
 				c := w.nodes[2]
@@ -222,7 +248,9 @@ func TestAFencedReplicaIsAdmittedAgainOnlyWithBothOthers(t *testing.T) {
 				heal := w.sever([]*node{a}, []*node{b, c})
 				if released {
 					w.sleep(3 * time.Second)
-					w.must(w.call(b, w.waiter()).OK(), "B and C are no majority again")
+					w.call(b, w.waiter())
+					recorded := w.history.Calls[len(w.history.Calls)-1] // This has the reply even if that was lost.
+					w.must(recorded.OK(), "B and C are no majority again")
 				} else {
 					excuse := w.logFault(record.SlowDisk, "fenced", []*node{c}, nil)
 					restartC()
