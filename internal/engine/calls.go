@@ -23,9 +23,6 @@ const maxLoad, maxLoadForStarts = 100_000, 40_000
 // maxReadLoad bounds the reads in the same way. They are counted apart, so that they cannot crowd out writes.
 const maxReadLoad = 40_000
 
-// retryBusyAfter is the pause before a call that a shard had no room for is tried again.
-const retryBusyAfter = 100 * time.Millisecond
-
 // A caller sends requests through the router, bounds how many the node holds, and turns what the
 // router reports into an answer for a client. send and sendForReceipt are safe on any goroutine.
 type caller struct {
@@ -37,10 +34,17 @@ type caller struct {
 	shedder  flow.Shedder
 	// installing has the calls that wait for a shard to log a model.
 	installing map[installation][]*call
+	// retrying has the calls that a shard has had no room for.
+	retrying map[shardFlow]*retryLine
+}
+
+type shardFlow struct {
+	shard uint64
+	flow  flow.ID
 }
 
 func newCaller(c *core) *caller {
-	return &caller{core: c, installing: map[installation][]*call{}}
+	return &caller{core: c, installing: map[installation][]*call{}, retrying: map[shardFlow]*retryLine{}}
 }
 
 // A call is a client's request on its way to a shard.
@@ -51,6 +55,9 @@ type call struct {
 	// receipt is what the shard answered beside the response, if anything.
 	receipt *record.Receipt
 	done    func(*api.Response)
+	// line is set from a refusal until the next attempt is answered, and refusal is the reason that was given.
+	line    *retryLine
+	refusal string
 }
 
 // send makes a call, and passes its answer to done.
@@ -115,6 +122,10 @@ func (c *call) finish(response *api.Response) {
 func (c *call) replied(reply *wire.Reply) {
 	response := reply.GetResponse()
 	c.receipt = reply.GetReceipt()
+	if c.line != nil {
+		c.line.onAnswer(reply == nil || reply.Status == wire.Reply_OVERLOADED)
+		c.line = nil
+	}
 	switch {
 	case reply.GetStatus() == wire.Reply_NEEDS_MODEL:
 		c.caller.install(c, reply.Model)
@@ -122,7 +133,7 @@ func (c *call) replied(reply *wire.Reply) {
 	case reply.GetStatus() == wire.Reply_MOVED:
 		response = noSuchShard(c.Group())
 	case reply.GetStatus() == wire.Reply_OVERLOADED && c.worthWaiting():
-		c.caller.loop.After(retryBusyAfter, c.attempt)
+		c.waitInLine(reply.Reason)
 		return
 	case reply.GetStatus() == wire.Reply_OVERLOADED:
 		// If a command starts several processes, the refusal does not say which of them is to be shed.
@@ -135,6 +146,11 @@ func (c *call) replied(reply *wire.Reply) {
 	case response == nil:
 		response = api.RefuseForNow(api.Code_UNAVAILABLE, "%s has no leader that this node can reach", c.groupName())
 	}
+	c.finishUnlessInDoubt(response)
+}
+
+// finishUnlessInDoubt answers UNKNOWN in place of the response if an earlier attempt may take effect.
+func (c *call) finishUnlessInDoubt(response *api.Response) {
 	if c.InDoubt && c.Kind != wire.Call_READ {
 		response = api.Failure(api.Code_UNKNOWN, "%s did not confirm this in time, and it may still take effect: repeat it with the same request id", c.groupName())
 	}
@@ -147,6 +163,21 @@ func (c *call) replied(reply *wire.Reply) {
 func (c *call) worthWaiting() bool {
 	return c.InDoubt && c.Kind == wire.Call_START || c.Kind == wire.Call_WRITE && c.caller.runtime.Now()+retryBusyAfter < c.Deadline
 }
+
+func (c *call) waitInLine(refusal string) {
+	r := c.caller
+	id := shardFlow{c.Group(), shardhost.Classify(c.Body).Flow}
+	if r.retrying[id] == nil {
+		r.retrying[id] = newRetryLine(r.runtime, r.loop, func() { delete(r.retrying, id) })
+	}
+	c.line = r.retrying[id]
+	c.refusal = refusal
+	c.line.add(c)
+}
+
+func (c *call) deadline() time.Duration { return c.Deadline }
+
+func (c *call) giveUp() { c.finishUnlessInDoubt(overloaded(c.isWrite(), c.groupName(), c.refusal)) }
 
 func overloaded(isWrite bool, group, reason string) *api.Response {
 	return refuseForNow(isWrite, api.Code_RESOURCE_EXHAUSTED, "%s refuses this because %s", group, reason)

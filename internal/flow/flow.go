@@ -20,6 +20,7 @@
 //     Each process may take on work at the same rate, the level. The level falls while requests are
 //     delayed, and rises otherwise. So the heaviest processes are refused first, and alone.
 //  5. Other nodes hear of refusals, and shed the same process's starts before they send them.
+//     Whatever else is refused is sent again within a window that shrinks with each refusal.
 //  6. The shard sizes its batches of timers and deliveries by the leader's Pace, and admits signals
 //     by the share that deliveries are getting.
 //

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -65,6 +66,8 @@ type destination struct {
 	slots keys.Range
 	// load is the weight in flight, and atBarrier the part of it that maxAtBarrier bounds.
 	load, atBarrier int
+	// retries is the part of the window that the backlog may fill. What waits at a barrier does not count.
+	retries flow.RetryWindow
 	// backlog says that the outbox has envelopes for these slots that are not in flight. The outbox is then
 	// scanned from its start. scanning says that a scan has stopped at cursor and is to go on.
 	backlog, scanning bool
@@ -118,6 +121,10 @@ func (dest *destination) hasRoomToCancel(envelope *record.Envelope) bool {
 	return envelope.Call.GetCancelled() && dest.load < window+window/4
 }
 
+func (dest *destination) retriesAreFull() bool {
+	return dest.load-dest.atBarrier >= dest.retries.Size()
+}
+
 func (dest *destination) addLoad(t topic, weight int) {
 	dest.load += weight
 	dest.topicLoads[t] += weight
@@ -169,6 +176,7 @@ func (s *outboxSender) destination(slot uint32) *destination {
 	dest := s.destinations[slots.First]
 	if dest == nil {
 		dest = &destination{slots: slots, topicLoads: map[topic]int{}, postponed: map[topic]bool{}}
+		dest.retries = flow.NewRetryWindow(window, window)
 		s.destinations[slots.First] = dest
 		s.all = append(s.all, dest)
 	}
@@ -223,6 +231,7 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 			case receipt.GetAskAgain():
 				s.retryLater(sent)
 			case outcome == Logged:
+				dest.retries.Accepted(sent.weight)
 				s.confirm(sent, envelope, receipt)
 			case outcome == Postponed && sent.topic != topic{}:
 				s.postpone(sent)
@@ -230,6 +239,7 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 				// Later signals of the name must go on, since running instances may be waiting for them.
 				s.retryLater(sent)
 			default:
+				dest.retries.Refused(s.Runtime.Now())
 				s.settle(sent, false)
 			}
 		})
@@ -356,7 +366,7 @@ func (s *outboxSender) tick() {
 
 // catchUp sends a destination's backlog, as far as the window allows.
 func (s *outboxSender) catchUp(dest *destination) {
-	if !dest.backlog && !dest.scanning || dest.load > window*3/4 || dest.passedOver >= maxPassedOver {
+	if !dest.backlog && !dest.scanning || dest.load > window*3/4 || dest.retriesAreFull() || dest.passedOver >= maxPassedOver {
 		return
 	}
 	if !dest.scanning {
@@ -371,7 +381,7 @@ func (s *outboxSender) catchUp(dest *destination) {
 			// Those in flight are few, except for the thrown signals whose starts are postponed.
 			dest.passedOver++
 		}
-		if dest.load >= window || dest.passedOver >= maxPassedOver {
+		if dest.load >= window || dest.retriesAreFull() || dest.passedOver >= maxPassedOver {
 			dest.scanning = true
 			dest.cursor = shard.OutboxKey(envelope)
 		}

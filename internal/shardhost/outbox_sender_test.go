@@ -62,3 +62,30 @@ func TestTheCallsOfOneProcessDoNotHoldUpThoseOfAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedEnvelopesAreSentAgainSlowlyUntilOneIsLogged(t *testing.T) {
+	const envelopes = 1000
+	r := newRig(t)
+	outcome := Unconfirmed
+	logged := 0
+	to := &receiver{Node: r.host.Node, calls: map[string]int{}, answer: func(done func(*record.Receipt, Outcome)) {
+		if outcome == Logged {
+			logged++
+		}
+		done(nil, outcome)
+	}}
+	r.host.Node = to
+	r.log(&record.Command{Model: &record.Model{
+		Definition: &api.Definition{Key: 2, ProcessId: "caller", Version: 1},
+		Xml:        bpmntest.Sketch("caller", "call: callActivity; call =child\nstart -> call"),
+	}})
+	r.call("flooded", envelopes)
+	r.clock.Advance(2 * time.Second)
+	before := to.calls["flooded"]
+	r.clock.Advance(time.Second)
+	require.InDelta(t, 10, to.calls["flooded"]-before, 5)
+
+	outcome = Logged
+	r.clock.Advance(time.Second)
+	require.Equal(t, envelopes, logged)
+}
