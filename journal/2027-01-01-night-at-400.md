@@ -43,7 +43,8 @@ But the whole night on those four machines did not improve: the closure took 5.3
 
 1. Run the night again as it is, pinned, with the drop before the reading ahead.
 2. Find what the remaining 1.1 GB are. A signal gives no notice, so its subscribers are read at once. Each also closes a message wait, whose mailbox is cold on another shard and is not read ahead.
-3. A read of one row fetches about 28 KB from the disk. Smaller reads would cut the kernel's time, which was 40% of the storm's.
+3. A read of one row fetched about 28 KB from the disk, and the kernel took 40% of the storm's time. Pebble had taken timers that fire in key order for a scan, and fetched the whole store.
+   That is mended since `6928f5d`, but has not been run on 400 nodes.
 4. Give due work more of the window as it nears its 5 s, and measure the heap warmer again. A node's memory grows by about 450 MB in the night, and these machines are slow to provide it.
 
 The night on 48 cores was not run on separate machines. On one machine, that share of it made timers 13 and 32 s late.

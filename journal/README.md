@@ -77,6 +77,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [whole-machine](2027-01-01-whole-machine.md) | Sizing a node by its cores, shares for unequal machines, and the cost of Zeebe's calls |
 | [mesh](mesh.md) | Direct links compared with two ways of relaying |
 | [overlay](2027-01-01-overlay.md) | What broke at 400 nodes, and a graph of fixed degree compared with hubs |
+| [flatness](2027-01-01-flatness.md) | Two paths for each frame, flushes in step, and how overload collapsed at 48 nodes |
 | [slow links](2027-01-01-slow-links.md) | Giving up the lead of all groups at once behind very slow links |
 | [slow machines](2027-01-01-slow-machines.md) | Finding a slow machine by its round trips, and lending its lead |
 | [night at 400](2027-01-01-night-at-400.md) | What broke in the peak night at full size, and reading ahead |
