@@ -29,17 +29,18 @@ var epoch = time.Date(2030, 1, 31, 0, 0, 0, 0, time.UTC).UnixMilli()
 // quietHost listens to every signal whose name does not start with "new".
 type quietHost struct{}
 
-func (quietHost) NextKey(_, last uint64) uint64       { return last + 1 }
-func (quietHost) Listening(signal string) bool        { return !strings.HasPrefix(signal, "new") }
-func (quietHost) WaitOpened(*Instance, *Wait)         {}
-func (quietHost) WaitClosed(*Instance, *Wait)         {}
-func (quietHost) Throw(*Instance, uint64, Thrown)     {}
-func (quietHost) Broadcast(*Instance, string, []byte) {}
-func (quietHost) MustThrottle(*Instance, string) bool { return false }
-func (quietHost) Answered(*Instance, *Wait) bool      { return true }
-func (quietHost) MustStop(*Instance) bool             { return false }
-func (quietHost) StartsSuspended(*Instance) bool      { return false }
-func (quietHost) TaskEnded(*api.UserTask)             {}
+func (quietHost) NextKey(_, last uint64) uint64        { return last + 1 }
+func (quietHost) Listening(signal string) bool         { return !strings.HasPrefix(signal, "new") }
+func (quietHost) WaitOpened(*Instance, *Wait)          {}
+func (quietHost) WaitClosed(*Instance, *Wait)          {}
+func (quietHost) WaitServedFromInbox(*Instance, *Wait) {}
+func (quietHost) Throw(*Instance, uint64, Thrown)      {}
+func (quietHost) Broadcast(*Instance, string, []byte)  {}
+func (quietHost) MustThrottle(*Instance, string) bool  { return false }
+func (quietHost) Answered(*Instance, *Wait) bool       { return true }
+func (quietHost) MustStop(*Instance) bool              { return false }
+func (quietHost) StartsSuspended(*Instance) bool       { return false }
+func (quietHost) TaskEnded(*api.UserTask)              {}
 
 // It keeps no deferred paths. The shard's tests run those.
 func (quietHost) PathHolder(*Instance, uint64, int) uint64     { return 0 }

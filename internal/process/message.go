@@ -134,9 +134,22 @@ func (r *Runner) drainInbox() {
 		}
 	}
 	if receiver != nil {
+		r.noteServedFromInbox(receiver)
 		r.trigger(receiver, &event{kind: messageConsumed, name: receiver.Name}, oldest.variables, inboxSize(receiver.Name, oldest.variables))
 		r.inboxDue = true
 	}
+}
+
+// noteServedFromInbox keeps a wait for Host.WaitServedFromInbox, if the message that it is about to take closes it
+// in the step that opened it. One wait stands for those that follow it with the same name and key.
+func (r *Runner) noteServedFromInbox(w *Wait) {
+	if w.ID <= r.closings.before || w.StaysOpen() || !w.RecursAfterMessage() {
+		return
+	}
+	if n := len(r.servedFromInbox); n > 0 && r.servedFromInbox[n-1].Name == w.Name && r.servedFromInbox[n-1].CorrelationKey == w.CorrelationKey {
+		return
+	}
+	r.servedFromInbox = append(r.servedFromInbox, w)
 }
 
 // An inbox holds, by name and oldest first, the messages sent to an instance

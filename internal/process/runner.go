@@ -50,6 +50,9 @@ type Host interface {
 	// reported.
 	WaitOpened(inst *Instance, w *Wait)
 	WaitClosed(inst *Instance, w *Wait)
+	// WaitServedFromInbox reports one such wait all the same, after the closings: a MessageWait that took a message
+	// from the inbox, if the instance may wait for that message again.
+	WaitServedFromInbox(inst *Instance, w *Wait)
 
 	// The methods below are called during a step, and never on replay. Their arguments are valid only
 	// during the call.
@@ -97,6 +100,8 @@ type Runner struct {
 	step       []byte
 	closings   closings
 	conditions conditionChecks
+	// servedFromInbox has the waits for Host.WaitServedFromInbox.
+	servedFromInbox []*Wait
 	// inboxDue is set while a message in the inbox may have a wait to take it.
 	inboxDue bool
 	// inboxNeedsRoom is set while such a wait may exist, but the instance is too full to start its
@@ -140,6 +145,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.resuming = 0
 	r.mustTerminate = false
 	r.unaskedBy = 0
+	r.servedFromInbox = nil
 	r.closings.before = inst.Version
 	inst.closings = &r.closings
 	r.conditions.begin(inst)
@@ -261,6 +267,10 @@ func (r *Runner) reportWaits() {
 		r.host.WaitClosed(inst, w)
 	}
 	clear(closed)
+	for _, w := range r.servedFromInbox {
+		r.host.WaitServedFromInbox(inst, w)
+	}
+	r.servedFromInbox = nil
 	firstNew, _ := inst.waitIndex(r.closings.before + 1)
 	// The list is copied, because the host may bring older waits into memory.
 	opened := append(closed[:0], inst.waits[firstNew:]...)

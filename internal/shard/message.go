@@ -12,7 +12,8 @@ import (
 )
 
 // mailboxTable is the mailbox's side of message correlation, and messageWaits is the instance's side.
-// It owns tableMessage, tableMailbox, tableMessageID, tableBuffered, tableMessageSubscription and tableLastTaken.
+// It owns tableMessage, tableMailbox, tableMessageID, tableBuffered, tableMessageSubscription, tableLastTaken
+// and tableStays.
 //
 // The problem: a message and the wait for it can come in either order, and the waiting instance can
 // be on any shard. They meet in a mailbox. There is one for each name and correlation key, in the
@@ -225,12 +226,15 @@ func (mb *mailboxTable) publishAgain(cmd *record.Command, b *mailbox, known *rec
 			mb.save(b)
 			return Result{Key: known.Message, Barrier: consumer.OfferedMessage, Provisional: true}
 		}
-		mb.renew(cmd, b, known, msg)
+		// An extended message has not expired, and must keep its place in the line.
+		if mb.expiryOf(b, msg) < mb.meta.Now {
+			mb.renew(cmd, b, known, msg)
+		}
 	}
 	return mb.publicationResult(cmd, b, known.Message)
 }
 
-// expiredUntaken returns a buffered message if it has expired and no delivery of it is known, or else nil.
+// expiredUntaken returns a buffered message if its own time to live is over and no delivery of it is known, or else nil.
 func (mb *mailboxTable) expiredUntaken(known *record.BufferedMessage) *record.Message {
 	if known.ExpiresAt >= mb.meta.Now {
 		return nil
@@ -460,7 +464,7 @@ func (mb *mailboxTable) findSubscription(b *mailbox, consumer *record.Consumer, 
 }
 
 // addSubscription queues a subscription by the time that it opened. The first in the queue then has a
-// claim to every message that a later one has a claim to.
+// claim to every message that a later one has a claim to, apart from extensions.
 func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, received *record.Subscription) {
 	t := &record.Subscription{
 		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, HasBarrier: received.HasBarrier, BarrierPaths: received.BarrierPaths,

@@ -90,9 +90,20 @@ func (mb *mailboxTable) bufferedAfter(b *mailbox, position uint64) (first *recor
 type claim struct {
 	// since is when the claim began. It does not cover a message that had expired by then.
 	since int64
-	// consumer is that of a wait, and nil for a start. Its messages may be extended. Those from
-	// Consumer.barrier_from on are not acknowledged yet, and so do not expire.
+	// consumer is that of a wait, and nil for a start. Its messages from Consumer.barrier_from on
+	// are not acknowledged yet, and so do not expire.
 	consumer *record.Consumer
+	// stays extend the messages. They are those of the wait's instance, or the consumer's if ofProcess is set.
+	stays     []*record.Stay
+	ofProcess bool
+}
+
+// expiry returns when a message expires for whoever has the claim.
+func (c claim) expiry(buffered *record.BufferedMessage) int64 {
+	if c.ofProcess {
+		return extendedExpiry(c.consumer, buffered)
+	}
+	return expiryThrough(c.stays, buffered.ExpiresAt, buffered.TimeToLive)
 }
 
 // covers reports whether a message had not expired when the claim began.
@@ -103,16 +114,24 @@ func (c claim) covers(buffered *record.BufferedMessage) bool {
 	if from := c.consumer.GetBarrierFrom(); from != 0 && buffered.Position >= from {
 		return true
 	}
-	return extendedExpiry(c.consumer, buffered) >= c.since
+	return c.expiry(buffered) >= c.since
 }
 
 // earliestExpiry returns a time before which no acknowledged message that the claim covers was to expire.
 func (c claim) earliestExpiry(b *mailbox) int64 {
-	return earliestReaching(c.consumer.GetStays(), c.since, b.LongestLife)
+	return earliestReaching(c.stays, c.since, b.LongestLife)
 }
 
-func claimOf(consumer *record.Consumer, t *record.Subscription) claim {
-	return claim{since: t.OpenedAt - t.Leeway, consumer: consumer}
+func claimedSince(t *record.Subscription) int64 { return t.OpenedAt - t.Leeway }
+
+// claimOf returns the claim of one subscription.
+func (mb *mailboxTable) claimOf(b *mailbox, consumer *record.Consumer, t *record.Subscription) claim {
+	return claim{since: claimedSince(t), consumer: consumer, stays: mb.instanceStays(b, consumer, t.Instance)}
+}
+
+// claimOfProcess returns a claim that covers all that any of a consumer's subscriptions may take.
+func claimOfProcess(consumer *record.Consumer) claim {
+	return claim{since: claimedSince(consumer.First), consumer: consumer, stays: consumer.Stays, ofProcess: true}
 }
 
 // skipExpired does a binary search from a position, to jump over messages that had all expired before
@@ -131,7 +150,7 @@ func (mb *mailboxTable) skipExpired(b *mailbox, position uint64, c claim) (uint6
 		middle := position + (high-position)/2
 		if probe := mb.bufferedAfter(b, middle); probe != nil && probe.Position <= last && probe.LatestExpiry < since {
 			position = probe.Position
-			expired = expiryThrough(c.consumer.GetStays(), probe.LatestExpiry, b.LongestLife)
+			expired = expiryThrough(c.stays, probe.LatestExpiry, b.LongestLife)
 		} else {
 			high = middle
 		}
@@ -203,7 +222,7 @@ func (mb *mailboxTable) walk(b *mailbox, position uint64, c claim, want func(*re
 	}
 	mb.scanBuffer(b, position, func(buffered *record.BufferedMessage) bool {
 		if !c.covers(buffered) {
-			passed(buffered.Position, extendedExpiry(c.consumer, buffered))
+			passed(buffered.Position, c.expiry(buffered))
 		} else {
 			msg = mb.messageOf(b, buffered)
 			if want(msg) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // An instance can come back to one mailbox again and again: in a loop, from one wait to the next, or
@@ -16,16 +17,19 @@ import (
 // days, and that job's own worker may be the sender.
 //
 // The rule: when an instance leaves a wait and may come back, each message to which that wait had a
-// claim begins its time to live again. So a message in line expires only if the process stays away
-// for the whole of its time to live. That is measured between two events of the instance, so the lag
-// between the shards does not count.
+// claim begins its time to live again, for that instance alone. So a message in line expires only if
+// the instance stays away for the whole of its time to live. That is measured between two events of the
+// instance, so the lag between the shards does not count.
 //
 // The steps:
 //
 //  1. The closing of a wait says when it closed, if the model lets a wait for the same message follow.
-//  2. The consumer adds the time for which the wait was open to its stays.
-//     It changes no message, so this costs the same behind any number of them.
-//  3. A message's expiry is worked out from the stays when it is needed.
+//     That includes a wait which took a message from its instance's inbox as it opened.
+//  2. The time for which the wait was open is added to the stays of its instance, and to those of the consumer.
+//     This changes no message, so it costs the same behind any number of them.
+//  3. A message's expiry is worked out from the stays when it is needed. Those of an instance decide what it may
+//     take. Those of the consumer decide how long the message is in line for any instance, which
+//     is what the cursor, the status and the sweep go by.
 //  4. A mailbox refuses publications while maxInLine messages are in line for a consumer, and the first
 //     of them has outlived its own time to live. The sender may be the worker for whose job the instance is
 //     waiting. So the refusals end halfway through an extension, and cannot themselves let the line expire.
@@ -49,11 +53,61 @@ func (mb *mailboxTable) noteDeparture(b *mailbox, consumer *record.Consumer, upd
 	if known := mb.findSubscription(b, consumer, t); known != nil {
 		t = known // Only that has the leeway.
 	}
-	since := claimOf(consumer, t).since
+	since := claimedSince(t)
 	consumer.Stays = withStay(consumer.Stays, &record.Stay{Since: since, Until: update.LeftAt})
-	if mb.lastTaken(b, consumer, t.Instance) < consumer.SkippedThrough {
-		consumer.SkippedExtendedAt = max(consumer.SkippedExtendedAt, update.LeftAt)
-		consumer.Cursor, consumer.Skips = rewound(consumer, since)
+	stays := mb.addInstanceStay(b, staysKey(b, consumer, t.Instance), &record.Stay{Since: since, Until: update.LeftAt})
+	mb.extendSkipped(b, consumer, t.Instance, claim{since: since, consumer: consumer, stays: stays})
+}
+
+// extendSkipped moves the cursor back to the skipped messages and extends them, if a wait that has closed had a claim to one.
+func (mb *mailboxTable) extendSkipped(b *mailbox, consumer *record.Consumer, instance uint64, c claim) {
+	last := mb.lastTaken(b, consumer, instance)
+	if last >= consumer.SkippedThrough {
+		return
+	}
+	cursor, skips := rewound(consumer, c.since)
+	oldest, _ := mb.walk(b, max(cursor, last), c, notTakenBy(consumer), func(uint64, int64) {})
+	if oldest == nil || oldest.Position > consumer.SkippedThrough {
+		return
+	}
+	// The instance's later stays may have arrived first, when nothing yet joined them to the message.
+	consumer.SkippedExtendedAt = max(consumer.SkippedExtendedAt, c.stays[len(c.stays)-1].Until)
+	consumer.Cursor = cursor
+	consumer.Skips = skips
+}
+
+func staysKey(b *mailbox, consumer *record.Consumer, instance uint64) rows.Key {
+	return b.key.Under(tableStays).Text(consumer.ProcessId).Key(instance)
+}
+
+// instanceStays returns the stays of an instance that can still extend a message.
+func (mb *mailboxTable) instanceStays(b *mailbox, consumer *record.Consumer, instance uint64) []*record.Stay {
+	if len(consumer.Stays) == 0 {
+		return nil // The line has been empty since the last departure.
+	}
+	return rows.Load[record.InstanceStays](mb.rows, staysKey(b, consumer, instance)).GetStays()
+}
+
+// addInstanceStay adds a stay to an instance's row, and returns all the stays in it.
+func (mb *mailboxTable) addInstanceStay(b *mailbox, key rows.Key, added *record.Stay) []*record.Stay {
+	keptUntil := added.Until + max(b.LongestLife, b.Newest.GetTimeToLive()) + mb.meta.Settings.DedupWindow
+	row := rows.Load[record.InstanceStays](mb.rows, key)
+	if row == nil {
+		row = new(record.InstanceStays)
+		mb.sweeps.at(keptUntil, sweepStays, key)
+	}
+	row.Stays = withStay(row.Stays, added)
+	row.KeptUntil = max(row.KeptUntil, keptUntil)
+	mb.rows.Put(key, mb.encode(row))
+	return row.Stays
+}
+
+// forgetStays deletes an instance's stays, unless later ones have been added since this sweep was scheduled.
+func (mb *mailboxTable) forgetStays(key rows.Key) {
+	if keptUntil := rows.Load[record.InstanceStays](mb.rows, key).GetKeptUntil(); keptUntil > mb.meta.Passed {
+		mb.sweeps.at(keptUntil, sweepStays, key)
+	} else {
+		mb.rows.Delete(key)
 	}
 }
 
@@ -113,10 +167,10 @@ func earliestReaching(stays []*record.Stay, moment, timeToLive int64) int64 {
 	return moment
 }
 
-// extendedExpiry returns when a message expires for a consumer's process. The consumer may be nil.
+// extendedExpiry returns when a message expires for the last instance of a consumer's process.
 func extendedExpiry(consumer *record.Consumer, buffered *record.BufferedMessage) int64 {
-	expiry := expiryThrough(consumer.GetStays(), buffered.ExpiresAt, buffered.TimeToLive)
-	if buffered.Position <= consumer.GetSkippedThrough() {
+	expiry := expiryThrough(consumer.Stays, buffered.ExpiresAt, buffered.TimeToLive)
+	if buffered.Position <= consumer.SkippedThrough {
 		return min(expiry, max(buffered.ExpiresAt, consumer.SkippedExtendedAt+buffered.TimeToLive))
 	}
 	return expiry

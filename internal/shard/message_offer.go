@@ -66,7 +66,7 @@ func (mb *mailboxTable) addFollowing(b *mailbox, consumer *record.Consumer, m *r
 		return
 	}
 	limit := int(min(behind-consumer.Queued, maxFollowing, followingGrowth*uint64(consumer.LastFollowing+1)))
-	c := claimOf(consumer, o.Subscription)
+	c := mb.claimOf(b, consumer, o.Subscription)
 	size := 0
 	mb.scanBuffer(b, o.Position, func(buffered *record.BufferedMessage) bool {
 		if !c.covers(buffered) || buffered.Renewal && carries(o, buffered.Message) {

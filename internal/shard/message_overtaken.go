@@ -7,22 +7,23 @@ import (
 
 // Several instances of one process can wait at one mailbox.
 //
-// The problem: an outage can hide one of them from the mailbox. Meanwhile another skips a message as
-// expired, and takes a later one. When the stays of the first become known, they extend the skipped
-// message. It must then be delivered, but not to the instance that has overtaken it.
+// The problem: a message can be extended for one of them and have expired for another, which skips it and
+// takes a later one. An outage can even hide the stays of the first until afterwards. The skipped
+// message must still be delivered, but not to the instance that has overtaken it.
 //
 // The steps:
 //
 //  1. Once a consumer has skipped any message, it keeps a row for each instance that takes one, with the
 //     last position taken. The row is deleted together with the message at that position.
 //  2. A departure that extends skipped messages moves the cursor back to them (message_extension.go).
-//  3. If the first subscription has overtaken the message at the cursor, the cursor stays there. The offer is
-//     then the oldest message that any subscription may take, so the other instances are not held up.
-//  4. An instance that has overtaken all skipped messages does not extend them. They therefore expire,
+//  3. If the first subscription has overtaken the message at the cursor, or has no claim to it, the cursor
+//     stays there. The offer is then the oldest message that any subscription may take, so the other
+//     instances are not held up.
+//  4. An instance that may take none of the skipped messages does not extend them. They therefore expire,
 //     and free the cursor, once those that could take them stay away.
 
 // maxOvertakers bounds how far the queue is searched. A subscription behind that many instances
-// which have all overtaken its message keeps its claim, and is served as the queue moves up.
+// which may not take its message keeps its claim, and is served as the queue moves up.
 const maxOvertakers = 128
 
 // A match is a message and the subscription to which it is to be offered. It is zero if there is none.
@@ -35,36 +36,44 @@ type match struct {
 // nextMatch chooses the next offer of a consumer that has a subscription.
 func (mb *mailboxTable) nextMatch(b *mailbox, consumer *record.Consumer) match {
 	first := consumer.First
-	oldest, msg := mb.nextForWait(b, consumer, claimOf(consumer, first))
+	oldest, msg := mb.nextForWait(b, consumer, claimOfProcess(consumer))
 	if oldest == nil {
 		return match{}
 	}
+	c := mb.claimOf(b, consumer, first)
 	last := mb.lastTaken(b, consumer, first.Instance)
-	if last < oldest.Position {
+	if last < oldest.Position && c.covers(oldest) {
 		return match{first, oldest, msg}
 	}
 
-	best := mb.matchAfter(b, consumer, first, last)
+	searchedAfter := max(last, consumer.Cursor)
+	best := mb.matchAfter(b, first, c, searchedAfter)
 	for _, t := range mb.queuedAfterFirst(b, consumer, maxOvertakers) {
 		// Beyond the skipped messages, the first subscription may take all that t may.
-		last := mb.lastTaken(b, consumer, t.Instance)
-		if last >= consumer.SkippedThrough {
+		after := max(mb.lastTaken(b, consumer, t.Instance), consumer.Cursor)
+		if after >= consumer.SkippedThrough {
 			continue
 		}
-		other := mb.matchAfter(b, consumer, t, max(last, consumer.Cursor))
+		c := mb.claimOf(b, consumer, t)
+		if len(c.stays) == 0 && after >= searchedAfter {
+			continue // An earlier subscription may take all that t may.
+		}
+		searchedAfter = min(searchedAfter, after)
+		other := mb.matchAfter(b, t, c, after)
 		if other.buffered != nil && (best.buffered == nil || other.buffered.Position < best.buffered.Position) {
 			best = other
 		}
-		if last < oldest.Position {
-			break // t may take all that a later subscription may.
+		if best.buffered.GetPosition() == oldest.Position {
+			break
 		}
 	}
 	return best
 }
 
-// matchAfter finds a subscription's oldest message after a position, and leaves the cursor where it is.
-func (mb *mailboxTable) matchAfter(b *mailbox, consumer *record.Consumer, t *record.Subscription, position uint64) match {
-	buffered, msg := mb.walk(b, position, claimOf(consumer, t), notTakenBy(consumer), func(position uint64, expiredAt int64) {
+// matchAfter finds the oldest message after a position that a subscription's claim covers, and leaves the cursor where it is.
+func (mb *mailboxTable) matchAfter(b *mailbox, t *record.Subscription, c claim, position uint64) match {
+	consumer := c.consumer
+	buffered, msg := mb.walk(b, position, c, notTakenBy(consumer), func(position uint64, expiredAt int64) {
 		if expiredAt != 0 {
 			noteSkipped(consumer, position)
 		}

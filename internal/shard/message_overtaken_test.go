@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -119,8 +118,6 @@ func (c *cluster) mustHaveTakenWhatWasOwed(instances []uint64, sent []sentMessag
 	for _, instance := range instances {
 		all = append(all, staysOf(c.journal(instance, 1))...)
 	}
-	slices.SortFunc(all, func(a, b stay) int { return cmp.Compare(a.opened, b.opened) })
-	closed := slices.DeleteFunc(slices.Clone(all), func(s stay) bool { return s.closed == Never })
 
 	for _, instance := range instances {
 		own := staysOf(c.journal(instance, 1))
@@ -137,7 +134,7 @@ func (c *cluster) mustHaveTakenWhatWasOwed(instances []uint64, sent []sentMessag
 				m := sent[took]
 				require.Greater(c.t, took, last, "round %d: an instance took messages out of order", round)
 				require.False(c.t, slices.ContainsFunc(sent[:took], lost), "round %d: a message was passed over", round)
-				require.True(c.t, m.held || expiryAfter(closed, m.expiresAt, m.timeToLive) >= s.opened, "round %d: an expired message was taken", round)
+				require.True(c.t, m.held || expiryAfter(own[:n], m.expiresAt, m.timeToLive) >= s.opened, "round %d: an expired message was taken", round)
 				last = took
 			}
 		}

@@ -166,6 +166,18 @@ func (mw *messageWaits) close(inst *process.Instance, w *process.Wait) {
 	mw.outbox.send(update)
 }
 
+// reportStay tells the mailbox of a wait that opened and closed in one step. The instance has come back, so
+// the messages that are in line for it are extended.
+func (mw *messageWaits) reportStay(inst *process.Instance, w *process.Wait) {
+	if inst.State != api.State_ACTIVE {
+		return
+	}
+	update := mw.updateFor(inst, w)
+	update.Wait.Closed = true
+	update.Wait.LeftAt = mw.meta.Now
+	mw.outbox.send(update)
+}
+
 // leftAt returns SubscriptionUpdate.left_at for a wait that has just closed.
 func (mw *messageWaits) leftAt(inst *process.Instance, recurs bool) int64 {
 	if recurs && inst.State == api.State_ACTIVE {

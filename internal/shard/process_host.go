@@ -74,3 +74,8 @@ func (ph *processHost) WaitClosed(inst *process.Instance, w *process.Wait) {
 		ph.calls.cancel(inst, w)
 	}
 }
+
+// WaitServedFromInbox implements process.Host.
+func (ph *processHost) WaitServedFromInbox(inst *process.Instance, w *process.Wait) {
+	ph.messageWaits.reportStay(inst, w)
+}

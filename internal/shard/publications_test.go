@@ -82,10 +82,12 @@ func (o *observer) sawWaits(key uint64, events []*api.Event) {
 	})
 }
 
-// expiryFor returns a time after which a message had expired for a process, judging by the waits that had
+// expiryFor returns a time after which a message had expired for its taker, judging by that instance's waits that had
 // closed when it was taken, other than the one that took it.
 func (o *observer) expiryFor(id consumerID, m *seenMessage, taker waitOf, takenAt int64) int64 {
-	stays := slices.DeleteFunc(slices.Clone(o.stays[id]), func(s stay) bool { return s.wait == taker || s.closed > takenAt+maxDoubt })
+	stays := slices.DeleteFunc(slices.Clone(o.stays[id]), func(s stay) bool {
+		return s.wait.instance != taker.instance || s.wait == taker || s.closed > takenAt+maxDoubt
+	})
 	slices.SortFunc(stays, func(a, b stay) int { return cmp.Compare(a.opened, b.opened) })
 	return expiryAfter(stays, m.expiresAt, m.timeToLive)
 }

@@ -40,6 +40,7 @@ var tableOwners = map[byte]owner{
 	tableMailbox:             leadingSlot,
 	tableMessageID:           leadingSlot,
 	tableLastTaken:           leadingSlot,
+	tableStays:               leadingSlot,
 	tableBuffered:            leadingSlot,
 	tableMessageSubscription: leadingSlot,
 
@@ -77,6 +78,7 @@ var sweepOwners = map[byte]owner{
 	sweepChanges:    copied,
 	sweepBatch:      copied,
 	sweepCall:       argumentRow,
+	sweepStays:      argumentRow,
 	sweepReferral:   argumentRow,
 	sweepEvaluation: argumentRow,
 	sweepSubscription: func(c *Config, _, argument []byte) uint32 {

@@ -33,6 +33,7 @@ const (
 	sweepInterest     = 'n' // name
 	sweepInherited    = 'N' // the key of the next interest
 	sweepSubscription = 't' // the update about a wait's opening
+	sweepStays        = 'y' // their row
 	sweepChanges      = 'c' // the last change to go
 	sweepBatch        = 'O' // batch operation
 	sweepCall         = 'k' // its row

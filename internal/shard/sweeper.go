@@ -90,6 +90,8 @@ func (sp *sweeper) sweep(kind byte, argument []byte) (deleted int) {
 		deleted = sp.splitRepair.reviewInherited(argument)
 	case sweepSubscription:
 		sp.mailboxes.reviewSubscription(argument)
+	case sweepStays:
+		sp.mailboxes.forgetStays(argument)
 	case sweepBatch:
 		sp.batches.forget(rows.Number(argument))
 	case sweepCall:

@@ -24,6 +24,7 @@ const (
 	tableMessage     = 11 // message
 	tableInstance    = 12 // instance
 	tableLastTaken   = 13 // mailbox, process, instance
+	tableStays       = 14 // mailbox, process, instance
 	tableCall        = 30 // slot, parent, wait
 	tableSchedule    = 31 // slot, process
 	tableEvaluation  = 33 // slot, request id

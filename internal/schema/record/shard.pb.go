@@ -4247,7 +4247,61 @@ func (x *Consumer) GetForgottenTaken() uint64 {
 	return 0
 }
 
-// A Stay is a time throughout which a process had a wait at a mailbox.
+// InstanceStays are the stays of one instance at a mailbox, oldest first.
+type InstanceStays struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stays []*Stay                `protobuf:"bytes,1,rep,name=stays,proto3" json:"stays,omitempty"`
+	// No message that they extend is kept for longer.
+	KeptUntil     int64 `protobuf:"varint,2,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstanceStays) Reset() {
+	*x = InstanceStays{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstanceStays) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstanceStays) ProtoMessage() {}
+
+func (x *InstanceStays) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstanceStays.ProtoReflect.Descriptor instead.
+func (*InstanceStays) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *InstanceStays) GetStays() []*Stay {
+	if x != nil {
+		return x.Stays
+	}
+	return nil
+}
+
+func (x *InstanceStays) GetKeptUntil() int64 {
+	if x != nil {
+		return x.KeptUntil
+	}
+	return 0
+}
+
+// A Stay is a time throughout which a process, or an instance, had a wait at a mailbox.
 type Stay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
@@ -4258,7 +4312,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4270,7 +4324,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4283,7 +4337,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Stay) GetSince() int64 {
@@ -4311,7 +4365,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4323,7 +4377,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4336,7 +4390,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -4376,7 +4430,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4442,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4455,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Message) GetName() string {
@@ -4513,7 +4567,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4525,7 +4579,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4538,7 +4592,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -4637,7 +4691,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4649,7 +4703,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4662,7 +4716,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Broadcast) GetName() string {
@@ -4788,7 +4842,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4800,7 +4854,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4813,7 +4867,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -4865,7 +4919,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4877,7 +4931,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +4944,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Fanout) GetSerial() uint64 {
@@ -5027,7 +5081,7 @@ type BatchPart struct {
 
 func (x *BatchPart) Reset() {
 	*x = BatchPart{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5039,7 +5093,7 @@ func (x *BatchPart) String() string {
 func (*BatchPart) ProtoMessage() {}
 
 func (x *BatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5052,7 +5106,7 @@ func (x *BatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPart.ProtoReflect.Descriptor instead.
 func (*BatchPart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BatchPart) GetBatch() *api.Batch {
@@ -5116,7 +5170,7 @@ type IncidentCursor struct {
 
 func (x *IncidentCursor) Reset() {
 	*x = IncidentCursor{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5128,7 +5182,7 @@ func (x *IncidentCursor) String() string {
 func (*IncidentCursor) ProtoMessage() {}
 
 func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5141,7 +5195,7 @@ func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentCursor.ProtoReflect.Descriptor instead.
 func (*IncidentCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *IncidentCursor) GetInstance() uint64 {
@@ -5184,7 +5238,7 @@ type BatchSlice struct {
 
 func (x *BatchSlice) Reset() {
 	*x = BatchSlice{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5196,7 +5250,7 @@ func (x *BatchSlice) String() string {
 func (*BatchSlice) ProtoMessage() {}
 
 func (x *BatchSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5209,7 +5263,7 @@ func (x *BatchSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSlice.ProtoReflect.Descriptor instead.
 func (*BatchSlice) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BatchSlice) GetBatchKey() uint64 {
@@ -5266,7 +5320,7 @@ type BatchTarget struct {
 
 func (x *BatchTarget) Reset() {
 	*x = BatchTarget{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5278,7 +5332,7 @@ func (x *BatchTarget) String() string {
 func (*BatchTarget) ProtoMessage() {}
 
 func (x *BatchTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5291,7 +5345,7 @@ func (x *BatchTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTarget.ProtoReflect.Descriptor instead.
 func (*BatchTarget) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *BatchTarget) GetInstance() uint64 {
@@ -5732,7 +5786,11 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05stays\x18\x16 \x03(\v2\x18.millrace.record.v1.StayR\x05stays\x12'\n" +
 	"\x0fskipped_through\x18\x17 \x01(\x04R\x0eskippedThrough\x12.\n" +
 	"\x13skipped_extended_at\x18\x18 \x01(\x03R\x11skippedExtendedAt\x12'\n" +
-	"\x0fforgotten_taken\x18\x19 \x01(\x04R\x0eforgottenTakenJ\x04\b\x12\x10\x16\"2\n" +
+	"\x0fforgotten_taken\x18\x19 \x01(\x04R\x0eforgottenTakenJ\x04\b\x12\x10\x16\"^\n" +
+	"\rInstanceStays\x12.\n" +
+	"\x05stays\x18\x01 \x03(\v2\x18.millrace.record.v1.StayR\x05stays\x12\x1d\n" +
+	"\n" +
+	"kept_until\x18\x02 \x01(\x03R\tkeptUntil\"2\n" +
 	"\x04Stay\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"2\n" +
@@ -5856,7 +5914,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),             // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),             // 1: millrace.record.v1.Binding.Kind
@@ -5902,28 +5960,29 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Mailbox)(nil),               // 41: millrace.record.v1.Mailbox
 	(*BufferedMessage)(nil),       // 42: millrace.record.v1.BufferedMessage
 	(*Consumer)(nil),              // 43: millrace.record.v1.Consumer
-	(*Stay)(nil),                  // 44: millrace.record.v1.Stay
-	(*Skip)(nil),                  // 45: millrace.record.v1.Skip
-	(*Message)(nil),               // 46: millrace.record.v1.Message
-	(*Interest)(nil),              // 47: millrace.record.v1.Interest
-	(*Broadcast)(nil),             // 48: millrace.record.v1.Broadcast
-	(*Span)(nil),                  // 49: millrace.record.v1.Span
-	(*Fanout)(nil),                // 50: millrace.record.v1.Fanout
-	(*BatchPart)(nil),             // 51: millrace.record.v1.BatchPart
-	(*IncidentCursor)(nil),        // 52: millrace.record.v1.IncidentCursor
-	(*BatchSlice)(nil),            // 53: millrace.record.v1.BatchSlice
-	(*BatchTarget)(nil),           // 54: millrace.record.v1.BatchTarget
-	(*api.Request)(nil),           // 55: millrace.v1.Request
-	(*api.Batch)(nil),             // 56: millrace.v1.Batch
-	(*api.Definition)(nil),        // 57: millrace.v1.Definition
-	(*api.Requirements)(nil),      // 58: millrace.v1.Requirements
-	(*api.Decision)(nil),          // 59: millrace.v1.Decision
-	(*api.StartedInstance)(nil),   // 60: millrace.v1.StartedInstance
-	(*api.Delivery)(nil),          // 61: millrace.v1.Delivery
-	(*api.Place)(nil),             // 62: millrace.v1.Place
+	(*InstanceStays)(nil),         // 44: millrace.record.v1.InstanceStays
+	(*Stay)(nil),                  // 45: millrace.record.v1.Stay
+	(*Skip)(nil),                  // 46: millrace.record.v1.Skip
+	(*Message)(nil),               // 47: millrace.record.v1.Message
+	(*Interest)(nil),              // 48: millrace.record.v1.Interest
+	(*Broadcast)(nil),             // 49: millrace.record.v1.Broadcast
+	(*Span)(nil),                  // 50: millrace.record.v1.Span
+	(*Fanout)(nil),                // 51: millrace.record.v1.Fanout
+	(*BatchPart)(nil),             // 52: millrace.record.v1.BatchPart
+	(*IncidentCursor)(nil),        // 53: millrace.record.v1.IncidentCursor
+	(*BatchSlice)(nil),            // 54: millrace.record.v1.BatchSlice
+	(*BatchTarget)(nil),           // 55: millrace.record.v1.BatchTarget
+	(*api.Request)(nil),           // 56: millrace.v1.Request
+	(*api.Batch)(nil),             // 57: millrace.v1.Batch
+	(*api.Definition)(nil),        // 58: millrace.v1.Definition
+	(*api.Requirements)(nil),      // 59: millrace.v1.Requirements
+	(*api.Decision)(nil),          // 60: millrace.v1.Decision
+	(*api.StartedInstance)(nil),   // 61: millrace.v1.StartedInstance
+	(*api.Delivery)(nil),          // 62: millrace.v1.Delivery
+	(*api.Place)(nil),             // 63: millrace.v1.Place
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	55, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	56, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	15, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
 	24, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	12, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
@@ -5933,14 +5992,14 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	4,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
 	10, // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	3,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
-	56, // 10: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
-	53, // 11: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
+	57, // 10: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
+	54, // 11: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
 	7,  // 12: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
 	5,  // 13: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
 	6,  // 14: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
-	57, // 15: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	58, // 16: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	59, // 17: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	58, // 15: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	59, // 16: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	60, // 17: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
 	29, // 18: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
 	30, // 19: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
 	33, // 20: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
@@ -5971,27 +6030,28 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	28, // 45: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
 	31, // 46: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
 	14, // 47: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	60, // 48: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
+	61, // 48: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
 	42, // 49: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
 	43, // 50: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
 	28, // 51: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
-	45, // 52: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	46, // 52: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
 	28, // 53: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	44, // 54: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
-	61, // 55: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	28, // 56: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
-	49, // 57: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	34, // 58: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	56, // 59: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
-	62, // 60: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
-	52, // 61: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
-	54, // 62: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
-	62, // 63: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	45, // 54: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
+	45, // 55: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
+	62, // 56: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	28, // 57: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
+	50, // 58: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	34, // 59: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	57, // 60: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	63, // 61: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	53, // 62: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	55, // 63: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	63, // 64: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -6005,7 +6065,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
