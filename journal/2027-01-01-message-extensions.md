@@ -33,8 +33,8 @@ longer than the message's time to live or that the status shows as `BUFFERED`. T
 and goes from `EXPIRED` to `DELIVERED` only where it did before, behind a wait of which the key's shard had not heard. The contract's "moment the wait opened" is now that of the first of the waits that keep a message alive.
 This is the other choice in [proof 6](2027-01-01-edges.md#proofs), the one that loses no message. Proof 7 assumed that a message cannot outlive its time to live, and is void.
 
-A mailbox stores up to 16 *stays* for each process, and works an expiry out when it needs one (`shard/message_extension.go`). The extension belongs to the process and not to the instance, because the
-queue of subscriptions and the cursor rely on one order of claims. Only waits that the model can reach again extend anything, so a model that takes one message behaves as in Camunda.
+A mailbox stores up to 16 *stays* for each process, and works an expiry out when it needs one (`shard/message_extension.go`). The extension [at first](#every-way-back-and-one-instance) belonged to the process and not to the instance, because the
+queue of subscriptions and the cursor relied on one order of claims. Only waits that the model can reach again extend anything, so a model that takes one message behaves as in Camunda.
 
 ### The bound
 
@@ -54,7 +54,7 @@ That test holds envelopes up at random, and then checks from the journal that ea
 `expired-reaches-nobody` and the same rule in `FuzzStorm` forbade these deliveries, so they had to change. In `verify`, message waits that follow each other with no time between them now share the opening of the first.
 That excuses no wait after any absence. `taker-gets-message` uses the same opening, so it now demands each delivery that the other rule has come to allow. `FuzzStorm` works the extensions out from the journals.
 
-An extension holds for the whole process, which that rule does not allow. In one run of the simulation, an outage held up four messages for a loop that had opened in time. The loop took three, and the fourth went to
+At first an extension held for the whole process, which that rule does not allow. In one run of the simulation, an outage held up four messages for a loop that had opened in time. The loop took three, and the fourth went to
 a second instance that had begun to wait meanwhile. `6ef5c99` let the rule allow that, and [a review](2027-01-01-review-of-changed-tests.md#messages-that-outlive-their-time-to-live) took this back, because P2 does not.
 
 ### Instances that share a key
@@ -70,6 +70,34 @@ already have taken a later message. `TestInstancesThatShareAKeyLoseNoMessageThat
 | **A row for each instance with the last position that it took, once the process has skipped any message** | It costs a mailbox nothing until a message has expired in it. |
 
 The cursor then waits in front of such a message, while the instances that have overtaken it are served from their own positions (`shard/message_overtaken.go`). Their stays do not extend it, or else it would hold the cursor for ever.
+
+### Every way back, and one instance
+
+An independent check put 12 messages of 1 s in line for an instance that waited every 0.3 s. A plain loop took all 12. Five other models took between 1 and 4, for three reasons:
+
+- The model was searched only for cycles through the wait. A timer cycle, an event subprocess or a fork on a loop sends it one token after another without any such cycle.
+- A wait that takes a message from the instance's inbox opens and closes in one step, and the mailbox never heard of it.
+- In the fifth model each wait was a new child's.
+
+Marking more waits would have let other instances take expired messages in more models. So the extension had to become the instance's own first.
+
+| option, weighed on paper | why not |
+|---|---|
+| Drop the analysis, and let every departure extend | A process that waits once would show expired messages as `BUFFERED`, and their repeats would not renew them. Every shipment would also send the time of its departure. |
+| Extend only once the instance has really come back | The status would read `EXPIRED` and then `DELIVERED` without any lag. |
+| Count a child's stays as its parent's | Another instance would take an expired message, which `expired-reaches-nobody` forbids. |
+| Keep the stays of a few instances in the mailbox's row | One instance too many would lose its extensions or share them. |
+| **Mark each wait that more than one token may reach, and keep a row of stays for each instance** | It costs one more row to write at a departure, but only while messages are in line. |
+
+A token becomes several only at a fork or a non-interrupting event, so the analysis starts from those (`bpmn/recurrence.go`). It marks too much, such as a wait behind an exclusive merge that follows a parallel join.
+Such a mark delivers nothing to anybody. It only keeps a message that is in line `BUFFERED` for one more time to live.
+
+An instance's own stays decide what it may take. The consumer's stays remain as the bound for the cursor, the status and the sweep. An instance without a claim passes a message over like one that has overtaken it, so the search of the queue
+that [shared keys](#instances-that-share-a-key) needed finds the right taker. `FuzzStorm` and `TestInstancesThatShareAKeyLoseNoMessageThatEitherWouldTakeAlone` now judge each delivery by the taker's own stays.
+They passed 150 seeds, and 1,500 rounds of each model. The scripts `message_extended_*` show the mended cases, and `message_not_extended_for_children` shows the one that remains.
+`BenchmarkShipment` has the same commands, envelopes, log bytes and allocations as before.
+
+The same check found that the repeat of an extended message renewed it, so that two repeats could exchange two messages that had never expired. A repeat now renews only a message whose status is `EXPIRED`.
 
 ## A message behind another
 

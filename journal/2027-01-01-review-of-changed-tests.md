@@ -206,6 +206,7 @@ P2 judges the time to live "against the moment the wait opened". [Extensions](20
 
 The script `message_extended_for_another_instance` shows the last case on one shard: a message that lives for 5 s reaches an instance that is started after 8 s.
 The mend is not small, because the queue of subscriptions and the cursor rely on one order of claims for the whole process. `FuzzStorm` still allows the case, and its usual seeds fail without that allowance. It is therefore weaker than it was.
+Both have [since been mended](2027-01-01-message-extensions.md#every-way-back-and-one-instance), and the script is now `message_extended_for_one_instance`.
 
 Within the new rule the tests are strict. `FuzzStorm` finds each of four mutations: extending by twice the time to live, extending without a claim, extending for a model that cannot come back, and extending when the instance has ended.
 The simulation's `expired-reaches-nobody` finds an expiry that is 1 s late.
