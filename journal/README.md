@@ -119,7 +119,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | Entry | Subject |
 |---|---|
 | [simulation](simulation.md) | Deterministic simulation of a cluster |
-| [sweeps](2027-01-01-sweeps.md) | What 70,000 more runs of the simulation found, and the two failures that are open |
+| [sweeps](2027-01-01-sweeps.md) | What 70,000 more runs of the simulation found, and the failure that is open |
 | [memory-budget](2027-01-01-memory-budget.md) | One memory budget for a node: clients' requests and replies, caches and deployed files |
 | [browsers-and-revocation](2027-01-01-browsers-and-revocation.md) | Foreign hosts, scripts in models, revoked tokens, the peer port, and the version of Go |
 | [night](2027-01-01-night.md) | The benchmark of the peak night: residents that are loaded once, the due time, and the failover |
