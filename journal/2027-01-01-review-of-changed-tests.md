@@ -202,13 +202,12 @@ P2 judges the time to live "against the moment the wait opened". [Extensions](20
 |---|---|---|
 | the same instance, at a wait that follows at once | Yes. Two sentences of P2 contradict each other here, by [proof 6](2027-01-01-edges.md#proofs), so no engine can keep both. | The change stands, as do the scripts `message_expiry_ignores_lag` and `message_run_cut_short`. `taker-gets-message` demands the deliveries that it allows. |
 | the same instance, after a job | Partly. P2 has a loop take what is acknowledged, which no estimate can ensure. But it asks for refusals, and the line now grows to 2,048 or more first. | The change stands, and the guarantees list the difference as an open edge. |
-| another instance, whose first wait opened after the expiry | No. Nothing in P2 asks for this delivery, and it needs no fault. | `verify` forbids it again. **The engine is not mended,** so that rule can fail. |
+| another instance, whose first wait opened after the expiry | No. Nothing in P2 asks for this delivery, and it needs no fault. | `verify` and `FuzzStorm` forbid it again, and the engine is mended. |
 
-The script `message_extended_for_another_instance` shows the last case on one shard: a message that lives for 5 s reaches an instance that is started after 8 s.
-The mend is not small, because the queue of subscriptions and the cursor rely on one order of claims for the whole process. `FuzzStorm` still allows the case, and its usual seeds fail without that allowance. It is therefore weaker than it was.
-Both have [since been mended](2027-01-01-message-extensions.md#every-way-back-and-one-instance), and the script is now `message_extended_for_one_instance`.
+The last case was a defect that the loosened rules had hidden. On one shard, a message that lived for 5 s reached an instance that was started after 8 s. With the strict rule, the usual seeds of `FuzzStorm` failed.
+`aa8372c` [mends that](2027-01-01-message-extensions.md#every-way-back-and-one-instance), and the script `message_extended_for_one_instance` shows it.
 
-Within the new rule the tests are strict. `FuzzStorm` finds each of four mutations: extending by twice the time to live, extending without a claim, extending for a model that cannot come back, and extending when the instance has ended.
+Within the new rule the tests are strict. Before that mend, `FuzzStorm` found each of four mutations: extending by twice the time to live, extending without a claim, extending for a model that cannot come back, and extending when the instance has ended.
 The simulation's `expired-reaches-nobody` finds an expiry that is 1 s late.
 
 ### Weaker, and now restored
@@ -243,3 +242,14 @@ The simulation's `expired-reaches-nobody` finds an expiry that is 1 s late.
 The main job is not easier. The search's first probe is listed among its attempts, a wrong answer in it still fails the run, and the score still needs a full hold.
 The generator's larger heap does not touch the servers. The night drops the page cache once more, which is harder. A look-up whose page is empty and has more now counts as refused and not as wrong, as the guarantees have it.
 The limit of 250 ms applies only to the two new scenarios with a batch operation. Those send nothing to the node that they kill, so they do not show what its own clients see.
+
+### A second pass, up to `1112991`
+
+| change | verdict |
+|---|---|
+| `FuzzStorm` and the test of shared keys count only the taker's own waits | Stricter. The usual seeds pass, and so did 85 runs of the fuzzer. |
+| A wait after a loop that forks is now marked as recurring | The old expectation was wrong, since each turn sends a token to that wait. A loop that chooses one way out is still unmarked. |
+| `spoilTwoDisks` also puts the disk back for a stranded replica | P8 lets such a replica wait. The disk only comes back sooner, and the same is demanded afterwards. |
+| The test of reading mailboxes ahead is gone | So is that reading. It was no fault test. |
+
+One failure of [the sweeps](2027-01-01-sweeps.md#the-failures) is open, and this review did not replay it. Its test has not been changed.
