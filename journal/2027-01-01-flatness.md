@@ -56,7 +56,16 @@ Such a leader fired 10 to 70 timers a second, where its neighbours fired 3,000. 
 A shard refuses only its own starts. The starts of all other shards bring it messages and envelopes, so a machine of half the usual speed falls behind and must refuse those too. That much is intended.
 But each node tried a refused request again every 100 ms for 7 s, and each shard sent its refused envelopes again at every tick. The refusals grew with the number of nodes, and took the time in which the leader would have caught up.
 
-Both now go through a window that halves with refusals and grows with successes (`flow.RetryWindow`). OVERLOAD
+Both now go through a window that halves with refusals and grows with successes (`flow.RetryWindow`).
+The two builds then ran in turn on one cluster, with 2,300 shipments a second offered to each node for 30 s.
+
+| build | latest timer | worst p99 | starts refused | afterwards |
+|---|---|---|---|---|
+| with the window | 3.2 s | 2.3 s | 43% | No publication was refused. |
+| without | 24 s, and growing | 25 s, and growing | 55% | It was stopped 40 s after the load had ended. |
+| with the window | 3.2 s | 1.6 s | 44% | No publication was refused. |
+
+The simulation had not found this, because a refusal takes no time there.
 
 ## Wrong guesses
 
