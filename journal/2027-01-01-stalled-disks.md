@@ -71,7 +71,7 @@ millrace verify --nodes 5 --duration 1h --seed 1639923477 --data "$tmpfs/run"
 | Commit | Writes sent | Faults that bit | Measured stalls | Longest wait with a live majority | Verdict |
 |---|---|---|---|---|---|
 | [`2b35ef2`](../docs/results/verify-hour-third.txt) | 1,070,276 | 971 of 998 | none | 2,625 ms | **Broke P5 once:** a timer was due 4.5 ms early, for [another reason](shard-time.md#the-order-of-two-readings). |
-| [`96ed7b5`](../docs/results/verify-hour-fourth.txt), with that fix | 1,061,921 | 953 of 999 | none | 2,347 ms | All held. |
+| [`96ed7b5`](../docs/results/verify-hour-fourth.txt), with that fix | 1,061,921 | 953 of 999 | none | 2,347 ms | All held, also by the stricter checker of `1efb254`. |
 
 None of the four rules that `f77f5f5` had broken was broken again. That agrees with a stalled disk as the cause, but does not prove it, because the code has changed too.
 In memory an fsync costs nothing, so this says nothing about an hour on a disk.
