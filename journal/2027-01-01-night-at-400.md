@@ -47,4 +47,5 @@ But the whole night on those four machines did not improve: the closure took 5.3
    That is mended since `6928f5d`, but has not been run on 400 nodes.
 4. Give due work more of the window as it nears its 5 s, and measure the heap warmer again. A node's memory grows by about 450 MB in the night, and these machines are slow to provide it.
 
-The night on 48 cores was not run on separate machines. On one machine, that share of it made timers 13 and 32 s late.
+On 48 separate one-core machines, the whole night made timers 87 s late. **The harm began 10 s before they were due,** which is when reading ahead begins. Each store was then larger than its machine's memory.
+Reading ahead is not paced or charged to any flow, so it is the first suspect, but no profile was taken. On one machine, the same share of the night had made timers 13 and 32 s late.
