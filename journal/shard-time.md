@@ -43,7 +43,7 @@ The stamp is then after every request's sending and before the present by both c
 wait as long as the doubt, which on a sound network is none. Two excuses in the simulation's rules went with it.
 
 The simulation's random runs hardly notice if an entry is applied while its stamp still lies ahead, because their right clocks may be 2 ms off and their commits are slow.
-`TestAQuickCommitShowsNoTimeThatLiesAhead` has exact clocks and quick commits. It failed in 12 of 12 runs when the hold in `applyPresent` was taken out.
+`TestAQuickCommitShowsNoTimeThatLiesAhead` has exact clocks and quick commits. It failed in 12 of 12 runs when the hold in `applyAfterCommitWait` was taken out.
 
 ## Two clocks that differ a little
 

@@ -35,7 +35,7 @@ type caller struct {
 	// installing has the calls that wait for a shard to log a model.
 	installing map[installation][]*call
 	// retrying has the calls that a shard has had no room for.
-	retrying map[shardFlow]*retryLine
+	retrying map[shardFlow]*retryQueue
 }
 
 type shardFlow struct {
@@ -44,7 +44,7 @@ type shardFlow struct {
 }
 
 func newCaller(c *core) *caller {
-	return &caller{core: c, installing: map[installation][]*call{}, retrying: map[shardFlow]*retryLine{}}
+	return &caller{core: c, installing: map[installation][]*call{}, retrying: map[shardFlow]*retryQueue{}}
 }
 
 // A call is a client's request on its way to a shard.
@@ -55,8 +55,8 @@ type call struct {
 	// receipt is what the shard answered beside the response, if anything.
 	receipt *record.Receipt
 	done    func(*api.Response)
-	// line is set from a refusal until the next attempt is answered, and refusal is the reason that was given.
-	line    *retryLine
+	// queue is set from a refusal until the next attempt is answered, and refusal is the reason that was given.
+	queue   *retryQueue
 	refusal string
 }
 
@@ -122,9 +122,9 @@ func (c *call) finish(response *api.Response) {
 func (c *call) replied(reply *wire.Reply) {
 	response := reply.GetResponse()
 	c.receipt = reply.GetReceipt()
-	if c.line != nil {
-		c.line.onAnswer(reply == nil || reply.Status == wire.Reply_OVERLOADED)
-		c.line = nil
+	if c.queue != nil {
+		c.queue.onAnswer(reply == nil || reply.Status == wire.Reply_OVERLOADED)
+		c.queue = nil
 	}
 	switch {
 	case reply.GetStatus() == wire.Reply_NEEDS_MODEL:
@@ -133,7 +133,7 @@ func (c *call) replied(reply *wire.Reply) {
 	case reply.GetStatus() == wire.Reply_MOVED:
 		response = noSuchShard(c.Group())
 	case reply.GetStatus() == wire.Reply_OVERLOADED && c.worthWaiting():
-		c.waitInLine(reply.Reason)
+		c.queueForRetry(reply.Reason)
 		return
 	case reply.GetStatus() == wire.Reply_OVERLOADED:
 		// If a command starts several processes, the refusal does not say which of them is to be shed.
@@ -164,15 +164,15 @@ func (c *call) worthWaiting() bool {
 	return c.InDoubt && c.Kind == wire.Call_START || c.Kind == wire.Call_WRITE && c.caller.runtime.Now()+retryBusyAfter < c.Deadline
 }
 
-func (c *call) waitInLine(refusal string) {
+func (c *call) queueForRetry(refusal string) {
 	r := c.caller
 	id := shardFlow{c.Group(), shardhost.Classify(c.Body).Flow}
 	if r.retrying[id] == nil {
-		r.retrying[id] = newRetryLine(r.runtime, r.loop, func() { delete(r.retrying, id) })
+		r.retrying[id] = newRetryQueue(r.runtime, r.loop, func() { delete(r.retrying, id) })
 	}
-	c.line = r.retrying[id]
+	c.queue = r.retrying[id]
 	c.refusal = refusal
-	c.line.add(c)
+	c.queue.add(c)
 }
 
 func (c *call) deadline() time.Duration { return c.Deadline }

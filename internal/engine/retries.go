@@ -11,11 +11,11 @@ import (
 const (
 	// The pause before refused calls are tried again doubles from the first of these to the second, until one succeeds.
 	retryBusyAfter, longestRetryPause = 100 * time.Millisecond, 400 * time.Millisecond
-	// largestRetryWindow bounds the calls of one line that are in flight.
+	// largestRetryWindow bounds the calls of one queue that are in flight.
 	largestRetryWindow = 1024
 )
 
-// A retried call is one that waits in a retryLine.
+// A retried call is one that waits in a retryQueue.
 type retried interface {
 	attempt()
 	// giveUp answers the call with the refusal that it last had.
@@ -23,12 +23,12 @@ type retried interface {
 	deadline() time.Duration
 }
 
-// A retryLine holds the calls of one flow that one shard has had no room for, and tries them again
+// A retryQueue holds the calls of one flow that one shard has had no room for, and tries them again
 // a few at a time; see flow.RetryWindow. It belongs to the control loop.
-type retryLine struct {
+type retryQueue struct {
 	clock interface{ Now() time.Duration }
 	loop  loop.Loop
-	// onIdle is called once the line has no calls left, after which it is not used.
+	// onIdle is called once the queue has no calls left, after which it is not used.
 	onIdle func()
 
 	waiting  []retried
@@ -39,47 +39,47 @@ type retryLine struct {
 	resumeAt time.Duration
 }
 
-func newRetryLine(clock interface{ Now() time.Duration }, on loop.Loop, onIdle func()) *retryLine {
-	l := &retryLine{clock: clock, loop: on, onIdle: onIdle, window: flow.NewRetryWindow(1, largestRetryWindow), pause: retryBusyAfter}
-	on.After(retryBusyAfter, l.tick)
-	return l
+func newRetryQueue(clock interface{ Now() time.Duration }, on loop.Loop, onIdle func()) *retryQueue {
+	q := &retryQueue{clock: clock, loop: on, onIdle: onIdle, window: flow.NewRetryWindow(1, largestRetryWindow), pause: retryBusyAfter}
+	on.After(retryBusyAfter, q.tick)
+	return q
 }
 
 // add takes a call that has just been refused.
-func (l *retryLine) add(c retried) { l.waiting = append(l.waiting, c) }
+func (q *retryQueue) add(c retried) { q.waiting = append(q.waiting, c) }
 
-// onAnswer ends an attempt that this line has made.
-func (l *retryLine) onAnswer(refused bool) {
-	l.inFlight--
-	now := l.clock.Now()
+// onAnswer ends an attempt that this queue has made.
+func (q *retryQueue) onAnswer(refused bool) {
+	q.inFlight--
+	now := q.clock.Now()
 	if !refused {
-		l.window.Accepted(1)
-		l.pause = retryBusyAfter
-		l.loop.Post(l.fillWindow)
+		q.window.Accepted(1)
+		q.pause = retryBusyAfter
+		q.loop.Post(q.fillWindow)
 		return
 	}
-	l.window.Refused(now)
-	if now >= l.resumeAt {
-		l.resumeAt = now + l.pause
-		l.pause = min(2*l.pause, longestRetryPause)
+	q.window.Refused(now)
+	if now >= q.resumeAt {
+		q.resumeAt = now + q.pause
+		q.pause = min(2*q.pause, longestRetryPause)
 	}
 }
 
-func (l *retryLine) fillWindow() {
-	for len(l.waiting) > 0 && l.inFlight < l.window.Size() && l.clock.Now() >= l.resumeAt {
-		next := l.waiting[0]
-		l.waiting[0] = nil
-		l.waiting = l.waiting[1:]
-		l.inFlight++
+func (q *retryQueue) fillWindow() {
+	for len(q.waiting) > 0 && q.inFlight < q.window.Size() && q.clock.Now() >= q.resumeAt {
+		next := q.waiting[0]
+		q.waiting[0] = nil
+		q.waiting = q.waiting[1:]
+		q.inFlight++
 		next.attempt()
 	}
 }
 
 // tick answers the calls that have no time left for another pause, and resumes the others.
-func (l *retryLine) tick() {
-	nextTick := l.clock.Now() + retryBusyAfter
+func (q *retryQueue) tick() {
+	nextTick := q.clock.Now() + retryBusyAfter
 	var expired []retried
-	l.waiting = slices.DeleteFunc(l.waiting, func(c retried) bool {
+	q.waiting = slices.DeleteFunc(q.waiting, func(c retried) bool {
 		isExpired := c.deadline() <= nextTick
 		if isExpired {
 			expired = append(expired, c)
@@ -89,10 +89,10 @@ func (l *retryLine) tick() {
 	for _, c := range expired {
 		c.giveUp()
 	}
-	l.fillWindow()
-	if len(l.waiting) == 0 && l.inFlight == 0 {
-		l.onIdle()
+	q.fillWindow()
+	if len(q.waiting) == 0 && q.inFlight == 0 {
+		q.onIdle()
 		return
 	}
-	l.loop.After(retryBusyAfter, l.tick)
+	q.loop.After(retryBusyAfter, q.tick)
 }

@@ -12,7 +12,7 @@ import (
 // A busyShard refuses every call until it has room, and answers after a round trip.
 type busyShard struct {
 	clock                    *looptest.Manual
-	line                     *retryLine
+	queue                    *retryQueue
 	hasRoom, idle            bool
 	attempts, done, gaveUpOn int
 }
@@ -28,20 +28,20 @@ func (c busyCall) giveUp()                 { c.gaveUpOn++ }
 func (c busyCall) attempt() {
 	c.attempts++
 	c.clock.After(30*time.Millisecond, func() {
-		c.line.onAnswer(!c.hasRoom)
+		c.queue.onAnswer(!c.hasRoom)
 		if c.hasRoom {
 			c.done++
 		} else {
-			c.line.add(c)
+			c.queue.add(c)
 		}
 	})
 }
 
 func refusedCalls(count int) *busyShard {
 	s := &busyShard{clock: new(looptest.Manual)}
-	s.line = newRetryLine(s.clock, s.clock, func() { s.idle = true })
+	s.queue = newRetryQueue(s.clock, s.clock, func() { s.idle = true })
 	for range count {
-		s.line.add(busyCall{s, 7 * time.Second})
+		s.queue.add(busyCall{s, 7 * time.Second})
 	}
 	return s
 }

@@ -25,8 +25,8 @@ type leadership struct {
 	// firstIndex is the term's first entry, or zero until that is committed.
 	firstIndex uint64
 
-	// inheritedPresentAt is when no stamp of an earlier leader can lie in the future any more.
-	inheritedPresentAt time.Duration
+	// inheritedCommitWaitEnds is when no stamp of an earlier leader can lie in the future any more.
+	inheritedCommitWaitEnds time.Duration
 
 	// awaitingClock says that a timer is set for the end of the batch's clock uncertainty. If that
 	// is soon, readsAwaitClock has the reads wait too, so that they share the batch's frames.
@@ -130,7 +130,7 @@ func (rn *raftNode) propose(entry []byte) bool {
 //
 // The steps: the leader takes the upper bound when it forms the batch, and waits until the lower
 // bound has passed that. The last few milliseconds of the wait, which on a healthy network are all
-// of it, pass while the entry is replicated. If it is committed sooner, applyPresent holds it back.
+// of it, pass while the entry is replicated. If it is committed sooner, applyAfterCommitWait holds it back.
 func (rn *raftNode) awaitClockUncertainty() (Stamp, bool) {
 	l := &rn.leadership
 	now, ok := rn.readClock()
@@ -161,13 +161,14 @@ func (rn *raftNode) onClockAwaited() {
 	rn.host.wake()
 }
 
-// applyPresent passes on the committed entries, up to the first whose stamp may still lie in the future.
-func (rn *raftNode) applyPresent() {
+// applyAfterCommitWait passes on the committed entries, up to the first whose stamp may still lie in the future.
+// Spanner calls that delay the commit wait.
+func (rn *raftNode) applyAfterCommitWait() {
 	l := &rn.leadership
 	for len(rn.held) > 0 {
 		m := rn.held[0]
-		presentAt := max(l.inheritedPresentAt, l.proposals.presentAt(m.Entries[len(m.Entries)-1].GetIndex()))
-		if wait := presentAt - rn.host.Runtime.Now(); wait > 0 {
+		commitWaitEnds := max(l.inheritedCommitWaitEnds, l.proposals.commitWaitEnds(m.Entries[len(m.Entries)-1].GetIndex()))
+		if wait := commitWaitEnds - rn.host.Runtime.Now(); wait > 0 {
 			rn.host.Loop.After(wait, rn.host.wake)
 			return
 		}

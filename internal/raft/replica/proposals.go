@@ -65,8 +65,8 @@ type proposal struct {
 	index      uint64
 	replies    []Reply
 	proposedAt time.Duration
-	// presentAt is when its stamp can no longer lie in the future.
-	presentAt time.Duration
+	// commitWaitEnds is when its stamp can no longer lie in the future.
+	commitWaitEnds time.Duration
 }
 
 // ready reports whether there are commands that may be proposed now.
@@ -116,13 +116,13 @@ func (q *proposalQueue) onProposed(index uint64, at Stamp, now time.Duration) {
 	q.stuck = 0
 }
 
-// presentAt returns when no stamp up to an index can lie in the future any more.
-func (q *proposalQueue) presentAt(index uint64) (at time.Duration) {
+// commitWaitEnds returns when no stamp up to an index can lie in the future any more.
+func (q *proposalQueue) commitWaitEnds(index uint64) (at time.Duration) {
 	for _, p := range q.inflight {
 		if p.index > index {
 			break
 		}
-		at = max(at, p.presentAt)
+		at = max(at, p.commitWaitEnds)
 	}
 	return at
 }

@@ -79,7 +79,7 @@ func TestAnEntryIsPresentOnceItsUncertaintyAndThatOfAllBeforeItHasPassed(t *test
 		q.stampBatch(at, 0)
 		q.onProposed(uint64(i+1), at, time.Duration(i)*ms)
 	}
-	require.Equal(t, []time.Duration{0, 5 * ms, 5 * ms}, []time.Duration{q.presentAt(1), q.presentAt(2), q.presentAt(3)})
+	require.Equal(t, []time.Duration{0, 5 * ms, 5 * ms}, []time.Duration{q.commitWaitEnds(1), q.commitWaitEnds(2), q.commitWaitEnds(3)})
 }
 
 func TestALargeBatchBecomesSeveralEntries(t *testing.T) {

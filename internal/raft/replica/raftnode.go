@@ -130,7 +130,7 @@ func (rn *raftNode) drain() {
 // passOnCommitted gives the apply loop the entries and the reads that are ready for it.
 func (rn *raftNode) passOnCommitted() {
 	handed := rn.backlog.handed
-	rn.applyPresent()
+	rn.applyAfterCommitWait()
 	rn.releaseReads()
 	if rn.leading && rn.backlog.handed > handed {
 		rn.replica.applier.Post(func() { rn.host.Loop.Post(rn.host.batches.onBatchApplied) }) // This runs after the replies have been queued.
@@ -160,7 +160,7 @@ func (rn *raftNode) observe() {
 		now := rn.host.Runtime.Now()
 		rn.leadership = leadership{
 			preamble: rn.replica.Preamble, proposals: newProposalQueue(now),
-			inheritedPresentAt: now + overlappedUncertainty*time.Millisecond,
+			inheritedCommitWaitEnds: now + overlappedUncertainty*time.Millisecond,
 		}
 	}
 }
