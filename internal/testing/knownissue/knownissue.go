@@ -1,0 +1,67 @@
+// Package knownissue marks a test as expected to fail, because it shows a bug that is still open.
+// The README's section "Known issues" describes each such bug under the same name.
+package knownissue
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+// Expect runs a check that states the promised behaviour, and that a known bug makes fail. The test is skipped
+// if the check fails, with the failure as the reason. It fails if the check passes, because the bug has then been
+// mended and the check must become an ordinary test. So the check must be deterministic.
+//
+// Prepare the case with the real t, and put only the assertions that the bug breaks into the check. A case that
+// cannot even be prepared is then a failure.
+func Expect(t testing.TB, name string, check func(t testing.TB)) {
+	t.Helper()
+	failures := run(t, check)
+	if len(failures) == 0 {
+		t.Fatalf("The known issue %q no longer shows. Make this an ordinary test, and remove the issue from the README.", name)
+	}
+	t.Skipf("Expected failure, known issue %q:\n%s", name, strings.Join(failures, "\n"))
+}
+
+// run returns the failures of a check. The check gets a goroutine of its own, which FailNow can end.
+func run(t testing.TB, check func(t testing.TB)) []string {
+	r := &recorder{TB: t}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		check(r)
+	}()
+	<-done
+	return r.failures
+}
+
+// A recorder keeps a check's failures from the real test.
+type recorder struct {
+	testing.TB
+	failures []string
+}
+
+func (r *recorder) Error(args ...any) { r.failures = append(r.failures, fmt.Sprint(args...)) }
+
+func (r *recorder) Errorf(format string, args ...any) { r.Error(fmt.Sprintf(format, args...)) }
+
+func (r *recorder) Fatal(args ...any) {
+	r.Error(args...)
+	r.FailNow()
+}
+
+func (r *recorder) Fatalf(format string, args ...any) { r.Fatal(fmt.Sprintf(format, args...)) }
+
+func (r *recorder) Failed() bool { return len(r.failures) > 0 }
+
+func (r *recorder) Fail() {
+	if !r.Failed() {
+		r.Error("the check failed")
+	}
+}
+
+func (r *recorder) FailNow() {
+	r.Fail()
+	runtime.Goexit()
+}
