@@ -10,7 +10,9 @@ export class Filling {
   private given: Variables = {};
 
   constructor(container: HTMLElement) {
-    this.form = new Form({ container });
+    // With its usual delay, form-js erases what has just been typed whenever it draws the form again. Its types lack the option.
+    const options = { container, debounce: false };
+    this.form = new Form(options);
   }
 
   async show(schema: string, variables: Variables) {

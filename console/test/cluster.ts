@@ -27,12 +27,10 @@ export class Programs {
 
   call = (path: string, data: object) => this.post(path, { data });
 
-  deploy = (file: string, edit = (text: string) => text) =>
-    this.post("/v2/deployments", {
-      multipart: {
-        resources: { name: basename(file), mimeType: "text/xml", buffer: Buffer.from(edit(readFileSync(file, "utf8"))) },
-      },
-    });
+  deploy = (file: string, edit = (text: string) => text) => this.deployText(basename(file), edit(readFileSync(file, "utf8")));
+
+  deployText = (name: string, text: string) =>
+    this.post("/v2/deployments", { multipart: { resources: { name, mimeType: "text/xml", buffer: Buffer.from(text) } } });
 
   async start(processDefinitionId: string, businessId: string, variables: object): Promise<string> {
     return (await this.call("/v2/process-instances", { processDefinitionId, businessId, variables })).processInstanceKey;

@@ -1,0 +1,21 @@
+// These build the small models of tests that need one each. An Element is an id and its XML.
+export type Element = [id: string, xml: string];
+
+export const element = (tag: string, id: string, inside = ""): Element => [id, `<${tag} id="${id}">${inside}</${tag}>`];
+
+const extensions = (xml: string) => `<extensionElements>${xml}</extensionElements>`;
+
+export const job = (id: string, type = id) => element("serviceTask", id, extensions(`<zeebe:taskDefinition type="${type}"/>`));
+
+export const userTask = (id: string, formId?: string) =>
+  element("userTask", id, extensions(`<zeebe:userTask/>${formId ? `<zeebe:formDefinition formId="${formId}"/>` : ""}`));
+
+/** model returns a process whose branches run side by side, each through its elements in order. */
+export function model(id: string, ...branches: Element[][]) {
+  const flow = (from: string, to: string) => `<sequenceFlow id="${from}-${to}" sourceRef="${from}" targetRef="${to}"/>`;
+  const body = branches.flatMap((branch) => branch.map(([id, xml], n) => xml + flow(branch[n - 1]?.[0] ?? "start", id)));
+  return `<definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL" xmlns:zeebe="http://camunda.org/schema/zeebe/1.0"
+    id="models" targetNamespace="test">
+    <process id="${id}" isExecutable="true"><startEvent id="start"/>${body.join("")}</process>
+  </definitions>`;
+}

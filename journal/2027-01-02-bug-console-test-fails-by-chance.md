@@ -1,0 +1,13 @@
+# A task's form could erase what had just been typed, which failed a browser test now and then
+
+**How it showed.** In about one run of eight, `console/test/mend.spec.ts` filled in the required field "Reason", and "Field is required" stayed.
+
+**Cause.** The test was right. form-js takes over a text 300 ms after the last key, and reads it from the input only then. If it draws the form again before that, it
+puts the old value back into the input. A number field makes it do so 300 ms after the form appears, which is about when the test typed. A text that was typed 100 ms after
+the form appeared was always lost, and never in a form without a number field.
+
+**Fix.** The form takes over each key at once (`debounce: false`).
+
+**Test.** "what is typed stays when another field changes at that moment" in `console/test/forms.spec.ts`. Without the fix it stores an empty text in every run. `mend.spec.ts` is unchanged.
+
+**Cost.** A form's expressions are evaluated after each key.
