@@ -378,12 +378,12 @@ func (e *event) shown(at position, requestID []byte) *api.Event {
 	case listenerJobCreated:
 		shown.ListenerEvent = stage(e.number).event()
 	case userTaskDenied:
-		shown.UserTask = describeTask(e.text, at.instanceKey, e.element, e.key)
+		shown.UserTask = recordedTask(e.text, at.instanceKey, e.element, e.key)
 		shown.ErrorMessage = e.name // The text holds the task, so the name holds the reason.
 		shown.Name = ""
 	case userTaskCreated, userTaskAssigned, userTaskUpdated, userTaskCompleted, userTaskCanceled,
 		userTaskCreating, userTaskAssigning, userTaskUpdating, userTaskCompleting, userTaskCanceling, userTaskCorrected:
-		shown.UserTask = describeTask(e.text, at.instanceKey, e.element, e.key)
+		shown.UserTask = recordedTask(e.text, at.instanceKey, e.element, e.key)
 		if e.number == unrequested {
 			return shown
 		}

@@ -40,7 +40,7 @@ func (quietHost) MustThrottle(*Instance, string) bool  { return false }
 func (quietHost) Answered(*Instance, *Wait) bool       { return true }
 func (quietHost) MustStop(*Instance) bool              { return false }
 func (quietHost) StartsSuspended(*Instance) bool       { return false }
-func (quietHost) TaskEnded(*api.UserTask)              {}
+func (quietHost) TaskEnded(*Instance, *api.UserTask)   {}
 
 // It keeps no deferred paths. The shard's tests run those.
 func (quietHost) PathHolder(*Instance, uint64, int) uint64     { return 0 }

@@ -105,7 +105,7 @@ type dryRunHost struct{ Host }
 
 func (dryRunHost) NextKey(_, last uint64) uint64 { return last + 1 }
 
-func (dryRunHost) TaskEnded(*api.UserTask) {}
+func (dryRunHost) TaskEnded(*Instance, *api.UserTask) {}
 
 func (dryRunHost) Throw(*Instance, uint64, Thrown) {}
 

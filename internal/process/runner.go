@@ -66,8 +66,8 @@ type Host interface {
 	// Answered reports whether it is certain that no acknowledged message is still on its way to a
 	// MessageWait with a deadline, or held up between a ChildWait and its child.
 	Answered(inst *Instance, w *Wait) bool
-	// TaskEnded receives the final state of a user task, which the instance does not keep.
-	TaskEnded(task *api.UserTask)
+	// TaskEnded receives the final state of a user task, which the instance does not keep; see DescribeEndedTask.
+	TaskEnded(inst *Instance, task *api.UserTask)
 	// MustStop reports whether the instance is filling a nearly full disk; see stop.go.
 	MustStop(inst *Instance) bool
 	// StartsSuspended reports whether the definition of a new instance is suspended; see suspend.go.

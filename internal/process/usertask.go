@@ -24,17 +24,36 @@ func decodeTask(encoded string) *api.UserTask {
 	return task
 }
 
-func describeTask(encoded string, instance uint64, element *bpmn.Element, key uint64) *api.UserTask {
+// recordedTask returns a task without what its model fixes. That can be large, so it is left out of whatever
+// is made for each event or is stored for each task.
+func recordedTask(encoded string, instance uint64, element *bpmn.Element, key uint64) *api.UserTask {
 	task := decodeTask(encoded)
 	task.Key = key
 	task.InstanceKey = instance
 	task.ElementId = element.ID
 	task.ElementInstanceKey = key
+	return task
+}
+
+func describeTask(encoded string, instance uint64, element *bpmn.Element, key uint64) *api.UserTask {
+	return withModelParts(recordedTask(encoded, instance, element, key), element)
+}
+
+func withModelParts(task *api.UserTask, element *bpmn.Element) *api.UserTask {
 	if element.UserTask != nil {
 		task.Name = element.UserTask.Name
 		task.CustomHeaders = element.UserTask.Headers
 	}
 	return task
+}
+
+// DescribeEndedTask adds to a task from Host.TaskEnded what is fixed by the model in which it ended.
+func DescribeEndedTask(task *api.UserTask, model *bpmn.Process) *api.UserTask {
+	element := model.Element(task.ElementId)
+	if element.Loop != nil {
+		element = element.Loop.Activity
+	}
+	return withModelParts(task, element)
 }
 
 func (inst *Instance) setTask(t *token, task string) {
@@ -175,7 +194,7 @@ func (r *Runner) endTask(t *token, task *api.UserTask, state api.UserTask_State,
 	e.key = t.key
 	e.text = encodeTask(task)
 	r.emitAbout(t, e)
-	r.host.TaskEnded(describeTask(e.text, r.inst.Key, t.element, t.key))
+	r.host.TaskEnded(r.inst, recordedTask(e.text, r.inst.Key, t.element, t.key))
 }
 
 // AssignUserTask sets or removes a user task's assignee.

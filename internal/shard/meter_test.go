@@ -369,3 +369,39 @@ func (c *cluster) deliverSome(limit int) {
 		}
 	}
 }
+
+// startReviews starts an instance with many user tasks whose model has a header.
+func (c *cluster) startReviews(tasks int, header string) uint64 {
+	c.deploy("p", "review: userTask; with userTask; header form "+header+"; each n =items\nstart -> review -> end")
+	key := c.must("r", "k1", start("p", "", []byte(`{"items":[0`+strings.Repeat(",0", tasks-1)+`]}`)))
+	c.settle()
+	return key
+}
+
+func TestEndedTasksDoNotCopyTheirModelsHeaders(t *testing.T) {
+	c := newBoundedCluster(t)
+	header := strings.Repeat("x", 60_000)
+	key := c.startReviews(2000, header)
+	task := c.describe(key).Waits[0].Key
+	c.must("cancel", "", cancel(key))
+
+	c.home(key).restart()
+	ended := c.read(&api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: task}}}).GetUserTask()
+	require.Equal(t, api.UserTask_CANCELED, ended.State)
+	require.JSONEq(t, `{"form":"`+header+`"}`, string(ended.CustomHeaders))
+	c.mustLeaveNothing()
+}
+
+func TestAPageOfAJournalIsBoundedByAllThatItsEventsHold(t *testing.T) {
+	c := newBoundedCluster(t)
+	headed := c.startReviews(1000, strings.Repeat("x", 100_000))
+	c.deploy("q", "review: userTask; with userTask; with assignmentDefinition assignee "+strings.Repeat("x", 50_000)+"; each n =for i in 1..60 return i\nstart -> review -> end")
+	assigned := c.must("q", "k1", start("q", "", nil))
+	c.settle()
+	for _, key := range []uint64{headed, assigned} {
+		page := &api.Journal{Events: c.page(key, 1, maxEventsPerPage)}
+		require.Less(t, page.SizeVT(), eventBytesPerPage+100_000)
+		require.Len(t, c.journal(key, 1), int(c.version(key)))
+	}
+	require.Len(t, c.page(headed, 1, maxEventsPerPage), int(c.version(headed)), "events leave out what the model fixes, because the feed never divides a step")
+}

@@ -122,7 +122,7 @@ func (it *instanceTable) events(i *instance, from uint64, limit int) []*api.Even
 		for _, e := range events {
 			if e.Version >= from && len(page) < limit && size < eventBytesPerPage {
 				page = append(page, e)
-				size = size + len(e.Variables) + len(e.ErrorMessage)
+				size += e.SizeVT()
 			}
 		}
 		return len(page) < limit && size < eventBytesPerPage

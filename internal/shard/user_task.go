@@ -1,12 +1,15 @@
 package shard
 
 import (
+	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// TaskEnded implements process.Host. The row saves searching the journal for the task.
-func (ph *processHost) TaskEnded(task *api.UserTask) {
+// TaskEnded implements process.Host. The row saves searching the journal for the task. It names the
+// definition that has the rest, because the instance may yet be migrated.
+func (ph *processHost) TaskEnded(inst *process.Instance, task *api.UserTask) {
+	task.Definition = &api.Definition{Key: inst.DefinitionKey}
 	ph.rows.Insert(annex(task.InstanceKey, annexTask).Number(task.Key), ph.encode(task))
 }
 
@@ -18,7 +21,7 @@ func (it *instanceTable) userTask(key uint64) *api.UserTask {
 	}
 	task := i.UserTask(key)
 	if task == nil {
-		task = rows.Load[api.UserTask](it.rows, annex(i.Key, annexTask).Number(key))
+		task = it.endedTask(i.Key, key)
 	}
 	if task != nil {
 		task.Definition = it.models.process(i.DefinitionKey).definition
@@ -26,4 +29,12 @@ func (it *instanceTable) userTask(key uint64) *api.UserTask {
 		task.BusinessId = i.BusinessID
 	}
 	return task
+}
+
+func (it *instanceTable) endedTask(instance, key uint64) *api.UserTask {
+	task := rows.Load[api.UserTask](it.rows, annex(instance, annexTask).Number(key))
+	if task == nil {
+		return nil
+	}
+	return process.DescribeEndedTask(task, it.models.processOf(task.Definition.Key))
 }

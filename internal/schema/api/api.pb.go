@@ -7062,7 +7062,7 @@ type Event struct {
 	ListenerEvent ListenerEvent `protobuf:"varint,50,opt,name=listener_event,json=listenerEvent,proto3,enum=millrace.v1.ListenerEvent" json:"listener_event,omitempty"`
 	// Set where the variables went to an element's own scope, not the instance's.
 	Local bool `protobuf:"varint,13,opt,name=local,proto3" json:"local,omitempty"`
-	// On the events of a user task: the task as it is afterwards, without its definition.
+	// On the events of a user task: the task as it is afterwards, without its definition, name and headers.
 	UserTask *UserTask `protobuf:"bytes,30,opt,name=user_task,json=userTask,proto3" json:"user_task,omitempty"`
 	// Who sent the request, if the journal records that for its kind.
 	Actor         string `protobuf:"bytes,170,opt,name=actor,proto3" json:"actor,omitempty"`
