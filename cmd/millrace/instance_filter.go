@@ -18,12 +18,15 @@ type instanceFilter struct {
 	incident                                          bool
 	endedAgo                                          time.Duration
 	variables                                         []string
+	// given reports whether a flag was given, for those whose zero value selects something too.
+	given func(flag string) bool
 }
 
 func (f *instanceFilter) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
+	f.given = flags.Changed
 	flags.StringVar(&f.process, "process", "", "only instances of this process")
-	flags.IntVar(&f.version, "process-version", 0, "only instances of this version of their process")
+	versionFlag(cmd, &f.version, "only instances of this `version` of their process")
 	flags.StringVar(&f.state, "state", "", "only instances that are active, suspended, completed or terminated")
 	flags.StringVar(&f.businessID, "business-id", "", "only instances that were started with this business id")
 	flags.StringVar(&f.element, "element", "", "only instances in which this element is active")
@@ -43,13 +46,17 @@ func (f *instanceFilter) members() (map[string]any, error) {
 	if f.version != 0 {
 		filter["processDefinitionVersion"] = f.version
 	}
-	if f.incident || f.errorPattern != "" {
-		filter["hasIncident"] = true
-	}
 	if f.errorPattern != "" {
+		filter["hasIncident"] = true
 		filter["errorMessage"] = map[string]any{"$like": f.errorPattern}
 	}
-	if f.endedAgo != 0 {
+	if f.given("incident") {
+		filter["hasIncident"] = f.incident
+	}
+	if f.endedAgo < 0 {
+		return nil, fmt.Errorf("--ended-ago is %s: give a duration that is not negative", f.endedAgo)
+	}
+	if f.given("ended-ago") {
 		filter["endDate"] = map[string]any{"$lte": time.Now().Add(-f.endedAgo)}
 	}
 	var variables []any

@@ -11,9 +11,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"golang.org/x/oauth2"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
@@ -44,10 +46,15 @@ func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, 
 	cmd.Flags().DurationVar(&r.timeout, "timeout", 30*time.Second, "how long to keep trying a request")
 	cmd.Flags().BoolVar(&r.asJSON, "json", false, "print JSON")
 	var credentials login.Flags
-	credentials.Add(cmd.Flags())
+	credentialFlags := new(pflag.FlagSet)
+	credentials.Add(credentialFlags)
+	cmd.Flags().AddFlagSet(credentialFlags)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if len(r.addresses) == 0 {
 			return errors.New("--address is empty: give a node's HOST:PORT")
+		}
+		if err := refuseEmpty(args, cmd.Flags(), credentialFlags); err != nil {
+			return err
 		}
 		r.login, err = credentials.Login()
 		if err != nil {
@@ -58,6 +65,22 @@ func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, 
 		return run(cmd.Context(), r, args)
 	}
 	return r
+}
+
+// refuseEmpty fails if an argument or a flag was given as an empty text, which is what a script's unset variable becomes.
+// To take that for the default would widen a filter, or fire a timer. Only the flags of mayBeEmpty are exempt.
+func refuseEmpty(args []string, flags, mayBeEmpty *pflag.FlagSet) (err error) {
+	if at := slices.Index(args, ""); at >= 0 {
+		return fmt.Errorf("argument %d is empty: give it a value", at+1)
+	}
+	flags.Visit(func(f *pflag.Flag) {
+		list, isList := f.Value.(pflag.SliceValue)
+		empty := f.Value.Type() == "string" && f.Value.String() == "" || isList && len(list.GetSlice()) == 0
+		if empty && mayBeEmpty.Lookup(f.Name) == nil {
+			err = fmt.Errorf("--%s is empty: give it a value, or leave it out", f.Name)
+		}
+	})
+	return err
 }
 
 // remoteWriteCommand is remoteCommand for a command that sends one write.

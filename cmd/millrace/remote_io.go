@@ -36,6 +36,17 @@ func variablesFlag(cmd *cobra.Command) *json.RawMessage {
 	return variables
 }
 
+// versionFlag adds --process-version to cmd. The version stays zero only if the flag is not given.
+func versionFlag(cmd *cobra.Command, version *int, usage string) {
+	cmd.Flags().Func("process-version", usage, func(text string) (err error) {
+		*version, err = strconv.Atoi(text)
+		if err != nil || *version < 1 {
+			return errors.New("a version is a whole number from 1 on")
+		}
+		return nil
+	})
+}
+
 func limitFlag(cmd *cobra.Command) *int {
 	return cmd.Flags().Int("limit", 50, "the most to list, or 0 for all")
 }

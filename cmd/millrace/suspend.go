@@ -30,7 +30,7 @@ func suspensionCommand(name, route, outcome, summary string) *cobra.Command {
 	f := &suspensionFlags{route: route, outcome: outcome}
 	cmd := remoteWriteCommand(&cobra.Command{Use: name + " (INSTANCE | --process ID)", Short: summary, Args: cobra.MaximumNArgs(1)}, f.run)
 	cmd.Flags().StringVar(&f.process, "process", "", "the id of a process, in place of one instance")
-	cmd.Flags().IntVar(&f.version, "process-version", 0, "only this version of the process")
+	versionFlag(cmd, &f.version, "only this `version` of the process")
 	cmd.Flags().BoolVar(&f.withoutInstances, "without-instances", false, "leave the instances that the process has as they are")
 	cmd.Flags().BoolVar(&f.wait, "wait", false, "wait until all instances of the process have been changed")
 	return cmd

@@ -1,6 +1,10 @@
 package gateway
 
-import "github.com/millrace-io/millrace/internal/schema/api"
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
 
 // maxBatchPlan bounds a plan's bytes, because every shard writes it again with each slice of the work.
 const maxBatchPlan = 64 << 10
@@ -33,9 +37,23 @@ func (c *check) batchPlan(p *api.BatchPlan) {
 		sources[mapping.SourceId] = true
 	}
 	c.search(&api.Search{Kind: api.Search_INSTANCES, Conditions: p.Conditions})
+	for _, condition := range c.flatten(api.Search_INSTANCES, p.Conditions) {
+		if lacksValue(condition) {
+			c.invalid("what the filter compares %.40q with is empty: give a value, or leave the condition out", condition.Field)
+		}
+	}
 	if size := p.SizeVT(); size > maxBatchPlan {
 		c.refuse(api.Code_TOO_LARGE, "the filter and the instructions are %d bytes and the limit is %d: use several operations", size, maxBatchPlan)
 	}
+}
+
+// lacksValue reports whether a condition on instances compares with no value at all, or with an empty text.
+func lacksValue(condition *api.Condition) bool {
+	if condition.Operator == api.Condition_PRESENT || condition.Operator == api.Condition_ABSENT {
+		return false
+	}
+	isText := api.Fields[api.Search_INSTANCES][condition.Field] == api.Text
+	return len(condition.Operands) == 0 || isText && slices.ContainsFunc(condition.Operands, func(o *api.Operand) bool { return o.Text == "" })
 }
 
 func (c *check) steerBatch(s *api.SteerBatch) {

@@ -166,6 +166,9 @@ func (w *walk) questions(moment int64) []question {
 			id := i.Summary.BusinessId
 			return once(strings.HasSuffix(id[:len(id)-1], "7"))
 		}},
+		{instances, filter(is(api.FieldInstanceKey)), func(*api.Instance) int { return 0 }},
+		{instances, filter(is(api.FieldElementID)), func(*api.Instance) int { return 0 }},
+		{instances, filter(&api.Condition{Field: api.FieldVariables, Variable: "size"}), func(*api.Instance) int { return 0 }},
 		{instances, filter(size), func(i *api.Instance) int { return once(string(i.Variables) == `{"size":7}`) }},
 		{instances, filter(either(filter(is(api.FieldProcessID, "parcel")), filter(is(api.FieldState, "TERMINATED")))), func(i *api.Instance) int {
 			return once(i.Summary.Definition.Key == parcel || i.Summary.State == api.State_TERMINATED)

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"bytes"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -13,7 +14,7 @@ func erase(c *call, _ *emptyRequest) *api.Request {
 }
 
 type batchRequest struct {
-	Filter instanceFilter `json:"filter" doc:"As in a search of instances. It must not be empty."`
+	Filter instanceFilter `json:"filter" doc:"As in a search of instances. Neither it nor any part of it may be empty or null."`
 }
 
 type batchMigrationRequest struct {
@@ -26,26 +27,28 @@ type batchModificationRequest struct {
 	MoveInstructions []mappingInstruction `json:"moveInstructions"`
 }
 
-// plan differs from a search in one way. A search ignores a member that is only an empty $in, but here
-// a client's empty list of keys would then select every instance.
+// plan differs from a search in one way. A search passes over what is empty, because generated clients send that for the members
+// that they do not use. Here that would widen what is changed whenever a client's own list or value happens to be empty.
 func (b *batchRequest) plan(c *call, kind api.BatchPlan_Type) *api.BatchPlan {
-	var alternatives []filter
-	_ = json.Unmarshal(b.Filter[api.FieldOr], &alternatives) // conditions reports anything but a list.
-	for _, f := range append(alternatives, b.Filter) {
-		c.refuseEmptyLists(f)
+	for _, field := range slices.Sorted(maps.Keys(b.Filter)) {
+		if hasEmptyPart(b.Filter[field]) {
+			c.invalid("filter.%.40s is empty, or a part of it is: give it a value, or leave it out if it is not meant to narrow the operation", field)
+		}
 	}
 	return &api.BatchPlan{Type: kind, Conditions: c.conditions(api.Search_INSTANCES, b.Filter)}
 }
 
-func (c *call) refuseEmptyLists(f filter) {
-	conditions := c.conditions(api.Search_INSTANCES, f)
-	for _, field := range slices.Sorted(maps.Keys(f)) {
-		var member struct {
-			In []json.RawMessage `json:"$in"`
-		}
-		isList := json.Unmarshal(f[field], &member) == nil && member.In != nil
-		if isList && !slices.ContainsFunc(conditions, func(condition *api.Condition) bool { return condition.Field == field }) {
-			c.invalid("filter.%.40s.$in is empty, so it selects nothing: list a value, or leave the member out", field)
+// hasEmptyPart reports whether valid JSON has null, or an empty string, list or object, at any depth.
+func hasEmptyPart(member json.RawMessage) bool {
+	decoder := json.NewDecoder(bytes.NewReader(member))
+	decoder.UseNumber()
+	for {
+		token, err := decoder.Token()
+		switch {
+		case err != nil:
+			return false
+		case token == nil, token == "", (token == json.Delim('[') || token == json.Delim('{')) && !decoder.More():
+			return true
 		}
 	}
 }

@@ -111,10 +111,11 @@ func (c *call) variableConditions(field string, member json.RawMessage) (all []*
 		c.invalid("filter.%s must be a list of objects with a name and a value", field)
 	}
 	for _, v := range variables {
-		if unset(v.Value) {
+		conditions := c.comparisons(field, api.Text, v.Value)
+		if len(conditions) == 0 {
 			c.invalid("filter.%s names %.40q without a value: give its JSON as a string", field, v.Name)
 		}
-		for _, condition := range c.comparisons(field, api.Text, v.Value) {
+		for _, condition := range conditions {
 			condition.Variable = v.Name
 			all = append(all, condition)
 		}
@@ -122,7 +123,8 @@ func (c *call) variableConditions(field string, member json.RawMessage) (all []*
 	return all
 }
 
-// comparisons reads a member that is a value, or an object of operators.
+// comparisons reads a member that is a value, or an object of operators. The Java client sends an empty $in beside every other
+// operator, so that one is passed over. If there is no other, the client has asked for one of no values.
 func (c *call) comparisons(field string, datatype api.Datatype, member json.RawMessage) (all []*api.Condition) {
 	var byOperator filter
 	if json.Unmarshal(member, &byOperator) != nil {
@@ -147,6 +149,9 @@ func (c *call) comparisons(field string, datatype api.Datatype, member json.RawM
 		}
 		condition.Operands = list(values, func(v json.RawMessage) *api.Operand { return c.operand(field, datatype, v) })
 		all = append(all, condition)
+	}
+	if len(all) == 0 && bytes.HasPrefix(byOperator["$in"], []byte("[")) {
+		return []*api.Condition{{Field: field, Operator: api.Condition_IN}}
 	}
 	return all
 }

@@ -8,13 +8,13 @@ import (
 
 type timerMoveRequest struct {
 	ElementID string `json:"elementId" doc:"The id of a timer event. All of its timers in the instance are moved."`
-	DueAt     Time   `json:"dueAt,omitempty" doc:"The default is now, and so is a time in the past."`
+	DueAt     *Time  `json:"dueAt,omitempty" doc:"The default is now, and so is a time in the past."`
 }
 
 func moveTimer(c *call, b *timerMoveRequest) *api.Request {
 	move := &api.MoveTimer{InstanceKey: c.path("key"), ElementId: b.ElementID}
-	if b.DueAt != "" {
-		due, err := time.Parse(time.RFC3339, string(b.DueAt))
+	if b.DueAt != nil {
+		due, err := time.Parse(time.RFC3339, string(*b.DueAt))
 		if err != nil {
 			c.invalid("dueAt must be a time such as 2026-03-01T12:00:00Z")
 		}

@@ -1,0 +1,19 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+func TestABatchPlanWithAnEmptyConditionIsRefused(t *testing.T) {
+	for _, condition := range []string{
+		`field: "processInstanceKey" operator: IN`,
+		`field: "processInstanceKey" operator: NOT_IN`,
+		`field: "businessId" operator: NOT_IN operands {}`,
+		`field: "$or" alternatives {conditions {field: "businessId" operator: NOT_IN}}`,
+	} {
+		req := parse(t, `create_batch {type: CANCEL_PROCESS_INSTANCE conditions {`+condition+`}}`)
+		requireRefused(t, req, api.Code_INVALID_ARGUMENT, "is empty")
+	}
+}
