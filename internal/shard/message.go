@@ -352,7 +352,7 @@ func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *
 }
 
 // advance offers the consumer's next message to its first subscription that may take it. If there is nothing to offer,
-// it lets a message start an instance, unless the last one that it started is still active.
+// it lets messages start instances.
 func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 	if consumer.Cursor > b.Last {
 		panic(fmt.Sprintf("shard: the cursor of %q is at %d, but mailbox %q/%q ends at %d", consumer.ProcessId, consumer.Cursor, b.name, b.correlationKey, b.Last))
@@ -370,10 +370,23 @@ func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 		}
 	}
 	consumer.BarrierFrom = 0 // The process has taken all the messages whose acknowledgements were delayed.
-	if !consumer.Startable || consumer.Started != 0 {
-		return
+	if consumer.Startable {
+		mb.startInstances(b, consumer)
 	}
-	if buffered, msg := mb.nextForStart(b, consumer); buffered != nil {
+}
+
+// startInstances lets buffered messages start instances of the consumer's process. A correlation key
+// has one active instance at a time. Without a key, every message starts one.
+func (mb *mailboxTable) startInstances(b *mailbox, consumer *record.Consumer) {
+	for first := true; consumer.Started == 0; first = false {
+		buffered, msg := mb.nextForStart(b, consumer)
+		if buffered == nil {
+			return
+		}
+		if !first && mb.meter.Exhausted() {
+			mb.putOffStarts(b, buffered.Message)
+			return
+		}
 		i := mb.starts.startByMessage(mb.startedBy(msg, consumer.ProcessId), buffered.Message, msg)
 		mb.markTaken(consumer, buffered.Position, buffered.Message, i.Key)
 		b.published = nil

@@ -14,16 +14,20 @@ import (
 // advanceConsumers advances all consumers of a mailbox, as far as the meter allows. message is any
 // message of the mailbox, by which a sweep can find it again.
 func (mb *mailboxTable) advanceConsumers(b *mailbox, message uint64) {
-	wasDue := b.StartsDue
 	b.StartsDue = false
 	for _, consumer := range b.Consumers {
 		if consumer.Startable && mb.meter.Exhausted() {
-			b.StartsDue = true
+			mb.putOffStarts(b, message)
 		} else {
 			mb.advance(b, consumer)
 		}
 	}
-	if b.StartsDue && !wasDue {
+}
+
+// putOffStarts leaves the rest of a mailbox's starts to a sweep, which finds the mailbox by one of its messages.
+func (mb *mailboxTable) putOffStarts(b *mailbox, message uint64) {
+	if !b.StartsDue {
+		b.StartsDue = true
 		mb.sweeps.soon(sweepMessageStarts, rows.NumberValue(message))
 	}
 }

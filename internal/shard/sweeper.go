@@ -70,9 +70,7 @@ func (sp *sweeper) sweep(kind byte, argument []byte) (deleted int) {
 	case sweepBroadcast:
 		again = !sp.directory.forgetBroadcast(rows.Number(argument))
 	case sweepMessageStarts:
-		if !sp.mailboxes.continueMessageStarts(rows.Number(argument)) {
-			sp.sweeps.soon(kind, argument)
-		}
+		sp.mailboxes.continueMessageStarts(rows.Number(argument))
 	case sweepSignalStarts:
 		signal := rows.Number(argument)
 		if left := sp.directory.continueSignalStarts(signal, sp.directory.broadcastRow(signal)).GetUnstarted(); len(left) > 0 {
