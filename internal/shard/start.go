@@ -36,13 +36,17 @@ type startTable struct {
 
 // The kinds of row in the start table, with the rest of each key. A business id's row stands for its
 // latest start, so one look-up says both whether a start is a repeat and whether the id is in use.
-// Its earlier starts move to rows of their own.
+// Its earlier starts move to rows of their own. They are found only through the business id's row, so one of
+// them takes that over if the latest start is forgotten first.
 const (
 	startByBusinessID  = 'b' // process, business id
 	startEarlier       = 'e' // process, business id, request id
 	startByRequestID   = 'r' // process, request id
 	startByInstanceKey = 'm' // instance
 )
+
+// startKindAt is where a key of the start table has its kind.
+const startKindAt = 4
 
 func startKey(slot uint32, kind byte, processID, id string) rows.Key {
 	return rows.In(tableStart).Slot(slot).Kind(kind).Text(processID).Text(id)
@@ -78,10 +82,13 @@ func (st *startTable) start(cmd *record.Command, op *api.Start) Result {
 		st.instances.cache.drop(inst.Key)
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
+	answer := &record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.definition.Key}
 	if latest != nil {
+		answer.Earlier = latest.Earlier + 1
+		latest.Earlier = 0
 		st.rows.Put(startKey(cmd.Slot, startEarlier, m.ID, op.BusinessId).Text(latest.RequestId), st.encode(latest))
 	}
-	st.rows.Put(key, st.encode(&record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.definition.Key}))
+	st.rows.Put(key, st.encode(answer))
 	return Result{Key: inst.Key, Definition: m.definition, Barrier: st.barriers.keyFor(st.instances.create(inst, step))}
 }
 
@@ -176,13 +183,33 @@ func (st *startTable) startRow(i *instance) rows.Key {
 
 // forgetStart deletes the row that startRow named.
 func (st *startTable) forgetStart(instance uint64, row rows.Key) {
-	const kindAt = 4
-	if row[kindAt] == startEarlier && st.rows.Get(row) == nil {
-		row = append(rows.Key(nil), row[:rows.SkipText(row, rows.SkipText(row, kindAt+1))]...)
-		row[kindAt] = startByBusinessID
-	}
-	if answer := rows.Load[record.Answer](st.rows, row); answer.GetKey() == instance {
+	if row[startKindAt] == startEarlier {
+		st.forgetBusinessStart(instance, row)
+	} else if rows.Load[record.Answer](st.rows, row).GetKey() == instance {
 		st.rows.Delete(row)
+	}
+}
+
+// forgetBusinessStart deletes a start that has a business id. own is the key that it has while it is not the latest.
+func (st *startTable) forgetBusinessStart(instance uint64, own rows.Key) {
+	earlier := rows.Key(bytes.Clone(own[:rows.SkipText(own, rows.SkipText(own, startKindAt+1))]))
+	latestKey := rows.Key(bytes.Clone(earlier))
+	latestKey[startKindAt] = startByBusinessID
+	latest := rows.Load[record.Answer](st.rows, latestKey)
+	switch {
+	case latest.GetKey() == instance && latest.Earlier == 0:
+		st.rows.Delete(latestKey)
+	case latest.GetKey() == instance:
+		// Any earlier start can stand for the latest, because all their instances have ended.
+		heirKey := st.rows.FirstKeys(earlier, earlier.End(), 1)[0]
+		heir := rows.Load[record.Answer](st.rows, heirKey)
+		heir.Earlier = latest.Earlier - 1
+		st.rows.Delete(heirKey)
+		st.rows.Put(latestKey, st.encode(heir))
+	case rows.Load[record.Answer](st.rows, own).GetKey() == instance:
+		latest.Earlier--
+		st.rows.Delete(own)
+		st.rows.Put(latestKey, st.encode(latest))
 	}
 }
 

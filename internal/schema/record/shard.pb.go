@@ -3630,8 +3630,10 @@ type Answer struct {
 	Key         uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
 	Fingerprint uint64                 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Only where the row's key lacks it.
-	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Definition    uint64 `protobuf:"varint,4,opt,name=definition,proto3" json:"definition,omitempty"`
+	RequestId  string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Definition uint64 `protobuf:"varint,4,opt,name=definition,proto3" json:"definition,omitempty"`
+	// In the row of a business id: how many of its other starts have rows of their own.
+	Earlier       uint64 `protobuf:"varint,5,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3690,6 +3692,13 @@ func (x *Answer) GetRequestId() string {
 func (x *Answer) GetDefinition() uint64 {
 	if x != nil {
 		return x.Definition
+	}
+	return 0
+}
+
+func (x *Answer) GetEarlier() uint64 {
+	if x != nil {
+		return x.Earlier
 	}
 	return 0
 }
@@ -5716,7 +5725,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x10disk_nearly_full\x18\x9b\x01 \x01(\bR\x0ediskNearlyFull\x123\n" +
 	"\x15signals_refused_until\x18\xa0\x01 \x01(\x03R\x13signalsRefusedUntil\x12&\n" +
 	"\x0edelivery_speed\x18\xa1\x01 \x01(\x03R\rdeliverySpeedJ\x04\b\n" +
-	"\x10\v\"{\n" +
+	"\x10\v\"\x95\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1d\n" +
@@ -5724,7 +5733,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1e\n" +
 	"\n" +
 	"definition\x18\x04 \x01(\x04R\n" +
-	"definition\"\xa1\x02\n" +
+	"definition\x12\x18\n" +
+	"\aearlier\x18\x05 \x01(\x04R\aearlier\"\xa1\x02\n" +
 	"\x15ConditionalEvaluation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
 	"\n" +

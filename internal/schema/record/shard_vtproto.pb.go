@@ -3232,6 +3232,11 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Earlier != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Earlier))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Definition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Definition))
 		i--
@@ -5989,6 +5994,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.Definition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Definition))
+	}
+	if m.Earlier != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Earlier))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14752,6 +14760,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Definition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Earlier", wireType)
+			}
+			m.Earlier = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Earlier |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
