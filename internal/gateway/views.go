@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"slices"
 	"strings"
 
+	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 )
@@ -17,6 +20,8 @@ const (
 	maxTimerHours   = 366 * 24
 	// Each condition is tried on every instance that a search passes.
 	maxConditions, maxOperands = 32, 1000
+	// maxComparedBytes bounds the values of variables in a filter, which can grow when their numbers are written out.
+	maxComparedBytes = api.MaxInstanceVariables
 )
 
 func (c *check) search(s *api.Search) {
@@ -36,6 +41,29 @@ func (c *check) search(s *api.Search) {
 	}
 	if len(conditions) > maxConditions || operands > maxOperands {
 		c.invalid("the filter has %d conditions with %d values: give at most %d with %d", len(conditions), operands, maxConditions, maxOperands)
+		return
+	}
+	c.respellValues(conditions)
+}
+
+// respellValues gives the JSON that variables are compared with its canonical spelling, which is the one that the shards compare.
+// An operand that is not JSON, as most patterns are not, stays as it is.
+func (c *check) respellValues(conditions []*api.Condition) {
+	size := 0
+	for _, condition := range conditions {
+		if !api.FiltersVariables(condition.Field) && condition.Field != api.FieldValue {
+			continue
+		}
+		for _, operand := range condition.Operands {
+			var compact bytes.Buffer
+			if json.Compact(&compact, []byte(operand.Text)) == nil {
+				operand.Text = string(variables.Canonical(compact.Bytes()))
+			}
+			size += len(operand.Text)
+		}
+	}
+	if size > maxComparedBytes {
+		c.refuse(api.Code_TOO_LARGE, "the filter compares variables with %d bytes and the limit is %d: give shorter values", size, maxComparedBytes)
 	}
 }
 

@@ -65,11 +65,11 @@ func ofInstance(inst *process.Instance) search.Facts {
 		case api.FieldErrorMessage:
 			return c.Texts(each(func(a process.ActiveElement) string { return a.Describe().Incident.GetMessage() })...)
 		case api.FieldVariables:
-			var values []string
+			var values [][]byte
 			for scope := range inst.Scopes() {
-				values = append(values, string(scope.Variable(c.Variable)))
+				values = append(values, scope.Variable(c.Variable))
 			}
-			return c.Texts(values...)
+			return c.Values(values...)
 		}
 		return search.Unknown
 	}
@@ -151,7 +151,7 @@ func ofVariable(v *api.Variable) search.Facts {
 		case api.FieldName:
 			return c.Texts(v.Name)
 		case api.FieldValue:
-			return c.Texts(string(v.Value))
+			return c.Values(v.Value)
 		case api.FieldVariableKey:
 			return c.Number(int64(v.Key))
 		case api.FieldScopeKey:
@@ -239,9 +239,9 @@ func ofTaskVariables(inst *process.Instance, task process.ActiveElement) search.
 	return func(c search.Condition) search.Verdict {
 		switch c.Field {
 		case api.FieldInstanceVariables:
-			return c.Texts(string(inst.Root().Variable(c.Variable)))
+			return c.Values(inst.Root().Variable(c.Variable))
 		case api.FieldLocalVariables:
-			return c.Texts(string(task.Variable(c.Variable)))
+			return c.Values(task.Variable(c.Variable))
 		}
 		return search.Unknown
 	}

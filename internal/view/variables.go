@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -45,11 +46,22 @@ func appendVariableTerms(terms []index.Term, inst *process.Instance, settings *r
 		}
 		for scope := range inst.Scopes() {
 			if value := scope.Variable(name); value != nil {
-				terms = append(terms, index.ValueTerm(name, value))
+				terms = append(terms, valueTerm(name, value))
 			}
 		}
 	}
 	return terms
+}
+
+// maxRespelled bounds the values that a step gives their canonical spelling for the index.
+const maxRespelled = 4 << 10
+
+// valueTerm returns the term under which the index has a stored value. Every search by value reads an instance whose value is too long for that.
+func valueTerm(name string, value []byte) index.Term {
+	if len(value) > maxRespelled && !variables.IsPlainString(value) {
+		return index.AnyValue
+	}
+	return index.ValueTerm(name, variables.Canonical(value))
 }
 
 // rebuildForNewIndexes begins a rebuild if an operator has declared an index that no generation has.

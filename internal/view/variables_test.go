@@ -3,6 +3,8 @@ package view
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,4 +86,48 @@ func TestAModelsIndexFindsTheValuesOfEveryScope(t *testing.T) {
 	require.Equal(t, []uint64{wide}, found)
 	found, _ = f.findBySize("crate", `"large"`)
 	require.Equal(t, []uint64{narrow}, found)
+}
+
+func TestAValueIsFoundHoweverItIsSpelled(t *testing.T) {
+	long := strings.Repeat("ø", 1500)
+	values := [][]string{
+		{`"Tromsø"`, `"Troms\u00f8"`},
+		{`"AT&T"`, `"AT\u0026T"`},
+		{`"10"`},
+		{`10`, `10.0`, `1e1`},
+		{`1234567890123456789`},
+		{`1234567890123456788`},
+		{`{"a":[1,"<"],"b":null}`, `{"b":null,"a":[1.0,"\u003c"]}`},
+		{`"` + long + `"`, `"` + strings.ReplaceAll(long, "ø", `\u00f8`) + `"`},
+	}
+	for _, indexed := range []bool{false, true} {
+		f := newFixture(t)
+		f.setIndex(1, indexed)
+		f.settle()
+		started := make([][]uint64, len(values))
+		for n, spellings := range values {
+			for _, spelling := range spellings {
+				started[n] = append(started[n], f.start(order, fmt.Sprint("S-", f.requests), `{"size":`+spelling+`}`))
+			}
+		}
+		f.settle()
+		matching := func(kind api.Search_Kind, c *api.Condition) []uint64 {
+			c.Variable = "size"
+			s := f.Search(&api.Search{Kind: kind, Conditions: []*api.Condition{c}, Limit: 100})
+			for !s.Step() {
+			}
+			return instancesOf(s.Found().Items)
+		}
+		for n, spellings := range values {
+			canonical := spellings[0]
+			require.Equal(t, started[n], matching(api.Search_INSTANCES, is(api.FieldVariables, canonical)), "%.40s", canonical)
+			require.Equal(t, started[n], matching(api.Search_VARIABLES, is(api.FieldValue, canonical)), "%.40s", canonical)
+			others := matching(api.Search_INSTANCES, where(api.FieldVariables, api.Condition_NOT_IN, canonical))
+			require.Equal(t, slices.Concat(slices.Concat(started[:n]...), slices.Concat(started[n+1:]...)), others)
+		}
+		for _, pattern := range []string{`*ms?"`, `*sø*`} {
+			require.Equal(t, started[0], matching(api.Search_INSTANCES, where(api.FieldVariables, api.Condition_LIKE, pattern)), pattern)
+		}
+		require.Empty(t, matching(api.Search_INSTANCES, where(api.FieldVariables, api.Condition_LIKE, "*u00*")))
+	}
 }

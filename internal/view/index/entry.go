@@ -40,7 +40,7 @@ const AnyValue = Term(uint64(Value) << kindShift)
 // maxHashedBytes bounds the work of a term for a large value.
 const maxHashedBytes = 1024
 
-// ValueTerm returns the term for a variable with a value, which is JSON text. Different values may share a term.
+// ValueTerm returns the term for a variable with a value, which is canonical JSON text. Different values may share a term.
 func ValueTerm(name string, value []byte) Term {
 	hash := xxhash.Sum64String(name)*3 + xxhash.Sum64(value[:min(len(value), maxHashedBytes)]) + uint64(len(value))
 	return NewTerm(Value, 0, uint64(max(1, uint32(hash))))

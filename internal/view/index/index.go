@@ -17,7 +17,7 @@ import (
 )
 
 // Format is the version of the rows.
-const Format = 3
+const Format = 4
 
 const table = store.Local | store.Ordered | 1
 

@@ -5,13 +5,19 @@ package search
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// maxPatternText is how much of a text a pattern sees.
-const maxPatternText = 10_000
+const (
+	// maxPatternText is how much of a text a pattern sees.
+	maxPatternText = 10_000
+	// maxPatternSpelling is how long that much of a value is if each character has an escape.
+	maxPatternSpelling = maxPatternText * len(`\u0026`)
+)
 
 // A Filter is conditions that must all hold.
 type Filter []Condition
@@ -30,6 +36,8 @@ type Condition struct {
 type textMatcher struct {
 	pattern *pattern
 	texts   map[string]bool
+	// initials has the first byte of each text.
+	initials [256]bool
 }
 
 // NewFilter takes conditions that the gateway has checked. Nothing limits the filter's cost, so it is
@@ -128,6 +136,34 @@ func (c Condition) Texts(values ...string) Verdict {
 	}))
 }
 
+// Values judges a variable by its values, which are JSON as some client spelled it. It compares their canonical
+// spellings. The gateway has given the operands theirs.
+func (c Condition) Values(values ...[]byte) Verdict {
+	texts := make([]string, len(values))
+	for i, value := range values {
+		if c.Operator == api.Condition_LIKE {
+			value = value[:min(len(value), maxPatternSpelling)]
+		}
+		if c.needsCanonical(value) {
+			c.meter.Charge(costOfValue + costOfCanonicalByte*time.Duration(len(value)))
+			if !c.meter.Exceeded() {
+				value = variables.Canonical(value)
+			}
+		}
+		texts[i] = string(value)
+	}
+	return c.Texts(texts...)
+}
+
+// needsCanonical reports whether the spelling of a value could decide the verdict. It cannot for a string, a list
+// or an object that no operand is of the same kind as.
+func (c Condition) needsCanonical(value []byte) bool {
+	if len(value) == 0 || c.existential() || variables.IsPlainString(value) {
+		return false
+	}
+	return c.Operator == api.Condition_LIKE || strings.IndexByte(`"[{`, value[0]) < 0 || c.operands().initials[value[0]]
+}
+
 func (c Condition) isLike(text string) bool {
 	if c.matcher.pattern == nil {
 		c.matcher.pattern = compile(c.Operands[0].Text)
@@ -138,15 +174,20 @@ func (c Condition) isLike(text string) bool {
 	return matches
 }
 
-func (c Condition) isOperand(text string) bool {
+func (c Condition) isOperand(text string) bool { return c.operands().texts[text] }
+
+func (c Condition) operands() *textMatcher {
 	if c.matcher.texts == nil {
 		c.matcher.texts = make(map[string]bool, len(c.Operands))
 		for _, o := range c.Operands {
 			c.matcher.texts[o.Text] = true
+			if o.Text != "" {
+				c.matcher.initials[o.Text[0]] = true
+			}
 			c.meter.Charge(costOfValue + time.Duration(len(o.Text)/bytesPerNanosecond))
 		}
 	}
-	return c.matcher.texts[text]
+	return c.matcher
 }
 
 // Number judges a field that always has a value.

@@ -15,7 +15,9 @@ const (
 	bytesPerNanosecond = 4
 	// costOfPatternWord is for each byte of the text and each word of the pattern's state. A byte costs as much as three words more.
 	costOfPatternWord = 2 * time.Nanosecond
-	costOfCompiling   = 20 * time.Microsecond
+	// costOfCanonicalByte is for giving a value its canonical spelling.
+	costOfCanonicalByte = 20 * time.Nanosecond
+	costOfCompiling     = 20 * time.Microsecond
 )
 
 // A Meter counts what a read has cost. Costs are estimates of processor time, and are never measured,
