@@ -102,6 +102,9 @@ func (inst *Instance) applyToScope(t *token, e *event, now int64) bool {
 	switch e.kind {
 	case variablesSet, variablesUpdated:
 		inst.put(t, e.destination, e.variables)
+		if e.text != "" {
+			inst.setUnmapped(t, e.text)
+		}
 	case timerScheduled, executionPaused:
 		inst.openWait(t, TimerWait, e, now)
 	case messageWaitOpened:
@@ -155,6 +158,11 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		return inst.applyCompletionCondition(t)
 	case itemCollected:
 		return inst.applyResultOfItem(t, e.variables)
+	case activationResumed:
+		inst.queueChild(t)
+		return t.spawns()
+	case inputsWithdrawn:
+		inst.applyWithdrawal(t)
 	case compensationThrown:
 		inst.applyCompensation(t)
 	case childRequested:

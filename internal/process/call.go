@@ -140,7 +140,7 @@ func (r *Runner) CallFailed(inst *Instance, c Cause, waitID uint64, reason strin
 	w := inst.mustWait(waitID)
 	r.begin(inst, &c)
 	r.emitAbout(w.token, &event{kind: callFailed, key: w.Child, name: w.Name})
-	r.raise(w.token, fail(calledElementError, "the call of process %q has failed, because %s: mend that, then resolve this to call it again", w.Name, reason))
+	r.raiseToEnterAgain(w.token, fail(calledElementError, "the call of process %q has failed, because %s: mend that, then resolve this to call it again", w.Name, reason))
 	return r.finish()
 }
 
@@ -182,7 +182,7 @@ func (r *Runner) ThrowReturned(inst *Instance, c Cause, waitID uint64, message s
 	case t.job.key != 0:
 		r.raise(t, uncaughtFromJob(w.Name, message))
 	case t.element.Trigger.Kind == bpmn.Error:
-		r.raise(t, uncaught(w.Name))
+		r.raiseToEnterAgain(t, uncaught(w.Name))
 	default:
 		r.complete(t)
 	}

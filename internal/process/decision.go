@@ -33,7 +33,7 @@ func (r *Runner) Decide(inst *Instance, c Cause, waitID, key, fileKey uint64, de
 	r.beginUnasked(inst, &c, waitID)
 	if result, f := r.decide(t, id, decision); f != nil {
 		r.emitAbout(t, &event{kind: decisionFailed, key: key, number: fileKey, name: id})
-		r.raise(t, f)
+		r.raiseToEnterAgain(t, f)
 	} else {
 		r.deliver(t, &event{kind: decisionEvaluated, key: key, number: fileKey, name: id, variables: result})
 	}

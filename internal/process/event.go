@@ -104,6 +104,8 @@ const (
 	instanceEmptying
 	userTaskCanceling
 	startConditionMet
+	activationResumed
+	inputsWithdrawn
 )
 
 var eventKinds = [...]struct {
@@ -210,6 +212,9 @@ var eventKinds = [...]struct {
 	instanceEmptying:    {name: "INSTANCE_TERMINATING"},
 	userTaskCanceling:   {name: "USER_TASK_CANCELING"},
 	startConditionMet:   {name: "CONDITION_MET", request: true},
+
+	activationResumed: {name: "ACTIVATION_RESUMED"},
+	inputsWithdrawn:   {name: "INPUTS_WITHDRAWN"},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be
@@ -234,7 +239,7 @@ type event struct {
 	dueAt                int64
 	retries              int32
 	name, correlationKey string
-	// text is a start's business id, an error message, an inclusive gateway's flows,
+	// text is a start's business id, an error message, an inclusive gateway's flows, what input mappings replace,
 	// or a user task or the top of a tree of calls, encoded.
 	text        string
 	variables   []byte
@@ -355,7 +360,7 @@ func (e *event) readFields(r *reader, at position) {
 		e.number = r.uint()
 	}
 	if fields&hasDestination != 0 {
-		e.destination = destination(r.below(int(nowhere) + 1))
+		e.destination = destination(r.below(int(destinationCount)))
 	}
 }
 
@@ -371,7 +376,7 @@ func (e *event) shown(at position, requestID []byte) *api.Event {
 		shown.Type = "MULTI_INSTANCE_" + what // Its activity has the same id.
 	}
 	switch e.kind {
-	case instanceStarted, elementCompleted, jobCreated:
+	case instanceStarted, elementCompleted, jobCreated, variablesSet:
 	case callReceived:
 		shown.Retries = 0 // The field holds the call's depth here.
 		shown.DueAt = 0   // It only says whether the call has a deadline.

@@ -17,7 +17,7 @@ func (r *Runner) BindForm(inst *Instance, c Cause, waitID, formKey uint64) []byt
 	r.begin(inst, &c)
 	if task, f := r.taskWithForm(t, id, formKey); f != nil {
 		r.emitAbout(t, &event{kind: userTaskNotCreated, name: id})
-		r.raise(t, f)
+		r.raiseToEnterAgain(t, f)
 	} else {
 		r.createTask(t, task)
 	}

@@ -39,19 +39,44 @@ func (r *Runner) openJoins(scope *token) {
 			r.emit(&event{kind: joinOpened, element: gateway, subject: scope.id})
 		}
 	}
+	if gateway := scope.stalledJoin(); gateway != nil {
+		r.emit(&event{kind: joinOpened, element: gateway, subject: scope.id})
+	}
 }
 
-// mayJoin reports whether an inclusive gateway can fire: a token waits at it, and no other token in
-// the scope can still reach one of its empty incoming flows.
-func (r *Runner) mayJoin(scope *token, gateway *bpmn.Element) bool {
-	var empty []*bpmn.Flow
+// stalledJoin returns the first inclusive gateway that has a token, if all the tokens of the scope wait at
+// gateways. None of them can move unless such a gateway stops waiting for the others.
+func (t *token) stalledJoin() *bpmn.Element {
+	if t.arrivals > 0 || t.hasChildTokens() {
+		return nil
+	}
+	for _, gateway := range t.element.Joins {
+		if filled, _ := t.flowsInto(gateway); len(filled) > 0 {
+			return gateway
+		}
+	}
+	return nil
+}
+
+// flowsInto divides a gateway's incoming flows into those on which a token of the scope waits, and the others.
+func (t *token) flowsInto(gateway *bpmn.Element) (filled, empty []*bpmn.Flow) {
 	for _, flow := range gateway.Incoming {
-		if scope.joined[flow.Index] == 0 {
+		if t.joined[flow.Index] > 0 {
+			filled = append(filled, flow)
+		} else {
 			empty = append(empty, flow)
 		}
 	}
+	return filled, empty
+}
+
+// mayJoin reports whether an inclusive gateway can fire: a token waits at it, and no other token in
+// the scope can still reach one of its empty incoming flows. As in BPMN, a token that waits at another
+// gateway does not count if it can also reach a flow that has a token. It belongs to a later round of a loop.
+func (r *Runner) mayJoin(scope *token, gateway *bpmn.Element) bool {
+	filled, empty := scope.flowsInto(gateway)
 	r.work += len(gateway.Incoming)
-	if len(empty) == 0 || len(empty) == len(gateway.Incoming) {
+	if len(empty) == 0 || len(filled) == 0 {
 		return len(empty) == 0
 	}
 	upstream := upstreamOf(empty)
@@ -62,8 +87,10 @@ func (r *Runner) mayJoin(scope *token, gateway *bpmn.Element) bool {
 			return false
 		}
 	}
+	upstreamOfFilled := upstreamOf(filled)
+	r.work += feelStepWork * len(upstreamOfFilled)
 	for flow := range scope.joined {
-		if upstream[r.inst.Model.Flows[flow].Target] {
+		if other := r.inst.Model.Flows[flow].Target; upstream[other] && !upstreamOfFilled[other] {
 			return false
 		}
 	}

@@ -294,3 +294,20 @@ func TestAFullDiskStopsAConditionThatTriggersItself(t *testing.T) {
 	require.False(t, h.live.paused())
 	require.Equal(t, diskNearlyFull, h.lastIncident().Name)
 }
+
+func TestDeferredItemsRunWhenTheOthersAreTerminated(t *testing.T) {
+	for _, listener := range []string{"", "; listen canceling tell"} {
+		h, _ := started(t, `
+load: serviceTask; job load
+review: userTask; with userTask; each item =[1, 2, 3]; collect results =item`+listener+`
+start -> load -> review`, "")
+		h.fill()
+		require.Equal(t, 1, count(h.must(end(h.waitAt("load"), nil)), "ACTIVATION_DEFERRED"))
+		first := &api.Termination{ElementInstanceKey: h.waitAt("review").token.key}
+		h.must(request((*Runner).Modify, &api.Modify{Terminate: []*api.Termination{first}}))
+		for h.live.State == api.State_ACTIVE {
+			h.must(end(h.live.waits[len(h.live.waits)-1], nil))
+		}
+		require.Equal(t, "[null,2,3]", string(h.live.root.lookup("results")), listener)
+	}
+}

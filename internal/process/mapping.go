@@ -1,6 +1,8 @@
 package process
 
 import (
+	"slices"
+
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -20,8 +22,51 @@ func (r *Runner) stageInputs(t *token) *failure {
 	if !r.inst.fits([]write{inputs}, 0) {
 		return noRoom()
 	}
-	r.staged = append(r.staged, inputs.event())
+	e := inputs.event()
+	if mayFailOnceEntered(t.element) {
+		e.text = t.valuesBefore(doc)
+	}
+	r.staged = append(r.staged, e)
 	return nil
+}
+
+// mayFailOnceEntered reports whether an element asks for something whose failure has it entered again.
+func mayFailOnceEntered(e *bpmn.Element) bool {
+	return e.Call != nil || e.Decision != nil || e.Kind == bpmn.Throw || e.Kind == bpmn.HumanTask && e.UserTask.Form.ID != (bpmn.Text{})
+}
+
+// valuesBefore returns a document with a list for each variable of doc. The list has the variable's present
+// value among t's own, or is empty.
+func (t *token) valuesBefore(doc []byte) string {
+	var before []byte
+	for name := range variables.All(doc) {
+		before = variables.Append(before, name, slices.Concat([]byte("["), t.variables.get(string(name)), []byte("]")))
+	}
+	return string(before)
+}
+
+func (inst *Instance) setUnmapped(t *token, unmapped string) {
+	inst.localBytes += len(unmapped) - len(t.unmapped)
+	t.unmapped = unmapped
+}
+
+// raiseToEnterAgain gives an element that has been entered an incident whose resolution enters it again. It first
+// undoes the input mappings, which would otherwise read their own results. After a listener they do not run again.
+func (r *Runner) raiseToEnterAgain(t *token, f *failure) {
+	if t.unmapped != "" && t.listeners.stage != starting {
+		r.emitAbout(t, &event{kind: inputsWithdrawn})
+	}
+	r.raise(t, f)
+}
+
+func (inst *Instance) applyWithdrawal(t *token) {
+	for name, before := range variables.All([]byte(t.unmapped)) {
+		inst.localBytes -= t.variables.remove(name)
+		if value := itemsOf(before); len(value) > 0 {
+			inst.put(t, toLocals, variables.Append(nil, name, value))
+		}
+	}
+	inst.setUnmapped(t, "")
 }
 
 // resultWrites returns the writes that leaving an element makes, apart from a result that went
@@ -31,7 +76,7 @@ func (r *Runner) resultWrites(t *token) ([]write, *failure) {
 		r.scope.reset(t)
 		return nil, nil // They were made before the first listener ran.
 	}
-	if len(t.element.Outputs) == 0 && t.held == nil && t.item == 0 && t.loop == nil && t.element.AdHoc == nil {
+	if len(t.element.Outputs) == 0 && t.held == nil && t.resultNames == nil && t.item == 0 && t.loop == nil && t.element.AdHoc == nil {
 		return nil, nil
 	}
 	if len(r.step) > maxStepBytes {
@@ -53,7 +98,11 @@ func (r *Runner) resultWrites(t *token) ([]write, *failure) {
 		if t.item > 0 {
 			from = t // They may set its output element.
 		}
+		r.scope.lent.set(t.held) // A migration has added the mappings since the result came.
 		doc, f = r.mapVariables(t.element.Outputs, from)
+	case t.resultNames != nil: // A migration has removed the mappings since the result came.
+		doc = t.localResult()
+		r.scope.mapped.set(doc)
 	case t.loop != nil && t.element.Loop.Results != "":
 		doc = variables.Append(nil, []byte(t.element.Loop.Results), t.loop.collection(0, nil))
 	case t.element.AdHoc != nil:
@@ -69,6 +118,24 @@ func (r *Runner) resultWrites(t *token) ([]write, *failure) {
 		return nil, noRoom()
 	}
 	return writes, nil
+}
+
+// noteResultNames is called just before a result is added to t's own variables.
+func (t *token) noteResultNames(doc []byte) {
+	t.resultNames = nil
+	for name := range variables.All(doc) {
+		if t.variables.sizeOf(string(name)) == 0 {
+			t.resultNames = variables.Append(t.resultNames, name, []byte("0"))
+		}
+	}
+}
+
+// localResult returns the part of t's result that is local only for the sake of its output mappings.
+func (t *token) localResult() (doc []byte) {
+	for name := range variables.All(t.resultNames) {
+		doc = variables.Append(doc, name, t.variables.get(string(name)))
+	}
+	return doc
 }
 
 // mapVariables evaluates mappings in order, each seeing the ones before it. A

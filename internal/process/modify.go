@@ -89,7 +89,7 @@ func (r *Runner) enterAll(placed []uint64) *Refusal {
 
 func (r *Runner) enterPlaced(id uint64) {
 	// An earlier one may have ended the scope.
-	if t := r.inst.token(id); t != nil {
+	if t := r.inst.running(id); t != nil {
 		r.enter(t)
 	}
 }
@@ -303,6 +303,7 @@ func (r *Runner) terminateAll(toTerminate, placed []uint64) *Refusal {
 		for t != nil && t != &inst.root && !t.termination.begun {
 			scope := t.parent
 			r.terminate(t, nil)
+			r.resumeSpawning(scope)
 			t = scope
 			if !inst.hasOnlyTerminating(scope) {
 				scopes = append(scopes, scope.id)

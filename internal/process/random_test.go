@@ -168,7 +168,7 @@ func wander(t testing.TB, seed uint64) *harness {
 // instance. The kinds left out need a full one.
 func TestRandomModelsReachEverything(t *testing.T) {
 	unseen := map[string]bool{}
-	for _, kind := range slices.Concat(eventKinds[:waitClosed+1], eventKinds[listenerJobCreated:conditionDeferred], eventKinds[elementTerminating:]) {
+	for _, kind := range slices.Concat(eventKinds[:waitClosed+1], eventKinds[listenerJobCreated:conditionDeferred], eventKinds[elementTerminating:activationResumed]) {
 		unseen[kind.name] = true
 	}
 	for seed := uint64(0); seed < randomModels && len(unseen) > len(outOfReach); seed++ {

@@ -18,9 +18,16 @@ const (
 	// is left: it is spread over several scopes, or does not fit yet.
 	toHeld
 	nowhere
+	// toMappings is toLocals for a result that is local only until the output mappings have read it.
+	toMappings
+	destinationCount
 )
 
 func (inst *Instance) put(t *token, to destination, doc []byte) {
+	if to == toMappings {
+		t.noteResultNames(doc)
+		to = toLocals
+	}
 	if inst.Awaits(ConditionWait) && inst.conditions != nil {
 		inst.noteChanges(t, to, doc)
 	}
@@ -124,8 +131,7 @@ func (r *Runner) route(element *bpmn.Element, scope *token, doc []byte, freed in
 	case len(doc) == 0:
 		return toInstance, true
 	case len(element.Outputs) > 0:
-		// The result is local only until the output mappings have read it.
-		to = toLocals
+		to = toMappings
 		fits = true
 	default:
 		writes := r.spread(scope, doc)

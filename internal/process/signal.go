@@ -80,7 +80,7 @@ func (r *Runner) keepLoan(t *token) *failure {
 	if r.inst.localBytes+len(doc) > api.MaxInstanceVariables {
 		return resultDropped()
 	}
-	r.write([]write{{t, doc}})
+	r.emitAbout(t, &event{kind: variablesSet, variables: doc, destination: toMappings})
 	return nil
 }
 

@@ -118,6 +118,7 @@ func (t *token) appendScope(b []byte, pages *pageWriter) []byte {
 func (t *token) append(b []byte, pages *pageWriter) []byte {
 	b = appendNumbers(b, t.id, pages.parentID(t), uint64(t.element.Index), t.key, bit(t.finished))
 	b = appendBytes(t.appendScope(b, pages), t.held)
+	b = appendBytes(appendBytes(b, t.unmapped), t.resultNames)
 	b = appendNumbers(b, t.job.key)
 	if t.job.key != 0 {
 		b = appendNumbers(appendBytes(b, t.job.kind), uint64(t.job.retries))
@@ -237,6 +238,8 @@ func (r *restorer) token() {
 	t.finished = r.uint() != 0
 	r.scope(t, toLocals)
 	r.inst.put(t, toHeld, r.bytes())
+	r.inst.setUnmapped(t, r.string())
+	t.resultNames = r.bytes()
 	t.job.key = r.uint()
 	if t.job.key != 0 {
 		t.job.kind = r.string()

@@ -24,6 +24,25 @@ func (inst *Instance) mustDefer(a arrival) bool {
 	return a.scope.spawns() && a.scope.hasChildTokens() && (inst.load() >= maxLoad-spareLoad || !inst.hasRoom(spareBytes))
 }
 
+// hasDeferredChild reports whether t is a spawner whose next child waits for another to end. An item of a
+// sequential body does not count, because it is not due before the one in front of it has completed.
+func (t *token) hasDeferredChild() bool {
+	switch {
+	case !t.spawns() || t.arrivals > 0 || t.termination.begun:
+		return false
+	case t.loop != nil:
+		return len(t.loop.items) > 0 && !t.element.Loop.Sequential
+	}
+	return len(t.undo) > 0
+}
+
+// resumeSpawning lets a deferred child take the place of one that has been terminated. A completion does that by itself.
+func (r *Runner) resumeSpawning(scope *token) {
+	if scope.hasDeferredChild() {
+		r.emitAbout(scope, &event{kind: activationResumed})
+	}
+}
+
 // queueChild sends a spawner's next child on its way, if one is to go now.
 func (inst *Instance) queueChild(t *token) {
 	switch {

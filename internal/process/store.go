@@ -96,6 +96,19 @@ func (s *store) setIndexed(doc []byte) {
 	}
 }
 
+// remove deletes a variable, and returns what that takes from the size.
+func (s *store) remove(name []byte) (freed int) {
+	if s.index == nil {
+		s.buildIndex()
+	}
+	if size := s.sizeOf(string(name)); size > 0 {
+		freed = variables.Size(name, nil) + size
+	}
+	s.bound -= freed
+	delete(s.index.entries, string(name))
+	return freed
+}
+
 // get returns a variable's raw value, or nil.
 func (s *store) get(name string) []byte {
 	if s.index == nil && s.bound > smallBytes {

@@ -62,6 +62,9 @@ func (r *Runner) terminateChildren(scope, except, sequel *token) {
 func (r *Runner) terminateTree(t, sequel *token) {
 	r.terminateChildren(t, nil, nil)
 	r.work += elementWork
+	if t.hasChildTokens() && len(t.joined) > 0 {
+		r.discardFlows(t) // The scope stays behind, and must not wait for these.
+	}
 	isOpenTask := t.task != "" && t.element.Kind == bpmn.HumanTask
 	switch {
 	case t.hasChildTokens(), isOpenTask && t.termination.begun:
@@ -104,6 +107,7 @@ func (r *Runner) concludeTermination(t *token) {
 	if scope.termination.begun {
 		return // Other tasks are left in it, or else it is the instance, which run ends.
 	}
+	r.resumeSpawning(scope)
 	r.settle(scope)
 	if sequel != nil && sequel.incident == nil {
 		r.complete(sequel)

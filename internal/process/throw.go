@@ -67,10 +67,11 @@ func (r *Runner) enterThrow(t *token) *failure {
 	}
 	r.emitStaged()
 	r.emitAbout(t, &e)
+	id := t.id
 	if c != nil {
 		r.catch(c, th)
 	}
-	if goesOn {
+	if goesOn && r.inst.running(id) != nil {
 		r.complete(t)
 	}
 	return nil

@@ -48,6 +48,11 @@ type token struct {
 	item int32
 	// held is a result that could not go straight to the instance's variables.
 	held []byte
+	// unmapped has the local variables that the input mappings have replaced; see token.valuesBefore.
+	unmapped string
+	// resultNames is a document of the local variables that the result has created for the output mappings to read.
+	// Its values mean nothing.
+	resultNames []byte
 
 	termination termination
 
@@ -98,7 +103,7 @@ func (inst *Instance) tokenCount() int {
 }
 
 func (t *token) localBytes() int {
-	return t.variables.size() + len(t.held) + len(t.task) + t.loop.size()
+	return t.variables.size() + len(t.held) + len(t.unmapped) + len(t.task) + t.loop.size()
 }
 
 func (inst *Instance) tokenIndex(id uint64) (int, bool) {
@@ -121,6 +126,15 @@ func (inst *Instance) token(id uint64) *token {
 	}
 	inst.touch(inst.tokens[i])
 	return inst.tokens[i]
+}
+
+// running returns the token with an ID, or nil if that has ended or is terminating. Moving one token on can end
+// any other, whose memory is then used again. So a caller that goes on with another token looks it up anew.
+func (inst *Instance) running(id uint64) *token {
+	if t := inst.token(id); t != nil && !t.termination.begun {
+		return t
+	}
+	return nil
 }
 
 // fewTokens is the number of tokens up to which a scan is quicker than an index.

@@ -1,0 +1,54 @@
+package process
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// failed ends a wait for a child, a decision or a form as if that were not deployed.
+func failed(w *Wait) input {
+	return func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
+		switch w.Kind {
+		case ChildWait:
+			return inst, r.CallFailed(inst, c, w.ID, "it is not deployed"), nil
+		case DecisionWait:
+			return inst, r.Decide(inst, c, w.ID, 0, 0, nil), nil
+		}
+		return inst, r.BindForm(inst, c, w.ID, 0), nil
+	}
+}
+
+func TestResolvingAnIncidentMapsTheInputsFromWhatTheyWere(t *testing.T) {
+	for _, element := range []string{
+		"callActivity; call charge",
+		"businessRuleTask; with calledDecision decisionId charge resultVariable charged",
+		"userTask; with userTask; with formDefinition formId charge",
+	} {
+		// The item of a multi-instance activity is a local variable that the mapping replaces.
+		for _, loop := range []string{"", "; each amount =[5]"} {
+			h, _ := started(t, "pay: "+element+loop+"; input amount =amount * 100; input payee =payee\nstart -> pay", `{"amount":5,"payee":"wrong"}`)
+			for range 2 {
+				h.must(failed(h.live.waits[0]))
+				h.must(h.set([]byte(`{"payee":"right"}`)))
+				h.resolve()
+				require.Equal(t, `{"amount":500,"payee":"right"}`, string(h.live.waits[0].token.fetch([]string{"amount", "payee"})), element+loop)
+			}
+		}
+	}
+}
+
+func TestMappingsThatAMigrationAddsReadAHeldResult(t *testing.T) {
+	const model = "news: intermediateCatchEvent; signal s%s\nstart -> news -> end"
+	h, _ := started(t, fmt.Sprintf(model, ""), "")
+	h.targets = []*bpmn.Process{sketch(t, fmt.Sprintf(model, "; output first =substring(e, 1, 1)"))}
+	h.fill()
+	h.must(end(h.live.waits[0], bulk("e")))
+	h.must(request((*Runner).Migrate, &api.Migrate{DefinitionKey: 1, Mappings: []*api.ElementMapping{{SourceId: "news", TargetId: "news"}}}))
+	h.resolve()
+	require.Equal(t, `"x"`, string(h.live.root.lookup("first")))
+}
