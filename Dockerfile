@@ -19,4 +19,5 @@ VOLUME /data
 EXPOSE 8080 26500 7400
 ENTRYPOINT ["millrace"]
 # Off loopback a node also needs MILLRACE_CERTS and MILLRACE_TOKENS, or MILLRACE_INSECURE=true.
+# A new cluster then waits until `millrace init` has been run once.
 CMD ["node", "--data=/data", "--listen=:8080", "--grpc-listen=:26500", "--peer-listen=:7400"]

@@ -114,6 +114,7 @@ func useNodeRoutes(d endpoint) {
 		require.Contains(d.t, d.must(get("%s", path)).body, want)
 	}
 	require.Contains(d.t, d.send(post(nil, "/api/v1/shards/1/accept-data-loss")).body, "INVALID_STATE")
+	require.Contains(d.t, d.must(post(nil, "/api/v1/cluster/founding")).body, `"cluster":"`)
 	require.Contains(d.t, d.must(post(nil, "/api/v1/shards/1/set-aside?command=12345")).body, `"command":"12345"`)
 	require.Contains(d.t, d.send(post(nil, "/api/v1/nodes/1/drain")).body, "add a node before draining this one")
 }

@@ -22,7 +22,8 @@ func init() {
 		Long: `Run one node of a cluster.
 
 Give every node the same --join list of a few peer addresses, and the same --expect.
-The same command line bootstraps the cluster, joins it, and restarts a node, even a wiped one.`,
+The same command line starts a founder, joins a cluster, and restarts a node, even a wiped one.
+Unless --peer-listen is on loopback, the founders wait until you have run millrace init once.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			node.ShareCores()

@@ -12,6 +12,7 @@ await() {
 # exercise starts an instance, restarts the node with the command that it is given, and then demands the
 # instance and a backup. The caller defines the function `client`, which runs a command against the node.
 exercise() {
+  await client init
   await client status
   client deploy examples/models/shipment.bpmn
   client start shipment --business-id S-1 --variables '{"port": "Oslo", "hold": "PT1H", "returnWindow": "PT1H"}'

@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -76,6 +77,9 @@ type Config struct {
 	Self   *record.Member
 	Join   []string
 	Expect int
+	// NeedsOrder says that the node founds a cluster only by an operator's order; see Engine.OrderFounding.
+	// Without it, that is needed only if the node has signs of an earlier life.
+	NeedsOrder bool
 	// Isolated says that Network leads nowhere, as in a sandbox. The node then founds its cluster at once.
 	Isolated bool
 
@@ -139,12 +143,15 @@ type Engine struct {
 	Failures Failures
 
 	core
-	rand       *rand.Rand
-	bootstrap  *catalog.Bootstrap
-	cache      *store.Cache
-	origin     *origin
-	loneRun    loneRunFile
-	knownPeers knownPeersFile
+	rand      *rand.Rand
+	bootstrap *catalog.Bootstrap
+	cache     *store.Cache
+	origin    *origin
+	loneRun   loneRunFile
+
+	membershipFile membershipFile
+	// lastLoggedGroup is the highest group that the log had when it was opened.
+	lastLoggedGroup uint64
 	// idPrefix begins the request ids that this run of the node makes up.
 	idPrefix string
 
@@ -183,10 +190,10 @@ func Start(config Config) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{
-		Config:     config,
-		core:       core{runtime: config.Runtime, loop: config.Runtime.NewLoop(loop.Control), background: config.Runtime.NewLoop(loop.Background)},
-		rand:       rand.New(rand.NewChaCha8(config.Seed)),
-		knownPeers: newKnownPeersFile(&config),
+		Config:         config,
+		core:           core{runtime: config.Runtime, loop: config.Runtime.NewLoop(loop.Control), background: config.Runtime.NewLoop(loop.Background)},
+		rand:           rand.New(rand.NewChaCha8(config.Seed)),
+		membershipFile: newMembershipFile(&config),
 	}
 	e.idPrefix = "~" + strconv.FormatUint(e.rand.Uint64(), 36) + "-"
 	var err error
@@ -202,12 +209,22 @@ func Start(config Config) (*Engine, error) {
 		return nil, err
 	}
 	e.warnIfAddressChanged()
-	former := e.formerPeers()
+	dataOf, err := e.clustersOnDisk()
+	if err != nil {
+		return nil, err
+	}
+	needsOrder := e.NeedsOrder
+	var former []string
+	if note := e.formerMembership(); note != nil {
+		needsOrder = true
+		former = note.Peers
+	}
 	e.cache = store.NewCache(int64(e.Sizes.BlockCache))
 	e.loop.Post(func() {
 		e.bootstrap = catalog.NewBootstrap(catalog.BootstrapConfig{
 			Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Rand: e.rand, Logger: e.Logger, Cache: e.catalog,
-			Self: e.Self, Join: e.Join, Expect: e.Expect, Isolated: e.Isolated, Former: former, Found: e.foundCluster, Admit: e.admit,
+			Self: e.Self, Join: e.Join, Expect: e.Expect, Isolated: e.Isolated, Former: former, NeedsOrder: needsOrder, DataOf: dataOf,
+			Found: e.foundCluster, Admit: e.admit,
 			Verified: func(group uint64) bool { return e.host != nil && e.host.Verified(group) }, SplitBrain: e.stopOnSplitBrain,
 		})
 		e.catalog.Watch(e.joinIfMember)
@@ -231,7 +248,7 @@ func (e *Engine) catalogMarks() []catalog.MarkFile {
 // Submit implements api.Backend. It does what it can on the caller's goroutine.
 func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
 	if !e.member.Load() {
-		done(refuseForNow(req.Role() != api.RoleRead, api.Code_UNAVAILABLE, "this node has not joined a cluster yet (try another, or check its --join and --expect)"))
+		done(refuseForNow(req.Role() != api.RoleRead, api.Code_UNAVAILABLE, "this node has not joined a cluster yet (try another; its /readyz says what it waits for)"))
 		return
 	}
 	e.frontend.submit(ctx, req, done)
@@ -321,6 +338,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	if err != nil {
 		return err
 	}
+	e.lastLoggedGroup = slices.Max(append(e.log.Groups(), 0))
 
 	e.mesh = mesh.New(mesh.Config{
 		Runtime: e.Runtime, Loop: e.loop, Network: e.Network, Logger: e.Logger,
@@ -332,6 +350,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
 		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Pacer: e.Pacer, Strict: e.Strict},
 		PollMembers:     e.pollMembers,
+		CatalogCutShort: e.catalogCutShort,
 		Established:     func(move uint64) { e.membership.finishMove(move) },
 		Abandoned:       func(move uint64) { e.membership.abandonMove(move) },
 		CheckpointEvery: e.Sizes.CheckpointEvery, CheckpointLoops: 1 + int(e.Self.Cores)/coresPerCheckpointLoop, TrustDisks: e.TrustDisks,
@@ -362,8 +381,8 @@ func (e *Engine) join(m *catalog.Map) error {
 			e.membership.correctListing()
 		}
 	})
-	e.updateKnownPeers()
-	e.catalog.Watch(e.updateKnownPeers)
+	e.noteMembership()
+	e.catalog.Watch(e.noteMembership)
 	loop.Every(e.loop, watchEvery, e.membership.watch)
 	return nil
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
@@ -51,7 +52,7 @@ type Health struct {
 func (e *Engine) Health(done func(Health)) {
 	e.loop.Post(func() {
 		if !e.member.Load() {
-			done(Health{Trouble: errNoCluster.Error()})
+			done(Health{Trouble: fmt.Sprintf("%v: %s", errNoCluster, e.bootstrap.WhyWaiting())})
 			return
 		}
 		replicas := e.host.Status()
@@ -60,6 +61,19 @@ func (e *Engine) Health(done func(Health)) {
 			Relayed: e.mesh.Relayed(), Timings: e.router.Timings(), Links: e.mesh.Links(), Scrubbed: e.host.Scrubbed(),
 			Pings: e.router.PingsReceived(), Reports: e.surveyor.reportsSent, JobHints: e.dispatcher.HintsReceived(),
 		})
+	})
+}
+
+// OrderFounding passes on an operator's word that there is no cluster yet. The order lapses within seconds,
+// so the caller repeats it until done is given the id of the node's cluster.
+func (e *Engine) OrderFounding(done func(cluster, waitsFor string)) {
+	e.loop.Post(func() {
+		if e.member.Load() {
+			done(clusterName(e.catalog.Map()), "")
+			return
+		}
+		e.bootstrap.Order()
+		done("", e.bootstrap.WhyWaiting())
 	})
 }
 

@@ -27,6 +27,7 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/version"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/security/auth"
 	"github.com/millrace-io/millrace/internal/transport/tcp"
 )
 
@@ -90,6 +91,11 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	c.fitTo(machine.Own())
 	shares := divide(c.Memory)
 	tuneRuntime(c.Cores, shares.heap)
+	// The files in --mark-dir tell nodes apart by this path.
+	c.Data, err = filepath.Abs(c.Data)
+	if err != nil {
+		return fmt.Errorf("--data: %w", err)
+	}
 	unlock, err := lockFolder(c.Data)
 	if err != nil {
 		return err
@@ -210,6 +216,13 @@ func (c *Config) check() error {
 	return c.checkExposure()
 }
 
+// reachableByOtherMachines reports whether the node's cluster could live on elsewhere while this machine
+// forgets all of it. An empty disk is then no proof that there is no cluster.
+func (c *Config) reachableByOtherMachines() bool {
+	host, _, _ := net.SplitHostPort(c.PeerListen)
+	return !auth.IsLoopback(host)
+}
+
 func (c *Config) maxVariables() (int, error) {
 	if c.MaxVariables > api.MaxRequestVariables {
 		return 0, errors.New("--max-variables must be at most 1.5MiB")
@@ -221,7 +234,7 @@ func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.
 	config := engine.Config{
 		Runtime: system, Network: network, Logger: c.Logger, Fatal: func(err error) { stop(fatalError{err}) },
 		Pacer: loop.NewPacer(system), FS: cmp.Or(c.FS, vfs.Default), Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
-		Version: version.Current(), Self: self, Join: c.Join, Expect: c.Expect,
+		Version: version.Current(), Self: self, Join: c.Join, Expect: c.Expect, NeedsOrder: c.reachableByOtherMachines(),
 		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, FenceAfter: c.FenceAfter, Sizes: sizes,
 	}
 	// The log grows with the node's cores, and is to reach equally far back in time on any node.

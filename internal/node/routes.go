@@ -100,6 +100,12 @@ func (s self) AcceptLoss(ctx context.Context, shard uint64) (rest.AcceptedLoss, 
 	})
 }
 
+func (s self) Found(ctx context.Context) (rest.Founding, error) {
+	return await(ctx, func(done func(rest.Founding, error)) {
+		s.engine().OrderFounding(func(cluster, waitsFor string) { done(rest.Founding{Cluster: cluster, WaitsFor: waitsFor}, nil) })
+	})
+}
+
 func (s self) SteerView(ctx context.Context, shard uint64, order string) (rest.ViewStatus, error) {
 	return await(ctx, func(done func(rest.ViewStatus, error)) {
 		s.engine().SteerView(shard, shardhost.ViewOrder(order), func(status shardhost.ViewStatus, err error) { done(rest.ViewStatus(status), err) })

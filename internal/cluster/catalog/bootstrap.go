@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -25,6 +26,8 @@ const (
 	// was wiped. Members send to a silent node several times within aloneAfter, and invite it
 	// within invitedWithin.
 	aloneAfter, invitedWithin = 600 * time.Millisecond, 3 * gossipEvery
+	// orderStandsFor is how long an operator's order to found a cluster holds unless it is repeated.
+	orderStandsFor = 2 * time.Second
 	// maxUnexpected bounds how many nodes beyond Expect a blank node remembers. Those left out join
 	// the cluster once it is founded.
 	maxUnexpected = 1024
@@ -47,8 +50,13 @@ type BootstrapConfig struct {
 	// Isolated says that the node has no network, so that there is no cluster to listen for.
 	Isolated bool
 	// Former has the addresses of members of a cluster that the node was in before it was wiped.
-	// Like those of Join, they must all answer as blank before it founds another cluster.
 	Former []string
+	// NeedsOrder says that the node's empty disk is no proof of a new cluster, so that it takes part in
+	// founding one only by an operator's order.
+	NeedsOrder bool
+	// DataOf has the clusters whose data the node holds. If there are any, it is not blank even if its
+	// cache is empty, and it joins no other.
+	DataOf []uint64
 	// Found returns the first change of a cluster.
 	Found func(cluster uint64, founders []*record.Member) *record.Change
 	// Admit asks the catalog to add a node. It is called only on a member.
@@ -66,19 +74,20 @@ type BootstrapConfig struct {
 // A node with an empty disk is blank. It cannot tell whether the cluster is new or whether it has
 // been wiped, and the catalog cannot decide that, because there may be no catalog yet. The
 // invariant is that a node founds a cluster only if every address on its list has recently answered
-// as blank. So a wiped node never founds a second cluster beside its own.
+// as blank, and, if any of the founders needs one, an operator has just given the order. The first
+// condition alone would not do, because a cluster that has grown outlives the nodes on its list.
 //
 //  1. A node that is not a member in its local cache sends HELLO to each address in Join and
 //     Former, again and again.
 //  2. A member answers WELCOME with a page of the catalog, and asks the catalog to admit the node.
 //     The node has joined once its local cache lists it.
 //  3. A blank node answers BLANK, and remembers the sender as a possible founder.
-//  4. When all addresses have answered BLANK, the node with the lowest address among those of Join
+//  4. When all addresses of Join have answered BLANK, the node with the lowest address among them
 //     founds the cluster, as soon as it has met Expect nodes. It writes the first change to its own
 //     cache, and welcomes the others when they next say HELLO.
 //
-// A node whose list names only itself has nobody to ask. It relies on Former, and listens for a
-// while before it founds a cluster. split_brain.go describes what happens if it was wrong.
+// A node whose list names only itself has nobody to ask, and listens for a while before it founds
+// a cluster. split_brain.go describes what happens to founders that were wrong.
 type Bootstrap struct {
 	BootstrapConfig
 	// On a blank node, met has the nodes that said HELLO, and answered has the node that answered
@@ -90,6 +99,8 @@ type Bootstrap struct {
 	nextLog  time.Duration
 	// listensUntil is the earliest time at which the node may conclude that it is alone.
 	listensUntil time.Duration
+	// orderedUntil is when the operator's latest order to found a cluster lapses.
+	orderedUntil time.Duration
 	// latestCatalog is the latest group that a member has said holds the catalog.
 	latestCatalog uint64
 }
@@ -97,6 +108,8 @@ type Bootstrap struct {
 type sighting struct {
 	member *record.Member
 	at     time.Duration
+	// These are what its greeting said of an operator's order.
+	needsOrder, hasOrder bool
 }
 
 // NewBootstrap returns a Bootstrap that sends HELLO until the node is a member.
@@ -116,8 +129,6 @@ func NewBootstrap(config BootstrapConfig) *Bootstrap {
 
 func (b *Bootstrap) needsNoOther() bool { return b.Expect == 1 && len(b.Join) == 1 }
 
-func (b *Bootstrap) dialed() []string { return slices.Concat(b.Join, b.Former) }
-
 // Overhear must be called when a frame of the mesh arrives while the node knows of no other member.
 // Only members send those, so the node waits longer for an invitation.
 func (b *Bootstrap) Overhear() { b.listensUntil = b.Runtime.Now() + invitedWithin }
@@ -129,7 +140,9 @@ func (b *Bootstrap) Listening() bool { return b.Runtime.Now() < b.listensUntil }
 func (b *Bootstrap) isMember() bool { return b.Cache.Map().Admitted(b.Self.PeerAddress) != nil }
 
 func (b *Bootstrap) send(to string, kind wire.Greeting_Kind, dialed string, gossip *wire.Gossip) {
-	body, _ := (&wire.Greeting{Kind: kind, From: b.Self, Dialed: dialed, Gossip: gossip}).MarshalVT()
+	body, _ := (&wire.Greeting{
+		Kind: kind, From: b.Self, Dialed: dialed, Gossip: gossip, NeedsOrder: b.NeedsOrder, HasOrder: b.Runtime.Now() < b.orderedUntil,
+	}).MarshalVT()
 	frame := append([]byte{GreetingFrame}, body...)
 	if to == b.Self.PeerAddress {
 		b.Loop.Post(func() { b.Receive(frame) })
@@ -144,14 +157,14 @@ func (b *Bootstrap) sayHello() {
 	}
 	maps.DeleteFunc(b.met, func(_ string, s sighting) bool { return !b.recent(s) })
 	m := b.Cache.Map()
-	for _, address := range append(b.dialed(), b.host) {
+	for _, address := range slices.Concat(b.Join, b.Former, []string{b.host}) {
 		if address != "" {
 			b.send(address, wire.Greeting_HELLO, address, &wire.Gossip{Version: m.Version(), Cluster: m.Cluster})
 		}
 	}
 	if now := b.Runtime.Now(); now >= b.nextLog {
 		b.nextLog = now + 10*time.Second
-		b.Logger.Info("waiting for a cluster", "silent addresses", b.silent(), "nodes met", len(b.recentlyMet()), "expected", b.Expect)
+		b.Logger.Info("waiting for a cluster", "silent addresses", b.silent(), "nodes met", len(b.recentlyMet()), "expected", b.Expect, "reason", b.WhyWaiting())
 	}
 	b.Loop.After(helloEvery, b.sayHello)
 }
@@ -160,7 +173,41 @@ func (b *Bootstrap) sayHello() {
 // wiped, and have only its own address to join.
 func (b *Bootstrap) Invite(address string) {
 	m := b.Cache.Map()
-	b.send(address, wire.Greeting_WELCOME, "", &wire.Gossip{Cluster: m.Cluster, Catalog: m.Catalog.GetId()})
+	b.send(address, wire.Greeting_WELCOME, "", &wire.Gossip{Cluster: m.Cluster, Catalog: m.Catalog.GetId(), FoundedAt: m.Changes[0].FoundedAt})
+}
+
+// Order passes on an operator's word that there is no cluster yet. It may be given to any of the
+// founders, and lapses unless it is repeated.
+func (b *Bootstrap) Order() { b.orderedUntil = b.Runtime.Now() + orderStandsFor }
+
+// WhyWaiting says what a node that is not a member waits for.
+func (b *Bootstrap) WhyWaiting() string {
+	switch silent := b.silent(); {
+	case b.host != "" || b.founding || b.Cache.accepted.cluster != 0:
+		return "it is waiting for its cluster to list it"
+	case len(b.DataOf) > 0:
+		return "its folder holds data, but its copy of the catalog is missing or damaged, so it waits for a member of its cluster; " +
+			"to begin anew and lose that data, empty the folder"
+	case b.lacksOrder():
+		return "it waits for a member of its cluster; if there is no cluster yet, run millrace init"
+	case len(silent) > 0:
+		return fmt.Sprintf("it waits for an answer from %v", silent)
+	default:
+		return fmt.Sprintf("it has met %d of the %d nodes that are to found a cluster", len(b.recentlyMet()), b.Expect)
+	}
+}
+
+// lacksOrder reports whether one of the possible founders needs an operator's order, and none has one.
+func (b *Bootstrap) lacksOrder() bool {
+	needed := b.NeedsOrder
+	given := b.Runtime.Now() < b.orderedUntil
+	for _, sightings := range []map[string]sighting{b.met, b.answered} {
+		for _, s := range sightings {
+			needed = needed || s.needsOrder && b.recent(s)
+			given = given || s.hasOrder && b.recent(s)
+		}
+	}
+	return needed && !given
 }
 
 // Receive handles a frame that begins with GreetingFrame.
@@ -173,15 +220,18 @@ func (b *Bootstrap) Receive(frame []byte) {
 	gossip := greeting.Gossip
 	ours := b.Cache.accepted.cluster
 	if theirs := gossip.GetCluster(); theirs != 0 && ours != 0 && theirs != ours {
-		if greeting.Kind == wire.Greeting_WELCOME && b.invitedElsewhere(gossip) {
+		if greeting.Kind == wire.Greeting_WELCOME && b.invitedElsewhere(from.PeerAddress, gossip) {
 			b.SplitBrain(from.PeerAddress)
 		}
+		return
+	}
+	if ours == 0 && len(b.DataOf) > 0 && !slices.Contains(b.DataOf, gossip.GetCluster()) {
 		return
 	}
 	if !b.mayAccept(from.PeerAddress, gossip) {
 		return
 	}
-	switch seen := (sighting{from, b.Runtime.Now()}); {
+	switch seen := (sighting{from, b.Runtime.Now(), greeting.NeedsOrder, greeting.HasOrder}); {
 	case greeting.Kind == wire.Greeting_HELLO && b.isMember():
 		b.welcome(from, gossip.GetVersion())
 	case greeting.Kind == wire.Greeting_WELCOME && b.isMember():
@@ -190,7 +240,7 @@ func (b *Bootstrap) Receive(frame []byte) {
 	case greeting.Kind == wire.Greeting_WELCOME:
 		b.host = from.PeerAddress
 		b.Cache.addGossip(gossip)
-	case b.host != "" || ours != 0 || gossip.GetVersion() > 0:
+	case b.host != "" || ours != 0 || len(b.DataOf) > 0 || gossip.GetVersion() > 0:
 		// A cluster exists, so this node is not blank, but it cannot welcome others yet.
 	case greeting.Kind == wire.Greeting_HELLO:
 		if _, known := b.met[from.PeerAddress]; known || len(b.met) < b.Expect+maxUnexpected {
@@ -198,7 +248,7 @@ func (b *Bootstrap) Receive(frame []byte) {
 		}
 		b.send(from.PeerAddress, wire.Greeting_BLANK, greeting.Dialed, nil)
 		b.maybeFound()
-	case slices.Contains(b.dialed(), greeting.Dialed):
+	case slices.Contains(b.Join, greeting.Dialed):
 		b.answered[greeting.Dialed] = seen
 		b.maybeFound()
 	}
@@ -231,7 +281,7 @@ func (b *Bootstrap) recent(s sighting) bool {
 }
 
 func (b *Bootstrap) silent() []string {
-	return slices.DeleteFunc(b.dialed(), func(address string) bool { return b.recent(b.answered[address]) })
+	return slices.DeleteFunc(slices.Clone(b.Join), func(address string) bool { return b.recent(b.answered[address]) })
 }
 
 func (b *Bootstrap) recentlyMet() (members []*record.Member) {
@@ -245,7 +295,7 @@ func (b *Bootstrap) recentlyMet() (members []*record.Member) {
 
 // maybeFound founds a cluster if this node is the one to do so and all conditions are met.
 func (b *Bootstrap) maybeFound() {
-	if len(b.met) < b.Expect || len(b.silent()) > 0 || b.needsNoOther() && b.Listening() {
+	if len(b.met) < b.Expect || len(b.silent()) > 0 || b.needsNoOther() && b.Listening() || b.lacksOrder() {
 		return
 	}
 	// Nodes may spell the same address differently, so they compare the addresses by which the
@@ -259,6 +309,8 @@ func (b *Bootstrap) maybeFound() {
 	if founders := b.recentlyMet(); onList && len(founders) >= b.Expect {
 		b.founding = true
 		b.Logger.Info("founding a cluster", "nodes", len(founders))
-		b.Cache.Add(0, []*record.Change{b.Found(b.Rand.Uint64()|1, founders)})
+		first := b.Found(b.Rand.Uint64()|1, founders)
+		first.FoundedAt = b.Runtime.Wall().UnixMilli()
+		b.Cache.Add(0, []*record.Change{first})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,11 @@ type LocalCache struct {
 	pagesWaiting int
 	// damaged is the version of a change that could not be read, or zero.
 	damaged atomic.Uint64
+	// lastFile is the highest version that had a file when the cache was opened.
+	lastFile uint64
+	// spared is how many changes the cluster began with. They are in no log, and in a cluster of one
+	// on no other disk, so each has a spare file. It belongs to the disk loop.
+	spared uint64
 }
 
 // OpenLocalCache reads the cache in dir, up to the first change that is missing or damaged. Gossip
@@ -74,7 +80,46 @@ func OpenLocalCache(fs vfs.FS, dir string, fileBytes int, control loop.Loop, run
 	}
 	c.current.Store(new(Map).With(changes...))
 	c.accepted = summaryOf(c.Map())
-	return c, nil
+	if len(changes) > 0 {
+		c.spared = foundingLength(changes[0])
+	}
+	c.restoreSpared()
+	var err error
+	c.lastFile, err = c.findLastFile()
+	return c, err
+}
+
+func (c *LocalCache) findLastFile() (last uint64, err error) {
+	names, err := c.fs.List(c.dir)
+	for _, name := range names {
+		if version, err := strconv.ParseUint(name, 10, 64); err == nil {
+			last = max(last, version)
+		}
+	}
+	return last, err
+}
+
+// restoreSpared replaces each missing or damaged file of a founding change from its twin.
+func (c *LocalCache) restoreSpared() {
+	for version := uint64(1); version <= min(c.spared, c.Map().Version()); version++ {
+		change, _ := c.read(version)
+		for _, path := range []string{c.path(version), c.sparePath(version)} {
+			if found, _ := c.readFile(path); found != nil || change == nil {
+				continue
+			}
+			if err := c.writeFile(path, change); err != nil {
+				c.logger.Error("cannot repair a file of the catalog", "error", err)
+			}
+		}
+	}
+}
+
+// CutShort reports whether the cache is known to lack changes that it once had: it has files beyond
+// its version, or its mark is ahead.
+func (c *LocalCache) CutShort() bool {
+	m := c.Map()
+	found := c.marks.found
+	return m.Version() < c.lastFile || found.cluster == m.Cluster && m.Version() < found.version
 }
 
 // Map returns the latest version. It is safe on any goroutine.
@@ -120,6 +165,9 @@ func (c *LocalCache) save(after uint64, changes []*record.Change) {
 }
 
 func (c *LocalCache) writeAll(after uint64, changes []*record.Change) error {
+	if after == 0 {
+		c.spared = foundingLength(changes[0])
+	}
 	for i, change := range changes {
 		if err := c.write(after+uint64(i)+1, change); err != nil {
 			return err
@@ -202,9 +250,21 @@ func (c *LocalCache) path(version uint64) string {
 	return c.fs.PathJoin(c.dir, fmt.Sprintf("%08d", version))
 }
 
+func (c *LocalCache) sparePath(version uint64) string {
+	return c.fs.PathJoin(c.dir, fmt.Sprintf("spare-%08d", version))
+}
+
 // read returns nil for a change that is missing or damaged.
 func (c *LocalCache) read(version uint64) (*record.Change, error) {
-	file, err := c.fs.Open(c.path(version))
+	change, err := c.readFile(c.path(version))
+	if change == nil && err == nil {
+		return c.readFile(c.sparePath(version))
+	}
+	return change, err
+}
+
+func (c *LocalCache) readFile(path string) (*record.Change, error) {
+	file, err := c.fs.Open(path)
 	if oserror.IsNotExist(err) {
 		return nil, nil
 	} else if err != nil {
@@ -217,20 +277,27 @@ func (c *LocalCache) read(version uint64) (*record.Change, error) {
 	}
 	body := data[:max(0, len(data)-8)]
 	if len(body) == 0 || binary.LittleEndian.Uint64(data[len(body):]) != xxhash.Sum64(body) {
-		c.logger.Warn("a file of the catalog is damaged; fetching it again", "file", c.path(version))
+		c.logger.Warn("a file of the catalog is damaged; fetching it again", "file", path)
 		return nil, nil
 	}
 	if body[0] != fileFormat {
-		return nil, fmt.Errorf("%s is in format %d and this build knows only %d: run a newer build", c.path(version), body[0], fileFormat)
+		return nil, fmt.Errorf("%s is in format %d and this build knows only %d: run a newer build", path, body[0], fileFormat)
 	}
 	change := new(record.Change)
 	return change, change.UnmarshalVT(body[1:])
 }
 
 func (c *LocalCache) write(version uint64, change *record.Change) error {
+	if err := c.writeFile(c.path(version), change); err != nil || version > c.spared {
+		return err
+	}
+	return c.writeFile(c.sparePath(version), change)
+}
+
+func (c *LocalCache) writeFile(path string, change *record.Change) error {
 	data, _ := change.MarshalVT()
 	data = append([]byte{fileFormat}, data...)
-	file, err := c.fs.Create(c.path(version), vfs.WriteCategoryUnspecified)
+	file, err := c.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

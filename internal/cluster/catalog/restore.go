@@ -38,6 +38,7 @@ func (m *Map) ResourceChanges() (changes []*record.Change) {
 		c.Backup = false
 		c.WholeBackup = 0
 		c.ClusterVersion = 0
+		c.FoundedAt = 0
 		changes = append(changes, c)
 	}
 	return changes
@@ -51,9 +52,15 @@ func (m *Map) Restored() *record.Restoration {
 	return m.Changes[0].Restored
 }
 
+// foundingLength returns how many changes a cluster begins with, given the first.
+func foundingLength(first *record.Change) uint64 { return max(1, first.Restored.GetVersion()) }
+
 // Founding returns the changes that the cluster began with, or nil while m lacks some of them.
 func (m *Map) Founding() []*record.Change {
-	if n := max(1, m.Restored().GetVersion()); n <= m.Version() {
+	if m.Version() == 0 {
+		return nil
+	}
+	if n := foundingLength(m.Changes[0]); n <= m.Version() {
 		return m.Changes[:n:n]
 	}
 	return nil

@@ -24,17 +24,25 @@ import (
 //  4. If it has, nothing was served from the disk since it was copied, and the node catches up. If
 //     not, the node has served alone, however often it has been rebooted since, and it stops.
 //
-// A wiped node founds a cluster with another id, which any member's invitation exposes.
+// Wiped founders that need no order, or that are given one by mistake, found a cluster with another
+// id, which any member's invitation exposes.
 
 // invitedElsewhere reports whether an invitation shows that the node founded its cluster in
 // place of one that it already belonged to.
-func (b *Bootstrap) invitedElsewhere(gossip *wire.Gossip) bool {
+//
+// The false cluster invites its missing members too, and those may be back in the true one. So an
+// invitation counts only if it comes from an older cluster, and from a node that this one lacks.
+func (b *Bootstrap) invitedElsewhere(from string, gossip *wire.Gossip) bool {
 	m := b.Cache.Map()
-	if !b.isMember() || !b.needsNoOther() || m.Restored() != nil || gossip.GetVersion() > 0 {
+	if !b.isMember() || m.Restored() != nil || gossip.GetVersion() > 0 {
 		return false
 	}
-	founders := m.Changes[0].Members
-	return len(founders) == 1 && founders[0].PeerAddress == b.Self.PeerAddress
+	first := m.Changes[0]
+	if m.MemberAt(b.Self.PeerAddress).Id > uint64(len(first.Members)) {
+		return false
+	}
+	older := gossip.GetFoundedAt() != 0 && gossip.GetFoundedAt() < first.FoundedAt
+	return b.needsNoOther() && len(first.Members) == 1 || older && m.MemberAt(from) == nil
 }
 
 // mayAccept reports whether the node may act on gossip from a member. It stops a node that has kept

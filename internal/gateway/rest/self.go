@@ -19,6 +19,8 @@ type Self interface {
 	// SteerView takes "pause", "resume", "rebuild", or nothing.
 	SteerView(ctx context.Context, shard uint64, order string) (ViewStatus, error)
 	AcceptLoss(ctx context.Context, shard uint64) (AcceptedLoss, error)
+	// Found orders the founding of a cluster. An error says that ctx has ended.
+	Found(ctx context.Context) (Founding, error)
 	// SetAside is the exception: it goes to the shard's leader, and an error says that ctx has ended.
 	SetAside(ctx context.Context, shard uint64, what SetAside) (*api.Response, error)
 }
@@ -101,6 +103,7 @@ func HandleSelf(mux *Mux, self Self) {
 		}
 	})
 	mux.Handle("POST", setAsidePath, api.RoleAdmin, func(w http.ResponseWriter, r *http.Request) { serveSetAside(self, w, r) })
+	mux.Handle("POST", foundingPath, api.RoleAdmin, func(w http.ResponseWriter, r *http.Request) { serveFounding(self, w, r) })
 	for _, route := range selfRoutes {
 		mux.Handle(route.method, route.path, route.role, func(w http.ResponseWriter, r *http.Request) { route.serve(self, w, r) })
 	}

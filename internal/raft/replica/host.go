@@ -65,6 +65,8 @@ type Config struct {
 	// PollMembers asks the other nodes for a later catalog. It returns those that may have one,
 	// and whether a group's only replica must wait.
 	PollMembers func() (unsure []uint64, mustWait bool)
+	// CatalogCutShort, if set, reports whether the node's cache of the catalog is known to lack changes that it once had.
+	CatalogCutShort func() bool
 	// Fatal stops the node.
 	Fatal func(error)
 }

@@ -75,9 +75,19 @@ func (r *Replica) advanceRecovery() {
 // soleReplicaMayDecide looks for signs that the disk is from before the group moved on to
 // more nodes. Any of those then has a later catalog, which ends the group here too.
 func (r *Replica) soleReplicaMayDecide() bool {
+	if r.mayHaveEnded() {
+		return false
+	}
 	awaited, mustWait := r.host.PollMembers()
 	r.awaitedMembers = awaited
 	return !mustWait
+}
+
+// mayHaveEnded reports whether an only replica may be empty because its group has ended, by a change
+// that the node's cache of the catalog has lost.
+func (r *Replica) mayHaveEnded() bool {
+	h := r.host
+	return len(r.Replicas) == 1 && r.recovery.Durable().Disk < recovery.Founded && h.CatalogCutShort != nil && h.CatalogCutShort()
 }
 
 // saveRecovery stages what the machine wants stored, and starts Raft once that is durable.
@@ -260,6 +270,8 @@ func (r *Replica) wait() Wait {
 	case r.stranded():
 		w.Nodes = r.others()
 		w.Reason = fmt.Sprintf("has only the end of the log, and waits for the rest from nodes %v or for millrace recover", w.Nodes)
+	case r.mayHaveEnded():
+		w.Reason = "is empty, and this node's copy of the catalog is damaged; it waits for another member to tell it whether the shard has moved"
 	case state.Cause == recovery.TooManyLost && len(w.Nodes) == 0:
 		w.Reason = "has lost its data and has no other replica; it waits for its disk or for millrace recover"
 	case state.Cause == recovery.TooManyLost:

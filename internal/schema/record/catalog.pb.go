@@ -54,7 +54,9 @@ type Change struct {
 	// Every node knows this cluster version, so the groups may switch to it.
 	ClusterVersion uint32 `protobuf:"varint,81,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Set only in the first change.
-	Restored      *Restoration `protobuf:"bytes,82,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored *Restoration `protobuf:"bytes,82,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Set only in the first change: the time by the founder's clock, in milliseconds since the Unix epoch.
+	FoundedAt     int64 `protobuf:"varint,83,opt,name=founded_at,json=foundedAt,proto3" json:"founded_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *Change) GetRestored() *Restoration {
 		return x.Restored
 	}
 	return nil
+}
+
+func (x *Change) GetFoundedAt() int64 {
+	if x != nil {
+		return x.FoundedAt
+	}
+	return 0
 }
 
 // Restoration says that a cluster began from a backup.
@@ -1097,7 +1106,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xc5\x05\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xe4\x05\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1116,7 +1125,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x06backup\x18P \x01(\bR\x06backup\x12\"\n" +
 	"\fwhole_backup\x18\xae\x01 \x01(\x04R\vwholeBackup\x12'\n" +
 	"\x0fcluster_version\x18Q \x01(\rR\x0eclusterVersion\x12;\n" +
-	"\brestored\x18R \x01(\v2\x1f.millrace.record.v1.RestorationR\brestored\"s\n" +
+	"\brestored\x18R \x01(\v2\x1f.millrace.record.v1.RestorationR\brestored\x12\x1d\n" +
+	"\n" +
+	"founded_at\x18S \x01(\x03R\tfoundedAt\"s\n" +
 	"\vRestoration\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\tR\x06backup\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\x06R\x04salt\x12\x18\n" +

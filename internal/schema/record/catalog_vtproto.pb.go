@@ -129,6 +129,13 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.FoundedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FoundedAt))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Restored != nil {
 		size, err := m.Restored.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1220,6 +1227,9 @@ func (m *Change) SizeVT() (n int) {
 		l = m.Restored.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FoundedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FoundedAt))
+	}
 	if m.LoggedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedAt))
 	}
@@ -2048,6 +2058,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundedAt", wireType)
+			}
+			m.FoundedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FoundedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LoggedAt", wireType)

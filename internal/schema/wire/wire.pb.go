@@ -1277,6 +1277,8 @@ type Gossip struct {
 	// sender's catalog has ever listed that run.
 	LoneRun       uint64 `protobuf:"fixed64,90,opt,name=lone_run,json=loneRun,proto3" json:"lone_run,omitempty"`
 	LoneRunListed bool   `protobuf:"varint,91,opt,name=lone_run_listed,json=loneRunListed,proto3" json:"lone_run_listed,omitempty"`
+	// Only in an invitation: when the sender's cluster was founded.
+	FoundedAt     int64 `protobuf:"varint,92,opt,name=founded_at,json=foundedAt,proto3" json:"founded_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1395,14 +1397,24 @@ func (x *Gossip) GetLoneRunListed() bool {
 	return false
 }
 
+func (x *Gossip) GetFoundedAt() int64 {
+	if x != nil {
+		return x.FoundedAt
+	}
+	return 0
+}
+
 // Greeting passes between addresses, before a node knows its cluster.
 type Greeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Greeting_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=millrace.wire.v1.Greeting_Kind" json:"kind,omitempty"`
 	From  *record.Member         `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// The address that the hello was sent to, which may not be the advertised one.
-	Dialed        string  `protobuf:"bytes,3,opt,name=dialed,proto3" json:"dialed,omitempty"`
-	Gossip        *Gossip `protobuf:"bytes,4,opt,name=gossip,proto3" json:"gossip,omitempty"`
+	Dialed string  `protobuf:"bytes,3,opt,name=dialed,proto3" json:"dialed,omitempty"`
+	Gossip *Gossip `protobuf:"bytes,4,opt,name=gossip,proto3" json:"gossip,omitempty"`
+	// The sender is to be in a new cluster only by an operator's order, and has been given such an order.
+	NeedsOrder    bool `protobuf:"varint,5,opt,name=needs_order,json=needsOrder,proto3" json:"needs_order,omitempty"`
+	HasOrder      bool `protobuf:"varint,6,opt,name=has_order,json=hasOrder,proto3" json:"has_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1463,6 +1475,20 @@ func (x *Greeting) GetGossip() *Gossip {
 		return x.Gossip
 	}
 	return nil
+}
+
+func (x *Greeting) GetNeedsOrder() bool {
+	if x != nil {
+		return x.NeedsOrder
+	}
+	return false
+}
+
+func (x *Greeting) GetHasOrder() bool {
+	if x != nil {
+		return x.HasOrder
+	}
+	return false
 }
 
 // Demand spreads where idle workers are.
@@ -1905,7 +1931,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\fR\x02to\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xe4\x02\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\x83\x03\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1920,12 +1946,17 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\bconfirms\x18\n" +
 	" \x01(\bR\bconfirms\x12\x19\n" +
 	"\blone_run\x18Z \x01(\x06R\aloneRun\x12&\n" +
-	"\x0flone_run_listed\x18[ \x01(\bR\rloneRunListed\"\xe4\x01\n" +
+	"\x0flone_run_listed\x18[ \x01(\bR\rloneRunListed\x12\x1d\n" +
+	"\n" +
+	"founded_at\x18\\ \x01(\x03R\tfoundedAt\"\xa2\x02\n" +
 	"\bGreeting\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.millrace.wire.v1.Greeting.KindR\x04kind\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.millrace.record.v1.MemberR\x04from\x12\x16\n" +
 	"\x06dialed\x18\x03 \x01(\tR\x06dialed\x120\n" +
-	"\x06gossip\x18\x04 \x01(\v2\x18.millrace.wire.v1.GossipR\x06gossip\")\n" +
+	"\x06gossip\x18\x04 \x01(\v2\x18.millrace.wire.v1.GossipR\x06gossip\x12\x1f\n" +
+	"\vneeds_order\x18\x05 \x01(\bR\n" +
+	"needsOrder\x12\x1b\n" +
+	"\thas_order\x18\x06 \x01(\bR\bhasOrder\")\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05HELLO\x10\x00\x12\t\n" +
 	"\x05BLANK\x10\x01\x12\v\n" +

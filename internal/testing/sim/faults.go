@@ -333,6 +333,7 @@ func (n *node) watchRecovery() {
 	// No deadline holds for a node before it has first been ready.
 	joined := sync.OnceFunc(w.logFault(record.Delay, joiningNote, []*node{n}, nil))
 	for ; ; w.sleep(200 * time.Millisecond) {
+		n.orderFounding()
 		if p := n.process; n.unsound && !n.diskFaulty && n.ready() && p == n.process {
 			n.unsound = n.corrupted
 			joined()

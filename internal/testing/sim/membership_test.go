@@ -131,7 +131,7 @@ func TestAWipedNodeThatFoundedItsClusterAloneRejoinsIt(t *testing.T) {
 	for _, rebooted := range []bool{false, true} {
 		eachSeed(t, fmt.Sprint("rebooted-", rebooted), func(t *testing.T, seed uint64) {
 			mustHold(t, movingPlan(seed, 1), func(w *world) {
-				w.wellConnected = true
+				w.onLoopback = true
 				founder := w.nodes[0]
 				others := w.join(2)
 				w.settle(settleLimit)

@@ -3,8 +3,6 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/engine"
@@ -96,7 +94,7 @@ func (n *node) boot() {
 		FS:    p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, TrustDisks: w.trustDisks,
 		Self:    &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Cores: w.cores, ClusterVersion: record.ClusterVersion},
 		Backups: backup.OnDisk(w.archive, backupDir), Restore: w.restorePlace(),
-		Join: n.joinList(), Expect: n.expect,
+		Join: n.join, Expect: n.expect, NeedsOrder: !w.onLoopback,
 		DedupWindow: dedupWindow, Retention: retention, ReplaceAfter: w.replaceAfter, FenceAfter: w.fenceAfter, Sizes: w.sizes, Strict: true,
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
@@ -108,23 +106,16 @@ func (n *node) boot() {
 	}
 	p.backend = gateway.Checked(p.engine)
 	p.listener = p.NewLoop(loop.Control)
+	n.orderFounding()
 }
 
-// joinList is the node's own, but for the one start at which a node that founded its cluster
-// alone cannot tell it from its first: with a bad disk, after a reboot, and perhaps out of
-// every member's reach. docs/growth.md has the operator name a member then.
-func (n *node) joinList() []string {
+// orderFounding is the operator's `millrace init`, which is repeated until the cluster first serves or grows.
+func (n *node) orderFounding() {
 	w := n.world
-	if w.size > 1 || len(w.nodes) == 1 || n != w.nodes[0] || !n.unsound || w.wellConnected {
-		return n.join
+	w.opened = w.opened || len(w.catalog().Members) > w.size
+	if n.process != nil && !w.opened {
+		n.process.engine.OrderFounding(func(string, string) {})
 	}
-	marks, _ := n.process.files.List(markDir) // After a reboot there are none.
-	if slices.ContainsFunc(marks, func(name string) bool {
-		return strings.HasPrefix(name, "known-peers-") && !strings.HasSuffix(name, ".new")
-	}) {
-		return n.join
-	}
-	return addresses(w.nodes[:2])
 }
 
 // kill ends the node's process, if it has one, and keeps it down until revive.

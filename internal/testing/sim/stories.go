@@ -35,6 +35,7 @@ var stories = []func(*world){
 func (w *world) open() {
 	deployed := w.insist(w.identify(record.Request{Op: record.Deploy, Process: delivery}))
 	w.must(deployed.OK(), "the models are refused: %s", deployed.Detail)
+	w.opened = true
 	w.persist(w.survey)
 	home := w.anyNode()
 	w.employ(func() { w.work(home, rareJob) })

@@ -40,8 +40,10 @@ type world struct {
 	byAddress map[string]*node
 	// clockFreeAt is when another clock may go wrong.
 	clockFreeAt time.Duration
-	// wellConnected is set by a script that cuts no node off.
-	wellConnected bool
+	// onLoopback is set by a script whose nodes are to found a cluster without an operator's order.
+	onLoopback bool
+	// opened says that the cluster has acknowledged something, or has grown.
+	opened bool
 	// expectsPanics is set by a script that plants a bug.
 	expectsPanics bool
 	// expectsFork is set by a script that makes a group lose committed entries.
