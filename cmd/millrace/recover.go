@@ -87,11 +87,13 @@ func describeNodes(cluster rest.Cluster, ids []uint64) string {
 func describeStake(cluster rest.Cluster, shard uint64) string {
 	at := slices.IndexFunc(cluster.Shards, func(s rest.Shard) bool { return s.ID == shard })
 	if at < 0 {
-		return "the latest deployments and the nodes that joined last."
+		return `the latest deployments and the nodes that joined last,
+unless a running node has heard of them. A node that is away and has what is lost will stop, and must be wiped.`
 	}
 	return fmt.Sprintf(`the latest writes to keys %d to %d:
-started instances may vanish, journals may go back, messages and signals may be dropped,
-jobs and timers may run again, and a repeated request id may take effect a second time.`, cluster.Shards[at].FirstKey, cluster.Shards[at].LastKey)
+started instances may vanish, journals may go back, messages and signals may be dropped or come again,
+jobs and timers may run again, a call may wait for a child that is gone,
+and a repeated request id may take effect a second time.`, cluster.Shards[at].FirstKey, cluster.Shards[at].LastKey)
 }
 
 func acceptLoss(ctx context.Context, r *remote, shard uint64) error {

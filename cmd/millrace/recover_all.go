@@ -68,9 +68,10 @@ then be wiped before it is started again`)
 	return nil
 }
 
-// allGroups returns the shards, the successors of the moves under way, and the catalog.
+// allGroups returns the catalog, the shards, and the successors of the moves under way. The catalog is
+// recovered first, because it records the losses of the others.
 func allGroups(cluster rest.Cluster) []rest.Shard {
-	groups := append(slices.Clone(cluster.Shards), rest.Shard{ID: cluster.CatalogGroup, Replicas: cluster.CatalogReplicas})
+	groups := append([]rest.Shard{{ID: cluster.CatalogGroup, Replicas: cluster.CatalogReplicas}}, cluster.Shards...)
 	for _, move := range cluster.Moves {
 		groups = append(groups, move.To...)
 	}

@@ -10,6 +10,7 @@
 //   - The shardNode serves the shards on this node, and delivers their envelopes (shard_node.go).
 //   - The holdings open and close replicas as the catalog says (holdings.go).
 //   - The membership tells the catalog of nodes and moves (membership.go).
+//   - The losses are those that an operator accepts, and that the catalog must hear of (losses.go).
 //   - The surveyor describes the cluster (survey.go), and backups begins and tracks backups (backups.go).
 //
 // Unless a comment says otherwise, all of this runs on the control loop.
@@ -165,6 +166,7 @@ type Engine struct {
 	surveyor   *surveyor
 	holdings   *holdings
 	membership *membership
+	losses     *losses
 }
 
 // core is what the parts of an engine have in common: the loops, the node's cache of the catalog, and
@@ -368,10 +370,14 @@ func (e *Engine) join(m *catalog.Map) error {
 	mesh.Handle(e.mesh, mesh.Call, e.router.ReceiveCall)
 	mesh.Handle(e.mesh, mesh.Reply, e.router.ReceiveReply)
 	e.gossip = catalog.NewGossip(catalog.GossipConfig{
-		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Cache: e.catalog, Bootstrap: e.bootstrap,
+		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Cache: e.catalog, Bootstrap: e.bootstrap, Forked: e.stopOnFork,
 	})
 	e.dispatcher = dispatch.New(dispatch.Config{Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Map: e.catalog.Map})
 	e.makeParts()
+	e.losses = &losses{membership: e.membership, rand: e.rand, fs: e.FS, path: e.FS.PathJoin(dir, "losses")}
+	if err := e.losses.load(); err != nil {
+		return err
+	}
 	mesh.Handle(e.mesh, mesh.Report, e.surveyor.receiveReport)
 
 	e.holdings.arrange()
@@ -383,7 +389,10 @@ func (e *Engine) join(m *catalog.Map) error {
 	})
 	e.noteMembership()
 	e.catalog.Watch(e.noteMembership)
-	loop.Every(e.loop, watchEvery, e.membership.watch)
+	loop.Every(e.loop, watchEvery, func() {
+		e.membership.watch()
+		e.losses.watch()
+	})
 	return nil
 }
 

@@ -100,11 +100,15 @@ func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes
 	}
 	if m.HoldsCatalog(p.Id) {
 		g.Open = h.openCatalog
+		g.Preamble = marshal(m.TermStart())
 		return g
 	}
 	g.CreatePart = h.backups.createPart(catalog.Slots(p))
 	// Replicas must act alike, so they go by the settings that their leader logs.
-	g.Preamble = marshal(&record.Command{Settings: &record.Settings{DedupWindow: h.config.DedupWindow.Milliseconds(), Retention: h.config.Retention.Milliseconds()}})
+	// A shard that has lost writes must hear of that before it takes others.
+	g.Preamble = marshal(&record.Command{
+		Settings: &record.Settings{DedupWindow: h.config.DedupWindow.Milliseconds(), Retention: h.config.Retention.Milliseconds()}, Losses: m.Losses(),
+	})
 	g.Open = func(env replica.Env) (replica.StateMachine, error) { return shardhost.Open(env, config) }
 	return g
 }
@@ -113,6 +117,7 @@ func (h *holdings) openCatalog(env replica.Env) (replica.StateMachine, error) {
 	return catalog.OpenStateMachine(env, catalog.StateMachineConfig{
 		Founding: h.catalog.Map().Founding(),
 		Known:    h.catalog.Intact,
+		Cached:   h.catalog.Change,
 		Changed: func(after uint64, changes []*record.Change) {
 			h.loop.Post(func() { h.catalog.Add(after, changes) })
 		},

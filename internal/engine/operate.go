@@ -112,10 +112,10 @@ func (e *Engine) SteerView(group uint64, order shardhost.ViewOrder, done func(sh
 // AcceptLoss overrides a replica that waits to verify its disk; see replica.Host.AcceptLoss.
 func (e *Engine) AcceptLoss(group uint64, done func(silent []uint64, err error)) {
 	e.loop.Post(func() {
-		if e.host == nil {
+		if e.losses == nil {
 			done(nil, errNoCluster)
 		} else {
-			done(e.host.AcceptLoss(group))
+			e.losses.accept(group, done)
 		}
 	})
 }

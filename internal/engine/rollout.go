@@ -21,7 +21,10 @@ const firstRolloutPause, maxRolloutPause = 25 * time.Millisecond, 400 * time.Mil
 //
 // A rolloutWait belongs to the control loop.
 type rolloutWait struct {
-	core     *core
+	core *core
+	// query is an empty update, and progress finds the answer in its receipt.
+	query    *record.Command
+	progress func(*record.Receipt) *record.StartEventsProgress
 	version  uint64
 	deadline time.Duration
 	// pending counts the ranges of slots that have neither confirmed nor timed out.
@@ -34,13 +37,26 @@ type rolloutWait struct {
 // awaitRollout calls done once all the rollout's shards have confirmed it, or at the deadline with those
 // that have not. A nil rollout has no shards.
 func (c *core) awaitRollout(rollout *record.Rollout, deadline time.Duration, done func(behind []uint64)) {
-	w := &rolloutWait{core: c, version: rollout.GetCatalogVersion(), deadline: deadline, pending: 1, done: done}
+	w := &rolloutWait{
+		core: c, query: &record.Command{StartEvents: new(record.StartEvents)}, progress: (*record.Receipt).GetStartEvents,
+		version: rollout.GetCatalogVersion(), deadline: deadline, pending: 1, done: done,
+	}
 	if rollout.GetAllSlots() {
 		w.askOwners(allSlots)
 	}
 	for _, slot := range rollout.GetSlots() {
 		w.askOwners(keys.Range{First: slot, Last: slot})
 	}
+	w.finishOne()
+}
+
+// awaitLossRepair is like awaitRollout, for all shards to have registered in the signals' directories since a loss.
+func (c *core) awaitLossRepair(version uint64, deadline time.Duration, done func(behind []uint64)) {
+	w := &rolloutWait{
+		core: c, query: &record.Command{Losses: new(record.Losses)}, progress: (*record.Receipt).GetLossRepair,
+		version: version, deadline: deadline, pending: 1, done: done,
+	}
+	w.askOwners(allSlots)
 	w.finishOne()
 }
 
@@ -57,9 +73,9 @@ func (w *rolloutWait) askOwners(slots keys.Range) {
 // ask logs an empty update, whose receipt says how far the shard is. The commit also prompts the
 // leader to look at its node's cache of the catalog.
 func (w *rolloutWait) ask(slots keys.Range, pause time.Duration) {
-	req := &router.Request{To: router.Slot(slots.First), Body: marshal(&record.Command{StartEvents: new(record.StartEvents)}), Deadline: w.deadline}
+	req := &router.Request{To: router.Slot(slots.First), Body: marshal(w.query), Deadline: w.deadline}
 	req.Done = func(reply *wire.Reply) {
-		progress := reply.GetReceipt().GetStartEvents()
+		progress := w.progress(reply.GetReceipt())
 		switch {
 		case reply == nil:
 			w.behind = append(w.behind, req.Group())

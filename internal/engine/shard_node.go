@@ -130,6 +130,8 @@ func (n *shardNode) StartEvents(slots keys.Range, since uint64) *record.StartEve
 	return m.StartEvents(slots)
 }
 
+func (n *shardNode) Losses() *record.Losses { return n.catalog.Map().Losses() }
+
 func (n *shardNode) Model(definition uint64) *record.Model {
 	return n.catalog.Model(definition)
 }

@@ -25,6 +25,13 @@ func (e *Engine) stopOnSplitBrain(member string) {
 	))
 }
 
+// stopOnFork is for a node that was away while an operator accepted the catalog's loss of changes that only it had.
+func (e *Engine) stopOnFork() {
+	e.member.Store(false)
+	e.Fatal(fmt.Errorf("this node has deployments or other changes that the catalog has lost, by a loss that an operator accepted while it was away: "+
+		"move %s aside, and start it again", e.Dir))
+}
+
 func checkNoSplitBrain(fs vfs.FS, dir string) error {
 	if _, err := fs.Stat(fs.PathJoin(dir, splitBrainFile)); err == nil {
 		return splitBrainError(dir)

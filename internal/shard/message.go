@@ -348,6 +348,7 @@ func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *
 	consumer.OfferedTo = nil
 	consumer.OfferedMessage = 0
 	consumer.OfferedPosition = 0
+	consumer.OfferedAfterLoss = 0
 	consumer.OfferAwaited = false
 }
 
@@ -361,6 +362,7 @@ func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 		mb.releasePublications(b, consumer)
 	}
 	if consumer.OfferedTo != nil {
+		mb.offerAgainAfterLoss(b, consumer)
 		return
 	}
 	if consumer.First != nil {

@@ -42,10 +42,12 @@ func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, next match)
 	consumer.OfferedTo = t
 	consumer.OfferedMessage = buffered.Message
 	consumer.OfferedPosition = buffered.Position
+	consumer.OfferedAfterLoss = mb.latestLoss()
 	m := &record.Envelope{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
 		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId,
 		Subscription: t, Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position,
 	}}
+	m.Offer.AfterLoss = mb.latestLoss()
 	m.Offer.NothingOwed = t.HasDeadline && !mayOweAcknowledged(consumer)
 	t.HasBarrier = t.HasBarrier || mb.barriers.pathDeployed(t.BarrierPaths)
 	if t.HasBarrier {
@@ -104,10 +106,9 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 		mw.answerForClosedWait(answer)
 		return
 	}
-	// An open wait is offered a mailbox's messages in order, so this recognizes a repeat. An offer
-	// without a message ends here too.
+	// An offer without a message ends here too.
 	earlier := mw.took(i.Key, o.Subscription.Wait)
-	if o.Position <= earlier.GetTookThrough() {
+	if mw.isRepeat(i, o, earlier) {
 		return
 	}
 
@@ -131,6 +132,7 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	if w := i.Wait(o.Subscription.Wait); w != nil {
 		update.Subscription = mw.updateForOpen(i.Instance, w).Wait.Subscription // A migration may have changed it since the mailbox was told.
 		a.took.NothingOwed = o.NothingOwed
+		a.took.AfterLoss = o.AfterLoss
 		mw.rows.Put(tookKey(i.Key, w.ID), mw.encode(&a.took))
 	} else {
 		update.Closed = true

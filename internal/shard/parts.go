@@ -30,6 +30,7 @@ type parts struct {
 	sweeps       sweepQueue
 	sweeper      sweeper
 	splitRepair  splitRepair
+	lossRepair   lossRepair
 	eraser       eraser
 	suspensions  suspensions
 	batches      batchOperations
@@ -105,7 +106,7 @@ func (s *Shard) connectParts() {
 	s.sweeper = sweeper{
 		state: &s.state, instances: &s.instances, changes: &s.changes, starts: &s.starts,
 		calls: &s.calls, mailboxes: &s.mailboxes, directory: &s.directory, signalWaits: &s.signalWaits,
-		fanouts: &s.fanouts, sweeps: &s.sweeps, splitRepair: &s.splitRepair, batches: &s.batches, conditionals: &s.conditionals,
+		fanouts: &s.fanouts, sweeps: &s.sweeps, splitRepair: &s.splitRepair, lossRepair: &s.lossRepair, batches: &s.batches, conditionals: &s.conditionals,
 	}
 	s.suspensions = suspensions{state: &s.state, jobs: &s.jobs, timers: &s.timers}
 	s.eraser = eraser{state: &s.state, instances: &s.instances, sweeper: &s.sweeper}
@@ -113,6 +114,7 @@ func (s *Shard) connectParts() {
 		state: &s.state, shard: s, instances: &s.instances, requests: &s.requests, eraser: &s.eraser,
 		fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,
 	}
+	s.lossRepair = lossRepair{state: &s.state, instances: &s.instances, signalWaits: &s.signalWaits, messageWaits: &s.messageWaits, sweeps: &s.sweeps}
 	s.splitRepair = splitRepair{
 		state: &s.state, signalWaits: &s.signalWaits, fanouts: &s.fanouts, outbox: &s.outbox,
 		sweeps: &s.sweeps,

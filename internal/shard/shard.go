@@ -255,8 +255,11 @@ func (s *Shard) execute(cmd *record.Command) Result {
 		s.setAside(cmd.SetAside)
 	case cmd.Disk != nil:
 		s.meta.DiskNearlyFull = cmd.Disk.NearlyFull
-	case cmd.Settings != nil:
-		s.meta.Settings = cmd.Settings
+	case cmd.Settings != nil || cmd.Losses != nil:
+		s.meta.Settings = cmp.Or(cmd.Settings, s.meta.Settings)
+		if cmd.Losses != nil {
+			result = s.lossRepair.apply(cmd.Losses)
+		}
 	default:
 		for _, c := range cmd.Confirmations {
 			if s.meter.Exhausted() {

@@ -134,6 +134,9 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 	for _, interest := range directory {
 		b.Delivering = append(b.Delivering, &record.Span{First: interest.FirstSlot, Last: interest.LastSlot})
 	}
+	if sd.directoriesInDoubt() {
+		b.Delivering = []*record.Span{{Last: keys.Slots - 1}}
+	}
 	b.Shards = uint32(len(b.Delivering))
 	sd.sendToSpans(b, &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint, Costly: b.Charged}, keys.Range{Last: keys.Slots - 1})
 	sd.rows.Insert(signalIDKey(op.Name, id), sd.encode(&record.Answer{Key: key, Fingerprint: op.Fingerprint}))

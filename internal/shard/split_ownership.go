@@ -92,6 +92,9 @@ var sweepOwners = map[byte]owner{
 	sweepCancelledTree: copied,
 
 	sweepConditionalStarts: argumentRow,
+
+	sweepLostInterests: copied,
+	sweepLostWaits:     copied,
 }
 
 // sender returns the slot on whose behalf an envelope in the outbox is sent.

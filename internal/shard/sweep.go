@@ -45,6 +45,9 @@ const (
 	sweepCancelledTree = 'T' // its row
 
 	sweepConditionalStarts = 'E' // the row of their evaluation
+
+	sweepLostInterests = 'L' // a cursor; see loss_repair.go
+	sweepLostWaits     = 'W' // a cursor
 )
 
 const (

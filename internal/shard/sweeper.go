@@ -22,6 +22,7 @@ type sweeper struct {
 	fanouts      *signalFanouts
 	sweeps       *sweepQueue
 	splitRepair  *splitRepair
+	lossRepair   *lossRepair
 	batches      *batchOperations
 	conditionals *conditionalStarts
 }
@@ -86,6 +87,10 @@ func (sp *sweeper) sweep(kind byte, argument []byte) (deleted int) {
 		sp.signalWaits.reviewInterest(string(argument))
 	case sweepInherited:
 		deleted = sp.splitRepair.reviewInherited(argument)
+	case sweepLostInterests:
+		deleted = sp.lossRepair.registerAgain(argument)
+	case sweepLostWaits:
+		deleted = sp.lossRepair.announceAgain(argument)
 	case sweepSubscription:
 		sp.mailboxes.reviewSubscription(argument)
 	case sweepStays:

@@ -38,6 +38,8 @@ type Node interface {
 	// StartEvents returns the message and signal start events that the node's catalog has for some
 	// slots, or nil unless they have changed since a version.
 	StartEvents(slots keys.Range, since uint64) *record.StartEvents
+	// Losses returns those that operators have accepted, by the node's catalog, or nil.
+	Losses() *record.Losses
 	// Model returns a definition that StartEvents or Schedules has named, or nil while the node cannot
 	// read it.
 	Model(definition uint64) *record.Model

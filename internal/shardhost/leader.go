@@ -24,6 +24,8 @@ type leaderState struct {
 
 	// schedulesVersion is a version of the catalog whose timer start events the shard has all logged.
 	schedulesVersion uint64
+	// proposingLosses says that news of accepted losses is on its way into the log.
+	proposingLosses bool
 
 	barriers       ackBarriers
 	timers         *timerScheduler
@@ -95,6 +97,7 @@ func (l *leaderState) tick() {
 	now := l.Runtime.Now()
 	l.barriers.expire(now)
 	l.disk.poll()
+	l.pollLosses()
 	l.startEvents.poll()
 	l.timers.poll()
 	l.readAhead.poll()

@@ -140,6 +140,8 @@ func (*rig) Schedules(keys.Range, uint64) ([]*record.Schedule, uint64) { return 
 
 func (*rig) StartEvents(keys.Range, uint64) *record.StartEvents { return nil }
 
+func (*rig) Losses() *record.Losses { return nil }
+
 func (*rig) Model(uint64) *record.Model { return nil }
 
 func (r *rig) Supply(_ uint64, jobType string, available bool) { r.supplied[jobType] = available }

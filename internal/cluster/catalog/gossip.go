@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ type GossipConfig struct {
 	Router    *router.Router
 	Cache     *LocalCache
 	Bootstrap *Bootstrap
+	// Forked stops a node whose cache has changes that the catalog has lost and replaced.
+	Forked func()
 }
 
 // Gossip keeps a member's local cache up to date, and those of its neighbours.
@@ -101,6 +104,7 @@ func (g *Gossip) tick() {
 			// Stating the version before a damaged change makes the neighbour send that change.
 			request := g.Cache.versionMessage()
 			request.Version = intact
+			request.ChangeId = m.changeID(intact)
 			g.Mesh.Send(node, mesh.Gossip, mesh.Batched, request)
 		}
 		if g.Mesh.Suspect(node) {
@@ -115,7 +119,7 @@ func (g *Gossip) tick() {
 }
 
 func (g *Gossip) receive(from uint64, gossip *wire.Gossip) {
-	if !g.Bootstrap.mayAccept(g.Cache.Map().Member(from).GetPeerAddress(), gossip) {
+	if !g.Bootstrap.mayAccept(g.Cache.Map().Member(from).GetPeerAddress(), gossip) || !g.agrees(from, gossip) {
 		return
 	}
 	g.versions[from] = gossip.Version
@@ -238,11 +242,16 @@ func (g *Gossip) refresh() {
 			g.refresh()
 		}
 	}
+	m := g.Cache.Map()
 	g.Router.Send(&router.Request{
-		To: router.Catalog, Kind: wire.Call_READ, Deadline: g.Runtime.Now() + catalogTimeout,
+		To: router.Catalog, Kind: wire.Call_READ, Body: binary.AppendUvarint(nil, m.Version()), Deadline: g.Runtime.Now() + catalogTimeout,
 		Done: func(reply *wire.Reply) {
 			if reply.GetResponse() == nil || reply.Response.Code != api.Code_OK {
 				finish(false)
+				return
+			}
+			if reply.Receipt.GetChangeId() != m.changeID(min(m.Version(), reply.Response.Key)) {
+				g.Forked()
 				return
 			}
 			g.await(reply.Response.Key, []uint64{g.Self}, AnnounceFor, func(lacking []uint64) { finish(len(lacking) == 0) })

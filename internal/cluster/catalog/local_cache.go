@@ -200,7 +200,7 @@ func (c *LocalCache) publish(after uint64, changes []*record.Change) {
 // versionMessage returns gossip that states the cache's version and has no changes.
 func (c *LocalCache) versionMessage() *wire.Gossip {
 	m := c.Map()
-	return &wire.Gossip{Version: m.Version(), Catalog: m.Catalog.GetId()}
+	return &wire.Gossip{Version: m.Version(), Catalog: m.Catalog.GetId(), ChangeId: m.changeID(m.Version())}
 }
 
 // pageAfter passes send gossip with the cache's version and one page of the changes that follow a

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	tableAnswer = 1                 // keyed by request id
-	tableChange = store.Ordered | 1 // keyed by version
+	tableAnswer  = 1                 // keyed by request id
+	tableAwaited = 2                 // one row; see lost_changes.go
+	tableChange  = store.Ordered | 1 // keyed by version
 )
 
 // StateMachine is the catalog's replicated state. The Key of each of its responses is the version
@@ -25,6 +26,8 @@ type StateMachine struct {
 	rows    *store.Store
 	current *Map
 	env     replica.Env
+	// now is the time of the entry that is being applied.
+	now int64
 	// rebalancer is nil on a follower.
 	rebalancer *rebalancer
 }
@@ -35,6 +38,8 @@ type StateMachineConfig struct {
 	Founding []*record.Change
 	// Known returns the version up to which the node has the changes already.
 	Known func() uint64
+	// Cached returns one of those changes, with its files.
+	Cached func(version uint64) (*record.Change, error)
 	// Changed is called at each new version, with the changes that follow the known one.
 	Changed func(after uint64, changes []*record.Change)
 	// RollCall is how the leader finds out which nodes are alive.
@@ -81,12 +86,23 @@ func decode(value []byte, into interface{ UnmarshalVT([]byte) error }) {
 
 // Apply implements replica.StateMachine.
 func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []replica.Reply) {
+	m.now = at.Latest
 	for i, command := range commands {
 		var cmd record.CatalogCommand
 		var response *api.Response
 		switch err := cmd.UnmarshalVT(command); {
 		case err != nil:
 			response = api.Failure(api.Code_INVALID_ARGUMENT, "unreadable command: %v", err)
+		case cmd.TermStart != nil:
+			response = m.beginTerm(cmd.TermStart)
+		case cmd.Relog != nil:
+			response = m.relog(cmd.Relog)
+		case m.lacksChanges():
+			// There is no response, and the sender repeats the command.
+		case cmd.Loss != nil:
+			response = m.recordLoss(cmd.Loss)
+		case cmd.Repaired != 0:
+			response = m.recordRepair(cmd.Repaired)
 		case cmd.Join != nil:
 			response = m.join(cmd.Join)
 		case cmd.Gone != 0:
@@ -104,7 +120,9 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 		}
 		if len(replies) > 0 {
 			reply := &wire.Reply{Response: response}
-			if response.GetDeployment() != nil {
+			if response == nil {
+				reply.Status = wire.Reply_NOT_YET
+			} else if response.GetDeployment() != nil {
 				reply.Receipt = &record.Receipt{Rollout: m.current.rolloutOf(&cmd)}
 			}
 			replies[i](reply)
@@ -112,9 +130,12 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 	}
 }
 
-// Query implements replica.StateMachine. The only query is for the current version.
-func (m *StateMachine) Query(_ *wire.Call, reply replica.Reply) {
-	reply(&wire.Reply{Response: &api.Response{Key: m.current.Version()}})
+// Query implements replica.StateMachine. The only query is for the current version. Its body may
+// hold the version of the asker's cache, which is then told the id of that change.
+func (m *StateMachine) Query(call *wire.Call, reply replica.Reply) {
+	cached, _ := binary.Uvarint(call.GetBody())
+	version := m.current.Version()
+	reply(&wire.Reply{Response: &api.Response{Key: version}, Receipt: &record.Receipt{ChangeId: m.current.changeID(min(cached, version))}})
 }
 
 // Lead implements replica.StateMachine.
@@ -129,7 +150,13 @@ func (m *StateMachine) Follow() { m.rebalancer = nil }
 // Seal implements replica.StateMachine. All of the catalog is in its rows.
 func (m *StateMachine) Seal() {}
 
+// commit makes a new change.
 func (m *StateMachine) commit(change *record.Change) {
+	m.identify(change)
+	m.add(change)
+}
+
+func (m *StateMachine) add(change *record.Change) {
 	m.current = m.current.With(outline(change))
 	value, _ := change.MarshalVT()
 	m.rows.Insert(changeKey(m.current.Version()), value)

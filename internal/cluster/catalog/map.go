@@ -11,6 +11,7 @@
 //   - gossip.go: how changes reach every node.
 //   - verification.go: how a restarted node comes to trust its local cache.
 //   - split_brain.go: how a node that has served alone by mistake is stopped.
+//   - lost_changes.go: how the catalog's group gets back what it has lost with its disks.
 //   - plan.go, rebalancer.go and liveness.go: how shards are moved and split.
 package catalog
 
@@ -62,6 +63,7 @@ type Map struct {
 	resources        resources
 	// processSettings is nil until an operator has made one.
 	processSettings *record.ProcessSettings
+	losses          *record.Losses
 }
 
 // A Definition is one version of a process.
@@ -117,6 +119,7 @@ func (m *Map) apply(c *record.Change, version uint64) {
 		m.found(c)
 	}
 	m.applyMoves(c)
+	m.applyLosses(c)
 	m.ClusterVersion = max(m.ClusterVersion, c.ClusterVersion)
 	m.LastWholeBackup = max(m.LastWholeBackup, c.WholeBackup)
 	for _, member := range c.Members {

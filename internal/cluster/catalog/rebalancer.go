@@ -64,7 +64,7 @@ func (r *rebalancer) run() {
 	r.env.Loop().After(rebalanceEvery, r.run)
 	r.tick++
 	r.liveness.recheck(r.current, func() { r.planned = 0 })
-	if !r.waiting {
+	if !r.waiting && !r.proposeLostChange() {
 		r.advance(nil)
 	}
 }

@@ -33,5 +33,5 @@ func TestALegacyHasOnlyResources(t *testing.T) {
 		return true
 	})
 	onlyInTheFirst := []protoreflect.Name{"cluster", "shards", "catalog", "restored"}
-	require.ElementsMatch(t, append(onlyInTheFirst, "sources", "deleted", "suspended", "resumed", "index", "logged_at", "actor"), kept)
+	require.ElementsMatch(t, append(onlyInTheFirst, "sources", "deleted", "suspended", "resumed", "index", "logged_at", "actor", "id", "follows", "loss", "repaired"), kept)
 }

@@ -12,11 +12,11 @@ import (
 // A summary is as much of a catalog as is needed to validate its next change. A cache keeps each
 // change for ever, so one that Map cannot apply would crash the node at every start.
 type summary struct {
-	cluster, version, members, definitions, lastGroup uint64
+	cluster, version, members, definitions, lastGroup, lastChange uint64
 }
 
 func summaryOf(m *Map) summary {
-	return summary{m.Cluster, m.Version(), uint64(len(m.Members)), uint64(len(m.definitions)), m.LastGroup}
+	return summary{m.Cluster, m.Version(), uint64(len(m.Members)), uint64(len(m.definitions)), m.LastGroup, m.changeID(m.Version())}
 }
 
 // with returns the summary after a change, or an error if the change cannot follow.
@@ -24,6 +24,10 @@ func (s summary) with(c *record.Change) (summary, error) {
 	if (s.version == 0) != (c.Cluster != 0) {
 		return s, errors.New("the first change, and no other, must found the cluster")
 	}
+	if c.Id != 0 && c.Follows != s.lastChange {
+		return s, errors.New("it belongs to another history")
+	}
+	s.lastChange = c.Id
 	s.version++
 	for _, member := range c.Members {
 		if member.Id == 0 || member.Id > s.members+1 {

@@ -63,6 +63,7 @@ func (r *Replica) update(config GroupConfig) {
 		r.mover.coordinator = handoff.Coordinator{}
 	}
 	r.Move = config.Move
+	r.Preamble = config.Preamble
 	r.Origin.Pending = config.Origin.Pending
 }
 

@@ -56,7 +56,15 @@ type Change struct {
 	// Set only in the first change.
 	Restored *Restoration `protobuf:"bytes,82,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Set only in the first change: the time by the founder's clock, in milliseconds since the Unix epoch.
-	FoundedAt     int64 `protobuf:"varint,83,opt,name=founded_at,json=foundedAt,proto3" json:"founded_at,omitempty"`
+	FoundedAt int64 `protobuf:"varint,83,opt,name=founded_at,json=foundedAt,proto3" json:"founded_at,omitempty"`
+	// Tells this change from any other that was given the same version; follows is the id of the change before it.
+	// Both are zero in the first change. See catalog/lost_changes.go.
+	Id      uint64 `protobuf:"fixed64,84,opt,name=id,proto3" json:"id,omitempty"`
+	Follows uint64 `protobuf:"fixed64,85,opt,name=follows,proto3" json:"follows,omitempty"`
+	// An operator has accepted that a shard may have lost writes.
+	Loss *Loss `protobuf:"bytes,86,opt,name=loss,proto3" json:"loss,omitempty"`
+	// All shards have registered in the signals' directories again since the loss that made this version.
+	Repaired      uint64 `protobuf:"varint,87,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +228,34 @@ func (x *Change) GetRestored() *Restoration {
 func (x *Change) GetFoundedAt() int64 {
 	if x != nil {
 		return x.FoundedAt
+	}
+	return 0
+}
+
+func (x *Change) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Change) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
+}
+
+func (x *Change) GetLoss() *Loss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+func (x *Change) GetRepaired() uint64 {
+	if x != nil {
+		return x.Repaired
 	}
 	return 0
 }
@@ -809,8 +845,15 @@ type CatalogCommand struct {
 	Arrange     *Arrangement `protobuf:"bytes,70,opt,name=arrange,proto3" json:"arrange,omitempty"`
 	Outcome     *MoveOutcome `protobuf:"bytes,71,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The id of a node that has been silent for the whole grace period.
-	Gone          uint64     `protobuf:"varint,72,opt,name=gone,proto3" json:"gone,omitempty"`
-	Drain         *api.Drain `protobuf:"bytes,73,opt,name=drain,proto3" json:"drain,omitempty"`
+	Gone  uint64     `protobuf:"varint,72,opt,name=gone,proto3" json:"gone,omitempty"`
+	Drain *api.Drain `protobuf:"bytes,73,opt,name=drain,proto3" json:"drain,omitempty"`
+	// The first command of each term.
+	TermStart *TermStart `protobuf:"bytes,84,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
+	// A change that a node's cache has, and that the catalog's group has lost.
+	Relog *Arrangement `protobuf:"bytes,85,opt,name=relog,proto3" json:"relog,omitempty"`
+	// As in Change.
+	Loss          *Loss  `protobuf:"bytes,86,opt,name=loss,proto3" json:"loss,omitempty"`
+	Repaired      uint64 `protobuf:"varint,87,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +986,34 @@ func (x *CatalogCommand) GetDrain() *api.Drain {
 	return nil
 }
 
+func (x *CatalogCommand) GetTermStart() *TermStart {
+	if x != nil {
+		return x.TermStart
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetRelog() *Arrangement {
+	if x != nil {
+		return x.Relog
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetLoss() *Loss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+func (x *CatalogCommand) GetRepaired() uint64 {
+	if x != nil {
+		return x.Repaired
+	}
+	return 0
+}
+
 // Arrangement is a change that the catalog's leader has planned. It is applied only if the catalog
 // still has the version that it was planned from.
 type Arrangement struct {
@@ -997,6 +1068,51 @@ func (x *Arrangement) GetChange() *Change {
 	return nil
 }
 
+type TermStart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the cache on the leader's node.
+	CachedVersion uint64 `protobuf:"varint,1,opt,name=cached_version,json=cachedVersion,proto3" json:"cached_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStart) Reset() {
+	*x = TermStart{}
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStart) ProtoMessage() {}
+
+func (x *TermStart) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
+func (*TermStart) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TermStart) GetCachedVersion() uint64 {
+	if x != nil {
+		return x.CachedVersion
+	}
+	return 0
+}
+
 type MoveOutcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
@@ -1007,7 +1123,7 @@ type MoveOutcome struct {
 
 func (x *MoveOutcome) Reset() {
 	*x = MoveOutcome{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1135,7 @@ func (x *MoveOutcome) String() string {
 func (*MoveOutcome) ProtoMessage() {}
 
 func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1148,7 @@ func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOutcome.ProtoReflect.Descriptor instead.
 func (*MoveOutcome) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveOutcome) GetMove() uint64 {
@@ -1060,7 +1176,7 @@ type DeployAnswer struct {
 
 func (x *DeployAnswer) Reset() {
 	*x = DeployAnswer{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1188,7 @@ func (x *DeployAnswer) String() string {
 func (*DeployAnswer) ProtoMessage() {}
 
 func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1201,7 @@ func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployAnswer.ProtoReflect.Descriptor instead.
 func (*DeployAnswer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeployAnswer) GetFingerprint() uint64 {
@@ -1106,7 +1222,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\"\xe4\x05\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xd8\x06\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1127,7 +1243,11 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x0fcluster_version\x18Q \x01(\rR\x0eclusterVersion\x12;\n" +
 	"\brestored\x18R \x01(\v2\x1f.millrace.record.v1.RestorationR\brestored\x12\x1d\n" +
 	"\n" +
-	"founded_at\x18S \x01(\x03R\tfoundedAt\"s\n" +
+	"founded_at\x18S \x01(\x03R\tfoundedAt\x12\x0e\n" +
+	"\x02id\x18T \x01(\x06R\x02id\x12\x18\n" +
+	"\afollows\x18U \x01(\x06R\afollows\x12,\n" +
+	"\x04loss\x18V \x01(\v2\x18.millrace.record.v1.LossR\x04loss\x12\x1a\n" +
+	"\brepaired\x18W \x01(\x04R\brepaired\"s\n" +
 	"\vRestoration\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\tR\x06backup\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\x06R\x04salt\x12\x18\n" +
@@ -1182,7 +1302,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x18listens_at_message_start\x18# \x01(\bR\x15listensAtMessageStart\x12,\n" +
 	"\x12listens_after_call\x18$ \x01(\bR\x10listensAfterCall\x12'\n" +
 	"\x0fmessage_catches\x18% \x03(\tR\x0emessageCatches\x12,\n" +
-	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\"\xbf\x04\n" +
+	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\"\xfe\x05\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1198,10 +1318,17 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aarrange\x18F \x01(\v2\x1f.millrace.record.v1.ArrangementR\aarrange\x129\n" +
 	"\aoutcome\x18G \x01(\v2\x1f.millrace.record.v1.MoveOutcomeR\aoutcome\x12\x12\n" +
 	"\x04gone\x18H \x01(\x04R\x04gone\x12(\n" +
-	"\x05drain\x18I \x01(\v2\x12.millrace.v1.DrainR\x05drain\"W\n" +
+	"\x05drain\x18I \x01(\v2\x12.millrace.v1.DrainR\x05drain\x12<\n" +
+	"\n" +
+	"term_start\x18T \x01(\v2\x1d.millrace.record.v1.TermStartR\ttermStart\x125\n" +
+	"\x05relog\x18U \x01(\v2\x1f.millrace.record.v1.ArrangementR\x05relog\x12,\n" +
+	"\x04loss\x18V \x01(\v2\x18.millrace.record.v1.LossR\x04loss\x12\x1a\n" +
+	"\brepaired\x18W \x01(\x04R\brepaired\"W\n" +
 	"\vArrangement\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x122\n" +
-	"\x06change\x18\x02 \x01(\v2\x1a.millrace.record.v1.ChangeR\x06change\"?\n" +
+	"\x06change\x18\x02 \x01(\v2\x1a.millrace.record.v1.ChangeR\x06change\"2\n" +
+	"\tTermStart\x12%\n" +
+	"\x0ecached_version\x18\x01 \x01(\x04R\rcachedVersion\"?\n" +
 	"\vMoveOutcome\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x1c\n" +
 	"\tabandoned\x18\x02 \x01(\bR\tabandoned\"i\n" +
@@ -1223,7 +1350,7 @@ func file_millrace_record_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_catalog_proto_rawDescData
 }
 
-var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*Change)(nil),             // 0: millrace.record.v1.Change
 	(*Restoration)(nil),        // 1: millrace.record.v1.Restoration
@@ -1234,16 +1361,18 @@ var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*Deployed)(nil),           // 6: millrace.record.v1.Deployed
 	(*CatalogCommand)(nil),     // 7: millrace.record.v1.CatalogCommand
 	(*Arrangement)(nil),        // 8: millrace.record.v1.Arrangement
-	(*MoveOutcome)(nil),        // 9: millrace.record.v1.MoveOutcome
-	(*DeployAnswer)(nil),       // 10: millrace.record.v1.DeployAnswer
-	(*api.IndexVariable)(nil),  // 11: millrace.v1.IndexVariable
-	(*api.Requirements)(nil),   // 12: millrace.v1.Requirements
-	(*api.Decision)(nil),       // 13: millrace.v1.Decision
-	(*api.Form)(nil),           // 14: millrace.v1.Form
-	(*api.Definition)(nil),     // 15: millrace.v1.Definition
-	(*api.SuspendProcess)(nil), // 16: millrace.v1.SuspendProcess
-	(*api.Drain)(nil),          // 17: millrace.v1.Drain
-	(*api.Deployment)(nil),     // 18: millrace.v1.Deployment
+	(*TermStart)(nil),          // 9: millrace.record.v1.TermStart
+	(*MoveOutcome)(nil),        // 10: millrace.record.v1.MoveOutcome
+	(*DeployAnswer)(nil),       // 11: millrace.record.v1.DeployAnswer
+	(*api.IndexVariable)(nil),  // 12: millrace.v1.IndexVariable
+	(*Loss)(nil),               // 13: millrace.record.v1.Loss
+	(*api.Requirements)(nil),   // 14: millrace.v1.Requirements
+	(*api.Decision)(nil),       // 15: millrace.v1.Decision
+	(*api.Form)(nil),           // 16: millrace.v1.Form
+	(*api.Definition)(nil),     // 17: millrace.v1.Definition
+	(*api.SuspendProcess)(nil), // 18: millrace.v1.SuspendProcess
+	(*api.Drain)(nil),          // 19: millrace.v1.Drain
+	(*api.Deployment)(nil),     // 20: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
@@ -1251,28 +1380,32 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	3,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
 	5,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
 	4,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
-	11, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
+	12, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
 	1,  // 6: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
-	3,  // 7: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
-	6,  // 8: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	12, // 9: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	13, // 10: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	14, // 11: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	15, // 12: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	2,  // 13: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	5,  // 14: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	16, // 15: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
-	11, // 16: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	8,  // 17: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	9,  // 18: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	17, // 19: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	0,  // 20: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	18, // 21: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 7: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
+	3,  // 8: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
+	6,  // 9: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	14, // 10: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	15, // 11: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	16, // 12: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	17, // 13: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	2,  // 14: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	5,  // 15: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	18, // 16: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	12, // 17: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	8,  // 18: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	10, // 19: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	19, // 20: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	9,  // 21: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	8,  // 22: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	13, // 23: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	0,  // 24: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	20, // 25: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }
@@ -1280,13 +1413,14 @@ func file_millrace_record_v1_catalog_proto_init() {
 	if File_millrace_record_v1_catalog_proto != nil {
 		return
 	}
+	file_millrace_record_v1_shard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_catalog_proto_rawDesc), len(file_millrace_record_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,7 +73,7 @@ func (x Binding_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Binding_Type.Descriptor instead.
 func (Binding_Type) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14, 0}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Binding_Kind int32
@@ -130,7 +130,7 @@ func (x Binding_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Binding_Kind.Descriptor instead.
 func (Binding_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14, 1}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17, 1}
 }
 
 // Command is one change to a shard. Exactly one of its parts is set.
@@ -165,6 +165,8 @@ type Command struct {
 	StartEvents   *StartEvents    `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
 	SetAside      *SetAside       `protobuf:"bytes,140,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	Disk          *DiskState      `protobuf:"bytes,155,opt,name=disk,proto3" json:"disk,omitempty"`
+	// It may stand beside settings. An empty one changes nothing, and is sent for its receipt.
+	Losses *Losses `protobuf:"bytes,86,opt,name=losses,proto3" json:"losses,omitempty"`
 	// Creates the shard's part of a batch operation unless it exists, and adds the orders that it lacks.
 	Batch      *api.Batch  `protobuf:"bytes,170,opt,name=batch,proto3" json:"batch,omitempty"`
 	BatchSlice *BatchSlice `protobuf:"bytes,171,opt,name=batch_slice,json=batchSlice,proto3" json:"batch_slice,omitempty"`
@@ -337,6 +339,13 @@ func (x *Command) GetDisk() *DiskState {
 	return nil
 }
 
+func (x *Command) GetLosses() *Losses {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
 func (x *Command) GetBatch() *api.Batch {
 	if x != nil {
 		return x.Batch
@@ -358,6 +367,204 @@ func (x *Command) GetActor() string {
 	return ""
 }
 
+// Loss says that an operator has let the shard of some slots go on, although it may have lost writes.
+type Loss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Chosen at random by the node that was told so.
+	Id        uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	FirstSlot uint32 `protobuf:"varint,2,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot  uint32 `protobuf:"varint,3,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	// The version of the catalog that recorded it.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Loss) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Loss) GetFirstSlot() uint32 {
+	if x != nil {
+		return x.FirstSlot
+	}
+	return 0
+}
+
+func (x *Loss) GetLastSlot() uint32 {
+	if x != nil {
+		return x.LastSlot
+	}
+	return 0
+}
+
+func (x *Loss) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// Losses is all that the catalog knows of accepted losses.
+type Losses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of version.
+	Accepted []*Loss `protobuf:"bytes,1,rep,name=accepted,proto3" json:"accepted,omitempty"`
+	// The version of the last that is repaired; see Change.repaired.
+	Repaired      uint64 `protobuf:"varint,2,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Losses) Reset() {
+	*x = Losses{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Losses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Losses) ProtoMessage() {}
+
+func (x *Losses) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Losses.ProtoReflect.Descriptor instead.
+func (*Losses) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Losses) GetAccepted() []*Loss {
+	if x != nil {
+		return x.Accepted
+	}
+	return nil
+}
+
+func (x *Losses) GetRepaired() uint64 {
+	if x != nil {
+		return x.Repaired
+	}
+	return 0
+}
+
+// LossRepair is how far a shard has come with the accepted losses. Each number is the version of one.
+type LossRepair struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last that it knows of, and the last that the catalog has called repaired.
+	Latest   uint64 `protobuf:"varint,1,opt,name=latest,proto3" json:"latest,omitempty"`
+	Repaired uint64 `protobuf:"varint,2,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	// The last since which the directories have confirmed all its interests.
+	Registered uint64 `protobuf:"varint,3,opt,name=registered,proto3" json:"registered,omitempty"`
+	// Its message waits at the mailboxes of these slots are still being announced again.
+	Unannounced   *Span `protobuf:"bytes,4,opt,name=unannounced,proto3" json:"unannounced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossRepair) Reset() {
+	*x = LossRepair{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossRepair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossRepair) ProtoMessage() {}
+
+func (x *LossRepair) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossRepair.ProtoReflect.Descriptor instead.
+func (*LossRepair) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LossRepair) GetLatest() uint64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *LossRepair) GetRepaired() uint64 {
+	if x != nil {
+		return x.Repaired
+	}
+	return 0
+}
+
+func (x *LossRepair) GetRegistered() uint64 {
+	if x != nil {
+		return x.Registered
+	}
+	return 0
+}
+
+func (x *LossRepair) GetUnannounced() *Span {
+	if x != nil {
+		return x.Unannounced
+	}
+	return nil
+}
+
 // DiskState is what a leader has found out about its disk.
 type DiskState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -368,7 +575,7 @@ type DiskState struct {
 
 func (x *DiskState) Reset() {
 	*x = DiskState{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +587,7 @@ func (x *DiskState) String() string {
 func (*DiskState) ProtoMessage() {}
 
 func (x *DiskState) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +600,7 @@ func (x *DiskState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskState.ProtoReflect.Descriptor instead.
 func (*DiskState) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{1}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DiskState) GetNearlyFull() bool {
@@ -421,7 +628,7 @@ type StartEvents struct {
 
 func (x *StartEvents) Reset() {
 	*x = StartEvents{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +640,7 @@ func (x *StartEvents) String() string {
 func (*StartEvents) ProtoMessage() {}
 
 func (x *StartEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +653,7 @@ func (x *StartEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEvents.ProtoReflect.Descriptor instead.
 func (*StartEvents) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{2}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StartEvents) GetCatalogVersion() uint64 {
@@ -498,7 +705,7 @@ type ProcessSettings struct {
 
 func (x *ProcessSettings) Reset() {
 	*x = ProcessSettings{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +717,7 @@ func (x *ProcessSettings) String() string {
 func (*ProcessSettings) ProtoMessage() {}
 
 func (x *ProcessSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +730,7 @@ func (x *ProcessSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessSettings.ProtoReflect.Descriptor instead.
 func (*ProcessSettings) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProcessSettings) GetVersion() uint64 {
@@ -560,7 +767,7 @@ type VariableIndex struct {
 
 func (x *VariableIndex) Reset() {
 	*x = VariableIndex{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +779,7 @@ func (x *VariableIndex) String() string {
 func (*VariableIndex) ProtoMessage() {}
 
 func (x *VariableIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +792,7 @@ func (x *VariableIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VariableIndex.ProtoReflect.Descriptor instead.
 func (*VariableIndex) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VariableIndex) GetProcessId() string {
@@ -623,7 +830,7 @@ type StartEvent struct {
 
 func (x *StartEvent) Reset() {
 	*x = StartEvent{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +842,7 @@ func (x *StartEvent) String() string {
 func (*StartEvent) ProtoMessage() {}
 
 func (x *StartEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +855,7 @@ func (x *StartEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEvent.ProtoReflect.Descriptor instead.
 func (*StartEvent) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StartEvent) GetSignal() bool {
@@ -690,7 +897,7 @@ type StartEventsProgress struct {
 
 func (x *StartEventsProgress) Reset() {
 	*x = StartEventsProgress{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +909,7 @@ func (x *StartEventsProgress) String() string {
 func (*StartEventsProgress) ProtoMessage() {}
 
 func (x *StartEventsProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +922,7 @@ func (x *StartEventsProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEventsProgress.ProtoReflect.Descriptor instead.
 func (*StartEventsProgress) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StartEventsProgress) GetCatalogVersion() uint64 {
@@ -745,7 +952,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +964,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +977,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rollout) GetCatalogVersion() uint64 {
@@ -805,7 +1012,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +1024,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +1037,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetAside) GetCommand() uint64 {
@@ -862,7 +1069,7 @@ type ControlEntry struct {
 
 func (x *ControlEntry) Reset() {
 	*x = ControlEntry{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1081,7 @@ func (x *ControlEntry) String() string {
 func (*ControlEntry) ProtoMessage() {}
 
 func (x *ControlEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1094,7 @@ func (x *ControlEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlEntry.ProtoReflect.Descriptor instead.
 func (*ControlEntry) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ControlEntry) GetClusterVersion() uint32 {
@@ -941,7 +1148,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1160,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1173,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Work) GetTimers() uint32 {
@@ -1038,7 +1245,7 @@ type Model struct {
 
 func (x *Model) Reset() {
 	*x = Model{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1257,7 @@ func (x *Model) String() string {
 func (*Model) ProtoMessage() {}
 
 func (x *Model) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1270,7 @@ func (x *Model) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Model.ProtoReflect.Descriptor instead.
 func (*Model) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Model) GetDefinition() *api.Definition {
@@ -1104,7 +1311,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1323,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1336,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Settings) GetDedupWindow() int64 {
@@ -1187,7 +1394,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1406,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[13]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1419,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{13}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Envelope) GetSlot() uint32 {
@@ -1370,7 +1577,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1589,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[14]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1602,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{14}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Binding) GetKind() Binding_Kind {
@@ -1444,7 +1651,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1663,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[15]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1676,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{15}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Decide) GetInstance() uint64 {
@@ -1507,7 +1714,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1726,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[16]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1739,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{16}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Caller) GetInstance() uint64 {
@@ -1608,7 +1815,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1827,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[17]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1840,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{17}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Call) GetCaller() *Caller {
@@ -1694,7 +1901,7 @@ type ChildUpdate struct {
 
 func (x *ChildUpdate) Reset() {
 	*x = ChildUpdate{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1913,7 @@ func (x *ChildUpdate) String() string {
 func (*ChildUpdate) ProtoMessage() {}
 
 func (x *ChildUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[18]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1926,7 @@ func (x *ChildUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildUpdate.ProtoReflect.Descriptor instead.
 func (*ChildUpdate) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{18}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChildUpdate) GetCaller() *Caller {
@@ -1778,7 +1985,7 @@ type Throw struct {
 
 func (x *Throw) Reset() {
 	*x = Throw{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1997,7 @@ func (x *Throw) String() string {
 func (*Throw) ProtoMessage() {}
 
 func (x *Throw) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[19]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2010,7 @@ func (x *Throw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throw.ProtoReflect.Descriptor instead.
 func (*Throw) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{19}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Throw) GetThrower() uint64 {
@@ -1892,7 +2099,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2111,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[20]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2124,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{20}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Schedule) GetProcessId() string {
@@ -1988,7 +2195,7 @@ type StartTimer struct {
 
 func (x *StartTimer) Reset() {
 	*x = StartTimer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2207,7 @@ func (x *StartTimer) String() string {
 func (*StartTimer) ProtoMessage() {}
 
 func (x *StartTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[21]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2220,7 @@ func (x *StartTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTimer.ProtoReflect.Descriptor instead.
 func (*StartTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{21}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StartTimer) GetElement() uint32 {
@@ -2051,7 +2258,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2270,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[22]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2283,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{22}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Confirmation) GetOutboxKey() []byte {
@@ -2131,6 +2338,10 @@ type Receipt struct {
 	StartEvents *StartEventsProgress `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
 	// From the catalog, with its answer to a deployment or a deletion.
 	Rollout *Rollout `protobuf:"bytes,61,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// From the catalog, with its answer to a query: the id of its change at the asker's version, or else of its last.
+	ChangeId uint64 `protobuf:"fixed64,84,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	// Answers Losses. Its version is LossRepair.registered.
+	LossRepair *StartEventsProgress `protobuf:"bytes,86,opt,name=loss_repair,json=lossRepair,proto3" json:"loss_repair,omitempty"`
 	// Answers a signal whose name has deliveries left to make.
 	Backlog *SignalBacklog `protobuf:"bytes,160,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// Added by the sender of a signal, if its window to that shard was full.
@@ -2143,7 +2354,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2366,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2379,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Receipt) GetPast() *PastSignals {
@@ -2241,6 +2452,20 @@ func (x *Receipt) GetRollout() *Rollout {
 	return nil
 }
 
+func (x *Receipt) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
+	}
+	return 0
+}
+
+func (x *Receipt) GetLossRepair() *StartEventsProgress {
+	if x != nil {
+		return x.LossRepair
+	}
+	return nil
+}
+
 func (x *Receipt) GetBacklog() *SignalBacklog {
 	if x != nil {
 		return x.Backlog
@@ -2276,7 +2501,7 @@ type SignalBacklog struct {
 
 func (x *SignalBacklog) Reset() {
 	*x = SignalBacklog{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2513,7 @@ func (x *SignalBacklog) String() string {
 func (*SignalBacklog) ProtoMessage() {}
 
 func (x *SignalBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2526,7 @@ func (x *SignalBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalBacklog.ProtoReflect.Descriptor instead.
 func (*SignalBacklog) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignalBacklog) GetWait() int64 {
@@ -2338,7 +2563,7 @@ type PastSignals struct {
 
 func (x *PastSignals) Reset() {
 	*x = PastSignals{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2575,7 @@ func (x *PastSignals) String() string {
 func (*PastSignals) ProtoMessage() {}
 
 func (x *PastSignals) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2588,7 @@ func (x *PastSignals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastSignals.ProtoReflect.Descriptor instead.
 func (*PastSignals) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PastSignals) GetIds() []uint64 {
@@ -2410,7 +2635,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2647,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2660,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Subscription) GetInstance() uint64 {
@@ -2535,14 +2760,16 @@ type SubscriptionUpdate struct {
 	// Only in the row that a wait which stays open keeps of its last answer: that offer's nothing_owed.
 	NothingOwed bool `protobuf:"varint,10,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
 	// When the wait closed, if its instance may come back to this mailbox. Otherwise zero.
-	LeftAt        int64 `protobuf:"varint,11,opt,name=left_at,json=leftAt,proto3" json:"left_at,omitempty"`
+	LeftAt int64 `protobuf:"varint,11,opt,name=left_at,json=leftAt,proto3" json:"left_at,omitempty"`
+	// Only in the row that a wait which stays open keeps of its last answer: that offer's after_loss.
+	AfterLoss     uint64 `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscriptionUpdate) Reset() {
 	*x = SubscriptionUpdate{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2781,7 @@ func (x *SubscriptionUpdate) String() string {
 func (*SubscriptionUpdate) ProtoMessage() {}
 
 func (x *SubscriptionUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2794,7 @@ func (x *SubscriptionUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionUpdate.ProtoReflect.Descriptor instead.
 func (*SubscriptionUpdate) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SubscriptionUpdate) GetName() string {
@@ -2647,6 +2874,13 @@ func (x *SubscriptionUpdate) GetLeftAt() int64 {
 	return 0
 }
 
+func (x *SubscriptionUpdate) GetAfterLoss() uint64 {
+	if x != nil {
+		return x.AfterLoss
+	}
+	return 0
+}
+
 // Offer asks a wait to take a message. The answer is a SubscriptionUpdate. Without a
 // message, it only asks whether the wait has closed.
 type Offer struct {
@@ -2661,14 +2895,16 @@ type Offer struct {
 	// The next messages in order, which the instance takes for as long as it comes straight back to wait.
 	Following []*FollowingMessage `protobuf:"bytes,8,rep,name=following,proto3" json:"following,omitempty"`
 	// The wait has a deadline, and no acknowledged message is owed to it. Those on offer are not acknowledged yet.
-	NothingOwed   bool `protobuf:"varint,9,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
+	NothingOwed bool `protobuf:"varint,9,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
+	// The sender's LossRepair.latest. A mailbox that has lost writes gives out its positions again.
+	AfterLoss     uint64 `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2916,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2929,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Offer) GetName() string {
@@ -2759,6 +2995,13 @@ func (x *Offer) GetNothingOwed() bool {
 	return false
 }
 
+func (x *Offer) GetAfterLoss() uint64 {
+	if x != nil {
+		return x.AfterLoss
+	}
+	return 0
+}
+
 type FollowingMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Message       uint64                 `protobuf:"fixed64,1,opt,name=message,proto3" json:"message,omitempty"`
@@ -2770,7 +3013,7 @@ type FollowingMessage struct {
 
 func (x *FollowingMessage) Reset() {
 	*x = FollowingMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +3025,7 @@ func (x *FollowingMessage) String() string {
 func (*FollowingMessage) ProtoMessage() {}
 
 func (x *FollowingMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +3038,7 @@ func (x *FollowingMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowingMessage.ProtoReflect.Descriptor instead.
 func (*FollowingMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FollowingMessage) GetMessage() uint64 {
@@ -2833,7 +3076,7 @@ type StartedInstanceEnded struct {
 
 func (x *StartedInstanceEnded) Reset() {
 	*x = StartedInstanceEnded{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +3088,7 @@ func (x *StartedInstanceEnded) String() string {
 func (*StartedInstanceEnded) ProtoMessage() {}
 
 func (x *StartedInstanceEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +3101,7 @@ func (x *StartedInstanceEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartedInstanceEnded.ProtoReflect.Descriptor instead.
 func (*StartedInstanceEnded) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StartedInstanceEnded) GetName() string {
@@ -2927,7 +3170,7 @@ type InterestUpdate struct {
 
 func (x *InterestUpdate) Reset() {
 	*x = InterestUpdate{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2939,7 +3182,7 @@ func (x *InterestUpdate) String() string {
 func (*InterestUpdate) ProtoMessage() {}
 
 func (x *InterestUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +3195,7 @@ func (x *InterestUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestUpdate.ProtoReflect.Descriptor instead.
 func (*InterestUpdate) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *InterestUpdate) GetName() string {
@@ -3061,7 +3304,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3316,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3329,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Signal) GetKey() uint64 {
@@ -3141,7 +3384,7 @@ type BroadcastRequest struct {
 
 func (x *BroadcastRequest) Reset() {
 	*x = BroadcastRequest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3396,7 @@ func (x *BroadcastRequest) String() string {
 func (*BroadcastRequest) ProtoMessage() {}
 
 func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3409,7 @@ func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BroadcastRequest.ProtoReflect.Descriptor instead.
 func (*BroadcastRequest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BroadcastRequest) GetName() string {
@@ -3226,7 +3469,7 @@ type SeenSignal struct {
 
 func (x *SeenSignal) Reset() {
 	*x = SeenSignal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3481,7 @@ func (x *SeenSignal) String() string {
 func (*SeenSignal) ProtoMessage() {}
 
 func (x *SeenSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3494,7 @@ func (x *SeenSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenSignal.ProtoReflect.Descriptor instead.
 func (*SeenSignal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SeenSignal) GetKey() uint64 {
@@ -3301,7 +3544,7 @@ type FanoutResult struct {
 
 func (x *FanoutResult) Reset() {
 	*x = FanoutResult{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3556,7 @@ func (x *FanoutResult) String() string {
 func (*FanoutResult) ProtoMessage() {}
 
 func (x *FanoutResult) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3569,7 @@ func (x *FanoutResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FanoutResult.ProtoReflect.Descriptor instead.
 func (*FanoutResult) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FanoutResult) GetSignal() uint64 {
@@ -3413,6 +3656,8 @@ type Meta struct {
 	ClosedThrough int64 `protobuf:"varint,13,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
 	// How often the rows have been restored from a backup.
 	Generation uint32 `protobuf:"varint,80,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Not set until a loss has been accepted somewhere in the cluster.
+	Losses *LossRepair `protobuf:"bytes,86,opt,name=losses,proto3" json:"losses,omitempty"`
 	// How many slots it has, by which it notices a split.
 	Width uint32 `protobuf:"varint,70,opt,name=width,proto3" json:"width,omitempty"`
 	// The ways in which, by what is deployed, one instance's step may open another's wait
@@ -3435,7 +3680,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3692,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3705,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Meta) GetSetAside() []uint64 {
@@ -3568,6 +3813,13 @@ func (x *Meta) GetGeneration() uint32 {
 	return 0
 }
 
+func (x *Meta) GetLosses() *LossRepair {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
 func (x *Meta) GetWidth() uint32 {
 	if x != nil {
 		return x.Width
@@ -3640,7 +3892,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3904,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3917,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -3722,7 +3974,7 @@ type ConditionalEvaluation struct {
 
 func (x *ConditionalEvaluation) Reset() {
 	*x = ConditionalEvaluation{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +3986,7 @@ func (x *ConditionalEvaluation) String() string {
 func (*ConditionalEvaluation) ProtoMessage() {}
 
 func (x *ConditionalEvaluation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +3999,7 @@ func (x *ConditionalEvaluation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionalEvaluation.ProtoReflect.Descriptor instead.
 func (*ConditionalEvaluation) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ConditionalEvaluation) GetKey() uint64 {
@@ -3832,7 +4084,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +4096,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3857,7 +4109,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Mailbox) GetStartsDue() bool {
@@ -3942,7 +4194,7 @@ type BufferedMessage struct {
 
 func (x *BufferedMessage) Reset() {
 	*x = BufferedMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3954,7 +4206,7 @@ func (x *BufferedMessage) String() string {
 func (*BufferedMessage) ProtoMessage() {}
 
 func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3967,7 +4219,7 @@ func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BufferedMessage.ProtoReflect.Descriptor instead.
 func (*BufferedMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BufferedMessage) GetPosition() uint64 {
@@ -4042,6 +4294,8 @@ type Consumer struct {
 	OfferedPosition uint64        `protobuf:"varint,8,opt,name=offered_position,json=offeredPosition,proto3" json:"offered_position,omitempty"`
 	// A repeated publication waits for the answer to that offer.
 	OfferAwaited bool `protobuf:"varint,26,opt,name=offer_awaited,json=offerAwaited,proto3" json:"offer_awaited,omitempty"`
+	// That offer's after_loss.
+	OfferedAfterLoss uint64 `protobuf:"varint,86,opt,name=offered_after_loss,json=offeredAfterLoss,proto3" json:"offered_after_loss,omitempty"`
 	// The active instance that a message of this mailbox started, and when the
 	// last such instance ended.
 	Started        uint64 `protobuf:"fixed64,9,opt,name=started,proto3" json:"started,omitempty"`
@@ -4074,7 +4328,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4086,7 +4340,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4099,7 +4353,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Consumer) GetProcessId() string {
@@ -4163,6 +4417,13 @@ func (x *Consumer) GetOfferAwaited() bool {
 		return x.OfferAwaited
 	}
 	return false
+}
+
+func (x *Consumer) GetOfferedAfterLoss() uint64 {
+	if x != nil {
+		return x.OfferedAfterLoss
+	}
+	return 0
 }
 
 func (x *Consumer) GetStarted() uint64 {
@@ -4268,7 +4529,7 @@ type InstanceStays struct {
 
 func (x *InstanceStays) Reset() {
 	*x = InstanceStays{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4280,7 +4541,7 @@ func (x *InstanceStays) String() string {
 func (*InstanceStays) ProtoMessage() {}
 
 func (x *InstanceStays) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4293,7 +4554,7 @@ func (x *InstanceStays) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstanceStays.ProtoReflect.Descriptor instead.
 func (*InstanceStays) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *InstanceStays) GetStays() []*Stay {
@@ -4321,7 +4582,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4333,7 +4594,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4346,7 +4607,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Stay) GetSince() int64 {
@@ -4374,7 +4635,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4386,7 +4647,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4399,7 +4660,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -4439,7 +4700,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4451,7 +4712,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4464,7 +4725,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Message) GetName() string {
@@ -4569,14 +4830,16 @@ type Interest struct {
 	Subscriptions int64 `protobuf:"varint,7,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	Subscribers   int64 `protobuf:"varint,8,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
 	// About how many subscriptions have opened since, less those that have closed.
-	Drift         int64 `protobuf:"varint,9,opt,name=drift,proto3" json:"drift,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Drift int64 `protobuf:"varint,9,opt,name=drift,proto3" json:"drift,omitempty"`
+	// The last loss after which the shard has registered it again.
+	RegisteredAfterLoss uint64 `protobuf:"varint,86,opt,name=registered_after_loss,json=registeredAfterLoss,proto3" json:"registered_after_loss,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4588,7 +4851,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4601,7 +4864,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -4667,6 +4930,13 @@ func (x *Interest) GetDrift() int64 {
 	return 0
 }
 
+func (x *Interest) GetRegisteredAfterLoss() uint64 {
+	if x != nil {
+		return x.RegisteredAfterLoss
+	}
+	return 0
+}
+
 // Broadcast is a signal at its origin, the shard of its name.
 type Broadcast struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -4700,7 +4970,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4712,7 +4982,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4995,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Broadcast) GetName() string {
@@ -4851,7 +5121,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4863,7 +5133,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4876,7 +5146,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -4928,7 +5198,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4940,7 +5210,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4953,7 +5223,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Fanout) GetSerial() uint64 {
@@ -5090,7 +5360,7 @@ type BatchPart struct {
 
 func (x *BatchPart) Reset() {
 	*x = BatchPart{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5102,7 +5372,7 @@ func (x *BatchPart) String() string {
 func (*BatchPart) ProtoMessage() {}
 
 func (x *BatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5115,7 +5385,7 @@ func (x *BatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPart.ProtoReflect.Descriptor instead.
 func (*BatchPart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *BatchPart) GetBatch() *api.Batch {
@@ -5179,7 +5449,7 @@ type IncidentCursor struct {
 
 func (x *IncidentCursor) Reset() {
 	*x = IncidentCursor{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5191,7 +5461,7 @@ func (x *IncidentCursor) String() string {
 func (*IncidentCursor) ProtoMessage() {}
 
 func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5204,7 +5474,7 @@ func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentCursor.ProtoReflect.Descriptor instead.
 func (*IncidentCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *IncidentCursor) GetInstance() uint64 {
@@ -5247,7 +5517,7 @@ type BatchSlice struct {
 
 func (x *BatchSlice) Reset() {
 	*x = BatchSlice{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5259,7 +5529,7 @@ func (x *BatchSlice) String() string {
 func (*BatchSlice) ProtoMessage() {}
 
 func (x *BatchSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5272,7 +5542,7 @@ func (x *BatchSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSlice.ProtoReflect.Descriptor instead.
 func (*BatchSlice) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BatchSlice) GetBatchKey() uint64 {
@@ -5329,7 +5599,7 @@ type BatchTarget struct {
 
 func (x *BatchTarget) Reset() {
 	*x = BatchTarget{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5341,7 +5611,7 @@ func (x *BatchTarget) String() string {
 func (*BatchTarget) ProtoMessage() {}
 
 func (x *BatchTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5354,7 +5624,7 @@ func (x *BatchTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTarget.ProtoReflect.Descriptor instead.
 func (*BatchTarget) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{53}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BatchTarget) GetInstance() uint64 {
@@ -5382,7 +5652,7 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\x1a\x17millrace/v1/views.proto\"\xec\a\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\x1a\x17millrace/v1/views.proto\"\xa0\b\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
@@ -5402,11 +5672,29 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tschedules\x18\x1f \x03(\v2\x1c.millrace.record.v1.ScheduleR\tschedules\x12B\n" +
 	"\fstart_events\x18< \x01(\v2\x1f.millrace.record.v1.StartEventsR\vstartEvents\x12:\n" +
 	"\tset_aside\x18\x8c\x01 \x01(\v2\x1c.millrace.record.v1.SetAsideR\bsetAside\x122\n" +
-	"\x04disk\x18\x9b\x01 \x01(\v2\x1d.millrace.record.v1.DiskStateR\x04disk\x12)\n" +
+	"\x04disk\x18\x9b\x01 \x01(\v2\x1d.millrace.record.v1.DiskStateR\x04disk\x122\n" +
+	"\x06losses\x18V \x01(\v2\x1a.millrace.record.v1.LossesR\x06losses\x12)\n" +
 	"\x05batch\x18\xaa\x01 \x01(\v2\x12.millrace.v1.BatchR\x05batch\x12@\n" +
 	"\vbatch_slice\x18\xab\x01 \x01(\v2\x1e.millrace.record.v1.BatchSliceR\n" +
 	"batchSlice\x12\x15\n" +
-	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\",\n" +
+	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\"l\n" +
+	"\x04Loss\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
+	"\n" +
+	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1b\n" +
+	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"Z\n" +
+	"\x06Losses\x124\n" +
+	"\baccepted\x18\x01 \x03(\v2\x18.millrace.record.v1.LossR\baccepted\x12\x1a\n" +
+	"\brepaired\x18\x02 \x01(\x04R\brepaired\"\x9c\x01\n" +
+	"\n" +
+	"LossRepair\x12\x16\n" +
+	"\x06latest\x18\x01 \x01(\x04R\x06latest\x12\x1a\n" +
+	"\brepaired\x18\x02 \x01(\x04R\brepaired\x12\x1e\n" +
+	"\n" +
+	"registered\x18\x03 \x01(\x04R\n" +
+	"registered\x12:\n" +
+	"\vunannounced\x18\x04 \x01(\v2\x18.millrace.record.v1.SpanR\vunannounced\",\n" +
 	"\tDiskState\x12\x1f\n" +
 	"\vnearly_full\x18\x01 \x01(\bR\n" +
 	"nearlyFull\"\xfe\x01\n" +
@@ -5571,7 +5859,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
 	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x14\n" +
-	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xf2\x03\n" +
+	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xd9\x04\n" +
 	"\aReceipt\x123\n" +
 	"\x04past\x18\x01 \x01(\v2\x1f.millrace.record.v1.PastSignalsR\x04past\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x06R\x06signal\x12\x12\n" +
@@ -5582,7 +5870,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05early\x18\x05 \x01(\bR\x05early\x12\x1a\n" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12J\n" +
 	"\fstart_events\x18< \x01(\v2'.millrace.record.v1.StartEventsProgressR\vstartEvents\x125\n" +
-	"\arollout\x18= \x01(\v2\x1b.millrace.record.v1.RolloutR\arollout\x12<\n" +
+	"\arollout\x18= \x01(\v2\x1b.millrace.record.v1.RolloutR\arollout\x12\x1b\n" +
+	"\tchange_id\x18T \x01(\x06R\bchangeId\x12H\n" +
+	"\vloss_repair\x18V \x01(\v2'.millrace.record.v1.StartEventsProgressR\n" +
+	"lossRepair\x12<\n" +
 	"\abacklog\x18\xa0\x01 \x01(\v2!.millrace.record.v1.SignalBacklogR\abacklog\x12\x19\n" +
 	"\acrowded\x18\xa1\x01 \x01(\bR\acrowded\x12'\n" +
 	"\x0fbatch_slots_end\x18\xaa\x01 \x01(\rR\rbatchSlotsEnd\"K\n" +
@@ -5607,7 +5898,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"stays_open\x18\t \x01(\bR\tstaysOpen\x12\x18\n" +
 	"\areopens\x18\n" +
 	" \x01(\bR\areopens\x12\x1a\n" +
-	"\bfollowed\x18\v \x01(\bR\bfollowed\"\xa8\x03\n" +
+	"\bfollowed\x18\v \x01(\bR\bfollowed\"\xc7\x03\n" +
 	"\x12SubscriptionUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5621,7 +5912,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tsuccessor\x18\t \x01(\v2 .millrace.record.v1.SubscriptionR\tsuccessor\x12!\n" +
 	"\fnothing_owed\x18\n" +
 	" \x01(\bR\vnothingOwed\x12\x17\n" +
-	"\aleft_at\x18\v \x01(\x03R\x06leftAt\"\xe5\x02\n" +
+	"\aleft_at\x18\v \x01(\x03R\x06leftAt\x12\x1d\n" +
+	"\n" +
+	"after_loss\x18V \x01(\x04R\tafterLoss\"\x84\x03\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5633,7 +5926,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"message_id\x18\x06 \x01(\tR\tmessageId\x12\x1a\n" +
 	"\bposition\x18\a \x01(\x04R\bposition\x12B\n" +
 	"\tfollowing\x18\b \x03(\v2$.millrace.record.v1.FollowingMessageR\tfollowing\x12!\n" +
-	"\fnothing_owed\x18\t \x01(\bR\vnothingOwed\"m\n" +
+	"\fnothing_owed\x18\t \x01(\bR\vnothingOwed\x12\x1d\n" +
+	"\n" +
+	"after_loss\x18V \x01(\x04R\tafterLoss\"m\n" +
 	"\x10FollowingMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\x06R\amessage\x12\x1d\n" +
 	"\n" +
@@ -5696,7 +5991,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12\x12\n" +
-	"\x04cost\x18\a \x01(\x03R\x04cost\"\xf4\x06\n" +
+	"\x04cost\x18\a \x01(\x03R\x04cost\"\xac\a\n" +
 	"\x04Meta\x12\x1c\n" +
 	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x129\n" +
 	"\x18process_settings_version\x18\xaa\x01 \x01(\x04R\x16processSettingsVersion\x12\x16\n" +
@@ -5716,7 +6011,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0eclosed_through\x18\r \x01(\x03R\rclosedThrough\x12\x1e\n" +
 	"\n" +
 	"generation\x18P \x01(\rR\n" +
-	"generation\x12\x14\n" +
+	"generation\x126\n" +
+	"\x06losses\x18V \x01(\v2\x1e.millrace.record.v1.LossRepairR\x06losses\x12\x14\n" +
 	"\x05width\x18F \x01(\rR\x05width\x12#\n" +
 	"\rbarrier_paths\x18\x1e \x01(\rR\fbarrierPaths\x122\n" +
 	"\x15settled_barrier_paths\x18\x1f \x01(\rR\x13settledBarrierPaths\x120\n" +
@@ -5770,7 +6066,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rlatest_expiry\x18\x06 \x01(\x03R\flatestExpiry\x12\x18\n" +
 	"\arenewal\x18\a \x01(\bR\arenewal\x12 \n" +
 	"\ftime_to_live\x18\b \x01(\x03R\n" +
-	"timeToLive\"\xe1\x06\n" +
+	"timeToLive\"\x8f\a\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -5782,7 +6078,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"offered_to\x18\x06 \x01(\v2 .millrace.record.v1.SubscriptionR\tofferedTo\x12'\n" +
 	"\x0foffered_message\x18\a \x01(\x06R\x0eofferedMessage\x12)\n" +
 	"\x10offered_position\x18\b \x01(\x04R\x0fofferedPosition\x12#\n" +
-	"\roffer_awaited\x18\x1a \x01(\bR\fofferAwaited\x12\x18\n" +
+	"\roffer_awaited\x18\x1a \x01(\bR\fofferAwaited\x12,\n" +
+	"\x12offered_after_loss\x18V \x01(\x04R\x10offeredAfterLoss\x12\x18\n" +
 	"\astarted\x18\t \x01(\x06R\astarted\x12(\n" +
 	"\x10started_ended_at\x18\n" +
 	" \x01(\x03R\x0estartedEndedAt\x12\x1c\n" +
@@ -5824,7 +6121,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\vunconfirmed\x18\n" +
 	" \x03(\v2 .millrace.record.v1.SubscriptionR\vunconfirmed\x12\x1a\n" +
 	"\breferred\x18\v \x01(\bR\breferred\x12%\n" +
-	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\"\xaf\x02\n" +
+	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\"\xe3\x02\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +
@@ -5835,7 +6132,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rbarrier_paths\x18\x06 \x01(\rR\fbarrierPaths\x12$\n" +
 	"\rsubscriptions\x18\a \x01(\x03R\rsubscriptions\x12 \n" +
 	"\vsubscribers\x18\b \x01(\x03R\vsubscribers\x12\x14\n" +
-	"\x05drift\x18\t \x01(\x03R\x05drift\"\xf4\x03\n" +
+	"\x05drift\x18\t \x01(\x03R\x05drift\x122\n" +
+	"\x15registered_after_loss\x18V \x01(\x04R\x13registeredAfterLoss\"\xf4\x03\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -5924,144 +6222,152 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),             // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),             // 1: millrace.record.v1.Binding.Kind
 	(*Command)(nil),               // 2: millrace.record.v1.Command
-	(*DiskState)(nil),             // 3: millrace.record.v1.DiskState
-	(*StartEvents)(nil),           // 4: millrace.record.v1.StartEvents
-	(*ProcessSettings)(nil),       // 5: millrace.record.v1.ProcessSettings
-	(*VariableIndex)(nil),         // 6: millrace.record.v1.VariableIndex
-	(*StartEvent)(nil),            // 7: millrace.record.v1.StartEvent
-	(*StartEventsProgress)(nil),   // 8: millrace.record.v1.StartEventsProgress
-	(*Rollout)(nil),               // 9: millrace.record.v1.Rollout
-	(*SetAside)(nil),              // 10: millrace.record.v1.SetAside
-	(*ControlEntry)(nil),          // 11: millrace.record.v1.ControlEntry
-	(*Work)(nil),                  // 12: millrace.record.v1.Work
-	(*Model)(nil),                 // 13: millrace.record.v1.Model
-	(*Settings)(nil),              // 14: millrace.record.v1.Settings
-	(*Envelope)(nil),              // 15: millrace.record.v1.Envelope
-	(*Binding)(nil),               // 16: millrace.record.v1.Binding
-	(*Decide)(nil),                // 17: millrace.record.v1.Decide
-	(*Caller)(nil),                // 18: millrace.record.v1.Caller
-	(*Call)(nil),                  // 19: millrace.record.v1.Call
-	(*ChildUpdate)(nil),           // 20: millrace.record.v1.ChildUpdate
-	(*Throw)(nil),                 // 21: millrace.record.v1.Throw
-	(*Schedule)(nil),              // 22: millrace.record.v1.Schedule
-	(*StartTimer)(nil),            // 23: millrace.record.v1.StartTimer
-	(*Confirmation)(nil),          // 24: millrace.record.v1.Confirmation
-	(*Receipt)(nil),               // 25: millrace.record.v1.Receipt
-	(*SignalBacklog)(nil),         // 26: millrace.record.v1.SignalBacklog
-	(*PastSignals)(nil),           // 27: millrace.record.v1.PastSignals
-	(*Subscription)(nil),          // 28: millrace.record.v1.Subscription
-	(*SubscriptionUpdate)(nil),    // 29: millrace.record.v1.SubscriptionUpdate
-	(*Offer)(nil),                 // 30: millrace.record.v1.Offer
-	(*FollowingMessage)(nil),      // 31: millrace.record.v1.FollowingMessage
-	(*StartedInstanceEnded)(nil),  // 32: millrace.record.v1.StartedInstanceEnded
-	(*InterestUpdate)(nil),        // 33: millrace.record.v1.InterestUpdate
-	(*Signal)(nil),                // 34: millrace.record.v1.Signal
-	(*BroadcastRequest)(nil),      // 35: millrace.record.v1.BroadcastRequest
-	(*SeenSignal)(nil),            // 36: millrace.record.v1.SeenSignal
-	(*FanoutResult)(nil),          // 37: millrace.record.v1.FanoutResult
-	(*Meta)(nil),                  // 38: millrace.record.v1.Meta
-	(*Answer)(nil),                // 39: millrace.record.v1.Answer
-	(*ConditionalEvaluation)(nil), // 40: millrace.record.v1.ConditionalEvaluation
-	(*Mailbox)(nil),               // 41: millrace.record.v1.Mailbox
-	(*BufferedMessage)(nil),       // 42: millrace.record.v1.BufferedMessage
-	(*Consumer)(nil),              // 43: millrace.record.v1.Consumer
-	(*InstanceStays)(nil),         // 44: millrace.record.v1.InstanceStays
-	(*Stay)(nil),                  // 45: millrace.record.v1.Stay
-	(*Skip)(nil),                  // 46: millrace.record.v1.Skip
-	(*Message)(nil),               // 47: millrace.record.v1.Message
-	(*Interest)(nil),              // 48: millrace.record.v1.Interest
-	(*Broadcast)(nil),             // 49: millrace.record.v1.Broadcast
-	(*Span)(nil),                  // 50: millrace.record.v1.Span
-	(*Fanout)(nil),                // 51: millrace.record.v1.Fanout
-	(*BatchPart)(nil),             // 52: millrace.record.v1.BatchPart
-	(*IncidentCursor)(nil),        // 53: millrace.record.v1.IncidentCursor
-	(*BatchSlice)(nil),            // 54: millrace.record.v1.BatchSlice
-	(*BatchTarget)(nil),           // 55: millrace.record.v1.BatchTarget
-	(*api.Request)(nil),           // 56: millrace.v1.Request
-	(*api.Batch)(nil),             // 57: millrace.v1.Batch
-	(*api.Definition)(nil),        // 58: millrace.v1.Definition
-	(*api.Requirements)(nil),      // 59: millrace.v1.Requirements
-	(*api.Decision)(nil),          // 60: millrace.v1.Decision
-	(*api.StartedInstance)(nil),   // 61: millrace.v1.StartedInstance
-	(*api.Delivery)(nil),          // 62: millrace.v1.Delivery
-	(*api.Place)(nil),             // 63: millrace.v1.Place
+	(*Loss)(nil),                  // 3: millrace.record.v1.Loss
+	(*Losses)(nil),                // 4: millrace.record.v1.Losses
+	(*LossRepair)(nil),            // 5: millrace.record.v1.LossRepair
+	(*DiskState)(nil),             // 6: millrace.record.v1.DiskState
+	(*StartEvents)(nil),           // 7: millrace.record.v1.StartEvents
+	(*ProcessSettings)(nil),       // 8: millrace.record.v1.ProcessSettings
+	(*VariableIndex)(nil),         // 9: millrace.record.v1.VariableIndex
+	(*StartEvent)(nil),            // 10: millrace.record.v1.StartEvent
+	(*StartEventsProgress)(nil),   // 11: millrace.record.v1.StartEventsProgress
+	(*Rollout)(nil),               // 12: millrace.record.v1.Rollout
+	(*SetAside)(nil),              // 13: millrace.record.v1.SetAside
+	(*ControlEntry)(nil),          // 14: millrace.record.v1.ControlEntry
+	(*Work)(nil),                  // 15: millrace.record.v1.Work
+	(*Model)(nil),                 // 16: millrace.record.v1.Model
+	(*Settings)(nil),              // 17: millrace.record.v1.Settings
+	(*Envelope)(nil),              // 18: millrace.record.v1.Envelope
+	(*Binding)(nil),               // 19: millrace.record.v1.Binding
+	(*Decide)(nil),                // 20: millrace.record.v1.Decide
+	(*Caller)(nil),                // 21: millrace.record.v1.Caller
+	(*Call)(nil),                  // 22: millrace.record.v1.Call
+	(*ChildUpdate)(nil),           // 23: millrace.record.v1.ChildUpdate
+	(*Throw)(nil),                 // 24: millrace.record.v1.Throw
+	(*Schedule)(nil),              // 25: millrace.record.v1.Schedule
+	(*StartTimer)(nil),            // 26: millrace.record.v1.StartTimer
+	(*Confirmation)(nil),          // 27: millrace.record.v1.Confirmation
+	(*Receipt)(nil),               // 28: millrace.record.v1.Receipt
+	(*SignalBacklog)(nil),         // 29: millrace.record.v1.SignalBacklog
+	(*PastSignals)(nil),           // 30: millrace.record.v1.PastSignals
+	(*Subscription)(nil),          // 31: millrace.record.v1.Subscription
+	(*SubscriptionUpdate)(nil),    // 32: millrace.record.v1.SubscriptionUpdate
+	(*Offer)(nil),                 // 33: millrace.record.v1.Offer
+	(*FollowingMessage)(nil),      // 34: millrace.record.v1.FollowingMessage
+	(*StartedInstanceEnded)(nil),  // 35: millrace.record.v1.StartedInstanceEnded
+	(*InterestUpdate)(nil),        // 36: millrace.record.v1.InterestUpdate
+	(*Signal)(nil),                // 37: millrace.record.v1.Signal
+	(*BroadcastRequest)(nil),      // 38: millrace.record.v1.BroadcastRequest
+	(*SeenSignal)(nil),            // 39: millrace.record.v1.SeenSignal
+	(*FanoutResult)(nil),          // 40: millrace.record.v1.FanoutResult
+	(*Meta)(nil),                  // 41: millrace.record.v1.Meta
+	(*Answer)(nil),                // 42: millrace.record.v1.Answer
+	(*ConditionalEvaluation)(nil), // 43: millrace.record.v1.ConditionalEvaluation
+	(*Mailbox)(nil),               // 44: millrace.record.v1.Mailbox
+	(*BufferedMessage)(nil),       // 45: millrace.record.v1.BufferedMessage
+	(*Consumer)(nil),              // 46: millrace.record.v1.Consumer
+	(*InstanceStays)(nil),         // 47: millrace.record.v1.InstanceStays
+	(*Stay)(nil),                  // 48: millrace.record.v1.Stay
+	(*Skip)(nil),                  // 49: millrace.record.v1.Skip
+	(*Message)(nil),               // 50: millrace.record.v1.Message
+	(*Interest)(nil),              // 51: millrace.record.v1.Interest
+	(*Broadcast)(nil),             // 52: millrace.record.v1.Broadcast
+	(*Span)(nil),                  // 53: millrace.record.v1.Span
+	(*Fanout)(nil),                // 54: millrace.record.v1.Fanout
+	(*BatchPart)(nil),             // 55: millrace.record.v1.BatchPart
+	(*IncidentCursor)(nil),        // 56: millrace.record.v1.IncidentCursor
+	(*BatchSlice)(nil),            // 57: millrace.record.v1.BatchSlice
+	(*BatchTarget)(nil),           // 58: millrace.record.v1.BatchTarget
+	(*api.Request)(nil),           // 59: millrace.v1.Request
+	(*api.Batch)(nil),             // 60: millrace.v1.Batch
+	(*api.Definition)(nil),        // 61: millrace.v1.Definition
+	(*api.Requirements)(nil),      // 62: millrace.v1.Requirements
+	(*api.Decision)(nil),          // 63: millrace.v1.Decision
+	(*api.StartedInstance)(nil),   // 64: millrace.v1.StartedInstance
+	(*api.Delivery)(nil),          // 65: millrace.v1.Delivery
+	(*api.Place)(nil),             // 66: millrace.v1.Place
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	56, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
-	15, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
-	24, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
-	12, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
-	13, // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
-	14, // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
-	22, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
-	4,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
-	10, // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
-	3,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
-	57, // 10: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
-	54, // 11: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
-	7,  // 12: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
-	5,  // 13: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
-	6,  // 14: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
-	58, // 15: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	59, // 16: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	60, // 17: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	29, // 18: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
-	30, // 19: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
-	33, // 20: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
-	34, // 21: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
-	37, // 22: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
-	32, // 23: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
-	35, // 24: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
-	29, // 25: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
-	16, // 26: millrace.record.v1.Envelope.binding:type_name -> millrace.record.v1.Binding
-	19, // 27: millrace.record.v1.Envelope.call:type_name -> millrace.record.v1.Call
-	20, // 28: millrace.record.v1.Envelope.child:type_name -> millrace.record.v1.ChildUpdate
-	21, // 29: millrace.record.v1.Envelope.throw:type_name -> millrace.record.v1.Throw
-	17, // 30: millrace.record.v1.Envelope.decide:type_name -> millrace.record.v1.Decide
-	1,  // 31: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
-	0,  // 32: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
-	18, // 33: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
-	18, // 34: millrace.record.v1.ChildUpdate.caller:type_name -> millrace.record.v1.Caller
-	18, // 35: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
-	13, // 36: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
-	23, // 37: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
-	25, // 38: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
-	27, // 39: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
-	8,  // 40: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
-	9,  // 41: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
-	26, // 42: millrace.record.v1.Receipt.backlog:type_name -> millrace.record.v1.SignalBacklog
-	28, // 43: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
-	28, // 44: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
-	28, // 45: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
-	31, // 46: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
-	14, // 47: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	61, // 48: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
-	42, // 49: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
-	43, // 50: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
-	28, // 51: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
-	46, // 52: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
-	28, // 53: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	45, // 54: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
-	45, // 55: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
-	62, // 56: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	28, // 57: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
-	50, // 58: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	34, // 59: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	57, // 60: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
-	63, // 61: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
-	53, // 62: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
-	55, // 63: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
-	63, // 64: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	59, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	18, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
+	27, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
+	15, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
+	16, // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
+	17, // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
+	25, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
+	7,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
+	13, // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
+	6,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
+	4,  // 10: millrace.record.v1.Command.losses:type_name -> millrace.record.v1.Losses
+	60, // 11: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
+	57, // 12: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
+	3,  // 13: millrace.record.v1.Losses.accepted:type_name -> millrace.record.v1.Loss
+	53, // 14: millrace.record.v1.LossRepair.unannounced:type_name -> millrace.record.v1.Span
+	10, // 15: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
+	8,  // 16: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
+	9,  // 17: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
+	61, // 18: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	62, // 19: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	63, // 20: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	32, // 21: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
+	33, // 22: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
+	36, // 23: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
+	37, // 24: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
+	40, // 25: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
+	35, // 26: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
+	38, // 27: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
+	32, // 28: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
+	19, // 29: millrace.record.v1.Envelope.binding:type_name -> millrace.record.v1.Binding
+	22, // 30: millrace.record.v1.Envelope.call:type_name -> millrace.record.v1.Call
+	23, // 31: millrace.record.v1.Envelope.child:type_name -> millrace.record.v1.ChildUpdate
+	24, // 32: millrace.record.v1.Envelope.throw:type_name -> millrace.record.v1.Throw
+	20, // 33: millrace.record.v1.Envelope.decide:type_name -> millrace.record.v1.Decide
+	1,  // 34: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
+	0,  // 35: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
+	21, // 36: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
+	21, // 37: millrace.record.v1.ChildUpdate.caller:type_name -> millrace.record.v1.Caller
+	21, // 38: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
+	16, // 39: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
+	26, // 40: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	28, // 41: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
+	30, // 42: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
+	11, // 43: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
+	12, // 44: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
+	11, // 45: millrace.record.v1.Receipt.loss_repair:type_name -> millrace.record.v1.StartEventsProgress
+	29, // 46: millrace.record.v1.Receipt.backlog:type_name -> millrace.record.v1.SignalBacklog
+	31, // 47: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
+	31, // 48: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
+	31, // 49: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
+	34, // 50: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
+	17, // 51: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	5,  // 52: millrace.record.v1.Meta.losses:type_name -> millrace.record.v1.LossRepair
+	64, // 53: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
+	45, // 54: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
+	46, // 55: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
+	31, // 56: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
+	49, // 57: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	31, // 58: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
+	48, // 59: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
+	48, // 60: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
+	65, // 61: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	31, // 62: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
+	53, // 63: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	37, // 64: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	60, // 65: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	66, // 66: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	56, // 67: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	58, // 68: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	66, // 69: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -6075,7 +6381,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   54,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

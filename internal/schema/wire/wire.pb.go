@@ -1278,7 +1278,10 @@ type Gossip struct {
 	LoneRun       uint64 `protobuf:"fixed64,90,opt,name=lone_run,json=loneRun,proto3" json:"lone_run,omitempty"`
 	LoneRunListed bool   `protobuf:"varint,91,opt,name=lone_run_listed,json=loneRunListed,proto3" json:"lone_run_listed,omitempty"`
 	// Only in an invitation: when the sender's cluster was founded.
-	FoundedAt     int64 `protobuf:"varint,92,opt,name=founded_at,json=foundedAt,proto3" json:"founded_at,omitempty"`
+	FoundedAt int64 `protobuf:"varint,92,opt,name=founded_at,json=foundedAt,proto3" json:"founded_at,omitempty"`
+	// The id of the change that made the version, or zero. differs says that the receiver's last such id was not the sender's.
+	ChangeId      uint64 `protobuf:"fixed64,93,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	Differs       bool   `protobuf:"varint,94,opt,name=differs,proto3" json:"differs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1402,6 +1405,20 @@ func (x *Gossip) GetFoundedAt() int64 {
 		return x.FoundedAt
 	}
 	return 0
+}
+
+func (x *Gossip) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
+	}
+	return 0
+}
+
+func (x *Gossip) GetDiffers() bool {
+	if x != nil {
+		return x.Differs
+	}
+	return false
 }
 
 // Greeting passes between addresses, before a node knows its cluster.
@@ -1931,7 +1948,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\fR\x02to\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\x83\x03\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xba\x03\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -1948,7 +1965,9 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\blone_run\x18Z \x01(\x06R\aloneRun\x12&\n" +
 	"\x0flone_run_listed\x18[ \x01(\bR\rloneRunListed\x12\x1d\n" +
 	"\n" +
-	"founded_at\x18\\ \x01(\x03R\tfoundedAt\"\xa2\x02\n" +
+	"founded_at\x18\\ \x01(\x03R\tfoundedAt\x12\x1b\n" +
+	"\tchange_id\x18] \x01(\x06R\bchangeId\x12\x18\n" +
+	"\adiffers\x18^ \x01(\bR\adiffers\"\xa2\x02\n" +
 	"\bGreeting\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.millrace.wire.v1.Greeting.KindR\x04kind\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.millrace.record.v1.MemberR\x04from\x12\x16\n" +

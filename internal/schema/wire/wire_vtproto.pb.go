@@ -850,6 +850,26 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Differs {
+		i--
+		if m.Differs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.ChangeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ChangeId))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe9
+	}
 	if m.FoundedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FoundedAt))
 		i--
@@ -1701,6 +1721,12 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.FoundedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FoundedAt))
+	}
+	if m.ChangeId != 0 {
+		n += 10
+	}
+	if m.Differs {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4143,6 +4169,36 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 93:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeId", wireType)
+			}
+			m.ChangeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 94:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Differs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Differs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,54 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// This file is the catalog's record of the losses that operators have accepted. Every shard has to
+// hear of each, because it may have told the losing shard something; see shard/loss_repair.go.
+
+// Losses returns nil if none has been accepted. The caller must not change them.
+func (m *Map) Losses() *record.Losses { return m.losses }
+
+// HasLoss reports whether the loss with an id is recorded.
+func (m *Map) HasLoss(id uint64) bool {
+	return slices.ContainsFunc(m.losses.GetAccepted(), func(loss *record.Loss) bool { return loss.Id == id })
+}
+
+// UnrepairedLoss returns the version of the latest loss, or zero if all are repaired.
+func (m *Map) UnrepairedLoss() uint64 {
+	if accepted := m.losses.GetAccepted(); len(accepted) > 0 && accepted[len(accepted)-1].Version > m.losses.Repaired {
+		return accepted[len(accepted)-1].Version
+	}
+	return 0
+}
+
+func (m *Map) applyLosses(c *record.Change) {
+	if c.Loss == nil && c.Repaired == 0 {
+		return
+	}
+	m.losses = &record.Losses{Accepted: slices.Clip(m.losses.GetAccepted()), Repaired: max(m.losses.GetRepaired(), c.Repaired)}
+	if c.Loss != nil {
+		m.losses.Accepted = append(m.losses.Accepted, c.Loss)
+	}
+}
+
+// recordLoss is idempotent by the loss's id.
+func (m *StateMachine) recordLoss(loss *record.Loss) *api.Response {
+	if !m.current.HasLoss(loss.Id) {
+		loss.Version = m.current.Version() + 1
+		m.commit(&record.Change{Loss: loss})
+	}
+	return &api.Response{Key: m.current.Version()}
+}
+
+// recordRepair ignores the repair of any loss but the latest.
+func (m *StateMachine) recordRepair(version uint64) *api.Response {
+	if version == m.current.UnrepairedLoss() {
+		m.commit(&record.Change{Repaired: version})
+	}
+	return &api.Response{Key: m.current.Version()}
+}

@@ -1,0 +1,115 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
+)
+
+// The problem: once an operator has accepted a loss, the catalog's group may lack changes that the
+// nodes' caches have. If it gave their versions to other changes, the caches would skip those.
+//
+// The invariant: no node goes on with a change that the catalog has replaced.
+//
+// The steps:
+//
+//  1. Gossip does not need the catalog's group, so the caches of all nodes that are in touch have
+//     the same changes by the time that an operator steps in.
+//  2. Each term begins with the version of the leader's cache. The group makes no change of its own
+//     until it has reached that version.
+//  3. The leader logs the missing changes again, from its cache. So nothing is lost after all.
+//  4. A change that only absent nodes had is lost, and its version is used again. Each change has an
+//     id and names the one before it, so no cache ever joins the two histories.
+//  5. Nodes whose ids differ each ask the catalog, and the one that is wrong stops.
+
+// TermStart returns the first command of a term whose leader's cache holds m.
+func (m *Map) TermStart() *record.CatalogCommand {
+	return &record.CatalogCommand{TermStart: &record.TermStart{CachedVersion: m.Version()}}
+}
+
+// changeID returns the id of the change that made a version, or zero for the version zero.
+func (m *Map) changeID(version uint64) uint64 {
+	if version == 0 {
+		return 0
+	}
+	return m.Changes[version-1].Id
+}
+
+// identify gives the next change its id. Two histories are made at different times, so theirs differ.
+func (m *StateMachine) identify(change *record.Change) {
+	change.Follows = m.current.changeID(m.current.Version())
+	change.Id = xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, change.Follows), uint64(m.now))) | 1
+}
+
+// beginTerm notes how far the group must come before it makes changes again. What an earlier leader
+// had is forgotten, since this one could not supply it.
+func (m *StateMachine) beginTerm(start *record.TermStart) *api.Response {
+	key := []byte{tableAwaited}
+	if start.CachedVersion > m.current.Version() {
+		m.rows.Put(key, binary.BigEndian.AppendUint64(nil, start.CachedVersion))
+	} else if m.rows.Get(key) != nil {
+		m.rows.Delete(key)
+	}
+	return &api.Response{Key: m.current.Version()}
+}
+
+// lacksChanges reports whether the leader has yet to log changes that the group has lost.
+func (m *StateMachine) lacksChanges() bool {
+	awaited := m.rows.Get([]byte{tableAwaited})
+	return awaited != nil && binary.BigEndian.Uint64(awaited) > m.current.Version()
+}
+
+// relog takes back a lost change, if it is the next.
+func (m *StateMachine) relog(a *record.Arrangement) *api.Response {
+	if version := m.current.Version(); a.After == version && a.Change.Follows == m.current.changeID(version) {
+		m.add(a.Change)
+	}
+	return &api.Response{Key: m.current.Version()}
+}
+
+// proposeLostChange proposes the next change that the node's cache has and the group lacks. It reports
+// whether there is one.
+func (r *rebalancer) proposeLostChange() bool {
+	version := r.current.Version()
+	if r.config.Known() <= version {
+		return false
+	}
+	change, err := r.config.Cached(version + 1)
+	if err != nil {
+		return true // Gossip fetches it.
+	}
+	r.waiting = true
+	command, _ := (&record.CatalogCommand{Relog: &record.Arrangement{After: version, Change: change}}).MarshalVT()
+	r.env.Propose(flow.Ticket{Flow: flow.Own}, command, func(*wire.Reply) {
+		r.waiting = false
+		if r.rebalancer == r && r.current.Version() > version {
+			r.proposeLostChange()
+		}
+	})
+	return true
+}
+
+// agrees reports whether some gossip is from the same history as this node's cache, as far as that can be told.
+// If it is not, both nodes ask the catalog.
+func (g *Gossip) agrees(from uint64, gossip *wire.Gossip) bool {
+	m := g.Cache.Map()
+	differs := gossip.ChangeId != 0 && gossip.Version <= m.Version() && gossip.ChangeId != m.changeID(gossip.Version)
+	if !differs && !gossip.Differs {
+		return true
+	}
+	if !gossip.Differs {
+		answer := g.Cache.versionMessage()
+		answer.Differs = true
+		g.Mesh.Send(from, mesh.Gossip, mesh.Batched, answer)
+	}
+	if !g.refreshing {
+		g.Refresh(func(bool) {})
+	}
+	return false
+}

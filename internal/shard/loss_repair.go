@@ -1,0 +1,225 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// lossRepair makes the shards agree again after an operator has let one of them go on without some of its writes.
+//
+// The problem: an envelope is sent only until it is confirmed. A shard that has gone back in time has forgotten
+// envelopes that it confirmed, and also ones that it sent, and it would hand out their keys and epochs again.
+//
+// The invariant: a wait that is open after the loss gets the signals and messages that are acknowledged after it.
+//
+// The steps, which every shard takes when the catalog records a loss:
+//
+//  1. The losing shard skips keys and serials, so that all that it says from now on is later than what it has forgotten.
+//  2. Each shard registers all its interests again. Until the catalog has heard that all are confirmed, no
+//     directory is trusted, and every signal goes to every shard.
+//  3. Each shard goes through its instances, and announces again the message waits that concern the lost slots.
+//     A mailbox holds messages for waits that it hears of late, so nothing has to wait for this.
+//  4. A mailbox repeats an offer from before the loss when it next looks at it, since the offer or its answer may be gone.
+type lossRepair struct {
+	*state
+	instances    *instanceTable
+	signalWaits  *signalWaits
+	messageWaits *messageWaits
+	sweeps       *sweepQueue
+}
+
+// These are more blocks of keys and more serials than a shard uses in days.
+const lossBlockGap, lossSerialGap = 1 << 30, 1 << 40
+
+// LacksLosses reports whether some losses, which may be nil, have news for the shard.
+func (s *Shard) LacksLosses(losses *record.Losses) bool {
+	accepted := losses.GetAccepted()
+	return len(accepted) > 0 && accepted[len(accepted)-1].Version > s.latestLoss() || losses.GetRepaired() > s.meta.Losses.GetRepaired()
+}
+
+// latestLoss returns the version of the last loss that the shard knows of, or zero.
+func (s *state) latestLoss() uint64 { return s.meta.Losses.GetLatest() }
+
+// directoriesInDoubt reports whether a signal's directory may lack a shard that has subscribers.
+func (s *state) directoriesInDoubt() bool { return s.latestLoss() > s.meta.Losses.GetRepaired() }
+
+// apply begins the repair of the losses that are new, and reports how far the shard is.
+func (lr *lossRepair) apply(losses *record.Losses) Result {
+	before := lr.latestLoss()
+	for _, loss := range losses.Accepted {
+		if loss.Version > lr.latestLoss() {
+			lr.note(loss)
+		}
+	}
+	if repair := lr.meta.Losses; repair != nil {
+		repair.Repaired = max(repair.Repaired, losses.Repaired)
+	}
+	if lr.latestLoss() > before {
+		lr.sweeps.soon(sweepLostInterests, lr.cursor(0, rows.In(tableInterest)))
+		lr.sweeps.soon(sweepLostWaits, lr.cursor(0, rows.In(tableInstance)))
+	}
+	return Result{Receipt: &record.Receipt{LossRepair: &record.StartEventsProgress{CatalogVersion: lr.meta.Losses.GetRegistered(), LastSlot: lr.Slots.Last}}}
+}
+
+func (lr *lossRepair) note(loss *record.Loss) {
+	repair := cmp.Or(lr.meta.Losses, new(record.LossRepair))
+	lr.meta.Losses = repair
+	repair.Latest = loss.Version
+	concerned := &record.Span{First: loss.FirstSlot, Last: loss.LastSlot}
+	if loss.FirstSlot <= lr.Slots.Last && loss.LastSlot >= lr.Slots.First {
+		lr.meta.Block += lossBlockGap
+		lr.meta.Serial += lossSerialGap
+		// Its waits may have closed in the time that it has forgotten, and then no mailbox has them.
+		concerned = &record.Span{Last: keys.Slots - 1}
+	}
+	if earlier := repair.Unannounced; earlier != nil {
+		concerned = &record.Span{First: min(earlier.First, concerned.First), Last: max(earlier.Last, concerned.Last)}
+	}
+	repair.Unannounced = concerned
+}
+
+// cursor returns the argument of a sweep that goes on at a row, and within an instance after a wait.
+func (lr *lossRepair) cursor(afterWait uint64, row rows.Key) []byte {
+	return slices.Concat(rows.NumberValue(lr.latestLoss()), rows.NumberValue(afterWait), []byte(row))
+}
+
+// readCursor reports false if a later loss has begun the walk anew.
+func (lr *lossRepair) readCursor(cursor []byte) (afterWait uint64, row rows.Key, current bool) {
+	return rows.Number(cursor[8:]), bytes.Clone(cursor[16:]), rows.Number(cursor) == lr.latestLoss()
+}
+
+// registerAgain registers some interests from a cursor on, and returns how many it has looked at. It comes back to
+// the same ones until their directories have confirmed them.
+func (lr *lossRepair) registerAgain(cursor []byte) int {
+	_, from, current := lr.readCursor(cursor)
+	if !current {
+		return 0
+	}
+	found := lr.rows.FirstKeys(from, rows.In(tableInterest).End(), rowsPerItem)
+	confirmed := true
+	for _, key := range found {
+		confirmed = lr.registerOnce(rows.TextAt(key, 1)) && confirmed
+	}
+	switch {
+	case !confirmed:
+		lr.sweeps.at(lr.meta.Now, sweepLostInterests, lr.cursor(0, from))
+	case len(found) == rowsPerItem:
+		lr.sweeps.soon(sweepLostInterests, lr.cursor(0, rows.After(found[len(found)-1])))
+	default:
+		lr.meta.Losses.Registered = lr.latestLoss()
+	}
+	return len(found)
+}
+
+// registerOnce registers an interest unless that has been done since the latest loss, and reports whether it is confirmed.
+func (lr *lossRepair) registerOnce(name string) bool {
+	interest := lr.signalWaits.interest(name)
+	if interest.RegisteredAfterLoss == lr.latestLoss() {
+		update := &record.Envelope{Slot: keys.SlotOf(lr.Salt, name), Interest: &record.InterestUpdate{Name: name, FirstSlot: lr.Slots.First}}
+		return lr.rows.Get(OutboxKey(update)) == nil
+	}
+	// The new envelope may replace the registration that the pending waits are waiting for.
+	epoch := lr.nextSerial()
+	if !interest.Listening {
+		interest.Epoch = epoch
+	}
+	interest.RegisteredAfterLoss = lr.latestLoss()
+	lr.signalWaits.saveInterest(name, interest)
+	lr.signalWaits.register(name, interest, epoch)
+	return false
+}
+
+// announceAgain announces the message waits of some instances from a cursor on, and returns how many instances it has read.
+func (lr *lossRepair) announceAgain(cursor []byte) int {
+	afterWait, from, current := lr.readCursor(cursor)
+	if !current {
+		return 0
+	}
+	found := lr.rows.FirstKeys(from, rows.In(tableInstance).End(), rowsPerItem)
+	for n, key := range found {
+		if !bytes.Equal(key, from) {
+			afterWait = 0
+		}
+		stoppedAt := lr.announceWaits(keys.FromAge(key[1:]), afterWait)
+		lr.instances.cache.release()
+		if stoppedAt != 0 {
+			lr.sweeps.soon(sweepLostWaits, lr.cursor(stoppedAt, key))
+			return n + 1
+		}
+		if n+1 == rowsPerItem || lr.meter.Exhausted() {
+			lr.sweeps.soon(sweepLostWaits, lr.cursor(0, rows.After(key)))
+			return n + 1
+		}
+	}
+	lr.meta.Losses.Unannounced = nil
+	return len(found)
+}
+
+// announceWaits announces an instance's message waits that come after some wait. If the meter stops it, it returns
+// the last that it has announced.
+func (lr *lossRepair) announceWaits(key, after uint64) (stoppedAt uint64) {
+	i := lr.instances.get(key)
+	if i == nil || !i.Awaits(process.MessageWait) {
+		return 0
+	}
+	lost := keys.Range{First: lr.meta.Losses.Unannounced.First, Last: lr.meta.Losses.Unannounced.Last}
+	for w := range i.Waits() {
+		if w.Kind != process.MessageWait || w.ID <= after || !lost.Contains(keys.SlotOf(lr.Salt, w.CorrelationKey)) {
+			continue
+		}
+		lr.messageWaits.announceAgain(i.Instance, w)
+		if lr.meter.Exhausted() {
+			return w.ID
+		}
+	}
+	return 0
+}
+
+// announceAgain queues an open wait at a mailbox that may not have it.
+func (mw *messageWaits) announceAgain(inst *process.Instance, w *process.Wait) {
+	update := mw.opening(inst, w)
+	// This replaces the wait's last update in the outbox, and so must also say what the wait took. An answer
+	// queues no wait, so the opening goes before it.
+	if copyTook(update.Wait, mw.took(inst.Key, w.ID)) {
+		update.Before = append(update.Before, mw.updateForOpen(inst, w).Wait)
+		update.BarrierInstance = 0
+	}
+	mw.outbox.send(update)
+}
+
+// offerAgainAfterLoss repeats a consumer's unanswered offer if a loss has been accepted since it was made.
+func (mb *mailboxTable) offerAgainAfterLoss(b *mailbox, consumer *record.Consumer) {
+	if consumer.OfferedAfterLoss == mb.latestLoss() {
+		return
+	}
+	t := consumer.OfferedTo
+	consumer.OfferedTo = nil
+	mb.offer(b, consumer, match{
+		subscription: t, message: mb.message(consumer.OfferedMessage),
+		buffered: &record.BufferedMessage{Message: consumer.OfferedMessage, Position: consumer.OfferedPosition},
+	})
+}
+
+// isRepeat reports whether a wait that stays open has had an offer before, given what it took last, which may be nil.
+//
+// Such a wait is offered a mailbox's messages in order, so their positions tell, unless there has been a loss in between.
+// Then the mailbox may have given the same positions to other messages, or may have lost the answer, which is sent again.
+func (mw *messageWaits) isRepeat(i *instance, o *record.Offer, took *record.SubscriptionUpdate) bool {
+	switch {
+	case took == nil || o.Message == 0 || o.AfterLoss == took.AfterLoss:
+		return o.Position <= took.GetTookThrough()
+	case o.AfterLoss < took.AfterLoss:
+		return true
+	case o.Message == took.Took:
+		mw.announceAgain(i.Instance, i.Wait(o.Subscription.Wait))
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,187 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+const (
+	awaitsSignal  = "wait: intermediateCatchEvent; signal s2\nstart -> wait -> end"
+	awaitsMessage = "wait: receiveTask; message item k2\nstart -> wait -> end"
+	takesNotes    = "pack: serviceTask; job pack\nnote: boundaryEvent; on pack; message item k2; non-interrupting\nstart -> pack -> end"
+)
+
+// A losingCluster keeps the shards' logs, so that one can be set back. Its instances run on shard 1, and
+// shard 2 has their signal's name and their correlation key.
+type losingCluster struct {
+	*cluster
+	logs   map[*replica][]entry
+	losses record.Losses
+}
+
+func newLosingCluster(t *testing.T, model string) *losingCluster {
+	c := &losingCluster{cluster: newCluster(t), logs: map[*replica][]entry{}}
+	c.committed = func(r *replica, e entry, _ []Result, _ *Effects) { c.logs[r] = append(c.logs[r], e) }
+	c.everywhere(&record.Command{Settings: &record.Settings{DedupWindow: hour, Retention: hour}})
+	c.deploy("p", model)
+	return c
+}
+
+// lose has a shard, counted from 1, forget all that it logs during f. Every shard then hears of the loss.
+func (c *losingCluster) lose(shard int, f func()) {
+	old := c.shards[shard-1]
+	kept := len(c.logs[old])
+	f()
+	r := newReplica(c.t, old.Slots, 64<<20)
+	for _, e := range c.logs[old][:kept] {
+		r.apply(e)
+	}
+	c.logs[r] = c.logs[old][:kept:kept]
+	c.shards[shard-1] = r
+	c.losses.Accepted = append(c.losses.Accepted, &record.Loss{FirstSlot: r.Slots.First, LastSlot: r.Slots.Last, Version: uint64(len(c.losses.Accepted) + 1)})
+	c.everywhere(&record.Command{Losses: &c.losses})
+}
+
+func (c *losingCluster) registered() bool {
+	for _, r := range c.shards {
+		if c.commit(r, &record.Command{Losses: new(record.Losses)})[0].Receipt.LossRepair.CatalogVersion < uint64(len(c.losses.Accepted)) {
+			return false
+		}
+	}
+	return true
+}
+
+// repair waits as the catalog does, and then has the directories trusted again.
+func (c *losingCluster) repair() {
+	for turn := 0; !c.registered(); turn++ {
+		require.Less(c.t, turn, 10, "the interests are never confirmed")
+		c.now += second
+		c.settle()
+	}
+	c.losses.Repaired = uint64(len(c.losses.Accepted))
+	c.everywhere(&record.Command{Losses: &c.losses})
+}
+
+func (c *losingCluster) begin(id string) uint64 {
+	key := c.must(id, "k1", start("p", "", nil))
+	c.settle()
+	return key
+}
+
+func (c *losingCluster) post(id string) uint64 {
+	key := c.must(id, "", publish("item", "k2", hour, nil))
+	c.settle()
+	return key
+}
+
+func (c *losingCluster) mustReach(id string, instances ...uint64) *api.SignalStatus {
+	signal := c.must(id, "", broadcast("s2", nil))
+	c.settle()
+	for _, key := range instances {
+		require.Equal(c.t, api.State_COMPLETED, c.describe(key).Summary.State)
+	}
+	return c.signalStatus(signal)
+}
+
+func TestASignalReachesAShardThatItsDirectoryHasForgotten(t *testing.T) {
+	c := newLosingCluster(t, awaitsSignal)
+	var before uint64
+	c.lose(2, func() { before = c.begin("before") })
+	c.mustReach("at once", before, c.must("unsettled", "k1", start("p", "", nil)))
+	c.repair()
+	require.EqualValues(t, 1, c.mustReach("later", c.begin("after")).Shards, "the directory is in use again")
+	c.mustLeaveNothing()
+}
+
+func TestALossIsNotRepairedUntilTheDirectoriesHaveConfirmed(t *testing.T) {
+	c := newLosingCluster(t, awaitsSignal)
+	c.lose(2, func() { c.begin("before") })
+	for range 3 {
+		c.now += second
+		c.workOff()
+	}
+	require.False(t, c.registered())
+}
+
+func TestASignalReachesAShardThatHasForgottenItsWithdrawal(t *testing.T) {
+	c := newLosingCluster(t, awaitsSignal)
+	back := c.begin("back")
+	c.lose(1, func() {
+		c.mustReach("first", back)
+		c.now += minute
+		c.settle()
+	})
+	c.repair()
+	c.mustReach("second", back, c.begin("after"))
+	c.mustLeaveNothing()
+}
+
+func TestAShardThatHasLostWritesUsesNoKeyOrEpochAgain(t *testing.T) {
+	c := newLosingCluster(t, awaitsSignal)
+	var lost uint64
+	for round := range 3 {
+		var serial uint64
+		c.lose(1, func() {
+			require.Greater(t, c.begin(fmt.Sprint("first", round)), lost)
+			lost = c.begin(fmt.Sprint("second", round))
+			serial = c.shards[0].meta.Serial
+		})
+		require.Greater(t, c.shards[0].meta.Serial, serial+1000)
+	}
+}
+
+func TestAMessageReachesAWaitThatItsMailboxHasForgotten(t *testing.T) {
+	c := newLosingCluster(t, awaitsMessage)
+	var waiting []uint64
+	c.lose(2, func() {
+		for n := range rowsPerItem + 2 {
+			waiting = append(waiting, c.must(fmt.Sprint("wait", n), "k1", start("p", "", nil)))
+		}
+		c.settle()
+	})
+	for n, key := range waiting {
+		message := c.post(fmt.Sprint("message", n))
+		require.Equal(t, []uint64{message}, c.messagesTakenBy(key))
+	}
+	c.mustLeaveNothing()
+}
+
+func TestAMessageReachesAWaitWhoseShardHasForgottenThatItClosed(t *testing.T) {
+	c := newLosingCluster(t, awaitsMessage)
+	back := c.begin("back")
+	c.lose(1, func() { c.post("first") })
+	second := c.post("second")
+	require.Equal(t, []uint64{second}, c.messagesTakenBy(back))
+	c.mustLeaveNothing()
+}
+
+// The offer is confirmed, and its instance is lost before it has answered.
+func TestAMailboxDoesNotWaitForAnAnswerThatIsLost(t *testing.T) {
+	c := newLosingCluster(t, awaitsMessage)
+	var message uint64
+	c.lose(1, func() {
+		c.begin("lost")
+		message = c.must("message", "", publish("item", "k2", hour, nil))
+		c.commit(c.shards[1], c.deliver(c.shards[1].outbox()[0]))
+	})
+	require.Equal(t, []uint64{message}, c.messagesTakenBy(c.begin("after")))
+	c.mustLeaveNothing()
+}
+
+func TestAWaitThatStaysOpenTakesMessagesAtPositionsThatAreUsedAgain(t *testing.T) {
+	c := newLosingCluster(t, takesNotes)
+	key := c.begin("notes")
+	// The mailbox goes back to a moment at which this one is on offer.
+	taken := []uint64{c.must("first", "", publish("item", "k2", hour, nil))}
+	c.lose(2, c.settle)
+	c.settle()
+	c.lose(2, func() { taken = append(taken, c.post("second"), c.post("third")) })
+	taken = append(taken, c.post("fourth"), c.post("fifth"))
+	require.Equal(t, taken, c.messagesTakenBy(key))
+	c.mustLeaveNothing()
+}

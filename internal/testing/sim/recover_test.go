@@ -1,0 +1,228 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// mustRecover runs a script that loses writes on purpose, and so is held only to its own demands.
+func mustRecover(t *testing.T, p plan, script func(*world)) {
+	w := simulate(t, p, logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		script(w)
+	})
+	require.Empty(t, w.failures)
+}
+
+// loseWrites keeps the last of three nodes down during f, and then wipes the other two.
+func (w *world) loseWrites(nodes []*node, f func()) {
+	restartLast := w.stop(record.Kill, nodes[2])
+	f()
+	w.sleep(time.Second)
+	restart := w.stopAll(record.Kill, nodes[:2]...)
+	for _, n := range nodes[:2] {
+		n.disk.replace(dataDir, nil)
+	}
+	restart()
+	restartLast()
+	w.sleep(5 * time.Second)
+}
+
+// recoverGroups is `millrace recover --accept-data-loss`, for the groups that match.
+func (w *world) recoverGroups(matches func(group uint64) bool) {
+	for waiting := true; waiting; w.sleep(time.Second) {
+		waiting = false
+		for _, n := range w.nodes {
+			health, _ := n.health()
+			for _, r := range health.Replicas {
+				if r.Wait.Reason != "" && matches(r.Group) {
+					waiting = true
+					await(&w.scheduler, 10*time.Second, func(give func(error)) {
+						n.process.engine.AcceptLoss(r.Group, func(_ []uint64, err error) { give(err) })
+					})
+				}
+			}
+		}
+	}
+}
+
+func anyGroup(uint64) bool { return true }
+
+func (w *world) mustStart(r record.Request) record.Key {
+	r.Op = record.Start
+	c := w.insist(w.identify(r))
+	w.must(c.OK(), "a start got %s", c.Exchange)
+	return c.Key
+}
+
+func (w *world) mustHaveEvent(key record.Key, kind string) {
+	w.must(w.eventually(10*time.Second, func() bool {
+		_, events := w.journal(key)
+		return slices.ContainsFunc(events, func(e record.Event) bool { return string(e.Type) == kind })
+	}), "instance %d has no %s", key, kind)
+}
+
+// openLookouts starts some instances for each of some signals. Each also waits for a message in a box of its own.
+func (w *world) openLookouts(signals []string) map[record.Key]string {
+	boxes := map[record.Key]string{}
+	all(w, slices.Repeat(signals, 6), func(signal string) {
+		box := w.fresh("box")
+		boxes[w.mustStart(record.Request{Process: lookout, Name: signal, Box: box})] = box
+	})
+	return boxes
+}
+
+// mustReachLookouts sends the signals and then the messages, which all the lookouts that still exist must get.
+func (w *world) mustReachLookouts(signals []string, boxes map[record.Key]string) {
+	var kept []record.Key
+	for _, key := range slices.Sorted(maps.Keys(boxes)) {
+		if e, _ := w.journal(key); e.OK() {
+			kept = append(kept, key)
+		}
+	}
+	all(w, signals, func(signal string) { w.insist(w.identify(record.Request{Op: record.Signal, Name: signal})) })
+	all(w, kept, func(key record.Key) {
+		w.mustHaveEvent(key, "SIGNAL_RECEIVED")
+		w.insist(w.identify(record.Request{Op: record.Publish, Name: mail, Box: boxes[key], TTL: lasting}))
+		w.mustHaveEvent(key, "MESSAGE_RECEIVED")
+	})
+}
+
+func (w *world) freshSignals() (signals []string) {
+	for range 6 {
+		signals = append(signals, w.fresh("signal"))
+	}
+	return signals
+}
+
+// One cell of two goes back to before the waits were opened.
+func TestSignalsAndMessagesReachTheirWaitsAfterALoss(t *testing.T) {
+	t.Parallel()
+	for _, repaired := range []bool{false, true} {
+		eachSeed(t, fmt.Sprint("repaired-", repaired), func(t *testing.T, seed uint64) {
+			mustRecover(t, plainPlan(seed, 6), func(w *world) {
+				signals := w.freshSignals()
+				var before map[record.Key]string
+				w.loseWrites(oneOf(w.rand, w.groups()[1:]...).nodes, func() { before = w.openLookouts(signals) })
+				w.recoverGroups(anyGroup)
+				if repaired {
+					w.must(w.eventually(30*time.Second, func() bool { return w.catalog().UnrepairedLoss() == 0 }), "the loss is never repaired")
+				}
+				after := w.openLookouts(signals)
+				for key, box := range after {
+					w.must(before[key] == "", "the key %d is used again", key)
+					before[key] = box
+				}
+				w.mustReachLookouts(signals, before)
+			})
+		})
+	}
+}
+
+// The nodes that accepted the loss are restarted before the catalog is back.
+func TestALossThatIsAcceptedWithoutTheCatalogIsRecordedLater(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustRecover(t, plainPlan(seed, 3), func(w *world) {
+			w.loseWrites(w.nodes, func() { w.startWaiters() })
+			w.recoverGroups(func(group uint64) bool { return group != 0 })
+			w.stopAll(record.Kill, w.nodes...)()
+			w.sleep(5 * time.Second)
+			w.recoverGroups(func(group uint64) bool { return group == 0 })
+			w.must(w.eventually(30*time.Second, func() bool { return w.catalog().Losses().GetRepaired() > 0 }), "no loss is repaired")
+			w.awaitReady()
+		})
+	})
+}
+
+func TestTheCatalogGetsBackFromTheCachesWhatItHasLost(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		mustRecover(t, plainPlan(seed, 6), func(w *world) {
+			keepers := w.groups()[0].nodes
+			via := w.others(keepers...)[0]
+			var lost *record.Call
+			w.loseWrites(keepers, func() {
+				w.revise(via, 1)
+				lost = w.revise(via, 2)
+			})
+			// This one is already waiting when the catalog gets a leader.
+			w.spawn(func() { w.recoverGroups(anyGroup) })
+			deploy := w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: 3}))
+			w.must(deploy.Version == lost.Version+1, "version %d is deployed after version %d", deploy.Version, lost.Version)
+			w.awaitReady()
+			for _, n := range w.nodes {
+				for _, c := range w.startRevised(n) {
+					w.must(c.Version == deploy.Version, "%s started version %d", n, c.Version)
+				}
+			}
+		})
+	})
+}
+
+// Only the two wiped nodes and one that is away had the deployment.
+func TestANodeWithAChangeThatTheCatalogHasReplacedStops(t *testing.T) {
+	t.Parallel()
+	for _, later := range []int{1, 3} {
+		eachSeed(t, fmt.Sprint(later, "-later"), func(t *testing.T, seed uint64) {
+			var away *node
+			w := simulate(t, reliablePlan(seed, 6), logs(), func(w *world) {
+				w.open()
+				w.awaitReady()
+				keepers := w.groups()[0].nodes
+				rest := w.others(keepers...)
+				away = rest[0]
+				var heal func()
+				w.loseWrites(keepers, func() {
+					restart := w.stopAll(record.Kill, rest[1:]...)
+					w.revise(away, 1)
+					w.revise(away, 2)
+					heal = w.sever([]*node{away}, w.others(away))
+					w.after(time.Second+time.Millisecond, restart)
+				})
+				w.recoverGroups(func(group uint64) bool { return group == 0 })
+				for revision := range later {
+					w.revise(rest[1], 3+revision)
+				}
+				heal()
+				w.sleep(10 * time.Second)
+			})
+			require.NotEmpty(t, w.failures, "it goes on")
+			require.Regexp(t, away.address+" stopped: .*that the catalog has lost", w.failures[0])
+		})
+	}
+}
+
+// Whatever was under way when a cell lost its writes, all that is begun afterwards must work.
+func TestSeedsWithAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	for _, seed := range seeds(max(2, *seedCount/8)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			p := drawPlan(seed)
+			p.size = 3 + 3*int(seed%2)
+			p.joinList = 3
+			p.length = 8 * time.Second
+			mustRecover(t, p, func(w *world) {
+				signals := w.freshSignals()
+				w.spawn(w.tellStories)
+				w.sleep(w.between(0, 4*time.Second))
+				w.loseWrites(oneOf(w.rand, w.groups()...).nodes, func() { w.openLookouts(signals) })
+				w.recoverGroups(anyGroup)
+				w.awaitReady()
+				deploy := w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: w.names}))
+				start := w.insist(w.identify(record.Request{Op: record.Start, Process: revised}))
+				w.must(start.Version >= deploy.Version, "version %d was started after version %d was deployed", start.Version, deploy.Version)
+				w.mustReachLookouts(signals, w.openLookouts(signals))
+			})
+		})
+	}
+}
