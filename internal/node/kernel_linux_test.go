@@ -25,9 +25,12 @@ func TestAskingForHugePagesDoesNotMakeTheHeapResident(t *testing.T) {
 		return
 	}
 	// This leaves pages that have been used at the top of the heap, where a large array would begin.
-	garbage = make([]byte, 16<<20)
-	garbage = nil
-	runtime.GC()
+	// The first two arrays leave gaps below it, for what the runtime allocates meanwhile.
+	for _, size := range []int{8 << 20, 16 << 20, 32 << 20} {
+		garbage = make([]byte, size)
+		garbage = nil
+		runtime.GC()
+	}
 
 	const heap = 512 << 20
 	before := residentBytes(t)
