@@ -9,9 +9,10 @@ import (
 // These are the shares of memory.Standard, apart from those in engine.DefaultSizes.
 const (
 	// standardHeap leaves room for the block cache and the program, which are outside the Go heap.
-	standardHeap    = 1500 << 20
-	standardClients = 384 << 20
-	standardInbox   = 64 << 20
+	standardHeap      = 1500 << 20
+	standardClients   = 384 << 20
+	standardStrangers = 128 << 20
+	standardInbox     = 64 << 20
 	// standardDecoders is how many large messages may be decoded at once.
 	standardDecoders = 2
 )
@@ -22,17 +23,19 @@ type memoryShares struct {
 	// heap is the garbage collector's limit. The shares below lie within it, except the block cache.
 	heap              int
 	clients, decoders int
+	strangers         int
 	inbox             int
 	engine            engine.Sizes
 }
 
 func divide(budget memory.Bytes) memoryShares {
 	return memoryShares{
-		budget:   budget,
-		heap:     budget.Scale(standardHeap),
-		clients:  budget.Scale(standardClients),
-		decoders: max(1, budget.Scale(standardDecoders)),
-		inbox:    max(tcp.MaxFrameBytes, budget.Scale(standardInbox)),
-		engine:   engine.DefaultSizes.Scaled(budget.Scale),
+		budget:    budget,
+		heap:      budget.Scale(standardHeap),
+		clients:   budget.Scale(standardClients),
+		decoders:  max(1, budget.Scale(standardDecoders)),
+		strangers: budget.Scale(standardStrangers),
+		inbox:     max(tcp.MaxFrameBytes, budget.Scale(standardInbox)),
+		engine:    engine.DefaultSizes.Scaled(budget.Scale),
 	}
 }

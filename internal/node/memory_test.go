@@ -130,7 +130,7 @@ func TestAConnectionFullOfUnfinishedMessagesIsClosed(t *testing.T) {
 	piece := make([]byte, 16<<10)
 	for id := uint32(1); id < 200 && err == nil; id += 2 {
 		headers.Reset()
-		for _, h := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", zeebepb.Gateway_PublishMessage_FullMethodName}, {"content-type", "application/grpc"}} {
+		for _, h := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", zeebepb.Gateway_PublishMessage_FullMethodName}, {"content-type", "application/grpc"}} {
 			require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: h[0], Value: h[1]}))
 		}
 		_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: headers.Bytes(), EndHeaders: true})

@@ -109,6 +109,7 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 		return err
 	}
 	rules.Memory = memory.NewPool(shares.clients, shares.decoders)
+	rules.Strangers = memory.NewPool(shares.strangers, 0)
 	mutual, err := c.peerTLS(ctx)
 	if err != nil {
 		return err

@@ -2,13 +2,11 @@ package serve
 
 import (
 	"context"
-	"net"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/stats"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -24,124 +22,131 @@ import (
 //   - A request's bytes are held from when the connection reads them until a call receives them.
 //   - A reply's bytes are held from when a call sends them until the connection writes them.
 //
-// The bytes of a call that is cancelled in between stay on the account until the connection closes.
-// That errs on the safe side, and at worst makes a client reconnect.
+// Whatever a call still holds is given back once its stream is closed and its handler has returned.
 
-// accountingCredentials give each connection an account. They wrap it above TLS, where its frames
-// can be read.
-type accountingCredentials struct {
-	credentials.TransportCredentials
-	pool *memory.Pool
+const (
+	// callBytes is about what an open call takes in goroutines and buffers.
+	callBytes = 16 << 10
+	// fieldBytes is about what a parsed header or value of metadata takes beside its text.
+	fieldBytes = 100
+)
+
+// A call is a gRPC call's part of its connection's account. A nil call holds nothing.
+type call struct {
+	conn   *accountedConn
+	stream uint32
+	// end cancels the call's context.
+	end context.CancelCauseFunc
+	// overhead is what the call takes for being open.
+	overhead int
+	// decoded is the part of held that is its decoded request.
+	decoded atomic.Int64
+
+	// The connection's mutex guards the rest.
+	held int
+	// taken says that the call has reached its handler, so it may have had an effect.
+	taken                           bool
+	handling, streamClosed, settled bool
 }
 
-// accountInfo carries a connection's account to its calls.
-type accountInfo struct {
-	credentials.AuthInfo
-	account *memory.Account
+type callKey struct{}
+
+func callOf(ctx context.Context) *call {
+	c, _ := ctx.Value(callKey{}).(*call)
+	return c
 }
 
-func (c accountingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, info, err := c.TransportCredentials.ServerHandshake(socket)
-	if err != nil {
-		return nil, nil, err
-	}
-	account := c.pool.Open(func() { go socket.Close() })
-	return &accountedConn{Conn: conn, account: account, in: dataCounter{skip: clientPrefaceBytes}}, accountInfo{info, account}, nil
-}
+func noMemory() error { return status.Error(codes.ResourceExhausted, gateway.NoMemory().Detail) }
 
-type accountedConn struct {
-	net.Conn
-	account *memory.Account
-	in, out dataCounter
-}
-
-func (c *accountedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	c.account.Hold(c.in.count(p[:n]))
-	return n, err
-}
-
-func (c *accountedConn) Write(p []byte) (int, error) {
-	n, err := c.Conn.Write(p)
-	c.account.Drop(c.out.count(p[:n]))
-	return n, err
-}
-
-func (c *accountedConn) Close() error {
-	c.account.Close()
-	return c.Conn.Close()
-}
-
-// These are from HTTP/2, RFC 9113.
-const clientPrefaceBytes, frameHeaderBytes, dataFrame = 24, 9, 0
-
-// A dataCounter follows one direction of an HTTP/2 connection, and counts the bytes in DATA frames.
-type dataCounter struct {
-	header [frameHeaderBytes]byte
-	filled int
-	// skip is how many bytes come before the next frame's header, and isData says whether they count.
-	skip   int
-	isData bool
-}
-
-func (d *dataCounter) count(p []byte) (data int) {
-	for len(p) > 0 {
-		n := min(d.skip, len(p))
-		d.skip -= n
-		if d.isData {
-			data += n
-		}
-		copied := copy(d.header[d.filled:], p[n:])
-		d.filled += copied
-		p = p[n+copied:]
-		if d.filled == frameHeaderBytes {
-			d.filled = 0
-			d.skip = int(d.header[0])<<16 | int(d.header[1])<<8 | int(d.header[2])
-			d.isData = d.header[3] == dataFrame
+// openCall admits the call whose headers gRPC has just read. It runs on the goroutine that reads.
+func (c *accountedConn) openCall(ctx context.Context, header metadata.MD, end context.CancelCauseFunc) (context.Context, error) {
+	opened := &call{conn: c, stream: c.current.stream, end: end, overhead: callBytes}
+	for name, values := range header {
+		for _, value := range values {
+			opened.overhead += fieldBytes + len(name) + len(value)
 		}
 	}
-	return data
+	if !c.account.OpenCall(opened.overhead) {
+		return ctx, noMemory()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.calls[opened.stream] = opened
+	return context.WithValue(memory.WithAccount(ctx, c.account), callKey{}, opened), nil
 }
 
-// callAccounting is a stats.Handler that charges each call's messages to its connection's account.
+// hold charges the account, or refunds it if bytes is negative.
+func (c *call) hold(bytes int) {
+	c.update(func() {
+		c.held += bytes
+		c.conn.account.Hold(bytes)
+	})
+}
+
+func (c *call) closeStream() {
+	c.update(func() {
+		c.streamClosed = true
+		delete(c.conn.calls, c.stream)
+	})
+}
+
+// update changes a call that is not over, and settles its charges if it then is.
+func (c *call) update(change func()) {
+	if c == nil {
+		return
+	}
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	if c.settled {
+		return
+	}
+	change()
+	if c.streamClosed && !c.handling {
+		c.settled = true
+		c.conn.account.Drop(c.held)
+		c.conn.account.CloseCall(c.overhead)
+	}
+}
+
+// take reports whether the call may go to its handler. If so, an eviction lets it answer.
+func (c *call) take() bool {
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	if !c.conn.evicted.Load() {
+		c.taken = true
+		c.conn.tookCalls = true
+	}
+	return c.taken
+}
+
+// callAccounting is a stats.Handler that charges each call for its messages.
 type callAccounting struct{}
-
-// A callCharge is what a call's decoded request holds.
-type callCharge struct {
-	account *memory.Account
-	bytes   atomic.Int64
-}
-
-type callChargeKey struct{}
 
 func (callAccounting) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
 
 func (callAccounting) HandleConn(context.Context, stats.ConnStats) {}
 
-func (callAccounting) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
-	from, _ := peer.FromContext(ctx)
-	account := from.AuthInfo.(accountInfo).account
-	return context.WithValue(memory.WithAccount(ctx, account), callChargeKey{}, &callCharge{account: account})
-}
+func (callAccounting) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
 
 func (callAccounting) HandleRPC(ctx context.Context, event stats.RPCStats) {
-	call, ok := ctx.Value(callChargeKey{}).(*callCharge)
-	if !ok {
-		return
-	}
 	switch event := event.(type) {
+	case *stats.Begin:
+		call := callOf(ctx)
+		call.update(func() { call.handling = true })
 	case *stats.InPayload:
-		call.account.Drop(event.WireLength)
+		call := callOf(ctx)
+		size := 0
 		// A batch stays encoded, and package stream accounts for it.
 		if request, ok := event.Payload.(proto.Message); ok {
-			size := sizeOf(request)
-			call.bytes.Add(int64(size))
-			call.account.Hold(size)
+			size = sizeOf(request)
 		}
+		call.decoded.Add(int64(size))
+		call.hold(size - event.WireLength)
 	case *stats.OutPayload:
-		call.account.Hold(event.WireLength)
+		callOf(ctx).hold(event.WireLength)
 	case *stats.End:
-		call.account.Drop(int(call.bytes.Swap(0)))
+		call := callOf(ctx)
+		call.update(func() { call.handling = false })
 	}
 }
 
@@ -154,13 +159,13 @@ func sizeOf(message proto.Message) int {
 
 // admitUnary refuses a call for which the pool has no room.
 func admitUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	call := ctx.Value(callChargeKey{}).(*callCharge)
-	held := int(call.bytes.Swap(0))
-	call.account.Drop(held)
+	call := callOf(ctx)
+	held := int(call.decoded.Swap(0))
+	call.hold(-held)
 	charge := gateway.RequestCopies * held
-	if !call.account.Admit(charge) {
-		return nil, status.Error(codes.ResourceExhausted, gateway.NoMemory().Detail)
+	if !call.take() || !call.conn.account.Admit(charge) {
+		return nil, noMemory()
 	}
-	defer call.account.Release(charge)
+	defer call.conn.account.Release(charge)
 	return handle(ctx, request)
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
@@ -37,12 +38,12 @@ func (r Rules) GRPC(roles map[string]api.Role) []grpc.ServerOption {
 	}
 	return []grpc.ServerOption{
 		grpc.Creds(accountingCredentials{transport, r.Memory}), grpc.StatsHandler(callAccounting{}), grpc.ChainUnaryInterceptor(admitUnary),
-		grpc.ForceServerCodecV2(boundedCodec{pool: r.Memory}),
+		grpc.ForceServerCodecV2(boundedCodec{pool: r.Memory}), grpc.ReadBufferSize(0),
 		//lint:ignore SA1019 Its replacement is one decompressor for the whole process, clients included.
 		grpc.RPCDecompressor(deferredGzip{}),
 		// Unlike an interceptor, this refuses an unauthenticated caller before the request is read.
 		grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
-			return r.admit(ctx, strings.Join(call.Header["authorization"], ","), roles[call.FullMethodName])
+			return r.admit(ctx, call.Header, roles[call.FullMethodName])
 		}),
 		grpc.ChainStreamInterceptor(r.watch),
 		grpc.NumStreamWorkers(uint32(workersPerThread * runtime.GOMAXPROCS(0))),
@@ -51,23 +52,23 @@ func (r Rules) GRPC(roles map[string]api.Role) []grpc.ServerOption {
 	}
 }
 
-// cancelKey finds, in a call's context, the function that cancels the call.
-type cancelKey struct{}
-
-func (r Rules) admit(ctx context.Context, authorization string, needed api.Role) (context.Context, error) {
+func (r Rules) admit(ctx context.Context, header metadata.MD, needed api.Role) (context.Context, error) {
 	ctx, end := context.WithCancelCause(ctx)
-	ctx = r.authenticate(ctx, authorization, end)
+	ctx = r.authenticate(ctx, strings.Join(header["authorization"], ","), end)
 	if refusal := api.Forbids(ctx, needed); refusal != nil {
 		end(nil)
 		return ctx, status.Error(refusalCodes[refusal.Code], refusal.Detail)
 	}
-	return context.WithValue(ctx, cancelKey{}, end), nil
+	return connOf(ctx).openCall(ctx, header, end)
 }
 
 // watch ends a stream whose client does not read.
 func (r Rules) watch(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	end := stream.Context().Value(cancelKey{}).(context.CancelCauseFunc)
-	stalled := time.AfterFunc(r.Timeout, func() { end(nil) })
+	call := callOf(stream.Context())
+	if !call.take() {
+		return noMemory()
+	}
+	stalled := time.AfterFunc(r.Timeout, func() { call.end(nil) })
 	stalled.Stop()
 	return handle(server, &timeoutStream{stream, r.Timeout, stalled})
 }

@@ -35,6 +35,8 @@ type Rules struct {
 	Hosts Hosts
 	// Memory bounds what requests and replies occupy. If it is nil, nothing does.
 	Memory *memory.Pool
+	// Strangers does the same for the headers of HTTP requests that are not authenticated, or not yet.
+	Strangers *memory.Pool
 	// Timeout is how long a client may take to send a request, or leave an answer unread. A third of
 	// it is allowed for the handshake and the headers.
 	Timeout time.Duration
@@ -54,6 +56,7 @@ func (r Rules) HTTP(handler http.Handler) HTTP {
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
+		ConnState:         func(conn net.Conn, state http.ConnState) { conn.(*headerConn).enter(state) },
 		ReadHeaderTimeout: r.Timeout / 3, ReadTimeout: r.Timeout, IdleTimeout: idleTimeoutFactor * r.Timeout,
 	}
 	return HTTP{server, r}
@@ -83,7 +86,10 @@ func (r Rules) guard(handler http.Handler) http.HandlerFunc {
 			authorization = r.Session(req)
 		}
 		ctx = r.authenticate(ctx, authorization, end)
-		conn := ctx.Value(connKey{}).(net.Conn)
+		conn := ctx.Value(connKey{}).(*headerConn)
+		if api.Forbids(ctx, api.RoleRead) == nil {
+			conn.refund()
+		}
 		account := r.Memory.Open(func() { go conn.Close() })
 		defer account.Close()
 		handler.ServeHTTP(w, req.WithContext(memory.WithAccount(ctx, account)))
@@ -97,5 +103,5 @@ func (h HTTP) Serve(listener net.Listener) error {
 	if h.rules.TLS != nil {
 		listener = tls.NewListener(listener, h.rules.TLS)
 	}
-	return h.Server.Serve(listener)
+	return h.Server.Serve(headerListener{listener, h.rules})
 }

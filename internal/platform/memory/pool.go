@@ -4,12 +4,15 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
 	// freeAllowance is what an account may have admitted however full the pool is. It keeps small
 	// requests flowing while other clients send large ones.
 	freeAllowance = 64 << 10
+	// fewCalls is what the open calls of an ordinary connection take, and oneCall what a single one does.
+	fewCalls, oneCall = 512 << 10, 32 << 10
 	// smallMessage is the size up to which decoding does not wait for its turn.
 	smallMessage = 16 << 10
 )
@@ -18,16 +21,20 @@ const (
 // goroutine.
 //
 // Limits on each message, stream and connection do not bound that memory, because they multiply.
-// So each gRPC connection and each HTTP request has an Account, and there are three rules:
+// So each gRPC connection and each HTTP request has an Account, and there are four rules:
 //
 //  1. Admitted requests may fill half of the pool. Beyond that, requests are refused.
 //  2. Other bytes cannot be refused: messages that are still arriving, and replies that have been made.
 //     If they fill the pool, the account that holds the most is evicted, which closes its connection.
 //  3. Decoding makes a message many times larger for a moment, so large messages take turns at it.
+//  4. Open calls are counted apart, up to the same limit, so that idle ones leave room for requests.
+//     The second half is kept for accounts with few calls, and an account can always have one.
 type Pool struct {
 	limit int64
 	// used is the sum of the open accounts, and admitted is the part of it that came through Admit.
 	used, admitted atomic.Int64
+	// calls is what open calls take, and leaving is what evicted accounts held that are not yet closed.
+	calls, leaving atomic.Int64
 	evictions      atomic.Int64
 	decoders       chan struct{}
 
@@ -84,6 +91,8 @@ func (p *Pool) evict() {
 		}
 		delete(p.accounts, largest)
 		largest.writeOff()
+		largest.leaving = most
+		p.leaving.Add(most)
 		largest.disconnect()
 		p.evictions.Add(1)
 	}
@@ -93,10 +102,12 @@ func (p *Pool) evict() {
 type Account struct {
 	pool       *Pool
 	disconnect func()
+	// leaving is what it held when it was evicted. The pool's mutex guards it.
+	leaving int64
 
-	mu             sync.Mutex
-	used, admitted int64
-	closed         bool
+	mu                    sync.Mutex
+	used, admitted, calls int64
+	closed                bool
 }
 
 // Admit charges the account for a request, or reports false if the request must be refused.
@@ -124,6 +135,45 @@ func (a *Account) Hold(bytes int) { a.add(int64(bytes), 0) }
 // Drop gives back bytes that were held.
 func (a *Account) Drop(bytes int) { a.add(-int64(bytes), 0) }
 
+// OpenCall charges the account for what a call takes while it is open, or reports false if the call
+// must be refused. CloseCall gives the bytes back.
+func (a *Account) OpenCall(bytes int) bool {
+	if a == nil {
+		return true
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	own, all := a.calls+int64(bytes), a.pool.calls.Load()+int64(bytes)
+	fits := all <= a.pool.limit/2 || own <= fewCalls && all <= a.pool.limit || own <= oneCall
+	if a.closed || !fits {
+		return false
+	}
+	a.calls = own
+	a.pool.calls.Add(int64(bytes))
+	return true
+}
+
+// CloseCall gives back the bytes of an open call.
+func (a *Account) CloseCall(bytes int) {
+	if a == nil {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.closed {
+		a.calls -= int64(bytes)
+		a.pool.calls.Add(-int64(bytes))
+	}
+}
+
+// WaitForRoom holds up an account that is not small, while evicted ones still have much of the memory
+// that they were evicted for. Otherwise clients could fill the pool many times before the first is gone.
+func (a *Account) WaitForRoom() {
+	for a != nil && a.pool.leaving.Load() > a.pool.limit/2 && a.bytes() > freeAllowance {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
 // Decode is Pool.Decode on the account's pool.
 func (a *Account) Decode(bytes int, decode func()) {
 	if a == nil {
@@ -142,6 +192,8 @@ func (a *Account) Close() {
 	defer a.pool.mu.Unlock()
 	delete(a.pool.accounts, a)
 	a.writeOff()
+	a.pool.leaving.Add(-a.leaving)
+	a.leaving = 0
 }
 
 func (a *Account) add(used, admitted int64) {
@@ -173,6 +225,8 @@ func (a *Account) writeOff() {
 	defer a.mu.Unlock()
 	a.pool.used.Add(-a.used)
 	a.pool.admitted.Add(-a.admitted)
+	a.pool.calls.Add(-a.calls)
+	a.calls = 0
 	a.used = 0
 	a.admitted = 0
 	a.closed = true

@@ -1,0 +1,193 @@
+package serve
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+
+	"github.com/millrace-io/millrace/internal/platform/memory"
+)
+
+const (
+	// readBufferBytes is the size of gRPC's own read buffer, which an accountedConn replaces.
+	readBufferBytes = 32 << 10
+	// evictionGrace is how long an evicted client has to take its answers, and then again to hang up.
+	evictionGrace = 2 * time.Second
+)
+
+// accountingCredentials give each connection an account. They wrap it above TLS, where its frames
+// can be read.
+type accountingCredentials struct {
+	credentials.TransportCredentials
+	pool *memory.Pool
+}
+
+// connInfo carries a connection to its calls.
+type connInfo struct {
+	credentials.AuthInfo
+	conn *accountedConn
+}
+
+func (c accountingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	conn, info, err := c.TransportCredentials.ServerHandshake(socket)
+	if err != nil {
+		return nil, nil, err
+	}
+	accounted := &accountedConn{
+		Conn: conn, socket: socket, in: bufio.NewReaderSize(conn, readBufferBytes), unread: clientPrefaceBytes, calls: map[uint32]*call{},
+	}
+	accounted.account = c.pool.Open(func() { go accounted.evict() })
+	return accounted, connInfo{info, accounted}, nil
+}
+
+func connOf(ctx context.Context) *accountedConn {
+	from, _ := peer.FromContext(ctx)
+	return from.AuthInfo.(connInfo).conn
+}
+
+// An accountedConn follows the frames of a gRPC connection, and charges each to its call. gRPC throws
+// away the data of a call that was refused or has ended, so nobody pays for that.
+type accountedConn struct {
+	net.Conn
+	// socket is the connection below TLS.
+	socket  net.Conn
+	account *memory.Account
+
+	// These belong to the goroutine that reads. current is the frame that gRPC has last begun to read, and
+	// unread is what is left of it.
+	in      *bufio.Reader
+	current frame
+	unread  int
+	// out belongs to the goroutine that writes.
+	out frameFollower
+
+	evicted, hungUp atomic.Bool
+
+	// mu guards the rest, and the state of the calls.
+	mu sync.Mutex
+	// calls has the calls whose streams are open, by the stream's id.
+	calls map[uint32]*call
+	// tookCalls says that some call has reached its handler.
+	tookCalls bool
+}
+
+// Read never reads beyond the end of a frame, so that current is the frame that gRPC is handling.
+func (c *accountedConn) Read(p []byte) (int, error) {
+	for c.unread == 0 {
+		if err := c.nextFrame(); err != nil {
+			return 0, err
+		}
+	}
+	n, err := c.in.Read(p[:min(len(p), c.unread)])
+	c.unread -= n
+	return n, err
+}
+
+func (c *accountedConn) nextFrame() error {
+	header, err := c.in.Peek(frameHeaderBytes)
+	if err != nil {
+		return err
+	}
+	c.current = parseFrame(header)
+	switch c.current.kind {
+	case dataFrame:
+		if c.evicted.Load() {
+			// Other frames still pass, because answers may be waiting for a window update.
+			_, err := c.in.Discard(frameHeaderBytes + c.current.length)
+			return err
+		}
+		c.account.WaitForRoom()
+		c.callOn(c.current.stream).hold(c.current.length)
+	case resetFrame:
+		c.callOn(c.current.stream).closeStream()
+	}
+	c.unread = frameHeaderBytes + c.current.length
+	return nil
+}
+
+func (c *accountedConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.out.follow(p[:n], c.wrote)
+	return n, err
+}
+
+func (c *accountedConn) wrote(f frame) {
+	switch {
+	case f.kind == dataFrame:
+		c.callOn(f.stream).hold(-f.length)
+	case f.endsCall():
+		c.callOn(f.stream).closeStream()
+	}
+}
+
+// callOn returns nil for a stream that has no call.
+func (c *accountedConn) callOn(stream uint32) *call {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.calls[stream]
+}
+
+// evict closes the connection without leaving a stored call unanswered. A client reports UNAVAILABLE for
+// the calls of a broken connection, and stock clients then send them again. So the calls that have been
+// taken are ended first, which answers a write with ABORTED, and the others are never taken.
+func (c *accountedConn) evict() {
+	if !c.endTakenCalls() {
+		_ = c.socket.Close()
+		return
+	}
+	for until := time.Now().Add(evictionGrace); c.owesAnswers() && time.Now().Before(until); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	c.hungUp.Store(true)
+	if socket, ok := c.socket.(halfCloser); ok {
+		_ = socket.CloseWrite()
+	}
+	_ = c.socket.SetReadDeadline(time.Now()) // gRPC then fails to read, and calls Close.
+	// Its reader may also be waiting for a call to end, or for the writer.
+	time.AfterFunc(evictionGrace, func() { _ = c.socket.Close() })
+}
+
+// endTakenCalls reports whether the connection has ever had a call taken.
+func (c *accountedConn) endTakenCalls() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.evicted.Store(true)
+	for _, call := range c.calls {
+		if call.taken {
+			call.end(nil)
+		}
+	}
+	return c.tookCalls
+}
+
+func (c *accountedConn) owesAnswers() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, call := range c.calls {
+		if call.taken {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *accountedConn) Close() error {
+	c.account.Close()
+	if !c.hungUp.Load() {
+		return c.Conn.Close()
+	}
+	// Closing a socket with unread data resets it, and the client could then lose its last answers.
+	go func() {
+		_ = c.socket.SetReadDeadline(time.Time{})
+		_, _ = io.Copy(io.Discard, c.socket)
+		_ = c.socket.Close()
+	}()
+	return nil
+}

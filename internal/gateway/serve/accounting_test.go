@@ -1,0 +1,178 @@
+package serve
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/millrace-io/millrace/internal/platform/memory"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+const patience = 20 * time.Second
+
+// A testService has three methods. Idle sends its headers and reads nothing, Leave returns when it is told to, and
+// Write stands for a write that is stored and not yet confirmed.
+type testService struct {
+	listener      net.Listener
+	pool          *memory.Pool
+	stored, leave chan struct{}
+}
+
+var bothWays = &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}
+
+func startTestService(t *testing.T, budget int) *testService {
+	s := &testService{listener: listen(t, 10), pool: memory.NewPool(budget, 1), stored: make(chan struct{}, 100), leave: make(chan struct{})}
+	idle := func(_ any, rpc grpc.ServerStream) error {
+		_ = rpc.SendHeader(nil)
+		<-rpc.Context().Done()
+		return nil
+	}
+	leave := func(any, grpc.ServerStream) error {
+		<-s.leave
+		return nil
+	}
+	write := func(_ any, ctx context.Context, _ func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
+		return intercept(ctx, nil, nil, func(ctx context.Context, _ any) (any, error) {
+			s.stored <- struct{}{}
+			<-ctx.Done()
+			return nil, status.Error(codes.Aborted, "unknown")
+		})
+	}
+	rules := patient()
+	rules.Memory = s.pool
+	roles := map[string]api.Role{"/Test/Idle": api.RoleRead, "/Test/Leave": api.RoleRead, "/Test/Write": api.RoleRead}
+	server := grpc.NewServer(append(rules.GRPC(roles), grpc.StaticStreamWindowSize(8<<20), grpc.StaticConnWindowSize(8<<20))...)
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Test", Methods: []grpc.MethodDesc{{MethodName: "Write", Handler: write}}, Streams: []grpc.StreamDesc{
+		{StreamName: "Idle", Handler: idle, ClientStreams: true, ServerStreams: true}, {StreamName: "Leave", Handler: leave, ClientStreams: true},
+	}}, nil)
+	go server.Serve(s.listener)
+	t.Cleanup(server.Stop)
+	return s
+}
+
+func (s *testService) dial(t *testing.T) *grpc.ClientConn {
+	conn, err := grpc.NewClient(s.listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
+func (s *testService) used() int64 {
+	used, _ := s.pool.Stats()
+	return used
+}
+
+func withToken(t *testing.T) context.Context {
+	return metadata.AppendToOutgoingContext(t.Context(), "authorization", "good")
+}
+
+// sendUnfinished opens stream 1 and sends 64 KiB on it. It returns once the server has read that.
+func (s *testService) sendUnfinished(t *testing.T, method, token string) *http2.Framer {
+	conn := say(t, s.listener, http2.ClientPreface)
+	frames := http2.NewFramer(conn, conn)
+	require.NoError(t, frames.WriteSettings())
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for _, h := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":authority", "a"}, {":path", method}, {"content-type", "application/grpc"}, {"authorization", token}} {
+		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: h[0], Value: h[1]}))
+	}
+	require.NoError(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true}))
+	for range 4 {
+		require.NoError(t, frames.WriteData(1, false, make([]byte, 16<<10)))
+	}
+	require.NoError(t, frames.WritePing(false, [8]byte{}))
+	for {
+		f, err := frames.ReadFrame()
+		require.NoError(t, err)
+		if ping, ok := f.(*http2.PingFrame); ok && ping.IsAck() {
+			return frames
+		}
+	}
+}
+
+func TestCallsThatAreOverHoldNothing(t *testing.T) {
+	t.Run("refused", func(t *testing.T) {
+		s := startTestService(t, 1<<20)
+		s.sendUnfinished(t, "/Test/Idle", "bad")
+		require.Zero(t, s.used())
+	})
+	t.Run("cancelled", func(t *testing.T) {
+		s := startTestService(t, 1<<20)
+		frames := s.sendUnfinished(t, "/Test/Idle", "good")
+		require.EqualValues(t, 64<<10, s.used())
+		require.NoError(t, frames.WriteRSTStream(1, http2.ErrCodeCancel))
+		require.Eventually(t, func() bool { return s.used() == 0 }, patience, time.Millisecond)
+	})
+	t.Run("answered early", func(t *testing.T) {
+		s := startTestService(t, 1<<20)
+		s.sendUnfinished(t, "/Test/Leave", "good")
+		require.EqualValues(t, 64<<10, s.used())
+		close(s.leave)
+		require.Eventually(t, func() bool { return s.used() == 0 }, patience, time.Millisecond)
+	})
+}
+
+func TestIdleCallsAreRefusedBeyondTheirBudget(t *testing.T) {
+	s := startTestService(t, 4<<20)
+	open := func(ctx context.Context, conn *grpc.ClientConn) error {
+		rpc, err := conn.NewStream(ctx, bothWays, "/Test/Idle")
+		require.NoError(t, err)
+		if header, _ := rpc.Header(); header != nil {
+			return nil
+		}
+		return rpc.RecvMsg(new(wrapperspb.StringValue))
+	}
+	greedy := s.dial(t)
+	ctx, hangUp := context.WithCancel(withToken(t))
+	defer hangUp()
+	var err error
+	for calls := 0; err == nil && calls < 200; calls++ {
+		err = open(ctx, greedy)
+	}
+	require.Equal(t, codes.ResourceExhausted, status.Code(err))
+
+	modest := s.dial(t)
+	for range 20 {
+		require.NoError(t, open(withToken(t), modest))
+	}
+	hangUp()
+	require.Eventually(t, func() bool { return open(withToken(t), greedy) == nil }, patience, time.Millisecond)
+}
+
+// Stock clients send a call again if it ends with UNAVAILABLE, as all do whose connection breaks.
+func TestAnEvictionAnswersTheCallsThatWereTaken(t *testing.T) {
+	const writes = 20
+	s := startTestService(t, 2<<20)
+	conn := s.dial(t)
+	outcomes := make(chan error, writes)
+	for range writes {
+		go func() {
+			outcomes <- conn.Invoke(withToken(t), "/Test/Write", wrapperspb.String(""), new(wrapperspb.StringValue))
+		}()
+		<-s.stored
+	}
+	rpc, err := conn.NewStream(withToken(t), bothWays, "/Test/Idle")
+	for err == nil {
+		err = rpc.SendMsg(wrapperspb.Bytes(make([]byte, 1<<20)))
+	}
+	require.ErrorIs(t, err, io.EOF)
+	for range writes {
+		require.Equal(t, codes.Aborted, status.Code(<-outcomes))
+	}
+	_, evictions := s.pool.Stats()
+	require.EqualValues(t, 1, evictions)
+}

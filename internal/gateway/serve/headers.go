@@ -1,0 +1,127 @@
+package serve
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/millrace-io/millrace/internal/platform/memory"
+)
+
+// maxHeaderLines is several times what a browser sends through a chain of proxies.
+const maxHeaderLines = 200
+
+var errTooManyHeaders = fmt.Errorf("the request has more than %d header lines", maxHeaderLines)
+
+// A headerListener makes its connections pay for their headers. It lies above TLS, where they can be read.
+type headerListener struct {
+	net.Listener
+	rules Rules
+}
+
+func (l headerListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &headerConn{halfCloser: conn.(halfCloser), account: l.rules.Strangers.Open(func() { go conn.Close() })}
+	c.handshake = sync.OnceValue(func() error { return shakeHands(conn, l.rules.Logger) })
+	return c, nil
+}
+
+// shakeHands does what net/http would do if it could see that a connection has TLS.
+func shakeHands(conn net.Conn, logger *slog.Logger) error {
+	secured, ok := conn.(*tls.Conn)
+	if !ok {
+		return nil
+	}
+	err := secured.Handshake()
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		refuseUnparsed(plain.Conn, http.StatusBadRequest, "Client sent an HTTP request to an HTTPS server.")
+	}
+	if err != nil {
+		logger.Warn("a TLS handshake failed", "client", conn.RemoteAddr().String(), "error", err)
+	}
+	return err
+}
+
+// refuseUnparsed answers a request that net/http has not parsed, and closes its connection.
+func refuseUnparsed(conn net.Conn, status int, reason string) {
+	_, _ = fmt.Fprintf(conn, "HTTP/1.1 %d %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s\n", status, http.StatusText(status), len(reason)+1, reason)
+	_ = conn.Close()
+}
+
+// A headerConn bounds the memory that a request takes before anybody knows who has sent it. net/http bounds
+// only the bytes of one request's headers, and short lines take twenty times their size once they are parsed.
+type headerConn struct {
+	halfCloser
+	account   *memory.Account
+	handshake func() error
+
+	mu sync.Mutex
+	// inHeaders says that the server waits for a request's headers, and lines counts those that it has read.
+	inHeaders bool
+	lines     int
+	held      int
+}
+
+func (c *headerConn) Read(p []byte) (int, error) {
+	if err := c.handshake(); err != nil {
+		return 0, err
+	}
+	// The last read may have brought some of the body too, but then the server would not ask for more headers.
+	if c.hasTooManyLines() {
+		refuseUnparsed(c, http.StatusRequestHeaderFieldsTooLarge, errTooManyHeaders.Error())
+		return 0, errTooManyHeaders
+	}
+	n, err := c.halfCloser.Read(p)
+	c.charge(p[:n])
+	return n, err
+}
+
+func (c *headerConn) hasTooManyLines() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.inHeaders && c.lines > maxHeaderLines
+}
+
+func (c *headerConn) charge(read []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.inHeaders {
+		lines := bytes.Count(read, []byte{'\n'})
+		size := len(read) + lines*fieldBytes
+		c.lines += lines
+		c.held += size
+		c.account.Hold(size)
+	}
+}
+
+// enter follows the server from one state of the connection to the next.
+func (c *headerConn) enter(state http.ConnState) {
+	if state == http.StateIdle {
+		c.refund()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.inHeaders = state != http.StateActive
+	c.lines = 0
+}
+
+// refund gives back what the headers hold, once their sender is known or the request is over.
+func (c *headerConn) refund() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.account.Drop(c.held)
+	c.held = 0
+}
+
+func (c *headerConn) Close() error {
+	c.account.Close()
+	return c.halfCloser.Close()
+}
