@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -147,13 +148,17 @@ func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, do
 }
 
 // steer answers a SteerBatch request.
-func (c batchCoordinator) steer(requestID string, op *api.SteerBatch, deadline time.Duration, done func(*api.Response)) {
+func (c batchCoordinator) steer(ctx context.Context, requestID string, op *api.SteerBatch, deadline time.Duration, done func(*api.Response)) {
 	c.read(op.BatchKey, func(found *api.Batches) {
 		if len(found.Batches) == 0 {
 			done(noSuchBatch(true, op.BatchKey, found.Coverage))
 			return
 		}
 		b := found.Batches[0]
+		if refusal := api.Forbids(ctx, b.Plan.Role()); refusal != nil {
+			done(refusal)
+			return
+		}
 		order := &api.BatchOrder{Id: idHash(requestID), Revision: 1, State: op.State}
 		if len(b.Orders) > 0 {
 			order.Revision = b.Orders[len(b.Orders)-1].Revision + 1

@@ -92,6 +92,10 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, done func(*api.
 		if req.RequestId == "" || forgetRequestIDs {
 			req.RequestId = f.idPrefix + strconv.FormatUint(f.lastID.Add(1), 36)
 		}
+		if steer := req.GetSteerBatch(); steer != nil {
+			batchCoordinator{f.calls}.steer(ctx, req.RequestId, steer, deadline, done)
+			return
+		}
 		if req.GetStart().GetAwait() != nil {
 			done = f.thenAwait(ctx, req.GetStart().Await, done)
 		}
@@ -161,9 +165,6 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		} else {
 			batchCoordinator{f.calls}.create(cmd, deadline, done)
 		}
-		return
-	case *api.Request_SteerBatch:
-		batchCoordinator{f.calls}.steer(req.RequestId, op.SteerBatch, deadline, done)
 		return
 	case *api.Request_Publish:
 		// The shard decides what a message starts. This node's cache of the catalog only decides how it is admitted.

@@ -45,11 +45,10 @@ func (r *Request) Role() Role {
 	case *Request_GetBatches, *Request_GetAuditLog:
 		return RoleRead
 	case *Request_CreateBatch:
-		if r.GetCreateBatch().GetType() == BatchPlan_DELETE_PROCESS_INSTANCE {
-			return RoleAdmin
-		}
-		return RoleWrite
-	case *Request_SteerBatch, *Request_MoveTimer, *Request_Suspend:
+		return r.GetCreateBatch().Role()
+	case *Request_SteerBatch:
+		return RoleWrite // The engine also holds it to the role of the operation's plan, once it has read that.
+	case *Request_MoveTimer, *Request_Suspend:
 		return RoleWrite
 	case *Request_Erase, *Request_SuspendProcess, *Request_IndexVariable:
 		return RoleAdmin
@@ -57,6 +56,14 @@ func (r *Request) Role() Role {
 		return RoleAdmin
 	}
 	return 0
+}
+
+// Role returns the role that it takes to create a batch operation, and to suspend, resume or cancel it.
+func (p *BatchPlan) Role() Role {
+	if p.GetType() == BatchPlan_DELETE_PROCESS_INSTANCE || p.GetFollowsDefinition() {
+		return RoleAdmin
+	}
+	return RoleWrite
 }
 
 // A Caller is the result of authenticating a call's credential.
