@@ -4,6 +4,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -28,6 +29,9 @@ type Config struct {
 	ClientID, ClientSecret, ConsoleURL string
 	// Scopes has spaces between them.
 	Scopes string
+
+	// keysInterval is how often the provider's keys are fetched. Only tests set it.
+	keysInterval time.Duration
 }
 
 // Guarded reports whether callers need a credential.
@@ -50,7 +54,7 @@ type grant struct {
 	until time.Time
 }
 
-// NewGuard follows the file of tokens until ctx ends. It does not wait for the
+// NewGuard follows the file of tokens and the provider's keys until ctx ends. It does not wait for the
 // provider, since a node must be able to restart while that is down.
 func NewGuard(ctx context.Context, c Config, logger *slog.Logger) (g *Guard, err error) {
 	g = &Guard{tokens: func() map[digest]grant { return nil }}
@@ -63,6 +67,9 @@ func NewGuard(ctx context.Context, c Config, logger *slog.Logger) (g *Guard, err
 	}
 	if c.Issuer != "" {
 		g.provider, err = newProvider(c, logger)
+	}
+	if g.provider != nil {
+		go g.provider.followKeys(ctx, cmp.Or(c.keysInterval, defaultKeysInterval))
 	}
 	if err == nil && g.provider != nil && c.ClientID != "" {
 		g.SignIn, err = newSignIn(g.provider)

@@ -122,3 +122,24 @@ func TestARevocationHoldsDespiteAMistakeInTheFile(t *testing.T) {
 	require.NoError(t, os.Remove(file))
 	require.Eventually(t, func() bool { return judge("Bearer "+stayer) == "UNAUTHENTICATED" }, 20*time.Second, 20*time.Millisecond)
 }
+
+func TestATokenOfAWithdrawnKeyIsRefusedOnceTheKeysAreFetched(t *testing.T) {
+	provider := authtest.Start(t, time.Hour)
+	judge := newGuard(t, Config{Issuer: provider.URL, Audience: authtest.Audience, RolesClaim: "roles"})
+	stolen := "Bearer " + provider.Sign(claims{"roles": "millrace:admin"})
+	for range 2 {
+		require.Equal(t, "admin", judge(stolen))
+	}
+	provider.ReplaceKey(t)
+	require.Equal(t, "read", judge("Bearer "+provider.Sign(claims{"roles": "millrace:read"})))
+	require.Equal(t, "UNAUTHENTICATED", judge(stolen))
+}
+
+func TestAWithdrawnKeyIsNoticedWithoutANewToken(t *testing.T) {
+	provider := authtest.Start(t, time.Hour)
+	judge := newGuard(t, Config{Issuer: provider.URL, Audience: authtest.Audience, RolesClaim: "roles", keysInterval: 10 * time.Millisecond})
+	stolen := "Bearer " + provider.Sign(claims{"roles": "millrace:admin"})
+	require.Equal(t, "admin", judge(stolen))
+	provider.ReplaceKey(t)
+	require.Eventually(t, func() bool { return judge(stolen) == "UNAUTHENTICATED" }, 20*time.Second, 20*time.Millisecond)
+}

@@ -8,12 +8,13 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
 	"golang.org/x/oauth2"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
@@ -25,8 +26,6 @@ const (
 	// rolePrefix keeps an "admin" of some other application from being one here.
 	rolePrefix      = "millrace:"
 	providerTimeout = 5 * time.Second
-	// maxVerified bounds the tokens whose signature need not be checked again.
-	maxVerified = 4096
 )
 
 var errProviderSilent = errors.New("the token cannot be checked now, because this node has no answer from the OIDC provider")
@@ -44,14 +43,15 @@ type provider struct {
 	discovery  singleflight.Group
 	discovered atomic.Pointer[discovered]
 
-	mu       sync.Mutex
-	verified map[digest]grant
+	fetching singleflight.Group
+	keys     atomic.Pointer[keySet]
 }
 
 // discovered is what an issuer publishes about itself.
 type discovered struct {
 	verifier *oidc.IDTokenVerifier
 	endpoint oauth2.Endpoint
+	keysURL  string
 }
 
 func newProvider(c Config, logger *slog.Logger) (*provider, error) {
@@ -62,7 +62,8 @@ func newProvider(c Config, logger *slog.Logger) (*provider, error) {
 	case c.Audience == "":
 		return nil, errors.New("--oidc-issuer needs --oidc-audience, or the tokens of every other application would be good here")
 	}
-	p := &provider{Config: c, logger: logger, pace: rate.NewLimiter(1, 4), verified: map[digest]grant{}}
+	p := &provider{Config: c, logger: logger, pace: rate.NewLimiter(1, 4)}
+	p.keys.Store(new(keySet))
 	p.web = &http.Client{Timeout: providerTimeout, Transport: p}
 	return p, nil
 }
@@ -82,20 +83,14 @@ func (p *provider) RoundTrip(req *http.Request) (resp *http.Response, err error)
 
 func (p *provider) verify(ctx context.Context, token string) (grant, error) {
 	hash := digestOf(token)
-	p.mu.Lock()
-	g, known := p.verified[hash]
-	p.mu.Unlock()
-	if known {
+	// If the keys change during the check, its result is forgotten with the old ones.
+	keys := p.keys.Load()
+	if g, known := keys.recall(hash); known {
 		return g, nil
 	}
 	g, err := p.check(ctx, token)
 	if err == nil {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if len(p.verified) == maxVerified {
-			clear(p.verified)
-		}
-		p.verified[hash] = g
+		keys.remember(hash, g)
 	}
 	return g, err
 }
@@ -138,11 +133,20 @@ func (p *provider) discover() (*discovered, error) {
 	}
 	_, err, _ := p.discovery.Do("", func() (any, error) {
 		found, err := oidc.NewProvider(oidc.ClientContext(context.Background(), p.web), p.Issuer)
+		var published struct {
+			KeysURL    string   `json:"jwks_uri"`
+			Algorithms []string `json:"id_token_signing_alg_values_supported"`
+		}
+		if err == nil {
+			err = found.Claims(&published)
+		}
 		if err != nil {
 			p.logger.Error("cannot reach the OIDC provider; check --oidc-issuer", "error", err)
 			return nil, err
 		}
-		p.discovered.Store(&discovered{found.Verifier(&oidc.Config{ClientID: p.Audience}), found.Endpoint()})
+		algorithms := slices.DeleteFunc(published.Algorithms, func(name string) bool { return !slices.Contains(publicKeyAlgorithms, jose.SignatureAlgorithm(name)) })
+		verifier := oidc.NewVerifier(p.Issuer, p, &oidc.Config{ClientID: p.Audience, SupportedSigningAlgs: algorithms})
+		p.discovered.Store(&discovered{verifier, found.Endpoint(), published.KeysURL})
 		return nil, nil
 	})
 	return p.discovered.Load(), err

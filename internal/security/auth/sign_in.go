@@ -9,9 +9,9 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"golang.org/x/oauth2"
-	"golang.org/x/time/rate"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -25,7 +25,7 @@ type SignIn struct {
 	console  *url.URL
 	web      *http.Client
 	// pace limits the requests to the issuer, which anybody can cause.
-	pace *rate.Limiter
+	pace *signInPace
 }
 
 // The cookies. That of an attempt has its state, its PKCE verifier and the screen to return to.
@@ -40,8 +40,6 @@ const (
 	maxCookieValue = 4000
 	// attemptSeconds is how long a person may take at the provider.
 	attemptSeconds = 15 * 60
-	// signInsPerSecond bounds the codes and refresh tokens that one node redeems.
-	signInsPerSecond = 20
 )
 
 func newSignIn(p *provider) (*SignIn, error) {
@@ -49,7 +47,7 @@ func newSignIn(p *provider) (*SignIn, error) {
 	if err != nil || console.Scheme != "https" && !(console.Scheme == "http" && IsLoopback(console.Hostname())) {
 		return nil, fmt.Errorf("--console-url is %q: --oidc-client-id needs the https:// URL at which browsers open the console", p.ConsoleURL)
 	}
-	return &SignIn{provider: p, console: console, web: &http.Client{Timeout: providerTimeout}, pace: rate.NewLimiter(signInsPerSecond, signInsPerSecond)}, nil
+	return &SignIn{provider: p, console: console, web: &http.Client{Timeout: providerTimeout}, pace: new(signInPace)}, nil
 }
 
 // Mount calls handle for each of the routes, which need no credential.
@@ -171,7 +169,7 @@ func (s *SignIn) renew(w http.ResponseWriter, r *http.Request) {
 
 // redeem asks the provider for tokens, and sets their cookies if one of them gives a role here.
 func (s *SignIn) redeem(w http.ResponseWriter, r *http.Request, ask func(context.Context, *oauth2.Config) (*oauth2.Token, error)) error {
-	if !s.pace.Allow() {
+	if !s.pace.allow(s.askerOf(r), time.Now()) {
 		return errors.New("too many people are signing in at once")
 	}
 	client, err := s.client()

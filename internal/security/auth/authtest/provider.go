@@ -35,17 +35,15 @@ type Provider struct {
 	// Granted counts the tokens that clients have fetched.
 	Granted atomic.Int64
 
-	key *rsa.PrivateKey
+	key atomic.Pointer[rsa.PrivateKey]
 	// logins has a login for each code and each refresh token that has not been used.
 	logins sync.Map
 }
 
 // Start runs a provider until the test ends. The tokens that clients fetch last for life.
 func Start(t *testing.T, life time.Duration) *Provider {
-	key, err := rsa.GenerateKey(rand.Reader, 2048)
-	require.NoError(t, err)
-	p := &Provider{key: key}
-	discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "1", Algorithm: oidc.RS256}}}
+	p := new(Provider)
+	p.ReplaceKey(t)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case p.Down.Load():
@@ -57,13 +55,21 @@ func Start(t *testing.T, life time.Duration) *Provider {
 		case r.URL.Path == TokenPath:
 			p.grant(w, r, life)
 		default:
+			discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: p.key.Load().Public(), KeyID: "1", Algorithm: oidc.RS256}}}
+			discovery.SetIssuer(p.URL)
 			discovery.ServeHTTP(w, r)
 		}
 	}))
 	t.Cleanup(server.Close)
 	p.URL = server.URL
-	discovery.SetIssuer(p.URL)
 	return p
+}
+
+// ReplaceKey withdraws the provider's key, and signs with a new one from now on.
+func (p *Provider) ReplaceKey(t *testing.T) {
+	key, err := rsa.GenerateKey(rand.Reader, 2048)
+	require.NoError(t, err)
+	p.key.Store(key)
 }
 
 func (p *Provider) grant(w http.ResponseWriter, r *http.Request, life time.Duration) {
@@ -91,5 +97,5 @@ func (p *Provider) Sign(claims map[string]any) string {
 	all := map[string]any{"iss": p.URL, "aud": Audience, "sub": "test", "exp": time.Now().Add(time.Hour).Unix()}
 	maps.Copy(all, claims)
 	text, _ := json.Marshal(all)
-	return oidctest.SignIDToken(p.key, "1", oidc.RS256, string(text))
+	return oidctest.SignIDToken(p.key.Load(), "1", oidc.RS256, string(text))
 }

@@ -1,0 +1,152 @@
+package auth
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+)
+
+const (
+	// defaultKeysInterval is how long a withdrawn key stays valid if no token makes the node fetch the keys.
+	defaultKeysInterval = time.Minute
+	// maxKeysBytes bounds the document that lists the keys.
+	maxKeysBytes = 1 << 20
+	// maxVerified bounds the tokens whose signature need not be checked again.
+	maxVerified = 4096
+)
+
+var publicKeyAlgorithms = []jose.SignatureAlgorithm{
+	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
+}
+
+// A keySet is what an issuer has published at one time. It remembers the tokens that it has verified,
+// so that those are forgotten when it is replaced.
+type keySet struct {
+	document string
+	keys     []jose.JSONWebKey
+
+	mu       sync.Mutex
+	verified map[digest]grant
+}
+
+// parseKeys passes over the keys that it cannot read, which may be of a kind that no token here uses.
+func parseKeys(document []byte) (*keySet, error) {
+	var listed struct{ Keys []json.RawMessage }
+	if err := json.Unmarshal(document, &listed); err != nil {
+		return nil, err
+	}
+	set := &keySet{document: string(document)}
+	for _, text := range listed.Keys {
+		var key jose.JSONWebKey
+		if json.Unmarshal(text, &key) == nil {
+			set.keys = append(set.keys, key)
+		}
+	}
+	return set, nil
+}
+
+// open returns the payload of a token that one of the keys has signed.
+func (s *keySet) open(token *jose.JSONWebSignature) (payload []byte, ok bool) {
+	id := token.Signatures[0].Header.KeyID
+	for _, key := range s.keys {
+		if id == "" || id == key.KeyID {
+			if payload, err := token.Verify(&key); err == nil {
+				return payload, true
+			}
+		}
+	}
+	return nil, false
+}
+
+func (s *keySet) recall(token digest) (g grant, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g, known = s.verified[token]
+	return g, known
+}
+
+func (s *keySet) remember(token digest, g grant) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.verified == nil || len(s.verified) == maxVerified {
+		s.verified = map[digest]grant{}
+	}
+	s.verified[token] = g
+}
+
+// VerifySignature implements oidc.KeySet. The library's own does not say when its keys have changed.
+func (p *provider) VerifySignature(ctx context.Context, token string) ([]byte, error) {
+	signed, err := jose.ParseSignedCompact(token, publicKeyAlgorithms)
+	if err != nil {
+		return nil, err
+	}
+	if payload, ok := p.keys.Load().open(signed); ok {
+		return payload, nil
+	}
+	if err := p.refreshKeys(ctx); err != nil {
+		return nil, err
+	}
+	if payload, ok := p.keys.Load().open(signed); ok {
+		return payload, nil
+	}
+	return nil, errors.New("no key of the issuer has signed it")
+}
+
+// followKeys fetches the keys at intervals until ctx ends. A failure leaves the keys as they are.
+func (p *provider) followKeys(ctx context.Context, interval time.Duration) {
+	for ticks := time.Tick(interval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if p.discovered.Load() == nil {
+			continue
+		}
+		if err := p.refreshKeys(ctx); err != nil && ctx.Err() == nil {
+			p.logger.Warn("cannot fetch the OIDC provider's keys, so one that it has withdrawn stays valid here", "error", err)
+		}
+	}
+}
+
+// refreshKeys shares one fetch among all who wait for it.
+func (p *provider) refreshKeys(ctx context.Context) error {
+	select {
+	case fetched := <-p.fetching.DoChan("", func() (any, error) { return nil, p.fetchKeys() }):
+		return fetched.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (p *provider) fetchKeys() error {
+	req, err := http.NewRequest(http.MethodGet, p.discovered.Load().keysURL, nil)
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Cache-Control", "no-cache")
+	resp, err := p.web.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return fmt.Errorf("the request for the keys got %s", resp.Status)
+	}
+	document, err := io.ReadAll(io.LimitReader(resp.Body, maxKeysBytes))
+	if err != nil || string(document) == p.keys.Load().document {
+		return err
+	}
+	keys, err := parseKeys(document)
+	if err == nil {
+		p.keys.Store(keys)
+	}
+	return err
+}
