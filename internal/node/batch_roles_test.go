@@ -38,7 +38,8 @@ func TestSteeringABatchOperationNeedsTheRoleThatCreatesIt(t *testing.T) {
 	writerToken, err := auth.AddToken(c.Auth.Tokens, "app", api.RoleWrite, time.Time{})
 	require.NoError(t, err)
 	l := start(t, c)
-	admin, writer := asker(t, l, adminToken), asker(t, l, writerToken)
+	admin := asker(t, l, adminToken)
+	writer := asker(t, l, writerToken)
 	deploySketch(t, admin, "start -> end")
 
 	create := func(kind api.BatchPlan_Type) uint64 {

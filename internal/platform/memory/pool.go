@@ -143,7 +143,8 @@ func (a *Account) OpenCall(bytes int) bool {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	own, all := a.calls+int64(bytes), a.pool.calls.Load()+int64(bytes)
+	own := a.calls + int64(bytes)
+	all := a.pool.calls.Load() + int64(bytes)
 	fits := all <= a.pool.limit/2 || own <= fewCalls && all <= a.pool.limit || own <= oneCall
 	if a.closed || !fits {
 		return false
