@@ -7,8 +7,12 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
+// maxAwaitPause is the longest pause before a wait that a shard had no room for is tried again.
+const maxAwaitPause = 3 * time.Second
+
 // getInstance reads an instance, and first waits for its end if asked to. A leader holds one read for a
-// short time only, so a long wait takes many reads.
+// short time only, so a long wait takes many reads. Those that fail come ever more slowly, because
+// the waits that no shard has room for would otherwise keep the control loop busy.
 func (f *frontend) getInstance(ctx context.Context, op *api.GetInstance, done func(*api.Response)) {
 	req := &api.Request{Op: &api.Request_GetInstance{GetInstance: op}}
 	if op.Await == nil {
@@ -16,18 +20,25 @@ func (f *frontend) getInstance(ctx context.Context, op *api.GetInstance, done fu
 		return
 	}
 	until := f.runtime.Now() + time.Duration(op.Await.Timeout)*time.Millisecond
+	pause := retryBusyAfter
 	var answered func(*api.Response)
+	readAgain := func() {
+		op.Await.Timeout = (until - f.runtime.Now()).Milliseconds()
+		f.read(req, answered)
+	}
 	answered = func(response *api.Response) {
-		left := (until - f.runtime.Now()).Milliseconds()
-		final := response.Code == api.Code_NOT_FOUND || response.GetInstance().GetSummary().GetState().Ended()
-		op.Await.Timeout = left
+		left := (until - f.runtime.Now()).Truncate(time.Millisecond)
+		final := response.Code == api.Code_NOT_FOUND || response.Code == api.Code_TOO_LARGE || response.GetInstance().GetSummary().GetState().Ended()
 		switch {
 		case final || left <= 0 || ctx.Err() != nil:
 			done(response)
 		case response.Code == api.Code_OK:
-			f.read(req, answered)
+			pause = retryBusyAfter
+			readAgain()
 		default:
-			f.loop.After(retryBusyAfter, func() { f.read(req, answered) })
+			wait := min(pause, left)
+			pause = min(2*pause, maxAwaitPause)
+			f.loop.After(wait, readAgain)
 		}
 	}
 	f.read(req, answered)

@@ -43,7 +43,7 @@ func batchesResponse(all *api.Batches) *api.Response {
 
 // get answers a GetBatches request.
 func (c batchCoordinator) get(key uint64, done func(*api.Response)) {
-	c.read(key, func(all *api.Batches) {
+	c.read(key, done, func(all *api.Batches) {
 		if key != 0 && len(all.Batches) == 0 {
 			done(noSuchBatch(false, key, all.Coverage))
 		} else {
@@ -59,11 +59,12 @@ func noSuchBatch(isWrite bool, key uint64, coverage *api.Coverage) *api.Response
 	return api.Failure(api.Code_NOT_FOUND, "there is no batch operation with key %d: it never existed, or is no longer kept", key)
 }
 
-// read gathers the parts of one operation, or of the newest ones, and merges them.
-func (c batchCoordinator) read(key uint64, done func(*api.Batches)) {
+// read gathers the parts of one operation, or of the newest ones, and merges them. It calls refused instead if it may not.
+func (c batchCoordinator) read(key uint64, refused func(*api.Response), done func(*api.Batches)) {
 	all := &api.Batches{Coverage: new(api.Coverage)}
 	parts := map[uint64][]*api.Batch{}
-	c.calls.gather(&api.Request{Op: &api.Request_GetBatches{GetBatches: &api.GetBatches{BatchKey: key}}}, allSlots, &gathering{
+	var g *gathering
+	g = &gathering{
 		coverage: all.Coverage,
 		absorb: func(response *api.Response) *api.Coverage {
 			for _, part := range response.GetBatches().Batches {
@@ -72,6 +73,10 @@ func (c batchCoordinator) read(key uint64, done func(*api.Batches)) {
 			return response.GetBatches().Coverage
 		},
 		done: func() {
+			if g.refusal != nil {
+				refused(g.refusal)
+				return
+			}
 			for _, key := range slices.Sorted(maps.Keys(parts)) {
 				all.Batches = append(all.Batches, mergeParts(parts[key], all.Coverage))
 			}
@@ -79,7 +84,8 @@ func (c batchCoordinator) read(key uint64, done func(*api.Batches)) {
 			all.Batches = all.Batches[:min(len(all.Batches), api.MaxListedBatches)]
 			done(all)
 		},
-	})
+	}
+	c.calls.gather(&api.Request{Op: &api.Request_GetBatches{GetBatches: &api.GetBatches{BatchKey: key}}}, allSlots, g)
 }
 
 // mergeParts adds up the parts of an operation. It calls the operation suspended or ended only if every
@@ -129,7 +135,7 @@ func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, do
 		return
 	}
 	key := idHash(cmd.Request.RequestId)
-	c.read(key, func(found *api.Batches) {
+	c.read(key, done, func(found *api.Batches) {
 		b := &api.Batch{Key: key, Plan: plan, Fingerprint: cmd.Fingerprint, Actor: cmd.Actor}
 		created := batchesResponse(&api.Batches{Batches: []*api.Batch{b}})
 		switch {
@@ -149,7 +155,7 @@ func (c batchCoordinator) create(cmd *record.Command, deadline time.Duration, do
 
 // steer answers a SteerBatch request.
 func (c batchCoordinator) steer(ctx context.Context, requestID string, op *api.SteerBatch, deadline time.Duration, done func(*api.Response)) {
-	c.read(op.BatchKey, func(found *api.Batches) {
+	c.read(op.BatchKey, done, func(found *api.Batches) {
 		if len(found.Batches) == 0 {
 			done(noSuchBatch(true, op.BatchKey, found.Coverage))
 			return

@@ -31,7 +31,9 @@ type caller struct {
 	load atomic.Int64
 	// readLoad is the same for reads, which load leaves out.
 	readLoad atomic.Int64
-	shedder  flow.Shedder
+	// gatherings weighs the reads of many shards, from before their calls are made.
+	gatherings load
+	shedder    flow.Shedder
 	// installing has the calls that wait for a shard to log a model.
 	installing map[installation][]*call
 	// retrying has the calls that a shard has had no room for.

@@ -44,6 +44,8 @@ type frontend struct {
 	idPrefix string
 	lastID   atomic.Uint64
 	lookUps  lookUpBudgets
+
+	awaits, queuedPolls load
 }
 
 // submit answers any request. It calls done once, on any goroutine.
@@ -51,9 +53,18 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, done func(*api.
 	m := f.catalog.Map()
 	deadline := f.runtime.Now() + router.Timeout
 	done = f.logIfUnrecorded(req, done)
+	switch {
+	case req.Awaits():
+		done = f.awaits.admitUntilDone(req, maxAwaitLoad, done)
+	case req.GetGetBackup() != nil, req.GetGetCluster() != nil:
+		done = f.calls.gatherings.admitUntilDone(req, maxGatherLoad, done)
+	}
+	if done == nil {
+		return
+	}
 	switch op := req.Op.(type) {
 	case *api.Request_ActivateJobs:
-		f.loop.Post(func() { f.dispatcher.Activate(ctx, op.ActivateJobs, done) })
+		f.poll(ctx, op.ActivateJobs, done)
 	case *api.Request_EvaluateDecision:
 		f.evaluateDecision(op.EvaluateDecision, done)
 	case *api.Request_EvaluateExpression:
@@ -101,6 +112,18 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, done func(*api.
 		}
 		f.write(req, false, deadline, done)
 	}
+}
+
+// poll hands a request for jobs to the dispatcher.
+func (f *frontend) poll(ctx context.Context, op *api.ActivateJobs, done func(*api.Response)) {
+	if !f.queuedPolls.admit(1, maxQueuedPolls) {
+		done(tooManyRequests(true))
+		return
+	}
+	f.loop.Post(func() {
+		f.queuedPolls.release(1)
+		f.dispatcher.Activate(ctx, op, done)
+	})
 }
 
 // read takes a query to the shard of the key that it names.

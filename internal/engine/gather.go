@@ -29,7 +29,9 @@ type gathering struct {
 	// absorb takes one shard's answer and returns what that reflects.
 	absorb func(*api.Response) *api.Coverage
 	done   func()
-	// refusal is set if a shard has found the read itself too costly. Asking again would not help.
+	// weight is its part of the node's load.
+	weight int64
+	// refusal is set if the node has no room for the read, or a shard has found it too costly.
 	refusal *api.Response
 }
 
@@ -37,6 +39,15 @@ func (r *caller) gather(req *api.Request, slots keys.Range, g *gathering) {
 	g.caller = r
 	g.body = marshal(req)
 	g.deadline = r.runtime.Now() + gatherTimeout
+	g.weight = weigh(len(g.body))
+	if slots == allSlots {
+		g.weight *= int64(len(r.catalog.Map().Shards))
+	}
+	if !r.gatherings.admit(g.weight, maxGatherLoad) {
+		g.refusal = tooManyRequests(false)
+		g.done()
+		return
+	}
 	r.loop.Post(func() { g.ask(slots) })
 }
 
@@ -75,6 +86,7 @@ func (g *gathering) close() {
 	if g.open == 0 {
 		slices.SortFunc(g.coverage.Position, func(a, b *api.Progress) int { return cmp.Compare(a.FirstSlot, b.FirstSlot) })
 		g.coverage.MissingShards = slices.Compact(slices.Sorted(slices.Values(g.coverage.MissingShards)))
+		g.caller.gatherings.release(g.weight)
 		g.done()
 	}
 }

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -91,12 +93,13 @@ func slotsOf(f search.Filter, salt keys.Salt) keys.Range {
 
 func (f *frontend) count(req *api.Request, done func(*api.Response)) {
 	all := &api.Counts{Coverage: new(api.Coverage)}
-	f.calls.gather(req, allSlots, &gathering{
+	g := &gathering{
 		coverage: all.Coverage,
 		absorb: func(response *api.Response) *api.Coverage {
 			search.MergeCounts(all, response.GetCounts())
 			return response.GetCounts().Coverage
 		},
-		done: func() { done(&api.Response{Result: &api.Response_Counts{Counts: all}}) },
-	})
+	}
+	g.done = func() { done(cmp.Or(g.refusal, &api.Response{Result: &api.Response_Counts{Counts: all}})) }
+	f.calls.gather(req, allSlots, g)
 }

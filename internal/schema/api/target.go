@@ -57,3 +57,8 @@ func (r *Request) Target() (key uint64, noun string) {
 		return 0, ""
 	}
 }
+
+// Awaits reports whether a request waits for an instance's end.
+func (r *Request) Awaits() bool {
+	return r.GetStart().GetAwait() != nil || r.GetGetInstance().GetAwait() != nil
+}

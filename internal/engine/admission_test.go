@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// A countingLoop runs its timers, and only counts what is posted to it.
+type countingLoop struct {
+	looptest.Manual
+	posted, timers int
+}
+
+func (l *countingLoop) Post(func()) { l.posted++ }
+
+func (l *countingLoop) After(d time.Duration, f func()) {
+	l.timers++
+	l.Manual.After(d, f)
+}
+
+func stalledFrontend(t *testing.T) (*frontend, *countingLoop) {
+	l := new(countingLoop)
+	disk := new(looptest.Manual)
+	cache, err := catalog.OpenLocalCache(vfs.NewMem(), "catalog", 1<<20, disk, disk, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	cache.Add(0, []*record.Change{catalog.Found(1, []*record.Member{{PeerAddress: "node", Cores: 1}})})
+	disk.Advance(time.Second)
+	c := &core{runtime: l, loop: l, catalog: cache}
+	return &frontend{core: c, calls: newCaller(c), logger: slog.New(slog.DiscardHandler)}, l
+}
+
+func awaitRequest() *api.Request {
+	return &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: 1, Await: &api.Await{Timeout: time.Hour.Milliseconds()}}}}
+}
+
+func TestAFloodIsRefusedBeforeItReachesTheControlLoop(t *testing.T) {
+	const flood = 50_000
+	for name, req := range map[string]*api.Request{
+		"awaits":   awaitRequest(),
+		"searches": {Op: &api.Request_Search{Search: new(api.Search)}},
+		"counts":   {Op: &api.Request_Count{Count: new(api.Count)}},
+		"batches":  {Op: &api.Request_GetBatches{GetBatches: &api.GetBatches{BatchKey: 1}}},
+		"orders":   {Op: &api.Request_SteerBatch{SteerBatch: &api.SteerBatch{BatchKey: 1}}},
+		"polls":    {Op: &api.Request_ActivateJobs{ActivateJobs: new(api.ActivateJobs)}},
+		"surveys":  {Op: &api.Request_GetCluster{GetCluster: new(api.GetCluster)}},
+		"backups":  {Op: &api.Request_GetBackup{GetBackup: new(api.GetBackup)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, l := stalledFrontend(t)
+			refused := 0
+			for range flood {
+				f.submit(context.Background(), req, func(response *api.Response) {
+					require.Equal(t, api.Code_RESOURCE_EXHAUSTED, response.Code)
+					refused++
+				})
+			}
+			require.Less(t, l.posted, maxReadLoad)
+			require.Equal(t, flood-l.posted, refused)
+
+			f.submit(context.Background(), &api.Request{Op: &api.Request_GetView{GetView: new(api.GetView)}}, func(response *api.Response) {
+				t.Errorf("an ordinary read got %s", response.Code)
+			})
+		})
+	}
+}
+
+func TestAWaitThatFindsNoRoomIsTriedEverMoreSlowly(t *testing.T) {
+	f, l := stalledFrontend(t)
+	f.calls.readLoad.Store(maxReadLoad)
+	f.submit(context.Background(), awaitRequest(), func(*api.Response) { t.Error("the wait was given up") })
+	l.Advance(time.Minute)
+	require.Less(t, l.timers, 30)
+}
