@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// maxValues bounds the values in a request, at all depths. A request whose lists are within
+	// MaxValues bounds the values in a request, at all depths. A request whose lists are within
 	// their limits has far fewer.
-	maxValues = 1 << 16
+	MaxValues = 1 << 16
 	// valueBytes is about what a decoded message takes, which may be two bytes when encoded.
 	valueBytes = 128
 	// uncountedBytes is the size up to which a message is not worth counting.
@@ -18,7 +18,7 @@ const (
 )
 
 // ErrTooManyValues reports a request that would take too much memory to decode.
-var ErrTooManyValues = fmt.Errorf("the request has more than %d values: send shorter lists", maxValues)
+var ErrTooManyValues = fmt.Errorf("the request has more than %d values: send shorter lists", MaxValues)
 
 // Footprint estimates the memory that a message will take once it is decoded, and allocates none.
 // It leaves malformed data for the decoder to refuse.
@@ -27,15 +27,15 @@ func Footprint(encoded []byte, message protoreflect.MessageDescriptor) (bytes in
 		return len(encoded) + 4*valueBytes, nil
 	}
 	values := countValues(encoded, message, 0)
-	if values > maxValues {
+	if values > MaxValues {
 		return 0, ErrTooManyValues
 	}
 	return len(encoded) + values*valueBytes, nil
 }
 
-// countValues adds the values in a message to count. It stops beyond maxValues.
+// countValues adds the values in a message to count. It stops beyond MaxValues.
 func countValues(encoded []byte, message protoreflect.MessageDescriptor, count int) int {
-	for len(encoded) > 0 && count <= maxValues {
+	for len(encoded) > 0 && count <= MaxValues {
 		number, kind, size := protowire.ConsumeField(encoded)
 		if size < 0 {
 			// The decoder is more lenient than this parser, and may find a value in every two bytes.

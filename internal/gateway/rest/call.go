@@ -115,7 +115,7 @@ func (c *call) decode(body any) {
 		c.unreadable(err)
 	case !utf8.Valid(data): // encoding/json would turn two different bad ids into the same one.
 		c.invalid("the body is not valid UTF-8")
-	case len(bytes.TrimSpace(data)) > 0:
+	case len(bytes.TrimSpace(data)) > 0 && c.admitValues(countValues(data)):
 		memory.AccountOf(c.r.Context()).Decode(len(data), func() { c.explain(json.Unmarshal(data, body)) })
 	}
 }

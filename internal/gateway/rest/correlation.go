@@ -30,6 +30,7 @@ type correlationRequest struct {
 	CorrelationKey string          `json:"correlationKey,omitempty"`
 	Variables      json.RawMessage `json:"variables,omitempty"`
 	TenantID       tenant          `json:"tenantId,omitempty"`
+	BusinessID     unsupported     `json:"businessId"`
 }
 
 // Correlated answers a correlation.

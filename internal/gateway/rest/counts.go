@@ -53,7 +53,7 @@ func coverageOf(c *api.Coverage) Coverage {
 }
 
 func (c *call) position(token string) []*api.Progress {
-	if token == "" || c.catalogVersion(token) != 0 {
+	if token == "" || c.catalogVersion(token) != 0 || !c.admitValues(strings.Count(token, ",")) {
 		return nil
 	}
 	return list(strings.Split(token, ","), func(part string) *api.Progress {

@@ -54,7 +54,7 @@ var operators = map[string]api.Condition_Operator{
 
 // unset reports whether a member is one that generated clients send when it is not used.
 func unset(member json.RawMessage) bool {
-	return len(member) == 0 || slices.Contains([]string{"null", "[]", "{}"}, string(bytes.Join(bytes.Fields(member), nil)))
+	return len(member) == 0 || string(member) == "null" || isEmpty(member)
 }
 
 func (c *call) conditions(kind api.Search_Kind, f filter) (all []*api.Condition) {

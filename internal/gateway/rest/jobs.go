@@ -7,13 +7,14 @@ import (
 )
 
 type activationRequest struct {
-	Type              string   `json:"type"`
-	Worker            string   `json:"worker,omitempty"`
-	Timeout           millis   `json:"timeout" doc:"The length of the lease, in milliseconds."`
-	MaxJobsToActivate int32    `json:"maxJobsToActivate"`
-	FetchVariable     []string `json:"fetchVariable,omitempty" doc:"The default is all."`
-	RequestTimeout    millis   `json:"requestTimeout,omitempty" doc:"Milliseconds to wait for a job. Zero is 10 s; a negative value waits only long enough to hear from other nodes."`
-	TenantIDs         []tenant `json:"tenantIds,omitempty"`
+	Type              string      `json:"type"`
+	Worker            string      `json:"worker,omitempty"`
+	Timeout           millis      `json:"timeout" doc:"The length of the lease, in milliseconds."`
+	MaxJobsToActivate int32       `json:"maxJobsToActivate"`
+	FetchVariable     []string    `json:"fetchVariable,omitempty" doc:"The default is all."`
+	RequestTimeout    millis      `json:"requestTimeout,omitempty" doc:"Milliseconds to wait for a job. Zero is 10 s; a negative value waits only long enough to hear from other nodes."`
+	TenantIDs         []tenant    `json:"tenantIds,omitempty"`
+	WithLease         unsupported `json:"withLease"`
 }
 
 func activateJobs(_ *call, b *activationRequest) *api.Request {
@@ -63,8 +64,10 @@ func jobsOf(resp *api.Response) jobs {
 }
 
 type completionRequest struct {
-	Variables json.RawMessage `json:"variables,omitempty"`
-	Result    *jobResult      `json:"result,omitempty"`
+	Variables     json.RawMessage `json:"variables,omitempty"`
+	Result        *jobResult      `json:"result,omitempty"`
+	BusinessID    unsupported     `json:"businessId"`
+	JobLeaseToken unsupported     `json:"jobLeaseToken"`
 }
 
 func completeJob(c *call, b *completionRequest) *api.Request {
@@ -74,10 +77,11 @@ func completeJob(c *call, b *completionRequest) *api.Request {
 }
 
 type failureRequest struct {
-	Retries      int32           `json:"retries,omitempty" doc:"How many are left. Without any, an incident is raised."`
-	ErrorMessage string          `json:"errorMessage,omitempty"`
-	RetryBackOff millis          `json:"retryBackOff,omitempty" doc:"Milliseconds before the job is handed out again."`
-	Variables    json.RawMessage `json:"variables,omitempty"`
+	Retries       int32           `json:"retries,omitempty" doc:"How many are left. Without any, an incident is raised."`
+	ErrorMessage  string          `json:"errorMessage,omitempty"`
+	RetryBackOff  millis          `json:"retryBackOff,omitempty" doc:"Milliseconds before the job is handed out again."`
+	Variables     json.RawMessage `json:"variables,omitempty"`
+	JobLeaseToken unsupported     `json:"jobLeaseToken"`
 }
 
 func failJob(c *call, b *failureRequest) *api.Request {
@@ -87,9 +91,10 @@ func failJob(c *call, b *failureRequest) *api.Request {
 }
 
 type errorRequest struct {
-	ErrorCode    string          `json:"errorCode"`
-	ErrorMessage string          `json:"errorMessage,omitempty"`
-	Variables    json.RawMessage `json:"variables,omitempty"`
+	ErrorCode     string          `json:"errorCode"`
+	ErrorMessage  string          `json:"errorMessage,omitempty"`
+	Variables     json.RawMessage `json:"variables,omitempty"`
+	JobLeaseToken unsupported     `json:"jobLeaseToken"`
 }
 
 func throwError(c *call, b *errorRequest) *api.Request {
@@ -99,12 +104,14 @@ func throwError(c *call, b *errorRequest) *api.Request {
 }
 
 type jobUpdateRequest struct {
-	Changeset changeset `json:"changeset"`
+	Changeset     changeset   `json:"changeset"`
+	JobLeaseToken unsupported `json:"jobLeaseToken"`
 }
 
 type changeset struct {
-	Retries int32   `json:"retries,omitempty"`
-	Timeout *millis `json:"timeout,omitempty" doc:"The lease is to end this many milliseconds from now."`
+	Retries  int32       `json:"retries,omitempty"`
+	Timeout  *millis     `json:"timeout,omitempty" doc:"The lease is to end this many milliseconds from now."`
+	Priority unsupported `json:"priority"`
 }
 
 func updateJob(c *call, b *jobUpdateRequest) *api.Request {

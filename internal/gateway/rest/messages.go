@@ -13,6 +13,7 @@ type publicationRequest struct {
 	MessageID      string          `json:"messageId,omitempty" doc:"The request id. It wins over the Idempotency-Key header."`
 	Variables      json.RawMessage `json:"variables,omitempty"`
 	TenantID       tenant          `json:"tenantId,omitempty"`
+	BusinessID     unsupported     `json:"businessId"`
 }
 
 func publish(_ *call, b *publicationRequest) *api.Request {

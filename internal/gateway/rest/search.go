@@ -3,6 +3,7 @@ package rest
 import (
 	"encoding/base64"
 
+	"github.com/millrace-io/millrace/internal/gateway/exchange"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -84,7 +85,11 @@ func (c *call) place(cursor string) *api.Place {
 		return nil
 	}
 	place := new(api.Place)
-	if encoded, err := base64.StdEncoding.DecodeString(cursor); err != nil || place.UnmarshalVT(encoded) != nil {
+	encoded, err := base64.StdEncoding.DecodeString(cursor)
+	if err == nil {
+		_, err = exchange.Footprint(encoded, place.ProtoReflect().Descriptor())
+	}
+	if err != nil || place.UnmarshalVT(encoded) != nil {
 		c.invalid("page.after is not a cursor: send the endCursor of the page before")
 	}
 	return place

@@ -31,7 +31,8 @@ func countElementsOfInstance(c *call, _ *noBody) *InstanceStatistics {
 	}
 	for from := uint64(1); from <= version; {
 		op := &api.GetJournal{InstanceKey: key, From: from, Limit: uint32(version - from + 1)}
-		events := c.ask(&api.Request{Op: &api.Request_GetJournal{GetJournal: op}}).GetJournal().GetEvents()
+		page := c.ask(&api.Request{Op: &api.Request_GetJournal{GetJournal: op}})
+		events := page.GetJournal().GetEvents()
 		if len(events) == 0 {
 			break
 		}
@@ -49,6 +50,7 @@ func countElementsOfInstance(c *call, _ *noBody) *InstanceStatistics {
 			counts[e.ElementId] = count
 		}
 		from += uint64(len(events))
+		c.forget(page)
 	}
 	return &InstanceStatistics{list(slices.Sorted(maps.Keys(counts)), func(id string) ElementStatistics { return counts[id] })}
 }

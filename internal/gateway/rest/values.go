@@ -75,8 +75,7 @@ func (t *tenant) UnmarshalJSON(data []byte) error {
 type unsupported struct{}
 
 func (*unsupported) UnmarshalJSON(data []byte) error {
-	switch string(bytes.Join(bytes.Fields(data), nil)) {
-	case "null", "false", "[]", "{}":
+	if text := string(data); text == "null" || text == "false" || text == `""` || isEmpty(data) {
 		return nil
 	}
 	return notA[unsupported]()

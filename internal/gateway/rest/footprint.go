@@ -1,0 +1,67 @@
+package rest
+
+import (
+	"bytes"
+
+	"github.com/millrace-io/millrace/internal/gateway"
+	"github.com/millrace-io/millrace/internal/gateway/exchange"
+	"github.com/millrace-io/millrace/internal/platform/memory"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// valueBytes is about what a member of a list takes once it has become a condition, although it may be two bytes of JSON.
+const valueBytes = 256
+
+// admitValues reports whether so many values may be decoded. It charges for them until the request ends.
+func (c *call) admitValues(values int) bool {
+	switch {
+	case values > exchange.MaxValues:
+		c.fail(api.Code_TOO_LARGE, "%v", exchange.ErrTooManyValues)
+	case c.problem == nil && !memory.AccountOf(c.r.Context()).Admit(values*valueBytes):
+		c.problem = problemOf(gateway.NoMemory())
+	}
+	return c.problem == nil
+}
+
+// countValues returns about how many values a JSON text has at all depths, and allocates nothing. An object
+// of variables counts as one, because it is never decoded. Malformed text is left for the decoder to refuse.
+func countValues(text []byte) (values int) {
+	var name []byte
+	inVariables := 0
+	for i := 0; i < len(text); i++ {
+		switch char := text[i]; {
+		case char == '"':
+			end := endOfString(text, i)
+			name = text[i+1 : end]
+			i = end
+		case char == '{' && (inVariables > 0 || string(name) == "variables"):
+			inVariables++
+		case char == '}' && inVariables > 0:
+			inVariables--
+			name = nil
+		case inVariables == 0 && (char == '{' || char == '[' || char == ','):
+			values++
+			name = nil
+		}
+	}
+	return values
+}
+
+// endOfString returns the index of the quote that closes the one at start, or the length of the text.
+func endOfString(text []byte, start int) int {
+	for i := start + 1; i < len(text); i++ {
+		switch text[i] {
+		case '"':
+			return i
+		case '\\':
+			i++
+		}
+	}
+	return len(text)
+}
+
+// isEmpty reports whether a JSON value is a list or an object with nothing in it.
+func isEmpty(value []byte) bool {
+	value = bytes.TrimSpace(value)
+	return len(value) >= 2 && (value[0] == '[' || value[0] == '{') && len(bytes.TrimSpace(value[1:])) == 1
+}
