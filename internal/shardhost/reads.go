@@ -23,6 +23,9 @@ const (
 	costOfWaiting = 500 * time.Microsecond
 	// costOfReplyByte is what the nodes will spend to send a byte of a reply and to encode it for the client.
 	costOfReplyByte = 5 * time.Nanosecond
+	// maxReplyBytes lets an answer fit a frame of 16 MiB with what is packed beside it. It applies on the leader's
+	// own node too, so that all nodes answer alike.
+	maxReplyBytes = 14 << 20
 )
 
 // The flows of large reads. Searches are spread over several by their filter, and reads of one instance by its key.
@@ -120,9 +123,12 @@ func sendAnswer(reply replica.Reply, response *api.Response) time.Duration {
 	if response == nil {
 		return 0
 	}
-	cost := costOfReplyByte * time.Duration(response.SizeVT())
+	size := response.SizeVT()
+	if size > maxReplyBytes {
+		response = api.Failure(api.Code_TOO_LARGE, "the answer is %d bytes and the limit is %d: search for the instance's jobs, elements and variables, which come in pages", size, maxReplyBytes)
+	}
 	reply(&wire.Reply{Response: response})
-	return cost
+	return costOfReplyByte * time.Duration(size)
 }
 
 func replyToDropped(why fair.Reason) *wire.Reply {

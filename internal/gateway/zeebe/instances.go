@@ -9,6 +9,10 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
+// stockReplyLimit is the largest message that gRPC's libraries accept by default. They report a larger one as
+// RESOURCE_EXHAUSTED, on which stock clients send the call again.
+const stockReplyLimit = 4 << 20
+
 func (s *server) start(ctx context.Context, in *zeebepb.Start, await *api.Await) (*api.Response, error) {
 	if err := checkTenants(in.GetTenant()); err != nil {
 		return nil, err
@@ -46,10 +50,17 @@ func (s *server) CreateProcessInstanceWithResult(ctx context.Context, in *zeebep
 	}
 	ended := resp.GetInstance()
 	d := ended.GetSummary().GetDefinition()
-	return &zeebepb.Result{
+	result := &zeebepb.Result{
 		DefinitionKey: d.GetKey(), ProcessId: d.GetProcessId(), Version: d.GetVersion(), InstanceKey: ended.GetSummary().GetInstanceKey(),
 		BusinessId: in.Start.GetBusinessId(), Tags: in.Start.GetTags(), Variables: camunda.Object(ended.GetVariables()), Tenant: camunda.DefaultTenant,
-	}, nil
+	}
+	if size := result.SizeVT(); size > stockReplyLimit {
+		tooLarge := api.Failure(api.Code_UNKNOWN, "instance %d has completed, but its result of %d bytes is more than clients accept: "+
+			"repeat this with the same request id and fewer variables to fetch, or read the instance", result.InstanceKey, size)
+		tooLarge.Key = result.InstanceKey
+		return nil, statusOf(tooLarge)
+	}
+	return result, nil
 }
 
 func (s *server) CancelProcessInstance(ctx context.Context, in *zeebepb.Key) (*zeebepb.Nothing, error) {

@@ -251,3 +251,15 @@ func TestAStreamLeasesNoMoreThanItsWorkerFinishes(t *testing.T) {
 		require.EqualValues(t, 2*full, leasedAfter(15*time.Second), "a job whose lease has run out no longer counts")
 	})
 }
+
+func TestAResultThatAStockClientWouldRefuseIsUnknown(t *testing.T) {
+	for size, want := range map[int]codes.Code{4<<20 - 100: codes.OK, 4 << 20: codes.Aborted} {
+		n := connect(t, gatewaytest.Func(func(_ context.Context, req *api.Request, done func(*api.Response)) {
+			resp := gatewaytest.Sample(req)
+			resp.GetInstance().Variables = make([]byte, size)
+			done(resp)
+		}))
+		_, err := zeebepb.NewGatewayClient(n).CreateProcessInstanceWithResult(t.Context(), &zeebepb.AwaitedStart{Start: &zeebepb.Start{ProcessId: "p"}})
+		require.Equal(t, want, status.Code(err), err)
+	}
+}
