@@ -58,8 +58,26 @@ func (f *frontend) beginBackup(cmd *record.Command, deadline time.Duration, done
 		case m.Version() < id:
 			done(api.Failure(api.Code_UNKNOWN, "backup %d has begun, but this node has no catalog to save for it yet: repeat this with the same request id", id))
 		default:
-			b.archive(func() { done(b.saveCatalog(m, id)) })
+			b.saveCatalogBy(deadline, m, id, done)
 		}
+	})
+}
+
+// saveCatalogBy answers by the deadline, even if the storage hangs.
+func (b *backups) saveCatalogBy(deadline time.Duration, m *catalog.Map, id uint64, done func(*api.Response)) {
+	answered := false
+	answer := func(response *api.Response) {
+		if !answered {
+			answered = true
+			done(response)
+		}
+	}
+	b.loop.After(deadline-b.runtime.Now(), func() {
+		answer(api.Failure(api.Code_UNKNOWN, "backup %d has begun, but node %d's --backup-dir has not taken its catalog yet: repeat this with the same request id", id, b.self))
+	})
+	b.archive(func() {
+		saved := b.saveCatalog(m, id)
+		b.loop.Post(func() { answer(saved) })
 	})
 }
 

@@ -48,11 +48,12 @@ func (c *Config) listen() (l *listeners, err error) {
 
 // open begins to serve e. It calls stop if a server fails.
 func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Tracer, rules clientRules, maxVariables int, stop func(error)) {
-	backend := gateway.Watched(gateway.OneDeploymentAtATime(e), maxVariables, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
+	awaiting, endAwaits := gateway.EndingAwaits(holdWhileOpening(e))
+	backend := gateway.Watched(gateway.OneDeploymentAtATime(awaiting), maxVariables, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
 	rules.Identify = meter.countRejections(rules.Identify)
 	l.routes = routes(e, backend, meter, rules.signIn)
 	l.serve(backend, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)
-	l.endWaits = append(l.endWaits, e.EndPolls)
+	l.endWaits = append(l.endWaits, e.EndPolls, endAwaits)
 }
 
 // serve starts the gRPC gateways on backend, and the HTTP server on handler.

@@ -28,6 +28,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/security/auth"
+	"github.com/millrace-io/millrace/internal/storage/backup"
 	"github.com/millrace-io/millrace/internal/transport/tcp"
 )
 
@@ -141,7 +142,9 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	}
 	config := c.engine(system, network, self, shares.engine, stop)
 	go steerHeap(ctx, heapBase())
-	config.Backups = backups
+	storage, abandonStorage := context.WithCancel(context.Background())
+	defer abandonStorage()
+	config.Backups = backup.Abandonable(storage, backups)
 	config.Restore = restore
 	e, err := engine.Start(config)
 	if err != nil {
@@ -163,9 +166,13 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 		clients.drain()
 	}
 	clients.close()
+	time.AfterFunc(backupStorageGrace, abandonStorage)
 	system.Stop()
 	return errors.Join(failure(ctx), e.Close())
 }
+
+// backupStorageGrace is how long a node that stops waits for a write to its backups' storage.
+const backupStorageGrace = 500 * time.Millisecond
 
 // resign transfers the leadership of the node's groups, which spares them the wait for an election.
 func resign(e *engine.Engine) {

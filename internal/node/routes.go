@@ -8,6 +8,8 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/gateway/console"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
@@ -21,7 +23,7 @@ import (
 // alone. signIn may be nil.
 func routes(e *engine.Engine, backend api.Backend, meter *metrics, signIn *auth.SignIn) *rest.Mux {
 	mux := rest.New(backend)
-	rest.HandleSelf(mux, self{func() *engine.Engine { return e }})
+	rest.HandleSelf(mux, &self{engine: func() *engine.Engine { return e }})
 	mux.Handle("GET", "/metrics", api.RoleRead, meter.handler().ServeHTTP)
 	consoleRole := api.RoleRead
 	if signIn != nil {
@@ -66,11 +68,18 @@ func await[T any](ctx context.Context, begin func(done func(T, error))) (T, erro
 }
 
 // self is an engine as a rest.Self. It takes a function because a purge replaces the engine of a sandbox.
-type self struct{ engine func() *engine.Engine }
+type self struct {
+	engine func() *engine.Engine
+	probes singleflight.Group
+}
 
-func (s self) WhyNotReady(ctx context.Context) string { return health(ctx, s.engine()).Trouble }
+// WhyNotReady asks the control loop once for all who wait, because anybody may call it.
+func (s *self) WhyNotReady(ctx context.Context) string {
+	trouble, _, _ := s.probes.Do("", func() (any, error) { return health(context.WithoutCancel(ctx), s.engine()).Trouble, nil })
+	return trouble.(string)
+}
 
-func (s self) Replica(ctx context.Context, shard uint64) (rest.Replica, error) {
+func (s *self) Replica(ctx context.Context, shard uint64) (rest.Replica, error) {
 	h := health(ctx, s.engine())
 	for _, r := range h.Replicas {
 		if r.Group == shard {
@@ -86,7 +95,7 @@ func (s self) Replica(ctx context.Context, shard uint64) (rest.Replica, error) {
 	return rest.Replica{}, fmt.Errorf("this node has no replica of shard %d: /api/v1/cluster says which nodes do", shard)
 }
 
-func (s self) Digest(ctx context.Context, shard uint64) (rest.Digest, error) {
+func (s *self) Digest(ctx context.Context, shard uint64) (rest.Digest, error) {
 	return await(ctx, func(done func(rest.Digest, error)) {
 		s.engine().Digest(shard, func(applied, digest uint64, err error) {
 			done(rest.Digest{Applied: applied, Digest: fmt.Sprintf("%016x", digest)}, err)
@@ -94,25 +103,25 @@ func (s self) Digest(ctx context.Context, shard uint64) (rest.Digest, error) {
 	})
 }
 
-func (s self) AcceptLoss(ctx context.Context, shard uint64) (rest.AcceptedLoss, error) {
+func (s *self) AcceptLoss(ctx context.Context, shard uint64) (rest.AcceptedLoss, error) {
 	return await(ctx, func(done func(rest.AcceptedLoss, error)) {
 		s.engine().AcceptLoss(shard, func(silent []uint64, err error) { done(rest.AcceptedLoss{WipeBeforeRestart: silent}, err) })
 	})
 }
 
-func (s self) Found(ctx context.Context) (rest.Founding, error) {
+func (s *self) Found(ctx context.Context) (rest.Founding, error) {
 	return await(ctx, func(done func(rest.Founding, error)) {
 		s.engine().OrderFounding(func(cluster, waitsFor string) { done(rest.Founding{Cluster: cluster, WaitsFor: waitsFor}, nil) })
 	})
 }
 
-func (s self) SteerView(ctx context.Context, shard uint64, order string) (rest.ViewStatus, error) {
+func (s *self) SteerView(ctx context.Context, shard uint64, order string) (rest.ViewStatus, error) {
 	return await(ctx, func(done func(rest.ViewStatus, error)) {
 		s.engine().SteerView(shard, shardhost.ViewOrder(order), func(status shardhost.ViewStatus, err error) { done(rest.ViewStatus(status), err) })
 	})
 }
 
-func (s self) SetAside(ctx context.Context, shard uint64, what rest.SetAside) (*api.Response, error) {
+func (s *self) SetAside(ctx context.Context, shard uint64, what rest.SetAside) (*api.Response, error) {
 	return await(ctx, func(done func(*api.Response, error)) {
 		order := &record.SetAside{Command: uint64(what.Command), Instance: uint64(what.Instance)}
 		s.engine().SetAside(shard, order, func(response *api.Response) { done(response, nil) })

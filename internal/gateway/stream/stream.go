@@ -49,7 +49,7 @@ func ServerOptions() []grpc.ServerOption {
 // stream wait a fraction of the node's batch interval between two batches.
 //
 // Clients keep their streams open, so s.GracefulStop alone would wait for ever. After drain is
-// called, each stream takes no more requests, answers those that it has taken, and ends with OK.
+// called, each stream refuses further requests, answers those that it has taken, and ends with OK.
 func Register(s *grpc.Server, backend api.Backend, batchInterval func() time.Duration) (drain func()) {
 	open, drain := context.WithCancel(context.Background())
 	api.RegisterMillraceServer(s, &server{backend: gateway.Checked(backend), batchInterval: batchInterval, open: open})
@@ -76,6 +76,9 @@ type session struct {
 
 	// requests and bytes count what has been read and whose answer is not yet sent.
 	requests, bytes atomic.Int64
+	// taken counts the same requests, except those that a draining stream has refused. A client that keeps
+	// sending could otherwise keep it open.
+	taken atomic.Int64
 	// sent wakes the reader when those counts have fallen.
 	sent chan struct{}
 }
@@ -87,10 +90,14 @@ type answer struct {
 	bytes int64
 	// held is the size of the response alone.
 	held int64
+	// untaken says that the request came too late for a draining stream.
+	untaken bool
 }
 
 // closed is so far below zero that no answers can raise session.held to it again.
 const closed = math.MinInt64 / 2
+
+var stopping = api.RefuseForNow(api.Code_UNAVAILABLE, "this node is stopping")
 
 var requestType = new(api.Request).ProtoReflect().Descriptor()
 
@@ -101,7 +108,7 @@ func (s *server) Exchange(rpc api.Millrace_ExchangeServer) error {
 	defer end(nil)
 	go func() { end(c.read(ctx, rpc)) }()
 	defer context.AfterFunc(s.open, func() {
-		for c.requests.Load() > 0 && ctx.Err() == nil {
+		for c.taken.Load() > 0 && ctx.Err() == nil {
 			time.Sleep(s.linger())
 		}
 		end(io.EOF)
@@ -145,12 +152,13 @@ func (c *session) submit(ctx context.Context, item []byte) error {
 	if !c.waitUntilBelow(ctx, maxRequests) {
 		return ctx.Err()
 	}
-	// Count the request first, so that a draining stream either waits for it or never takes it.
 	c.requests.Add(1)
+	// Count the request first, so that a draining stream either waits for it or never takes it.
+	c.taken.Add(1)
 	if c.open.Err() != nil {
-		c.requests.Add(-1)
-		<-ctx.Done()
-		return ctx.Err()
+		c.taken.Add(-1)
+		c.outbox.Put(answer{tag: exchange.TagOf(item), resp: stopping, untaken: true})
+		return nil
 	}
 	footprint, err := exchange.Footprint(item, requestType)
 	if err != nil {
@@ -166,6 +174,7 @@ func (c *session) submit(ctx context.Context, item []byte) error {
 	if err := req.UnmarshalVT(item); err != nil {
 		c.account.Release(charge)
 		c.requests.Add(-1)
+		c.taken.Add(-1)
 		return errors.Join(exchange.ErrMalformed, err)
 	}
 	tag := req.Tag
@@ -202,7 +211,7 @@ func (c *session) waitUntilBelow(ctx context.Context, requests int64) bool {
 }
 
 func (c *session) write(w *exchange.Writer, answers []answer) error {
-	var bytes, held int64
+	var bytes, held, taken int64
 	w.Linger = c.linger()
 	for _, a := range answers {
 		if err := w.Add(a.tag, a.resp); err != nil {
@@ -210,6 +219,9 @@ func (c *session) write(w *exchange.Writer, answers []answer) error {
 		}
 		bytes += a.bytes
 		held += a.held
+		if !a.untaken {
+			taken++
+		}
 	}
 	if err := w.Flush(); err != nil {
 		return err
@@ -218,6 +230,7 @@ func (c *session) write(w *exchange.Writer, answers []answer) error {
 	c.account.Drop(int(held))
 	c.bytes.Add(-bytes)
 	c.requests.Add(-int64(len(answers)))
+	c.taken.Add(-taken)
 	select {
 	case c.sent <- struct{}{}:
 	default:

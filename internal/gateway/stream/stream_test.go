@@ -131,3 +131,35 @@ func TestGarbageEndsTheStream(t *testing.T) {
 		require.Equal(t, codes.InvalidArgument, status.Code(err))
 	}
 }
+
+func TestADrainingStreamRefusesNewRequestsAtOnce(t *testing.T) {
+	held := make(chan func(*api.Response), 1)
+	listener := bufconn.Listen(1 << 20)
+	server := grpc.NewServer(ServerOptions()...)
+	drain := Register(server, gatewaytest.Func(func(_ context.Context, _ *api.Request, done func(*api.Response)) { held <- done }), gatewaytest.BatchInterval)
+	go server.Serve(listener)
+	defer server.Stop()
+	conn, err := grpc.NewClient("passthrough:///node", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return listener.Dial() }))
+	require.NoError(t, err)
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	rpc, err := api.NewMillraceClient(conn).Exchange(ctx)
+	require.NoError(t, err)
+	requireAnswer := func(tag uint64, code api.Code) {
+		batch, err := rpc.Recv()
+		require.NoError(t, err)
+		require.Equal(t, []any{tag, code}, []any{batch.Responses[0].Tag, batch.Responses[0].Code})
+	}
+
+	require.NoError(t, rpc.Send(&api.RequestBatch{Requests: []*api.Request{cancelRequest(1, 1)}}))
+	answerFirst := <-held
+	drain()
+	require.NoError(t, rpc.Send(&api.RequestBatch{Requests: []*api.Request{cancelRequest(2, 1)}}))
+	requireAnswer(2, api.Code_UNAVAILABLE)
+	answerFirst(new(api.Response))
+	requireAnswer(1, api.Code_OK)
+	_, err = rpc.Recv()
+	require.Equal(t, io.EOF, err)
+}
