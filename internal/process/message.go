@@ -45,12 +45,6 @@ func (w *Wait) Returns() bool { return w.Leads()&bpmn.ToMessage != 0 }
 // wait in the same step.
 func (w *Wait) Reopens() bool { return w.element.Reopens }
 
-// Recurs reports whether the instance may wait for the same message again, at any time after the wait has closed.
-func (w *Wait) Recurs() bool { return w.element.Recurs }
-
-// RecursAfterMessage is like Recurs, for a wait that its message has closed.
-func (w *Wait) RecursAfterMessage() bool { return w.element.RecursAfterMessage }
-
 // IsFollowed reports whether the message that w takes may lead to another message wait in the instance's tree of calls.
 // A child does not know its parent's model, so it assumes that.
 func (inst *Instance) IsFollowed(w *Wait) bool {
@@ -69,7 +63,7 @@ func (r *Runner) Successor(closed *Wait) *Wait {
 	first, _ := r.inst.waitIndex(r.closings.before + 1)
 	opened := r.inst.waits[first:]
 	for _, w := range opened[:min(len(opened), maxSuccessorSearch)] {
-		if w.Kind == MessageWait && w.Name == closed.Name && w.CorrelationKey == closed.CorrelationKey && w.ProcessID() == closed.ProcessID() {
+		if w.Kind == MessageWait && w.Name == closed.Name && w.CorrelationKey == closed.CorrelationKey {
 			return w
 		}
 	}
@@ -143,7 +137,7 @@ func (r *Runner) drainInbox() {
 // noteServedFromInbox keeps a wait for Host.WaitServedFromInbox, if the message that it is about to take closes it
 // in the step that opened it. One wait stands for those that follow it with the same name and key.
 func (r *Runner) noteServedFromInbox(w *Wait) {
-	if w.ID <= r.closings.before || w.StaysOpen() || !w.RecursAfterMessage() {
+	if w.ID <= r.closings.before || w.StaysOpen() {
 		return
 	}
 	if n := len(r.servedFromInbox); n > 0 && r.servedFromInbox[n-1].Name == w.Name && r.servedFromInbox[n-1].CorrelationKey == w.CorrelationKey {

@@ -32,6 +32,16 @@ func (inst *Instance) FirstDefinition() uint64 {
 	return inst.DefinitionKey
 }
 
+// FormerProcesses returns the ids of the other processes from which the instance has been migrated.
+func (inst *Instance) FormerProcesses() (ids []string) {
+	for _, m := range inst.migrations {
+		if id := inst.Models(m.from).ID; id != inst.Model.ID && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // Migrate moves an instance to another definition. What is active stays as it is:
 // no mapping, job type or timer is evaluated again.
 func (r *Runner) Migrate(inst *Instance, c Cause, req *api.Migrate) ([]byte, *Refusal) {

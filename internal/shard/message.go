@@ -167,10 +167,12 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		return noReceiver
 	}
 	if consumer := b.congestedConsumer(); consumer != nil {
+		mb.noteRefusal(b)
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
 			"%d messages of this name and correlation key are already waiting to be taken by process %q; nothing was stored, try again later", maxDelayedAcks, consumer.ProcessId)
 	}
 	if consumer := mb.overdueConsumer(b); consumer != nil {
+		mb.noteRefusal(b)
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
 			"process %q is %d messages of this name and correlation key behind, and they are outliving their time to live; "+
 				"nothing was stored, try again later", consumer.ProcessId, maxInLine)
@@ -226,8 +228,8 @@ func (mb *mailboxTable) publishAgain(cmd *record.Command, b *mailbox, known *rec
 			mb.save(b)
 			return Result{Key: known.Message, Barrier: consumer.OfferedMessage, Provisional: true}
 		}
-		// An extended message has not expired, and must keep its place in the line.
-		if mb.expiryOf(b, msg) < mb.meta.Now {
+		// A message that a loop has extended has not expired, and keeps its one place in the line.
+		if mb.expiryOf(b, msg) < mb.meta.Now || !b.hasLoop() {
 			mb.renew(cmd, b, known, msg)
 		}
 	}
@@ -303,6 +305,9 @@ func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.Subscri
 	mb.advance(b, consumer)
 	mb.save(b)
 
+	if !update.Closed && b.awaitsFormerAnswer(update.Subscription) {
+		return putOff
+	}
 	if update.Subscription.HasBarrier && opens(update) && sameWait(consumer.OfferedTo, update.Subscription) {
 		return Result{Barrier: consumer.OfferedMessage, Provisional: true}
 	}
@@ -326,7 +331,11 @@ func (mb *mailboxTable) applyUpdate(b *mailbox, consumer *record.Consumer, updat
 	} else if update.Took == 0 || mb.isSubscribed(b, consumer, update.Subscription) {
 		mb.addSubscription(b, consumer, update.Subscription)
 	}
-	if update.Successor != nil && (answersOffer || update.Subscription.Reopens) {
+	switch {
+	case update.Successor == nil:
+	case update.SuccessorProcessId != "" && update.SuccessorProcessId != consumer.ProcessId:
+		mb.handOver(b, consumer, b.consumer(update.SuccessorProcessId), update.Successor)
+	case update.SuccessorProcessId != "" || answersOffer:
 		mb.addSubscription(b, consumer, update.Successor)
 	}
 }
@@ -391,6 +400,9 @@ func (mb *mailboxTable) startInstances(b *mailbox, consumer *record.Consumer) {
 		}
 		i := mb.starts.startByMessage(mb.startedBy(msg, consumer.ProcessId), buffered.Message, msg)
 		mb.markTaken(consumer, buffered.Position, buffered.Message, i.Key)
+		if b.correlationKey != "" || msg.Referred { // Otherwise no wait can come to this mailbox.
+			mb.noteStarted(b, consumer, i.Key, buffered.Position)
+		}
 		b.published = nil
 		if b.correlationKey != "" {
 			consumer.Started = i.Key
@@ -460,7 +472,12 @@ func (mb *mailboxTable) onStartedInstanceEnded(m *record.Envelope) Result {
 }
 
 func messageSubscriptionKey(b *mailbox, consumer *record.Consumer, t *record.Subscription) rows.Key {
-	return b.key.Under(tableMessageSubscription).Text(consumer.ProcessId).Time(t.OpenedAt).Key(t.Instance).Number(t.Wait)
+	return appendPlace(b.key.Under(tableMessageSubscription).Text(consumer.ProcessId), t)
+}
+
+// appendPlace appends the fields by which subscriptions are ordered in their queue.
+func appendPlace(key rows.Key, t *record.Subscription) rows.Key {
+	return key.Time(t.OpenedAt).Key(t.Instance).Number(t.Wait)
 }
 
 func (mb *mailboxTable) isSubscribed(b *mailbox, consumer *record.Consumer, t *record.Subscription) bool {
@@ -485,6 +502,7 @@ func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, r
 		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, HasBarrier: received.HasBarrier, BarrierPaths: received.BarrierPaths,
 		HasDeadline: received.HasDeadline, Returns: received.Returns, Followed: received.Followed, Reopens: received.Reopens, StaysOpen: received.StaysOpen,
 	}
+	t.TopInstance = received.TopInstance
 	// However the two shards' clocks differ, the wait is open by now.
 	t.Leeway = max(received.Leeway, t.OpenedAt-mb.meta.Now)
 	b.HasBarrier = b.HasBarrier || t.HasBarrier
@@ -493,6 +511,10 @@ func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, r
 		mb.updateSubscription(b, consumer, known, t)
 		return
 	}
+	if b.awaitsFormerAnswer(received) {
+		return
+	}
+	mb.carryOver(b, consumer, t, received.FormerProcessIds)
 	countSubscription(consumer, t)
 	if consumer.First == nil {
 		consumer.First = t
@@ -504,6 +526,7 @@ func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, r
 	}
 	mb.rows.Insert(key, mb.encode(t))
 	consumer.Queued++
+	includeInSearch(consumer, t)
 }
 
 // updateSubscription adds to a queued subscription what a migration has given it. It takes nothing

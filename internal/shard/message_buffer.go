@@ -2,7 +2,9 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -96,6 +98,15 @@ type claim struct {
 	// stays extend the messages. They are those of the wait's instance, or the consumer's if ofProcess is set.
 	stays     []*record.Stay
 	ofProcess bool
+	// instance is that of the wait, if the claim is one subscription's.
+	instance uint64
+}
+
+// wants reports whether a message has reached neither the process nor, under another process, the instance.
+func (c claim) wants(msg *record.Message) bool {
+	return !slices.ContainsFunc(msg.Deliveries, func(d *api.Delivery) bool {
+		return d.ProcessId == c.consumer.ProcessId || d.InstanceKey == c.instance
+	})
 }
 
 // expiry returns when a message expires for whoever has the claim.
@@ -126,7 +137,7 @@ func claimedSince(t *record.Subscription) int64 { return t.OpenedAt - t.Leeway }
 
 // claimOf returns the claim of one subscription.
 func (mb *mailboxTable) claimOf(b *mailbox, consumer *record.Consumer, t *record.Subscription) claim {
-	return claim{since: claimedSince(t), consumer: consumer, stays: mb.instanceStays(b, consumer, t.Instance)}
+	return claim{since: claimedSince(t), consumer: consumer, stays: mb.instanceStays(b, consumer, t), instance: t.Instance}
 }
 
 // claimOfProcess returns a claim that covers all that any of a consumer's subscriptions may take.
@@ -164,7 +175,7 @@ func (mb *mailboxTable) skipExpired(b *mailbox, position uint64, c claim) (uint6
 func (mb *mailboxTable) nextForWait(b *mailbox, consumer *record.Consumer, c claim) (*record.BufferedMessage, *record.Message) {
 	// A subscription that was slow to arrive may have a claim to messages that a later one skipped.
 	consumer.Cursor, consumer.Skips = rewound(consumer, c.since)
-	return mb.walk(b, consumer.Cursor, c, notTakenBy(consumer),
+	return mb.walk(b, consumer.Cursor, c, c.wants,
 		func(position uint64, expiredAt int64) {
 			if expiredAt != 0 {
 				recordSkip(consumer, expiredAt)
@@ -234,10 +245,6 @@ func (mb *mailboxTable) walk(b *mailbox, position uint64, c claim, want func(*re
 		return found == nil
 	})
 	return found, msg
-}
-
-func notTakenBy(consumer *record.Consumer) func(*record.Message) bool {
-	return func(msg *record.Message) bool { return !takenBy(msg, consumer.ProcessId) }
 }
 
 func takenBy(msg *record.Message, processID string) bool {

@@ -4,35 +4,39 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// An instance can come back to one mailbox again and again: in a loop, from one wait to the next, or
-// after something else has closed its wait.
+// An instance can come back to one mailbox again and again: in a loop, from one wait to the next, after something else
+// has closed its wait, or because an operator moves it. The instances of one tree of calls count as one here, since
+// a loop can call a new child for each message.
 //
 // The problem: a message that is in line behind others, or is held up between two shards, grows old
 // although its taker keeps coming back for it. Nobody can tell at its publication whether it will be
 // reached in time. Holding its acknowledgement is no remedy, because a job between two waits may take
 // days, and that job's own worker may be the sender.
 //
-// The rule: when an instance leaves a wait and may come back, each message to which that wait had a
+// The rule: when an instance leaves a wait, each message to which that wait had a
 // claim begins its time to live again, for that instance alone. So a message in line expires only if
 // the instance stays away for the whole of its time to live. That is measured between two events of the
-// instance, so the lag between the shards does not count.
+// instance, so the lag between the shards does not count. Nor does the time for which senders are refused.
 //
 // The steps:
 //
-//  1. The closing of a wait says when it closed, if the model lets a wait for the same message follow.
-//     That includes a wait which took a message from its instance's inbox as it opened.
+//  1. The closing of a wait says when it closed. That includes a wait which took a message from its instance's inbox
+//     as it opened.
 //  2. The time for which the wait was open is added to the stays of its instance, and to those of the consumer.
 //     This changes no message, so it costs the same behind any number of them.
 //  3. A message's expiry is worked out from the stays when it is needed. Those of an instance decide what it may
 //     take. Those of the consumer decide how long the message is in line for any instance, which
 //     is what the cursor, the status and the sweep go by.
-//  4. A mailbox refuses publications while maxInLine messages are in line for a consumer, and the first
-//     of them has outlived its own time to live. The sender may be the worker for whose job the instance is
-//     waiting. So the refusals end halfway through an extension, and cannot themselves let the line expire.
+//  4. The consumer's stays alone would let a stream of instances, which each wait once, pass an extension from one to
+//     the next. So it also keeps their reaches: an instance extends only what was alive at its first stay.
+//  5. A mailbox refuses publications while maxInLine messages are in line for an instance that has come back, and
+//     the first of them has outlived its own time to live. The sender may be the worker for whose job the instance is
+//     waiting. So the refusals end halfway through an extension, and each counts as a stay until it may be retried.
 const (
 	maxInLine = maxDelayedAcks
 	maxStays  = 16
@@ -46,61 +50,107 @@ func (mb *mailboxTable) noteDeparture(b *mailbox, consumer *record.Consumer, upd
 	}
 	lineIsEmpty := consumer.Cursor == b.Last || answersOffer && update.Took != 0 && update.TookThrough == b.Last
 	if lineIsEmpty && consumer.SkippedThrough == 0 {
-		consumer.Stays = nil
+		dropStays(consumer)
 		return
 	}
 	t := update.Subscription
 	if known := mb.findSubscription(b, consumer, t); known != nil {
 		t = known // Only that has the leeway.
 	}
-	since := claimedSince(t)
-	consumer.Stays = withStay(consumer.Stays, &record.Stay{Since: since, Until: update.LeftAt})
-	stays := mb.addInstanceStay(b, staysKey(b, consumer, t.Instance), &record.Stay{Since: since, Until: update.LeftAt})
-	mb.extendSkipped(b, consumer, t.Instance, claim{since: since, consumer: consumer, stays: stays})
+	if earlier := mb.storedStays(b, consumer, t); len(earlier) > 0 && lastDeparture(earlier) != update.LeftAt {
+		consumer.ReturnedAt = max(consumer.ReturnedAt, lastDeparture(earlier), update.LeftAt)
+	}
+	mb.addStays(b, consumer, t, []*record.Stay{{Since: claimedSince(t), Until: update.LeftAt}})
 }
 
-// extendSkipped moves the cursor back to the skipped messages and extends them, if a wait that has closed had a claim to one.
-func (mb *mailboxTable) extendSkipped(b *mailbox, consumer *record.Consumer, instance uint64, c claim) {
-	last := mb.lastTaken(b, consumer, instance)
+func dropStays(consumer *record.Consumer) {
+	consumer.Stays = nil
+	consumer.Refusals = nil
+	consumer.Reaches = nil
+	consumer.ReturnedAt = 0
+}
+
+// addStays records some stays of a subscription's instance.
+func (mb *mailboxTable) addStays(b *mailbox, consumer *record.Consumer, t *record.Subscription, added []*record.Stay) {
+	own := mb.addInstanceStays(b, staysKey(b, consumer, t), added)
+	for _, stay := range added {
+		consumer.Stays = withStay(consumer.Stays, stay.Since, stay.Until)
+	}
+	consumer.Reaches = withReach(consumer.Reaches, own[0].Since, lastDeparture(own), mb.meta.Now-b.longestLife())
+	mb.extendSkipped(b, consumer, t, lastDeparture(own))
+}
+
+// extendSkipped moves the cursor back to the skipped messages and extends them, if a wait had a claim to one.
+// leftAt is the last departure of its instance, whose later stays may have arrived first, when nothing yet joined them to the message.
+func (mb *mailboxTable) extendSkipped(b *mailbox, consumer *record.Consumer, t *record.Subscription, leftAt int64) {
+	last := mb.lastTaken(b, consumer, t)
 	if last >= consumer.SkippedThrough {
 		return
 	}
-	cursor, skips := rewound(consumer, c.since)
-	oldest, _ := mb.walk(b, max(cursor, last), c, notTakenBy(consumer), func(uint64, int64) {})
+	c := mb.claimOf(b, consumer, t)
+	cursor, skips := rewound(consumer, c.earliestExpiry(b))
+	oldest, _ := mb.walk(b, max(cursor, last), c, c.wants, func(uint64, int64) {})
 	if oldest == nil || oldest.Position > consumer.SkippedThrough {
 		return
 	}
-	// The instance's later stays may have arrived first, when nothing yet joined them to the message.
-	consumer.SkippedExtendedAt = max(consumer.SkippedExtendedAt, c.stays[len(c.stays)-1].Until)
+	consumer.SkippedExtendedAt = max(consumer.SkippedExtendedAt, leftAt)
 	consumer.Cursor = cursor
 	consumer.Skips = skips
+	consumer.SearchFrom = nil
 }
 
-func staysKey(b *mailbox, consumer *record.Consumer, instance uint64) rows.Key {
-	return b.key.Under(tableStays).Text(consumer.ProcessId).Key(instance)
+// noteRefusal keeps the lines of a mailbox alive until a refused sender may try again, because their instances may be waiting for it.
+func (mb *mailboxTable) noteRefusal(b *mailbox) {
+	until := mb.meta.Now + api.RetryAfter.Milliseconds()
+	for _, consumer := range b.Consumers {
+		if len(consumer.Stays) > 0 {
+			consumer.Stays = withStay(consumer.Stays, mb.meta.Now, until)
+			consumer.Refusals = withStay(consumer.Refusals, mb.meta.Now, until)
+		}
+	}
+	mb.save(b)
 }
 
-// instanceStays returns the stays of an instance that can still extend a message.
-func (mb *mailboxTable) instanceStays(b *mailbox, consumer *record.Consumer, instance uint64) []*record.Stay {
+func staysKey(b *mailbox, consumer *record.Consumer, t *record.Subscription) rows.Key {
+	return b.key.Under(tableStays).Text(consumer.ProcessId).Key(cmp.Or(t.TopInstance, t.Instance))
+}
+
+// storedStays returns the stays of a subscription's instance that can still extend a message.
+func (mb *mailboxTable) storedStays(b *mailbox, consumer *record.Consumer, t *record.Subscription) []*record.Stay {
 	if len(consumer.Stays) == 0 {
 		return nil // The line has been empty since the last departure.
 	}
-	return rows.Load[record.InstanceStays](mb.rows, staysKey(b, consumer, instance)).GetStays()
+	return rows.Load[record.InstanceStays](mb.rows, staysKey(b, consumer, t)).GetStays()
 }
 
-// addInstanceStay adds a stay to an instance's row, and returns all the stays in it.
-func (mb *mailboxTable) addInstanceStay(b *mailbox, key rows.Key, added *record.Stay) []*record.Stay {
-	keptUntil := added.Until + max(b.LongestLife, b.Newest.GetTimeToLive()) + mb.meta.Settings.DedupWindow
+// instanceStays adds to storedStays the times of refusal since the first of them.
+func (mb *mailboxTable) instanceStays(b *mailbox, consumer *record.Consumer, t *record.Subscription) []*record.Stay {
+	stays := mb.storedStays(b, consumer, t)
+	for _, refusal := range consumer.Refusals {
+		if len(stays) > 0 && refusal.Until > stays[0].Since {
+			stays = joined(stays, max(refusal.Since, stays[0].Since), refusal.Until)
+		}
+	}
+	return stays
+}
+
+// addInstanceStays adds some stays to an instance's row, and returns all the stays in it.
+func (mb *mailboxTable) addInstanceStays(b *mailbox, key rows.Key, added []*record.Stay) []*record.Stay {
+	keptUntil := lastDeparture(added) + b.longestLife() + mb.meta.Settings.DedupWindow
 	row := rows.Load[record.InstanceStays](mb.rows, key)
 	if row == nil {
 		row = new(record.InstanceStays)
 		mb.sweeps.at(keptUntil, sweepStays, key)
 	}
-	row.Stays = withStay(row.Stays, added)
+	for _, stay := range added {
+		row.Stays = withStay(row.Stays, stay.Since, stay.Until)
+	}
 	row.KeptUntil = max(row.KeptUntil, keptUntil)
 	mb.rows.Put(key, mb.encode(row))
 	return row.Stays
 }
+
+func (b *mailbox) longestLife() int64 { return max(b.LongestLife, b.Newest.GetTimeToLive()) }
 
 // forgetStays deletes an instance's stays, unless later ones have been added since this sweep was scheduled.
 func (mb *mailboxTable) forgetStays(key rows.Key) {
@@ -111,24 +161,64 @@ func (mb *mailboxTable) forgetStays(key rows.Key) {
 	}
 }
 
-// withStay adds a stay to a list, and joins it with those that it touches.
-func withStay(stays []*record.Stay, added *record.Stay) []*record.Stay {
+// lastDeparture returns when the last of some stays ended, or zero if there is none.
+func lastDeparture(stays []*record.Stay) int64 {
+	if len(stays) == 0 {
+		return 0
+	}
+	return stays[len(stays)-1].Until
+}
+
+// joined adds a stay to a list, and joins it with those that it touches.
+func joined(stays []*record.Stay, since, until int64) []*record.Stay {
 	stays = slices.DeleteFunc(stays, func(other *record.Stay) bool {
-		touches := other.Since <= added.Until && added.Since <= other.Until
+		touches := other.Since <= until && since <= other.Until
 		if touches {
-			added.Since = min(added.Since, other.Since)
-			added.Until = max(added.Until, other.Until)
+			since = min(since, other.Since)
+			until = max(until, other.Until)
 		}
 		return touches
 	})
-	at, _ := slices.BinarySearchFunc(stays, added, func(a, b *record.Stay) int { return cmp.Compare(a.Since, b.Since) })
-	stays = slices.Insert(stays, at, added)
+	return inserted(stays, since, until)
+}
+
+func inserted(stays []*record.Stay, since, until int64) []*record.Stay {
+	at, _ := slices.BinarySearchFunc(stays, since, func(stay *record.Stay, since int64) int { return cmp.Compare(stay.Since, since) })
+	return slices.Insert(stays, at, &record.Stay{Since: since, Until: until})
+}
+
+// withStay is like joined, for a list that is stored and so must stay short.
+func withStay(stays []*record.Stay, since, until int64) []*record.Stay {
+	stays = joined(stays, since, until)
 	if len(stays) <= maxStays {
 		return stays
 	}
-	n := leastTellingAbsence(stays)
+	return mergedWithPrevious(stays, leastTellingAbsence(stays))
+}
+
+func mergedWithPrevious(stays []*record.Stay, n int) []*record.Stay {
 	stays[n-1].Until = stays[n].Until
 	return slices.Delete(stays, n, n+1)
+}
+
+// withReach adds an instance's reach to a consumer's list. To keep that short, it merges two reaches that ended before
+// the time spent, and so extend nothing any more, or else the two that together are shortest.
+func withReach(reaches []*record.Stay, since, until, spent int64) []*record.Stay {
+	if slices.ContainsFunc(reaches, func(other *record.Stay) bool { return other.Since <= since && until <= other.Until }) {
+		return reaches
+	}
+	reaches = slices.DeleteFunc(reaches, func(other *record.Stay) bool { return since <= other.Since && other.Until <= until })
+	reaches = inserted(reaches, since, until)
+	if len(reaches) <= maxStays {
+		return reaches
+	}
+	chosen := 1
+	for n := 2; n < len(reaches) && reaches[1].Until >= spent; n++ {
+		if reaches[n].Until-reaches[n-1].Since < reaches[chosen].Until-reaches[chosen-1].Since {
+			chosen = n
+		}
+	}
+	return mergedWithPrevious(reaches, chosen)
 }
 
 // leastTellingAbsence returns the stay before which an absence is best forgotten. That is the oldest absence
@@ -167,13 +257,27 @@ func earliestReaching(stays []*record.Stay, moment, timeToLive int64) int64 {
 	return moment
 }
 
+// extendedAt returns a time after which no departure has extended a message. It is zero if none has.
+func extendedAt(consumer *record.Consumer, buffered *record.BufferedMessage) (at int64) {
+	for _, reach := range consumer.Reaches {
+		if reach.Since <= buffered.ExpiresAt {
+			at = reach.Until
+		}
+	}
+	if buffered.Position <= consumer.SkippedThrough {
+		return min(at, consumer.SkippedExtendedAt)
+	}
+	return at
+}
+
 // extendedExpiry returns when a message expires for the last instance of a consumer's process.
 func extendedExpiry(consumer *record.Consumer, buffered *record.BufferedMessage) int64 {
-	expiry := expiryThrough(consumer.Stays, buffered.ExpiresAt, buffered.TimeToLive)
-	if buffered.Position <= consumer.SkippedThrough {
-		return min(expiry, max(buffered.ExpiresAt, consumer.SkippedExtendedAt+buffered.TimeToLive))
+	at := extendedAt(consumer, buffered)
+	if at == 0 {
+		return buffered.ExpiresAt
 	}
-	return expiry
+	latest := expiryThrough(consumer.Refusals, max(buffered.ExpiresAt, at+buffered.TimeToLive), buffered.TimeToLive)
+	return min(latest, expiryThrough(consumer.Stays, buffered.ExpiresAt, buffered.TimeToLive))
 }
 
 // expiryOf returns when a message expires for the last of the processes that have not taken it.
@@ -187,18 +291,25 @@ func (mb *mailboxTable) expiryOf(b *mailbox, msg *record.Message) int64 {
 	return expiry
 }
 
+// hasLoop reports whether an instance has come back for the messages that are in line.
+func (b *mailbox) hasLoop() bool {
+	return slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.ReturnedAt != 0 })
+}
+
 // overdueConsumer returns a consumer whose line is full and is kept alive only by extensions, or nil.
 func (mb *mailboxTable) overdueConsumer(b *mailbox) *record.Consumer {
 	for _, consumer := range b.Consumers {
 		passed := max(consumer.Cursor, consumer.OfferedPosition)
-		if len(consumer.Stays) == 0 || b.Last-passed < maxInLine {
+		if consumer.ReturnedAt == 0 || b.Last-passed < maxInLine {
 			continue
 		}
 		first := mb.bufferedAfter(b, passed)
 		if first == nil || first.ExpiresAt >= mb.meta.Now {
 			continue
 		}
-		if consumer.OfferedTo != nil || extendedExpiry(consumer, first)-mb.meta.Now > first.TimeToLive/2 {
+		// This goes by departures alone, so that refusals cannot prolong themselves.
+		extendedUntil := min(extendedAt(consumer, first), consumer.ReturnedAt) + first.TimeToLive
+		if consumer.OfferedTo != nil || min(extendedUntil, extendedExpiry(consumer, first))-mb.meta.Now > first.TimeToLive/2 {
 			return consumer
 		}
 	}

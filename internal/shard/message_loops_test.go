@@ -379,7 +379,8 @@ func TestTheStatusOfAMessageInLineFollowsItsExtensions(t *testing.T) {
 	}
 }
 
-func TestAnInstanceThatCannotComeBackExtendsNothing(t *testing.T) {
+// Only an operator could bring the first instance back. The second gains nothing by that.
+func TestAnInstanceThatDoesNotComeBackExtendsAMessageOnceAndForNoOther(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "take: receiveTask; message item k2\nwork: serviceTask; job work\nstart -> take -> work")
 	c.must("taken", "", publish("item", "k2", 5*second, nil))
@@ -389,6 +390,22 @@ func TestAnInstanceThatCannotComeBackExtendsNothing(t *testing.T) {
 		c.must(fmt.Sprint(n), "k1", start("p", "", nil))
 		c.settle()
 	}
+	c.now += second
+	require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(left).State)
+	c.now++
 	require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(left).State)
+	c.mustLeaveNothing()
+}
+
+func TestAnInstanceThatDoesNotComeBackPreventsNoRenewal(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "take: receiveTask; message item k2\nwork: serviceTask; job work\nstart -> take -> work")
+	sent := c.publishMany("m", 2, 5*second)
+	c.now += 4 * second
+	c.must("first", "k2", start("p", "", nil))
+	c.now += 2 * second
+	require.Equal(t, sent, c.publishMany("m", 2, 5*second))
+	c.now += 4 * second
+	require.Equal(t, sent[1:], c.messagesTakenBy(c.must("second", "k2", start("p", "", nil))))
 	c.mustLeaveNothing()
 }

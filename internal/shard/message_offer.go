@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -76,7 +77,7 @@ func (mb *mailboxTable) addFollowing(b *mailbox, consumer *record.Consumer, m *r
 		}
 		msg := mb.messageOf(b, buffered)
 		size += len(msg.Variables)
-		if takenBy(msg, consumer.ProcessId) || size > maxFollowingBytes {
+		if !c.wants(msg) || size > maxFollowingBytes {
 			return false
 		}
 		o.Following = append(o.Following, &record.FollowingMessage{Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position})
@@ -115,7 +116,6 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	if mw.answering != nil {
 		panic(fmt.Sprintf("shard: instance %d is offered a message while instance %d is taking one", i.Key, mw.answering.instance.Key))
 	}
-	recurs := i.Wait(o.Subscription.Wait).RecursAfterMessage()
 	a := &offerTaking{waits: mw, instance: i, offer: o}
 	mw.answering = a
 	lastStep := a.takeRun(m)
@@ -136,7 +136,7 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 		mw.rows.Put(tookKey(i.Key, w.ID), mw.encode(&a.took))
 	} else {
 		update.Closed = true
-		update.LeftAt = mw.leftAt(i.Instance, recurs)
+		update.LeftAt = mw.leftAt(i.Instance)
 		if earlier != nil {
 			mw.rows.Delete(tookKey(i.Key, o.Subscription.Wait))
 		}
@@ -147,7 +147,8 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 
 // openingOfSuccessor returns the update which says that the wait named in Successor has opened.
 func openingOfSuccessor(answer *record.SubscriptionUpdate) *record.SubscriptionUpdate {
-	return &record.SubscriptionUpdate{Name: answer.Name, CorrelationKey: answer.CorrelationKey, ProcessId: answer.ProcessId, Subscription: answer.Successor}
+	processID := cmp.Or(answer.SuccessorProcessId, answer.ProcessId)
+	return &record.SubscriptionUpdate{Name: answer.Name, CorrelationKey: answer.CorrelationKey, ProcessId: processID, Subscription: answer.Successor}
 }
 
 // An offerTaking is an instance taking the messages of one offer.

@@ -1,6 +1,10 @@
 package shard
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
+
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -13,20 +17,19 @@ import (
 //
 // The steps:
 //
-//  1. Once a consumer has skipped any message, it keeps a row for each instance that takes one, with the
+//  1. A consumer keeps a row for each instance that takes a message, with the
 //     last position taken. The row is deleted together with the message at that position.
 //  2. A departure that extends skipped messages moves the cursor back to them (message_extension.go).
 //  3. If the first subscription has overtaken the message at the cursor, or has no claim to it, the cursor
-//     stays there. The offer is then the oldest message that any subscription may take, so the other
-//     instances are not held up.
+//     stays there. The offer then goes to the first subscription that may take a skipped message. If none may, it
+//     is for a later message, so the other instances are not held up.
 //  4. An instance that may take none of the skipped messages does not extend them. They therefore expire,
 //     and free the cursor, once those that could take them stay away.
 
-// maxOvertakers bounds how far the queue is searched. A subscription behind that many instances
-// which may not take its message keeps its claim, and is served as the queue moves up.
-const maxOvertakers = 128
+// searchPage is how many subscriptions a search of the queue reads between two looks at the meter.
+const searchPage = 128
 
-// A match is a message and the subscription to which it is to be offered. It is zero if there is none.
+// A match is a message and the subscription to which it is to be offered. It has no message if there is none.
 type match struct {
 	subscription *record.Subscription
 	buffered     *record.BufferedMessage
@@ -41,59 +44,81 @@ func (mb *mailboxTable) nextMatch(b *mailbox, consumer *record.Consumer) match {
 		return match{}
 	}
 	c := mb.claimOf(b, consumer, first)
-	last := mb.lastTaken(b, consumer, first.Instance)
-	if last < oldest.Position && c.covers(oldest) {
+	last := mb.lastTaken(b, consumer, first)
+	if last < oldest.Position && c.covers(oldest) && c.wants(msg) {
 		return match{first, oldest, msg}
 	}
 
 	searchedAfter := max(last, consumer.Cursor)
-	best := mb.matchAfter(b, first, c, searchedAfter)
-	for _, t := range mb.queuedAfterFirst(b, consumer, maxOvertakers) {
-		// Beyond the skipped messages, the first subscription may take all that t may.
-		after := max(mb.lastTaken(b, consumer, t.Instance), consumer.Cursor)
-		if after >= consumer.SkippedThrough {
-			continue
-		}
-		c := mb.claimOf(b, consumer, t)
-		if len(c.stays) == 0 && after >= searchedAfter {
-			continue // An earlier subscription may take all that t may.
-		}
-		searchedAfter = min(searchedAfter, after)
-		other := mb.matchAfter(b, t, c, after)
-		if other.buffered != nil && (best.buffered == nil || other.buffered.Position < best.buffered.Position) {
-			best = other
-		}
-		if best.buffered.GetPosition() == oldest.Position {
-			break
-		}
-	}
-	return best
-}
-
-// matchAfter finds the oldest message after a position that a subscription's claim covers, and leaves the cursor where it is.
-func (mb *mailboxTable) matchAfter(b *mailbox, t *record.Subscription, c claim, position uint64) match {
-	consumer := c.consumer
-	buffered, msg := mb.walk(b, position, c, notTakenBy(consumer), func(position uint64, expiredAt int64) {
+	buffered, msg := mb.walk(b, searchedAfter, c, c.wants, func(position uint64, expiredAt int64) {
 		if expiredAt != 0 {
 			noteSkipped(consumer, position)
 		}
 	})
-	if buffered == nil {
+	if buffered == nil || buffered.Position > consumer.SkippedThrough {
+		if other := mb.searchQueue(b, consumer, searchedAfter, oldest.Message); other.buffered != nil {
+			return other
+		}
+	}
+	return match{first, buffered, msg}
+}
+
+// searchQueue looks behind the first subscription for one that may take a skipped message. The first may take none
+// after the position searchedAfter. The search goes on from where it last stopped. If the meter is exhausted, a sweep
+// continues it, for which pending is any message of the mailbox.
+func (mb *mailboxTable) searchQueue(b *mailbox, consumer *record.Consumer, searchedAfter, pending uint64) match {
+	for {
+		page := mb.unsearched(b, consumer)
+		for _, t := range page {
+			if m := mb.skippedMatch(b, consumer, t, searchedAfter); m.buffered != nil {
+				return m
+			}
+			consumer.SearchFrom = rows.After(appendPlace(nil, t))
+		}
+		if len(page) < searchPage {
+			return match{}
+		}
+		if mb.meter.Exhausted() {
+			mb.putOffStarts(b, pending)
+			return match{}
+		}
+	}
+}
+
+// skippedMatch finds the oldest skipped message that a subscription behind the first may take.
+func (mb *mailboxTable) skippedMatch(b *mailbox, consumer *record.Consumer, t *record.Subscription, searchedAfter uint64) match {
+	after := max(mb.lastTaken(b, consumer, t), consumer.Cursor)
+	if after >= consumer.SkippedThrough {
+		return match{}
+	}
+	c := mb.claimOf(b, consumer, t)
+	if len(c.stays) == 0 && after >= searchedAfter {
+		return match{} // The first subscription may take all that t may.
+	}
+	buffered, msg := mb.walk(b, after, c, c.wants, func(uint64, int64) {})
+	if buffered == nil || buffered.Position > consumer.SkippedThrough {
 		return match{}
 	}
 	return match{t, buffered, msg}
 }
 
-// queuedAfterFirst returns up to limit of the subscriptions that have rows of their own, in order.
-func (mb *mailboxTable) queuedAfterFirst(b *mailbox, consumer *record.Consumer, limit int) (queued []*record.Subscription) {
+// unsearched returns the next page of the subscriptions that searchQueue has not ruled out, in order.
+func (mb *mailboxTable) unsearched(b *mailbox, consumer *record.Consumer) (page []*record.Subscription) {
 	prefix := b.key.Under(tableMessageSubscription).Text(consumer.ProcessId)
-	mb.rows.Scan(prefix, prefix.End(), func(_, value []byte) bool {
+	mb.rows.Scan(slices.Concat(prefix, consumer.SearchFrom), prefix.End(), func(_, value []byte) bool {
 		t := new(record.Subscription)
 		rows.Decode(value, t)
-		queued = append(queued, t)
-		return len(queued) < limit
+		page = append(page, t)
+		return len(page) < searchPage
 	})
-	return queued
+	return page
+}
+
+// includeInSearch has searchQueue look at a subscription that has just been queued.
+func includeInSearch(consumer *record.Consumer, t *record.Subscription) {
+	if place := appendPlace(nil, t); bytes.Compare(place, consumer.SearchFrom) < 0 {
+		consumer.SearchFrom = place
+	}
 }
 
 // noteSkipped records that a wait has passed over the message at a position as expired. That message keeps the extensions that it has had.
@@ -102,30 +127,41 @@ func noteSkipped(consumer *record.Consumer, position uint64) {
 		return
 	}
 	consumer.SkippedThrough = position
-	if n := len(consumer.Stays); n > 0 {
-		consumer.SkippedExtendedAt = consumer.Stays[n-1].Until
-	}
+	consumer.SkippedExtendedAt = lastDeparture(consumer.Reaches)
+	consumer.SearchFrom = nil
 }
 
 func lastTakenKey(b *mailbox, consumer *record.Consumer, instance uint64) rows.Key {
 	return b.key.Under(tableLastTaken).Text(consumer.ProcessId).Key(instance)
 }
 
-// lastTaken returns a position up to which an instance may be offered no message, because it may have taken a later one.
-func (mb *mailboxTable) lastTaken(b *mailbox, consumer *record.Consumer, instance uint64) uint64 {
+// lastTaken returns a position up to which a subscription may be offered no message, because its instance may have taken a later one.
+func (mb *mailboxTable) lastTaken(b *mailbox, consumer *record.Consumer, t *record.Subscription) uint64 {
 	if consumer.SkippedThrough == 0 {
 		return 0 // No message has been overtaken.
 	}
+	return max(t.TakenBefore, cmp.Or(mb.recordedTaken(b, consumer, t.Instance), consumer.ForgottenTaken))
+}
+
+// recordedTaken returns the position in an instance's row, or zero if it has none.
+func (mb *mailboxTable) recordedTaken(b *mailbox, consumer *record.Consumer, instance uint64) uint64 {
 	if row := mb.rows.Get(lastTakenKey(b, consumer, instance)); row != nil {
 		return rows.Number(row)
 	}
-	return consumer.ForgottenTaken
+	return 0
 }
 
 // noteTaken records that an instance has taken the message at a position.
 func (mb *mailboxTable) noteTaken(b *mailbox, consumer *record.Consumer, instance, position uint64) {
-	if consumer.SkippedThrough != 0 {
-		mb.rows.Put(lastTakenKey(b, consumer, instance), rows.NumberValue(position))
+	mb.rows.Put(lastTakenKey(b, consumer, instance), rows.NumberValue(position))
+}
+
+// noteStarted records that the message at a position has started an instance. That instance has overtaken
+// the earlier messages which could not start it, such as those from before its process was deployed.
+func (mb *mailboxTable) noteStarted(b *mailbox, consumer *record.Consumer, instance, position uint64) {
+	mb.noteTaken(b, consumer, instance, position)
+	if consumer.Cursor < position {
+		noteSkipped(consumer, position-1)
 	}
 }
 
@@ -133,7 +169,7 @@ func (mb *mailboxTable) noteTaken(b *mailbox, consumer *record.Consumer, instanc
 func (mb *mailboxTable) forgetLastTaken(b *mailbox, msg *record.Message) {
 	for _, delivery := range msg.Deliveries {
 		consumer := b.consumer(delivery.ProcessId)
-		if last := mb.lastTaken(b, consumer, delivery.InstanceKey); last != 0 && (last == msg.Position || last == msg.FirstPosition) {
+		if last := mb.recordedTaken(b, consumer, delivery.InstanceKey); last != 0 && (last == msg.Position || last == msg.FirstPosition) {
 			mb.rows.Delete(lastTakenKey(b, consumer, delivery.InstanceKey))
 			consumer.ForgottenTaken = max(consumer.ForgottenTaken, last)
 		}

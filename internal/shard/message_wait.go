@@ -39,7 +39,10 @@ func (mw *messageWaits) updateFor(inst *process.Instance, w *process.Wait) *reco
 			Name:           w.Name,
 			CorrelationKey: w.CorrelationKey,
 			ProcessId:      w.ProcessID(),
-			Subscription:   &record.Subscription{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, HasBarrier: mw.barriers.messageHasBarrier(inst, w), BarrierPaths: barrierPaths(inst, w)},
+			Subscription: &record.Subscription{
+				Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, TopInstance: inst.Caller.TopCall().Instance,
+				HasBarrier: mw.barriers.messageHasBarrier(inst, w), BarrierPaths: barrierPaths(inst, w),
+			},
 		},
 	}
 }
@@ -54,6 +57,7 @@ func (mw *messageWaits) updateForOpen(inst *process.Instance, w *process.Wait) *
 	subscription.Followed = inst.IsFollowed(w)
 	subscription.Reopens = w.Reopens()
 	subscription.StaysOpen = w.StaysOpen()
+	subscription.FormerProcessIds = inst.FormerProcesses()
 	return update
 }
 
@@ -69,7 +73,7 @@ func (mw *messageWaits) opening(inst *process.Instance, w *process.Wait) *record
 	if mw.barriers.leadsToSignalWait(inst, w) {
 		update.BarrierInstance = inst.Key
 	}
-	if hasOtherMessageWait(inst, w) || w.Recurs() && inst.HasLeftMessageWait() {
+	if hasOtherMessageWait(inst, w) || inst.HasLeftMessageWait() {
 		update.Before = mw.earlierUpdates(inst, update)
 	}
 	return update
@@ -156,20 +160,18 @@ func (mw *messageWaits) close(inst *process.Instance, w *process.Wait) {
 	}
 	update := mw.updateFor(inst, w)
 	update.Wait.Closed = true
-	update.Wait.LeftAt = mw.leftAt(inst, w.Recurs())
+	update.Wait.LeftAt = mw.leftAt(inst)
 	if copyTook(update.Wait, mw.took(inst.Key, w.ID)) {
 		mw.rows.Delete(tookKey(inst.Key, w.ID))
 	}
-	if w.Reopens() {
-		mw.nameSuccessor(update, inst, w)
-	}
+	mw.nameSuccessor(update, inst, w)
 	mw.outbox.send(update)
 }
 
 // reportStay tells the mailbox of a wait that opened and closed in one step. The instance has come back, so
 // the messages that are in line for it are extended.
 func (mw *messageWaits) reportStay(inst *process.Instance, w *process.Wait) {
-	if inst.State != api.State_ACTIVE {
+	if mw.leftAt(inst) == 0 {
 		return
 	}
 	update := mw.updateFor(inst, w)
@@ -178,9 +180,10 @@ func (mw *messageWaits) reportStay(inst *process.Instance, w *process.Wait) {
 	mw.outbox.send(update)
 }
 
-// leftAt returns SubscriptionUpdate.left_at for a wait that has just closed.
-func (mw *messageWaits) leftAt(inst *process.Instance, recurs bool) int64 {
-	if recurs && inst.State == api.State_ACTIVE {
+// leftAt returns SubscriptionUpdate.left_at for a wait that has just closed. Any active instance may come
+// back, whatever its model says, because an operator can move it. A child's parent may call another.
+func (mw *messageWaits) leftAt(inst *process.Instance) int64 {
+	if inst.State == api.State_ACTIVE || inst.Caller.Instance != 0 {
 		return mw.meta.Now
 	}
 	return 0
@@ -195,7 +198,7 @@ func (mw *messageWaits) nameSuccessor(closing *record.Envelope, inst *process.In
 	}
 	opening := mw.opening(inst, w)
 	closing.Before = opening.Before
-	closing.Wait.Subscription.Reopens = true
+	closing.Wait.SuccessorProcessId = w.ProcessID()
 	closing.Wait.Successor = opening.Wait.Subscription
 }
 

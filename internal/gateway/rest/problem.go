@@ -56,7 +56,7 @@ func refuse(w http.ResponseWriter, r *http.Request, p *Problem) {
 	p.Instance = r.URL.EscapedPath()
 	switch p.Status {
 	case http.StatusServiceUnavailable:
-		w.Header().Set("Retry-After", "1")
+		w.Header().Set("Retry-After", fmt.Sprint(api.RetryAfter.Seconds()))
 	case http.StatusUnauthorized:
 		w.Header().Set("Www-Authenticate", `Bearer realm="millrace"`)
 		if w.Header().Get(api.SignInHeader) == "" {

@@ -1,6 +1,9 @@
 package bpmn
 
-import "slices"
+import (
+	"iter"
+	"slices"
+)
 
 // Enders is a set of things that can set off a path which ends a wait on another path. A timer
 // may be behind each of them, so they are that wait's indirect deadlines.
@@ -128,4 +131,17 @@ func (e *Element) abortedScope() *Element {
 		return root
 	}
 	return nil
+}
+
+// messageCatches yields each element that catches a message, with the element during which it waits.
+func (p *Process) messageCatches() iter.Seq2[*Element, *Element] {
+	return func(yield func(host, catch *Element) bool) {
+		for _, host := range p.Elements {
+			for _, catch := range host.Catches {
+				if catch.Trigger.Kind == Message && !yield(host, catch) {
+					return
+				}
+			}
+		}
+	}
 }

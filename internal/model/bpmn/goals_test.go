@@ -43,54 +43,6 @@ func marks(t *testing.T, xml []byte, has func(*Element) bool) (ids []string) {
 	return ids
 }
 
-// The mark lets messages outlive their time to live, which an instance that cannot come back must not do.
-func TestOnlyAWaitThatCanComeAgainRecurs(t *testing.T) {
-	recurs := func(e *Element) bool { return e.Recurs }
-	recursAfterMessage := func(e *Element) bool { return e.RecursAfterMessage }
-	require.Equal(t, []string{"await-customs"}, marks(t, models.Shipment, recurs))
-	require.Empty(t, marks(t, models.Shipment, recursAfterMessage), "only its signal leads back")
-
-	const take = "take: receiveTask; message item k\nwork: serviceTask; job work\n"
-	for sketch, want := range map[string][]string{
-		take + "start -> take -> work -> take":                                                                       {"take"},
-		take + "failed: boundaryEvent; on work; error E\nstart -> take -> work\nfailed -> take":                      {"take"},
-		take + "again: exclusiveGateway\nstart -> work -> again\nagain -> take by default\nagain -> work if =failed": nil,
-		take + "start -> work -> work -> take":                                                                       {"take"},
-		take + "start -> take -> work -> work":                                                                       nil,
-		take + "next: receiveTask; message other k\nstart -> take -> work -> next":                                   nil,
-		take + "next: receiveTask; message item k\nstart -> take -> work -> next":                                    {"take", "next"},
-		take + "next: receiveTask; message =name k\nstart -> take -> work -> next":                                   {"take", "next"},
-		"take: receiveTask; message item k; each n =[1,2]; sequential\nstart -> take":                                {"take"},
-	} {
-		require.Equal(t, want, marks(t, bpmntest.Sketch("p", sketch), recursAfterMessage), sketch)
-	}
-}
-
-func TestAWaitThatSeveralTokensCanReachRecurs(t *testing.T) {
-	const take = "take: receiveTask; message item k\nwork: serviceTask; job work\n"
-	const beside = take + "start -> work\nevent -> take\nevent: boundaryEvent; on work; "
-	const fork = take + "fork: parallelGateway\nother: serviceTask; job other\nstart -> fork -> work\nfork -> other\n"
-	const handler = "work: serviceTask; job work\nstart -> work\nsub: eventSubProcess\n  take: receiveTask; message item k\n  event -> take\n  event: startEvent; "
-	for sketch, want := range map[string]bool{
-		beside + "cycle R/PT1S; non-interrupting":                           true,
-		beside + "signal s; non-interrupting":                               true,
-		beside + "duration PT1S; non-interrupting\nwork -> work":            true,
-		beside + "duration PT1S; non-interrupting\nwork -> take":            true,
-		beside + "duration PT1S; non-interrupting":                          false,
-		beside + "signal s\nwork -> take":                                   false,
-		handler + "cycle R/PT1S; non-interrupting":                          true,
-		handler + "duration PT1S; non-interrupting":                         false,
-		handler + "signal s":                                                false,
-		fork + "work -> fork\nother -> take":                                true,
-		fork + "work -> take\nother -> take":                                true,
-		fork + "other -> take":                                              false,
-		fork + "join: parallelGateway\nwork -> join\nother -> join -> take": false,
-	} {
-		marked := marks(t, bpmntest.Sketch("p", sketch), func(e *Element) bool { return e.RecursAfterMessage })
-		require.Equal(t, want, len(marked) > 0, sketch)
-	}
-}
-
 // The mark delays acknowledgements, so the usual ways of calling must have none.
 func TestOnlyAWaitWhoseMessageCanLeadToAnotherIsFollowed(t *testing.T) {
 	followed := func(e *Element) bool { return e.Followed }

@@ -41,7 +41,6 @@ func (p *parser) process(n *node) *Process {
 	}
 	if len(p.problems) == 0 {
 		markGoals(g.Process)
-		markRecurrences(g.Process)
 	}
 	return g.Process
 }

@@ -142,9 +142,6 @@ type Element struct {
 	// Reopens marks a message catch whose wait something other than its message may close, in a step that
 	// goes on to open a wait for a message.
 	Reopens bool
-	// Recurs marks a message catch whose instance may wait for the same message again, at any later time.
-	// RecursAfterMessage says that it may also do so after this catch has taken a message.
-	Recurs, RecursAfterMessage bool
 	// Followed marks a message catch whose message may lead to a wait for any message, or to a call, at any later time.
 	Followed bool
 

@@ -5,6 +5,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"time"
 )
 
 // The limits of the contract.
@@ -18,6 +19,9 @@ const (
 // MaxRequestVariables is the most to which a node can raise DefaultRequestVariables. A shard cannot know
 // which node a request came through, so the bounds on a log entry are derived from this.
 const MaxRequestVariables = 3 << 19
+
+// RetryAfter is how long a client is told to wait before it repeats a request that was refused for now.
+const RetryAfter = time.Second
 
 // MaxPriority is the highest priority of a user task.
 const MaxPriority = 100

@@ -2614,6 +2614,12 @@ type Subscription struct {
 	// How long before opened_at the wait may really have opened, given that
 	// clocks are only known within bounds. Doubt goes in the wait's favour.
 	Leeway int64 `protobuf:"varint,4,opt,name=leeway,proto3" json:"leeway,omitempty"`
+	// The instance at the top of its tree of calls, or zero if it has no parent.
+	TopInstance uint64 `protobuf:"fixed64,20,opt,name=top_instance,json=topInstance,proto3" json:"top_instance,omitempty"`
+	// The other processes from which its instance has been migrated. The mailbox does not keep these.
+	FormerProcessIds []string `protobuf:"bytes,21,rep,name=former_process_ids,json=formerProcessIds,proto3" json:"former_process_ids,omitempty"`
+	// Only in the mailbox: the last position that its instance took under one of those processes.
+	TakenBefore uint64 `protobuf:"varint,22,opt,name=taken_before,json=takenBefore,proto3" json:"taken_before,omitempty"`
 	// A message that it takes is acknowledged only when its instance's barrier has ended, because taking it
 	// may open a wait for a signal, or end a call that has a deadline.
 	HasBarrier bool `protobuf:"varint,5,opt,name=has_barrier,json=hasBarrier,proto3" json:"has_barrier,omitempty"`
@@ -2691,6 +2697,27 @@ func (x *Subscription) GetLeeway() int64 {
 	return 0
 }
 
+func (x *Subscription) GetTopInstance() uint64 {
+	if x != nil {
+		return x.TopInstance
+	}
+	return 0
+}
+
+func (x *Subscription) GetFormerProcessIds() []string {
+	if x != nil {
+		return x.FormerProcessIds
+	}
+	return nil
+}
+
+func (x *Subscription) GetTakenBefore() uint64 {
+	if x != nil {
+		return x.TakenBefore
+	}
+	return 0
+}
+
 func (x *Subscription) GetHasBarrier() bool {
 	if x != nil {
 		return x.HasBarrier
@@ -2755,16 +2782,18 @@ type SubscriptionUpdate struct {
 	// The position in the mailbox of the last of them.
 	TookThrough uint64 `protobuf:"varint,8,opt,name=took_through,json=tookThrough,proto3" json:"took_through,omitempty"`
 	// The wait with which the instance came back to this mailbox when it accepted that offer, or when
-	// something else closed a wait that has Subscription.reopens.
+	// something else closed the wait.
 	Successor *Subscription `protobuf:"bytes,9,opt,name=successor,proto3" json:"successor,omitempty"`
 	// Only in the row that a wait which stays open keeps of its last answer: that offer's nothing_owed.
 	NothingOwed bool `protobuf:"varint,10,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
-	// When the wait closed, if its instance may come back to this mailbox. Otherwise zero.
+	// When the wait closed, unless its whole tree of calls ended with it. Otherwise zero.
 	LeftAt int64 `protobuf:"varint,11,opt,name=left_at,json=leftAt,proto3" json:"left_at,omitempty"`
 	// Only in the row that a wait which stays open keeps of its last answer: that offer's after_loss.
-	AfterLoss     uint64 `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterLoss uint64 `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
+	// The process of the successor, if something other than a message closed the wait. A migration can make it differ.
+	SuccessorProcessId string `protobuf:"bytes,20,opt,name=successor_process_id,json=successorProcessId,proto3" json:"successor_process_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SubscriptionUpdate) Reset() {
@@ -2879,6 +2908,13 @@ func (x *SubscriptionUpdate) GetAfterLoss() uint64 {
 		return x.AfterLoss
 	}
 	return 0
+}
+
+func (x *SubscriptionUpdate) GetSuccessorProcessId() string {
+	if x != nil {
+		return x.SuccessorProcessId
+	}
+	return ""
 }
 
 // Offer asks a wait to take a message. The answer is a SubscriptionUpdate. Without a
@@ -4313,9 +4349,17 @@ type Consumer struct {
 	LastFollowing uint32 `protobuf:"varint,16,opt,name=last_following,json=lastFollowing,proto3" json:"last_following,omitempty"`
 	// How many of its waits have Subscription.reopens.
 	Reopening uint64 `protobuf:"varint,17,opt,name=reopening,proto3" json:"reopening,omitempty"`
-	// The times in which the process has had a wait after which it might come back, oldest first. Until it has skipped
-	// a message, they are dropped whenever its line of messages is empty.
+	// The times in which the process has had a wait, or senders were refused, oldest first. Until it has skipped
+	// a message, they and the next three fields are dropped whenever its line of messages is empty.
 	Stays []*Stay `protobuf:"bytes,22,rep,name=stays,proto3" json:"stays,omitempty"`
+	// The times of refusal alone.
+	Refusals []*Stay `protobuf:"bytes,40,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// The times from an instance's first stay to the end of its last, oldest first. None lies within another.
+	Reaches []*Stay `protobuf:"bytes,41,rep,name=reaches,proto3" json:"reaches,omitempty"`
+	// The latest departure of an instance that had left before.
+	ReturnedAt int64 `protobuf:"varint,42,opt,name=returned_at,json=returnedAt,proto3" json:"returned_at,omitempty"`
+	// No subscription whose key ends in less than this may take a skipped message.
+	SearchFrom []byte `protobuf:"bytes,43,opt,name=search_from,json=searchFrom,proto3" json:"search_from,omitempty"`
 	// The last position that it has ever skipped as expired.
 	SkippedThrough uint64 `protobuf:"varint,23,opt,name=skipped_through,json=skippedThrough,proto3" json:"skipped_through,omitempty"`
 	// The latest departure that extends the messages up to skipped_through.
@@ -4492,6 +4536,34 @@ func (x *Consumer) GetReopening() uint64 {
 func (x *Consumer) GetStays() []*Stay {
 	if x != nil {
 		return x.Stays
+	}
+	return nil
+}
+
+func (x *Consumer) GetRefusals() []*Stay {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+func (x *Consumer) GetReaches() []*Stay {
+	if x != nil {
+		return x.Reaches
+	}
+	return nil
+}
+
+func (x *Consumer) GetReturnedAt() int64 {
+	if x != nil {
+		return x.ReturnedAt
+	}
+	return 0
+}
+
+func (x *Consumer) GetSearchFrom() []byte {
+	if x != nil {
+		return x.SearchFrom
 	}
 	return nil
 }
@@ -5883,12 +5955,15 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04pace\x18\x03 \x01(\x03R\x04pace\"F\n" +
 	"\vPastSignals\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
-	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xcb\x02\n" +
+	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xbf\x03\n" +
 	"\fSubscription\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x1b\n" +
 	"\topened_at\x18\x03 \x01(\x03R\bopenedAt\x12\x16\n" +
-	"\x06leeway\x18\x04 \x01(\x03R\x06leeway\x12\x1f\n" +
+	"\x06leeway\x18\x04 \x01(\x03R\x06leeway\x12!\n" +
+	"\ftop_instance\x18\x14 \x01(\x06R\vtopInstance\x12,\n" +
+	"\x12former_process_ids\x18\x15 \x03(\tR\x10formerProcessIds\x12!\n" +
+	"\ftaken_before\x18\x16 \x01(\x04R\vtakenBefore\x12\x1f\n" +
 	"\vhas_barrier\x18\x05 \x01(\bR\n" +
 	"hasBarrier\x12#\n" +
 	"\rbarrier_paths\x18\x06 \x01(\rR\fbarrierPaths\x12!\n" +
@@ -5898,7 +5973,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"stays_open\x18\t \x01(\bR\tstaysOpen\x12\x18\n" +
 	"\areopens\x18\n" +
 	" \x01(\bR\areopens\x12\x1a\n" +
-	"\bfollowed\x18\v \x01(\bR\bfollowed\"\xc7\x03\n" +
+	"\bfollowed\x18\v \x01(\bR\bfollowed\"\xf9\x03\n" +
 	"\x12SubscriptionUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5914,7 +5989,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	" \x01(\bR\vnothingOwed\x12\x17\n" +
 	"\aleft_at\x18\v \x01(\x03R\x06leftAt\x12\x1d\n" +
 	"\n" +
-	"after_loss\x18V \x01(\x04R\tafterLoss\"\x84\x03\n" +
+	"after_loss\x18V \x01(\x04R\tafterLoss\x120\n" +
+	"\x14successor_process_id\x18\x14 \x01(\tR\x12successorProcessId\"\x84\x03\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -6066,7 +6142,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rlatest_expiry\x18\x06 \x01(\x03R\flatestExpiry\x12\x18\n" +
 	"\arenewal\x18\a \x01(\bR\arenewal\x12 \n" +
 	"\ftime_to_live\x18\b \x01(\x03R\n" +
-	"timeToLive\"\x8f\a\n" +
+	"timeToLive\"\xbb\b\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -6090,7 +6166,13 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fbarrier_from\x18\x0f \x01(\x04R\vbarrierFrom\x12%\n" +
 	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\x12\x1c\n" +
 	"\treopening\x18\x11 \x01(\x04R\treopening\x12.\n" +
-	"\x05stays\x18\x16 \x03(\v2\x18.millrace.record.v1.StayR\x05stays\x12'\n" +
+	"\x05stays\x18\x16 \x03(\v2\x18.millrace.record.v1.StayR\x05stays\x124\n" +
+	"\brefusals\x18( \x03(\v2\x18.millrace.record.v1.StayR\brefusals\x122\n" +
+	"\areaches\x18) \x03(\v2\x18.millrace.record.v1.StayR\areaches\x12\x1f\n" +
+	"\vreturned_at\x18* \x01(\x03R\n" +
+	"returnedAt\x12\x1f\n" +
+	"\vsearch_from\x18+ \x01(\fR\n" +
+	"searchFrom\x12'\n" +
 	"\x0fskipped_through\x18\x17 \x01(\x04R\x0eskippedThrough\x12.\n" +
 	"\x13skipped_extended_at\x18\x18 \x01(\x03R\x11skippedExtendedAt\x12'\n" +
 	"\x0fforgotten_taken\x18\x19 \x01(\x04R\x0eforgottenTakenJ\x04\b\x12\x10\x16\"^\n" +
@@ -6353,21 +6435,23 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	49, // 57: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
 	31, // 58: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
 	48, // 59: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
-	48, // 60: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
-	65, // 61: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	31, // 62: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
-	53, // 63: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	37, // 64: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	60, // 65: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
-	66, // 66: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
-	56, // 67: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
-	58, // 68: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
-	66, // 69: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	48, // 60: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.Stay
+	48, // 61: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.Stay
+	48, // 62: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
+	65, // 63: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	31, // 64: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
+	53, // 65: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	37, // 66: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	60, // 67: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	66, // 68: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	56, // 69: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	58, // 70: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	66, // 71: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }

@@ -1,0 +1,272 @@
+package shard
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// migrationTo maps some elements to those of the same id in the latest version of a process.
+func (c *cluster) migrationTo(processID string, instance uint64, elements ...string) *api.Request {
+	op := &api.Migrate{InstanceKey: instance, DefinitionKey: c.definitions[processID]}
+	for _, id := range elements {
+		op.Mappings = append(op.Mappings, &api.ElementMapping{SourceId: id, TargetId: id})
+	}
+	return &api.Request{Op: &api.Request_Migrate{Migrate: op}}
+}
+
+func moveToken(instance uint64, from, to string) *api.Request {
+	req := activate(instance, to, 1)
+	req.GetModify().Terminate = []*api.Termination{{ElementId: from}}
+	return req
+}
+
+func (c *cluster) publishMany(prefix string, count int, timeToLive int64) (messages []uint64) {
+	for n := range count {
+		messages = append(messages, c.must(fmt.Sprint(prefix, n), "", publish("item", "k2", timeToLive, nil)))
+	}
+	return messages
+}
+
+// An instance is moved between three processes while it takes messages, and while envelopes arrive in any order.
+func TestAnInstanceTakesEachMessageOnceAcrossMigrations(t *testing.T) {
+	for name, test := range map[string]struct {
+		model  string
+		active []string
+	}{
+		"in a loop":            {"take: receiveTask; message item k2\nstart -> take -> take", []string{"take"}},
+		"at a wait that stays": {"work: serviceTask; job work\ntake: boundaryEvent; on work; message item k2; non-interrupting\nstart -> work", []string{"work", "take"}},
+	} {
+		for where, place := range places {
+			t.Run(name+" "+where, func(t *testing.T) {
+				c := newDayLongCluster(t)
+				processes := []string{"p", "q", "r"}
+				for _, id := range processes {
+					c.deploy(id, test.model)
+				}
+				random := rand.New(rand.NewPCG(1, 0))
+				for round := range 40 {
+					instance := c.must("r", place, start("p", "", nil))
+					var sent []uint64
+					for step, current := 0, 0; step < 30; step++ {
+						id := fmt.Sprint(round, "-", step)
+						switch random.IntN(3) {
+						case 0:
+							sent = append(sent, c.must(id, "", publish("item", "k2", []int64{0, hour}[random.IntN(2)], nil)))
+						case 1:
+							current = (current + 1 + random.IntN(2)) % len(processes)
+							c.must(id, "", c.migrationTo(processes[current], instance, test.active...))
+						default:
+							c.carryAtRandom(random, random.IntN(6))
+						}
+						c.now += second
+					}
+					c.settle()
+					require.Equal(t, sent, c.messagesTakenBy(instance), "round %d", round)
+					c.mustLeaveNothing()
+				}
+			})
+		}
+	}
+}
+
+// Two instances of one process take a message each. The later taker is migrated, and comes to a wait afterwards.
+func TestAMigratedInstanceCountsAsOneOfItsNewProcess(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	c.deploy("q", workingLoop)
+	stays := c.must("stays", "k1", start("p", "", nil))
+	c.now++
+	moves := c.must("moves", "k1", start("p", "", nil))
+	c.settle()
+	early := c.publishMany("early", 2, hour)
+	c.settle()
+	c.must("migrate", "", c.migrationTo("q", moves, "work"))
+	c.finishTurn(moves, second)
+	require.Equal(t, early[1:], c.messagesTakenBy(moves), "it gets neither its own message again nor the one before that")
+
+	native := c.must("native", "k3", start("q", "", nil))
+	c.settle()
+	c.finishTurn(native, second)
+	c.finishTurn(native, second)
+	c.finishTurn(stays, second)
+	late := c.publishMany("late", 1, hour)
+	c.settle()
+	require.Equal(t, []uint64{early[0], late[0]}, c.messagesTakenBy(stays))
+	require.Equal(t, []uint64{early[1], late[0]}, c.messagesTakenBy(moves))
+	require.Equal(t, early, c.messagesTakenBy(native), "the new process gets each message once")
+	c.mustLeaveNothing()
+}
+
+const startedByItem = "byMessage: startEvent; message item\ntake: receiveTask; message item k2\nbyMessage -> take -> take"
+
+func TestAMigratedInstanceDoesNotGetTheMessageThatStartedIt(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", startedByItem)
+	sent := c.publishMany("first", 1, hour)
+	instance := c.messageStatus(sent[0]).Deliveries[0].InstanceKey
+	c.deploy("q", "take: receiveTask; message item k2\nstart -> take -> take")
+	c.must("migrate", "", c.migrationTo("q", instance, "take"))
+	c.settle()
+	require.Equal(t, sent, c.messagesTakenBy(instance))
+	c.mustLeaveNothing()
+}
+
+// The first message is from before the deployment, and so cannot start the process.
+func TestAnInstanceGetsNoMessageOlderThanTheOneThatStartedIt(t *testing.T) {
+	c := newDayLongCluster(t)
+	older := c.publishMany("older", 1, hour)
+	c.deploy("p", startedByItem+"\nbegin: startEvent\nbegin -> take")
+	sent := c.publishMany("newer", 2, hour)
+	c.settle()
+	require.Equal(t, sent, c.messagesTakenBy(c.messageStatus(sent[0]).Deliveries[0].InstanceKey))
+
+	other := c.must("other", "k1", start("p", "", nil))
+	c.settle()
+	require.Equal(t, older, c.messagesTakenBy(other))
+	c.mustLeaveNothing()
+}
+
+// A timer opens the wait, so no request has waited for its mailbox. The message outlives its time to live
+// before the repair, and the envelopes then arrive in any order.
+func TestAMessageFollowsAWaitThatARepairOpensAgain(t *testing.T) {
+	const model = "rest: intermediateCatchEvent; duration PT1S\ntake: receiveTask; message item k2\nstart -> rest -> take"
+	for name, repair := range map[string]func(c *cluster, instance uint64) *api.Request{
+		"a modification":                      func(_ *cluster, instance uint64) *api.Request { return moveToken(instance, "take", "take") },
+		"a migration to another process":      func(c *cluster, instance uint64) *api.Request { return c.migrationTo("q", instance, "take") },
+		"a migration that adds a signal wait": func(c *cluster, instance uint64) *api.Request { return c.migrationTo("p", instance, "take") },
+	} {
+		for _, known := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, wait known: %t", name, known), func(t *testing.T) {
+				random := rand.New(rand.NewPCG(1, 0))
+				for round := range 10 {
+					c := newDayLongCluster(t)
+					c.deploy("p", model)
+					instance := c.must("r", "k1", start("p", "", nil))
+					c.deploy("p", model+"\nnews: intermediateCatchEvent; signal s1\ntake -> news")
+					c.deploy("q", model)
+					c.now += second
+					c.workOff()
+					if known {
+						c.settle()
+					}
+					sent := c.publishMany("m", 1, 0)
+					c.now += minute
+					c.must("repair", "", repair(c, instance))
+					c.carryAtRandom(random, 3*round)
+					c.settle()
+					require.Equal(t, sent, c.messagesTakenBy(instance), "round %d", round)
+					require.True(t, c.acknowledged("m0", publish("item", "k2", 0, nil)))
+					c.mustEndEverything()
+				}
+			})
+		}
+	}
+}
+
+// Twelve messages live for 5 s, and a wait opens every 4 s.
+func TestMessagesStayInLineHoweverTheirTakerComesBack(t *testing.T) {
+	const once = "take: receiveTask; message item k2\nstart -> take"
+	const calling = "call: callActivity; call %s\nwork: serviceTask; job work\nstart -> call -> work -> call"
+	byJob := func(c *cluster, instance uint64, _ int) { c.finishTurn(instance, 0) }
+	for name, test := range map[string]struct {
+		model    string
+		comeBack func(c *cluster, instance uint64, turn int)
+	}{
+		"through a child":      {fmt.Sprintf(calling, "once"), byJob},
+		"through a grandchild": {fmt.Sprintf(calling, "middle"), byJob},
+		"moved by an operator": {once + "\nwork: serviceTask; job work\ntake -> work", func(c *cluster, instance uint64, turn int) {
+			c.must(fmt.Sprint(turn), "", moveToken(instance, "work", "take"))
+		}},
+		"migrated between its waits": {workingLoop, func(c *cluster, instance uint64, turn int) {
+			c.must(fmt.Sprint(turn), "", c.migrationTo([]string{"q", "p"}[turn%2], instance, "work"))
+			c.finishTurn(instance, 0)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("once", once)
+			c.deploy("middle", "call: callActivity; call once\nstart -> call")
+			c.deploy("p", test.model)
+			c.deploy("q", test.model)
+			sent := c.publishMany("m", 12, 5*second)
+			c.now += 4 * second
+			instance := c.must("r", "k1", start("p", "", nil))
+			for turn := range sent {
+				c.settle()
+				require.Len(t, c.messageStatus(sent[turn]).Deliveries, 1, "message %d", turn)
+				c.now += 4 * second
+				test.comeBack(c, instance, turn)
+			}
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+// The loop's own worker publishes in each job. When it is refused, it waits for longer than the messages live.
+func TestMessagesDoNotExpireWhileTheirLoopsWorkerIsRefused(t *testing.T) {
+	const timeToLive = 800
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	var accepted []uint64
+	for refusals := 0; refusals < 2*maxStays; {
+		for range 20 {
+			cmd := c.command(fmt.Sprint(len(accepted)), "", publish("item", "k2", timeToLive, nil))
+			result := c.submit(cmd)
+			if result.Code == api.Code_RESOURCE_EXHAUSTED {
+				refusals++
+				c.now += api.RetryAfter.Milliseconds()
+				result = c.submit(cmd)
+			}
+			require.Equal(t, api.Code_OK, result.Code, "refusals do not prolong themselves")
+			accepted = append(accepted, result.Key)
+		}
+		require.Less(t, len(accepted), 2*maxInLine, "a full line goes on refusing")
+		c.finishTurn(instance, 100)
+	}
+	for range accepted {
+		c.finishTurn(instance, 100)
+	}
+	require.Equal(t, len(accepted), len(c.messagesTakenBy(instance)))
+	c.mustLeaveNothing()
+}
+
+// Each instance waits once and stays active, and far more messages come than instances.
+func TestInstancesThatWaitOnceDoNotPassAnExtensionOn(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "take: receiveTask; message item k2\nwork: serviceTask; job work\nstart -> take -> work")
+	var lastOfTurn []uint64
+	for turn := range 300 {
+		lastOfTurn = append(lastOfTurn, c.publishMany(fmt.Sprint(turn, "-"), 50, 5*second)[49])
+		c.must(fmt.Sprint(turn), "k1", start("p", "", nil))
+		c.settle()
+		c.now += 100
+		if turn >= 110 {
+			require.NotEqual(t, api.MessageStatus_BUFFERED, c.messageStatus(lastOfTurn[turn-110]).State, "turn %d", turn)
+		}
+	}
+	c.mustLeaveNothing()
+}
+
+// The others begin to wait after the third message's own time to live, and before the loop comes back for it.
+func TestAnExtendedMessageIsOfferedBehindAnyNumberOfOthers(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	sent := c.publishMany("m", 4, 4*second)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	c.finishTurn(instance, 3*second)
+	c.now += 2 * second
+	c.startMany("p", 5*searchPage)
+	c.settle()
+	c.finishTurn(instance, second)
+	c.finishTurn(instance, second)
+	require.Equal(t, sent, c.messagesTakenBy(instance))
+	c.mustLeaveNothing()
+}
