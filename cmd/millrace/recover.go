@@ -60,6 +60,10 @@ func explainLoss(ctx context.Context, r *remote, shard uint64) error {
 	if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
 		return err
 	}
+	stake := describeStake(cluster, shard)
+	if !(replicaEvidence{Replica: &replica}).hasData() {
+		stake += "\nThis replica is empty. If the others are too, ALL that the shard held is lost."
+	}
 	return fmt.Errorf(`nothing was done.
 
 Node %d cannot prove that its replica of shard %d holds all that it acknowledged.
@@ -71,7 +75,7 @@ lost for good, and nothing here can tell whether there is one. At stake are
 %s
 
 To accept that, run this again with --accept-data-loss. Any of those nodes that is down
-must then be wiped before it is started again`, cluster.Self, shard, describeNodes(cluster, replica.WaitsFor), describeStake(cluster, shard))
+must then be wiped before it is started again`, cluster.Self, shard, describeNodes(cluster, replica.WaitsFor), stake)
 }
 
 func describeNodes(cluster rest.Cluster, ids []uint64) string {

@@ -35,6 +35,10 @@ type replicaEvidence struct {
 
 func (e replicaEvidence) waits() bool { return e.Replica != nil && e.Replica.Waiting }
 
+func (e replicaEvidence) hasData() bool {
+	return e.Replica != nil && max(e.Replica.Applied, e.Replica.LastIndex) > 0
+}
+
 // recoverAll explains what every waiting shard stands to lose, and accepts that if told to.
 func recoverAll(ctx context.Context, r *remote, accept bool) error {
 	var cluster rest.Cluster
@@ -127,6 +131,9 @@ func describeWaiting(w io.Writer, cluster rest.Cluster, shards []waitingShard) {
 		if !shard.Recoverable {
 			fmt.Fprint(w, "  Too few of its replicas are up for a quorum, so it is left alone.\n\n")
 			continue
+		}
+		if !slices.ContainsFunc(shard.Replicas, replicaEvidence.hasData) {
+			fmt.Fprint(w, "  No replica at hand has any of its log, so ALL that it held is at stake, and not only what came last.\n")
 		}
 		fmt.Fprintf(w, "  At stake are %s\n\n", strings.ReplaceAll(describeStake(cluster, shard.ID), "\n", "\n  "))
 	}

@@ -164,6 +164,7 @@ func (r *Replica) tickRecovery() {
 		return
 	}
 	r.advanceRecovery()
+	r.askWhoHasRows()
 	r.sendProbes(r.recovery.FenceProbes(r.contact))
 	// Two followers may have nothing to say to each other, which must not pass for absence.
 	for _, peer := range r.others() {
@@ -203,6 +204,7 @@ func (r *Replica) receiveProbe(from uint64, probe *wire.Probe) {
 		return
 	}
 	r.onPeerStored(from, probe.Stored)
+	r.noteRows(from, probe.Stored > 0)
 	before := r.recovery.Durable()
 	r.recovery.OnReport(from, decodeReport(probe), r.recoveryLog())
 	r.saveRecovery()
@@ -270,6 +272,10 @@ func (r *Replica) wait() Wait {
 	case r.stranded():
 		w.Nodes = r.others()
 		w.Reason = fmt.Sprintf("has only the end of the log, and waits for the rest from nodes %v or for millrace recover", w.Nodes)
+	case r.nobodyHasRows():
+		w.Nodes = r.others()
+		w.Lost = true
+		w.Reason = fmt.Sprintf("has none of the shard's data, and no replica at hand has any; it waits for the disks of nodes %v or for millrace recover", w.Nodes)
 	case r.mayHaveEnded():
 		w.Reason = "is empty, and this node's copy of the catalog is damaged; it waits for another member to tell it whether the shard has moved"
 	case state.Cause == recovery.TooManyLost && len(w.Nodes) == 0:
@@ -313,6 +319,10 @@ func (h *Host) AcceptLoss(id uint64) ([]uint64, error) {
 		r.open(nil)
 		r.loseLog()
 		r.restartLogAt = new(r.durable)
+		return awaited, nil
+	}
+	if r.nobodyHasRows() {
+		r.beginEmpty()
 		return awaited, nil
 	}
 	r.logger.Warn("an operator accepted the loss of writes that only these nodes hold", "nodes", awaited)

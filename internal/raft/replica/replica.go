@@ -68,6 +68,8 @@ type session struct {
 	node *raftNode
 	// logOnly says that the log begins after the store ends; see logonly.go.
 	logOnly bool
+	// peersWithoutRows have said that they have no store; see total_loss.go.
+	peersWithoutRows []uint64
 	// decision is the latest decision on a move that the store holds.
 	decision handoff.Decision
 	// controlState is the combined effect of the control entries applied. It is replaced, never changed.

@@ -129,6 +129,20 @@ func (i *Import) Install() error {
 	})
 }
 
+// InstallEmpty replaces the store in dir, which must be closed, with one that has no rows at the given position.
+func InstallEmpty(dir string, opts Options, at Position) error {
+	i, err := NewImport(dir, opts)
+	if err != nil {
+		return err
+	}
+	defer i.Abort()
+	i.stage = received
+	if err := i.Finish(at); err != nil {
+		return err
+	}
+	return i.Install()
+}
+
 // Abort removes what was staged. After Install it does nothing.
 func (i *Import) Abort() {
 	i.mu.Lock()

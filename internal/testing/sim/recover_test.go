@@ -226,3 +226,39 @@ func TestSeedsWithAnAcceptedLoss(t *testing.T) {
 		})
 	}
 }
+
+// Every group has moved, so none can be rebuilt from its log. Two nodes lose all but their caches of the catalog.
+func TestAnOperatorCanReviveGroupsThatHaveMovedAndLostEveryCopy(t *testing.T) {
+	t.Parallel()
+	for name, returning := range map[string]int{"third-is-dead": 2, "third-is-empty": 3} {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			p := movingPlan(seed, 1)
+			p.replaceAfter = 0
+			mustRecover(t, p, func(w *world) {
+				w.join(2)
+				w.sleep(time.Second)
+				w.settle(settleLimit)
+				lost := w.startWaiters()
+				for i, n := range w.nodes {
+					restart := w.stop(record.Kill, n)
+					n.disk.find(n.disk.nodeDir()).replace("groups", nil)
+					n.disk.find(n.disk.nodeDir()).replace("log", nil)
+					if i < returning {
+						w.after(time.Second, restart)
+					}
+				}
+				w.sleep(6 * time.Second)
+				w.recoverGroups(anyGroup)
+				for _, n := range w.nodes[:returning] {
+					w.must(w.eventually(20*time.Second, n.ready), "%s is not ready", n)
+				}
+				w.revise(w.nodes[0], 1)
+				after := w.startWaiters()
+				w.mustKeep(after)
+				w.must(!slices.ContainsFunc(after, func(c *record.Call) bool {
+					return slices.ContainsFunc(lost, func(old *record.Call) bool { return old.Key == c.Key })
+				}), "a key is used again")
+			})
+		})
+	}
+}
