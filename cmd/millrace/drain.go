@@ -77,12 +77,28 @@ func awaitDrained(ctx context.Context, r *remote, node uint64) error {
 		if !unaware && !holdsAny(cluster, node) {
 			return nil
 		}
+		if lacksNodes(cluster) {
+			return fmt.Errorf("node %d still holds replicas, and too few others are left to take them: add a node, and the drain will go on, or give --cancel", node)
+		}
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("node %d still holds replicas, and the drain goes on: %w", node, ctx.Err())
 		case <-time.After(500 * time.Millisecond):
 		}
 	}
+}
+
+// lacksNodes reports whether a drain cannot end, because nodes have been given up for dead since it was accepted.
+func lacksNodes(c rest.Cluster) bool {
+	staying := 0
+	stuck := false
+	for _, n := range c.Nodes {
+		if !n.Draining && !n.Gone {
+			staying++
+		}
+		stuck = stuck || n.Draining && holdsAny(c, n.ID)
+	}
+	return stuck && len(c.Moves) == 0 && staying < len(c.CatalogReplicas)
 }
 
 func holdsAny(c rest.Cluster, node uint64) bool {

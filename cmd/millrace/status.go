@@ -92,6 +92,8 @@ func describeBalance(w io.Writer, c rest.Cluster, shares map[uint64]float64) {
 	outlook := "More moves will follow"
 	if c.Settled {
 		outlook = "No move is needed"
+	} else if lacksNodes(c) {
+		outlook = "A drain cannot end until a node is added or returns"
 	}
 	fmt.Fprintf(w, "\nThe busiest node leads %.2f times the mean share of keys. %s.\n", most*float64(sharing), outlook)
 	for _, move := range c.Moves {

@@ -249,7 +249,7 @@ func (s *surveyor) judge(m *catalog.Map) {
 	id := s.surveyID
 	s.awaited[judgement] = true
 	s.background.Post(func() {
-		atRest := m.Settled()
+		atRest := m.Settled() && !m.Draining()
 		s.loop.Post(func() {
 			s.judged = m
 			s.atRest = atRest

@@ -100,9 +100,15 @@ func (m *Map) Plan(conditions Conditions) *record.Change {
 	return &record.Change{Moves: p.planned}
 }
 
-// Settled reports whether no move is under way and none is needed.
+// Settled reports whether no move is under way and none can be planned.
 func (m *Map) Settled() bool {
 	return len(m.Moves) == 0 && m.Plan(Conditions{}) == nil
+}
+
+// Draining reports whether a node that is being drained still holds a replica. With too few other nodes, that
+// lasts although no move can be planned.
+func (m *Map) Draining() bool {
+	return slices.ContainsFunc(NodesOf(m.Groups()...), func(node uint64) bool { return m.Member(node).Draining })
 }
 
 func (m *Map) newPlanner(active []*record.Member, conditions Conditions) *planner {

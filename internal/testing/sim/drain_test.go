@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+func (w *world) describeCluster(via *node) *api.Cluster {
+	_, response := w.exchange(via, &api.Request{Op: &api.Request_GetCluster{GetCluster: new(api.GetCluster)}})
+	w.must(response.GetCluster() != nil, "%s does not describe the cluster", via)
+	return response.GetCluster()
+}
+
+func TestAClusterIsNotSettledWhileADrainCannotEnd(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "4-nodes", func(t *testing.T, seed uint64) {
+		p := movingPlan(seed, 4)
+		p.replaceAfter = 6 * time.Second
+		p.lostReplies = 0
+		mustHold(t, p, func(w *world) {
+			restart := w.stop(record.Kill, w.nodes[3])
+			w.reshape(record.Drain, w.nodes[:1], func() { w.must(w.drain(w.nodes[0], false), "the drain is refused") })
+			w.sleep(25 * time.Second)
+			w.must(!w.describeCluster(w.nodes[1]).Settled, "the cluster is settled while the drained node holds replicas")
+			w.reshape(record.Join, nil, restart)
+			w.awaitReady()
+			w.settle(settleLimit)
+			w.must(w.describeCluster(w.nodes[1]).Settled, "the cluster is not settled")
+		})
+	})
+}
