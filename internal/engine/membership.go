@@ -18,6 +18,8 @@ import (
 
 const (
 	watchEvery = time.Second
+	// leftAfter is how long a node that is drained and holds nothing may be silent before it counts as having left.
+	leftAfter = 5 * time.Second
 	// resendAfter gives a change time to come back by gossip before it is asked for again.
 	resendAfter = 500 * time.Millisecond
 )
@@ -69,14 +71,14 @@ func (s *membership) correctListing() {
 	}
 }
 
-// watch gives up on a neighbour that has been silent for replaceAfter. Only a node that leads a group may
+// watch gives up on a neighbour that has been silent for too long. Only a node that leads a group may
 // do so, since it is in touch with a quorum and so is not the one that is cut off.
 func (s *membership) watch() {
 	s.correctListing()
 	before := s.silences
 	m := s.catalog.Map()
 	s.silences = map[uint64]int{}
-	if s.replaceAfter == 0 || !s.leads() {
+	if !s.leads() {
 		return
 	}
 	for _, node := range s.neighbours() {
@@ -84,13 +86,21 @@ func (s *membership) watch() {
 			continue
 		}
 		s.silences[node] = before[node] + 1
-		if time.Duration(s.silences[node])*watchEvery > s.replaceAfter {
+		if s.silentForTooLong(m, node) {
 			s.once(fmt.Sprint("node ", node), func(done func()) {
 				s.logger.Warn("giving up on a silent node; its replicas will be made again elsewhere", "silent", node)
 				s.tell(&record.CatalogCommand{Gone: node}, done)
 			})
 		}
 	}
+}
+
+func (s *membership) silentForTooLong(m *catalog.Map, node uint64) bool {
+	silence := time.Duration(s.silences[node]) * watchEvery
+	if s.replaceAfter != 0 && silence > s.replaceAfter {
+		return true
+	}
+	return silence > leftAfter && m.Member(node).Draining && !slices.Contains(catalog.NodesOf(m.Groups()...), node)
 }
 
 func (s *membership) leads() bool {

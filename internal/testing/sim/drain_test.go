@@ -32,3 +32,24 @@ func TestAClusterIsNotSettledWhileADrainCannotEnd(t *testing.T) {
 		})
 	})
 }
+
+func TestADeadNodeThatIsDrainedLeavesTheListOfMembers(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "never-replaced", func(t *testing.T, seed uint64) {
+		p := movingPlan(seed, 4)
+		p.replaceAfter = 0
+		p.lostReplies = 0
+		mustHold(t, p, func(w *world) {
+			dead := w.nodes[3]
+			restart := w.stop(record.Kill, dead)
+			w.reshape(record.Drain, []*node{dead}, func() { w.must(w.drain(dead, false), "the drain is refused") })
+			w.settle(settleLimit)
+			w.sleep(10 * time.Second)
+			w.must(len(w.describeCluster(w.nodes[0]).Nodes) == 3, "the node is still listed")
+			restart()
+			w.awaitReady()
+			w.settle(settleLimit)
+			w.must(len(w.describeCluster(w.nodes[0]).Nodes) == 4, "the node is not listed again")
+		})
+	})
+}
