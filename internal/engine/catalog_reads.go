@@ -54,8 +54,9 @@ func matchingDefinitions(m *catalog.Map, op *api.Search) *api.Response {
 	meter := &search.Meter{Limit: maxDefinitionSearchCost}
 	filter := search.NewMeteredFilter(op.Conditions, meter)
 	matches := &api.Found{Exact: true}
-	for key := uint64(1); m.Definition(key) != nil; key++ {
-		d := m.Definition(key).Definition
+	for _, deployed := range m.Definitions() {
+		d := deployed.Definition
+		key := d.Key
 		if m.Deleted(key) || filter.Judge(search.OfDefinition(d), ofListing(d, m.Process(d.ProcessId, 0).Definition == d)) == search.Fails {
 			continue
 		}

@@ -89,7 +89,7 @@ func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes
 	}
 	config := shardhost.Config{
 		ID: p.Id, Node: h.shardNode, Runtime: h.runtime, Counters: h.counters, Leaves: h.handoffs[p.Id],
-		Shard:     shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), CacheBytes: cacheBytes, ModelBytes: modelBytes},
+		Shard:     shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), Cluster: m.Cluster, CacheBytes: cacheBytes, ModelBytes: modelBytes},
 		Deletions: h.listeners[p.Id], OnWork: h.config.OnWork,
 	}
 	if origin != nil {

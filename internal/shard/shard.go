@@ -47,6 +47,8 @@ type Config struct {
 	Salt  keys.Salt
 	// Generation counts the times that the rows have been restored from a backup.
 	Generation uint32
+	// Cluster is the cluster's id, which keeps the keys of two restores of one backup apart.
+	Cluster uint64
 	// CacheBytes bounds the instances kept decoded. It never changes a result.
 	CacheBytes int
 	// NewJudge prepares a filter. Only batch operations need it, and package view has the meaning of filters.
@@ -167,8 +169,9 @@ func (s *Shard) Reload() {
 		s.meta = &record.Meta{Format: format, Settings: &record.Settings{}, SweepFloor: Never, Width: s.width()}
 	}
 	if s.meta.Generation != s.Generation {
+		// The rows may be from a cluster that was restored itself, and backed up before it had stored its own gap.
+		s.meta.Block += uint64(s.Generation-s.meta.Generation)*restoreGap + s.Cluster%(restoreGap/2)
 		s.meta.Generation = s.Generation
-		s.meta.Block += restoreGap
 	}
 	s.runner = process.NewRunner(&s.host)
 	s.meter = rows.NewMeter(s.runner, Budget)

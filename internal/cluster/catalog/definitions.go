@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -8,10 +9,22 @@ import (
 
 // Definition returns the definition with a key, deleted or not, or nil.
 func (m *Map) Definition(key uint64) *Definition {
-	if key == 0 || key > uint64(len(m.definitions)) {
+	at, found := slices.BinarySearchFunc(m.definitions, key, func(d *Definition, key uint64) int { return cmp.Compare(d.Definition.GetKey(), key) })
+	if !found {
 		return nil
 	}
-	return m.definitions[key-1]
+	return m.definitions[at]
+}
+
+// Definitions returns all definitions, deleted or not, in order of key. The caller must not change the list.
+func (m *Map) Definitions() []*Definition { return m.definitions }
+
+// lastDefinitionKey returns zero if there is no definition.
+func (m *Map) lastDefinitionKey() uint64 {
+	if len(m.definitions) == 0 {
+		return 0
+	}
+	return m.definitions[len(m.definitions)-1].Definition.GetKey()
 }
 
 // Deleted reports whether the resource with a key has been deleted.

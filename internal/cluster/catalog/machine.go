@@ -230,7 +230,7 @@ func (m *StateMachine) delete(key uint64, change *record.Change) (*api.Deploymen
 func (m *StateMachine) addVersions(sources []*record.Source, change *record.Change) *api.Deployment {
 	deployment := new(api.Deployment)
 	changed := slices.ContainsFunc(sources, m.current.differsFrom)
-	lastKey := uint64(len(m.current.definitions))
+	lastKey := max(m.current.lastDefinitionKey(), m.current.skippedKeys())
 	for _, source := range sources {
 		for _, p := range source.Processes {
 			d := p.Definition

@@ -49,7 +49,7 @@ type Map struct {
 	// ring has the ids of the members that take part in gossip, and byAddress the id at each peer address.
 	ring      []uint64
 	byAddress map[string]uint64
-	// definitions are in order of key, from 1, and each process's in order of version.
+	// definitions are in order of key, and each process's in order of version.
 	definitions []*Definition
 	versions    map[string][]*Definition
 	// deleted has the keys of deleted resources. The resources are kept for running instances.

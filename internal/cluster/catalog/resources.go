@@ -36,6 +36,7 @@ type lineage struct {
 type resources struct {
 	byKey    map[uint64]*Resource
 	lineages map[lineage][]*Resource
+	lastKey  uint64
 }
 
 // with returns r with the DMN files and forms of a change added.
@@ -43,13 +44,14 @@ func (r resources) with(c *record.Change, version uint64) resources {
 	if len(c.Sources) == 0 {
 		return r
 	}
-	next := resources{map[uint64]*Resource{}, map[lineage][]*Resource{}}
+	next := resources{map[uint64]*Resource{}, map[lineage][]*Resource{}, r.lastKey}
 	maps.Copy(next.byKey, r.byKey)
 	maps.Copy(next.lineages, r.lineages)
 	for i, source := range c.Sources {
 		for _, p := range partsOf(source) {
 			added := &Resource{source, p.decision, File{version, i}, p.tag, c}
 			next.byKey[*p.key] = added
+			next.lastKey = max(next.lastKey, *p.key)
 			next.lineages[p.lineage] = append(slices.Clip(next.lineages[p.lineage]), added)
 		}
 	}
@@ -136,7 +138,7 @@ func (m *Map) unchanged(source *record.Source) (same *record.Source) {
 // addResources lists the DMN files and forms among sources in a deployment's answer,
 // with new keys and versions if the deployment changed anything.
 func (m *Map) addResources(deployment *api.Deployment, sources []*record.Source, changed bool) {
-	key := firstResourceKey + uint64(len(m.resources.byKey))
+	key := max(m.resources.lastKey+1, firstResourceKey+m.skippedKeys())
 	for _, source := range sources {
 		if changed {
 			for _, p := range partsOf(source) {

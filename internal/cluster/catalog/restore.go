@@ -53,6 +53,18 @@ func (m *Map) Restored() *record.Restoration {
 	return m.Changes[0].Restored
 }
 
+// keysPerGeneration is far more definitions, or other resources, than a catalog can hold.
+const keysPerGeneration = 1 << 23
+
+// skippedKeys returns how many keys of definitions, and of other resources, are not for this cluster to hand out. The
+// one that it was restored from may have used them after the backup. The cluster's id keeps two restores of one backup apart.
+func (m *Map) skippedKeys() uint64 {
+	if m.Restored() == nil {
+		return 0
+	}
+	return uint64(m.Restored().Generation)*keysPerGeneration + m.Cluster%(keysPerGeneration/2)
+}
+
 // foundingLength returns how many changes a cluster begins with, given the first.
 func foundingLength(first *record.Change) uint64 { return max(1, first.Restored.GetVersion()) }
 

@@ -12,11 +12,11 @@ import (
 // A summary is as much of a catalog as is needed to validate its next change. A cache keeps each
 // change for ever, so one that Map cannot apply would crash the node at every start.
 type summary struct {
-	cluster, version, members, definitions, lastGroup, lastChange uint64
+	cluster, version, members, lastDefinition, lastGroup, lastChange uint64
 }
 
 func summaryOf(m *Map) summary {
-	return summary{m.Cluster, m.Version(), uint64(len(m.Members)), uint64(len(m.definitions)), m.LastGroup, m.changeID(m.Version())}
+	return summary{m.Cluster, m.Version(), uint64(len(m.Members)), m.lastDefinitionKey(), m.LastGroup, m.changeID(m.Version())}
 }
 
 // with returns the summary after a change, or an error if the change cannot follow.
@@ -37,10 +37,10 @@ func (s summary) with(c *record.Change) (summary, error) {
 	}
 	for _, source := range c.Sources {
 		for _, p := range source.Processes {
-			s.definitions++
-			if p.Definition.GetKey() != s.definitions {
-				return s, fmt.Errorf("definition %d has the key %d", s.definitions, p.Definition.GetKey())
+			if p.Definition.GetKey() <= s.lastDefinition {
+				return s, fmt.Errorf("definition %d follows definition %d", p.Definition.GetKey(), s.lastDefinition)
 			}
+			s.lastDefinition = p.Definition.GetKey()
 		}
 	}
 	if c.Cluster != 0 {

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// inLife runs a script on a cluster of one that begins from a backup, if one is named.
+func inLife(t *testing.T, p plan, life uint64, backup string, script func(*world)) {
+	p.seed += life << 40
+	if backup != "" {
+		p.restore = backupDir + "/" + backup
+	}
+	require.Empty(t, simulate(t, p, logs(), func(w *world) {
+		w.names = int(life * 1000)
+		w.awaitReady()
+		w.persist(w.survey)
+		script(w)
+	}).failures)
+}
+
+// Each cluster is backed up before it does anything, and the first backup is restored twice.
+func TestARestoredClusterUsesNoKeyThatWasHandedOutAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "1-node", func(t *testing.T, seed uint64) {
+		p := reliablePlan(seed, 1)
+		blocks := map[uint64]bool{}
+		definitions := map[uint64]bool{}
+		backups := []string{""}
+		for life, from := range []int{0, 1, 2, 1} {
+			inLife(t, p, uint64(life), backups[from], func(w *world) {
+				if life == 0 {
+					w.open()
+				}
+				backups = append(backups, w.awaitBackup(w.beginBackup()).Name)
+				w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: life}))
+				definition := w.catalog().Process(revised, 0).Definition.Key
+				w.must(!definitions[definition], "the definition key %d is used again", definition)
+				definitions[definition] = true
+				block := keys.Block(uint64(w.mustStart(record.Request{Process: revised})))
+				w.must(!blocks[block], "the block %d is used again", block)
+				blocks[block] = true
+			})
+		}
+	})
+}
