@@ -92,7 +92,7 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, done func(*api.
 	case *api.Request_GetAuditLog:
 		f.getAuditLog(op.GetAuditLog, done)
 	case *api.Request_ReadFeed:
-		f.calls.send(router.Slot(op.ReadFeed.Cursor.Progress.FirstSlot), wire.Call_READ, marshal(req), deadline, done)
+		f.readFeed(req, deadline, done)
 	case *api.Request_Drain:
 		f.calls.send(router.Catalog, wire.Call_WRITE, marshal(&record.CatalogCommand{Drain: op.Drain}), deadline, done)
 	case *api.Request_GetInstance:
@@ -130,6 +130,25 @@ func (f *frontend) poll(ctx context.Context, op *api.ActivateJobs, done func(*ap
 func (f *frontend) read(req *api.Request, done func(*api.Response)) {
 	key, _ := req.Target()
 	f.calls.send(router.Slot(keys.Slot(key)), wire.Call_READ, marshal(req), f.runtime.Now()+router.Timeout, done)
+}
+
+// readFeed ties the feed's cursors to this cluster. One that is restored from it counts its commits differently.
+func (f *frontend) readFeed(req *api.Request, deadline time.Duration, done func(*api.Response)) {
+	m := f.catalog.Map()
+	cursor := req.GetReadFeed().Cursor
+	if cursor.Cluster != 0 && cursor.Cluster != m.Cluster {
+		done(api.Failure(api.Code_INVALID_ARGUMENT, "the cursor is from cluster %016x, and this is cluster %s, as after a restore: "+
+			"read the feed from its beginning, and export it into another database", cursor.Cluster, clusterName(m)))
+		return
+	}
+	f.calls.send(router.Slot(cursor.Progress.FirstSlot), wire.Call_READ, marshal(req), deadline, func(response *api.Response) {
+		for _, given := range []*api.FeedCursor{response.GetFeed().GetNext(), response.GetFeed().GetRest()} {
+			if given != nil {
+				given.Cluster = m.Cluster
+			}
+		}
+		done(response)
+	})
 }
 
 // write takes a write to its group. fresh says that the node's cache of the catalog was refreshed after

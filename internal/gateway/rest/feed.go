@@ -30,20 +30,26 @@ func (c *call) feedCursor() *api.FeedCursor {
 	if text == "" {
 		return nil
 	}
-	before, after, _ := strings.Cut(text, ".")
+	place, name, named := strings.Cut(text, "_")
+	cluster, badName := strconv.ParseUint(name, 16, 64)
+	before, after, _ := strings.Cut(place, ".")
 	progress, ok := parseProgress(before)
 	steps, err := strconv.ParseUint(after, 10, 32)
-	if !ok || err != nil {
+	if !ok || err != nil || named && badName != nil {
 		c.invalid("cursor is %.40q: send one that the feed gave, or none for the beginning", text)
 	}
-	return &api.FeedCursor{Progress: progress, Steps: uint32(steps)}
+	return &api.FeedCursor{Progress: progress, Steps: uint32(steps), Cluster: cluster}
 }
 
 func feedCursorOf(cursor *api.FeedCursor) string {
 	if cursor == nil {
 		return ""
 	}
-	return fmt.Sprintf("%s.%d", progressOf(cursor.Progress), cursor.Steps)
+	text := fmt.Sprintf("%s.%d", progressOf(cursor.Progress), cursor.Steps)
+	if cursor.Cluster != 0 {
+		text += fmt.Sprintf("_%016x", cursor.Cluster)
+	}
+	return text
 }
 
 // A Feed is a page of the events of one shard.

@@ -1441,9 +1441,11 @@ func (x *ReadFeed) GetProcessIdPrefix() string {
 // FeedCursor is a place in the history of some slots: after a commit, and after
 // some steps of the next.
 type FeedCursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Progress      *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
-	Steps         uint32                 `protobuf:"varint,2,opt,name=steps,proto3" json:"steps,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Progress *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	Steps    uint32                 `protobuf:"varint,2,opt,name=steps,proto3" json:"steps,omitempty"`
+	// The id of the cluster that gave it, or zero if the client made it.
+	Cluster       uint64 `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1488,6 +1490,13 @@ func (x *FeedCursor) GetProgress() *Progress {
 func (x *FeedCursor) GetSteps() uint32 {
 	if x != nil {
 		return x.Steps
+	}
+	return 0
+}
+
+func (x *FeedCursor) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
 	}
 	return 0
 }
@@ -1630,11 +1639,12 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vaccept_loss\x18\x03 \x01(\bR\n" +
 	"acceptLoss\x12*\n" +
-	"\x11process_id_prefix\x18\x04 \x01(\tR\x0fprocessIdPrefix\"U\n" +
+	"\x11process_id_prefix\x18\x04 \x01(\tR\x0fprocessIdPrefix\"o\n" +
 	"\n" +
 	"FeedCursor\x121\n" +
 	"\bprogress\x18\x01 \x01(\v2\x15.millrace.v1.ProgressR\bprogress\x12\x14\n" +
-	"\x05steps\x18\x02 \x01(\rR\x05stepsB5Z3github.com/millrace-io/millrace/internal/schema/apib\x06proto3"
+	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x18\n" +
+	"\acluster\x18\x03 \x01(\x06R\aclusterB5Z3github.com/millrace-io/millrace/internal/schema/apib\x06proto3"
 
 var (
 	file_millrace_v1_views_proto_rawDescOnce sync.Once

@@ -1171,6 +1171,12 @@ func (m *FeedCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Cluster != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Cluster))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.Steps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Steps))
 		i--
@@ -1645,6 +1651,9 @@ func (m *FeedCursor) SizeVT() (n int) {
 	}
 	if m.Steps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Steps))
+	}
+	if m.Cluster != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4486,6 +4495,16 @@ func (m *FeedCursor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cluster", wireType)
+			}
+			m.Cluster = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cluster = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
@@ -46,5 +47,30 @@ func TestARestoredClusterUsesNoKeyThatWasHandedOutAfterTheBackup(t *testing.T) {
 				blocks[block] = true
 			})
 		}
+	})
+}
+
+func TestARestoredClusterRefusesTheOldCursorsOfTheFeed(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "1-node", func(t *testing.T, seed uint64) {
+		read := func(w *world, cursor *api.FeedCursor) *api.Response {
+			_, response := w.ask(&api.Request{Op: &api.Request_ReadFeed{ReadFeed: &api.ReadFeed{Cursor: cursor}}})
+			return response
+		}
+		p := reliablePlan(seed, 1)
+		var backup string
+		var cursor *api.FeedCursor
+		inLife(t, p, 0, "", func(w *world) {
+			w.open()
+			backup = w.awaitBackup(w.beginBackup()).Name
+			w.startWaiters()
+			cursor = read(w, nil).GetFeed().Next
+		})
+		inLife(t, p, 1, backup, func(w *world) {
+			w.startWaiters()
+			w.startWaiters()
+			answer := read(w, cursor)
+			w.must(answer.Code == api.Code_INVALID_ARGUMENT, "the old cursor gets %s", answer.Code)
+		})
 	})
 }
