@@ -9,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -188,6 +189,28 @@ func TestALoneNodeThatIsRebootedWithAFullDiskWaitsForRoom(t *testing.T) {
 			end()
 			w.awaitReady()
 			w.mustKeep(starts)
+		})
+	})
+}
+
+// The founder's flags, its disk and the silence are those of a cluster of one after a loss of power.
+func TestAFounderWithADiskFromBeforeItsClusterGrewGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "rebooted", func(t *testing.T, seed uint64) {
+		var read *record.Read
+		w := simulate(t, movingPlan(seed, 1), logs(), func(w *world) {
+			w.open()
+			w.awaitReady()
+			founder := w.nodes[0]
+			starts, _ := w.returnOutOfReach(founder.backUp())
+			w.sleep(10 * time.Second)
+			for read = w.readInstance(founder, starts[0].Key); founder.ready() && !read.Conclusive(); {
+				read = w.readInstance(founder, starts[0].Key)
+			}
+		})
+		require.Empty(t, w.failures)
+		knownissue.Expect(t, "lone-founder-goes-on", func(t testing.TB) {
+			require.True(t, read.OK() || !read.Conclusive(), "an acknowledged instance answers %s", read.Exchange)
 		})
 	})
 }
