@@ -25,7 +25,7 @@ func TestTheConsoleInABrowser(t *testing.T) {
 	configs := map[string]localcluster.Config{
 		"walk.spec.ts": {Nodes: 3}, "faults.spec.ts": {Nodes: 3}, "moves.spec.ts": {Nodes: 4}, "roles.spec.ts": {Nodes: 3, Secure: true},
 		"operate.spec.ts": {Nodes: 3}, "mend.spec.ts": {Nodes: 1}, "backlog.spec.ts": {Nodes: 3}, "sign-in.spec.ts": withSignIn(t),
-		"forms.spec.ts": {Nodes: 1},
+		"forms.spec.ts": {Nodes: 1}, "resend.spec.ts": {Nodes: 1}, "slips.spec.ts": {Nodes: 1},
 	}
 	specs, err := filepath.Glob("../console/test/*.spec.ts")
 	require.NoError(t, err)

@@ -3,20 +3,20 @@ import type { Definition, Found } from "./replies";
 /** timeout is longer than a node takes to give up on a shard, so its own answer comes first. */
 const timeout = 20_000;
 
-/** A Problem is a call that failed. Its status is zero if no reply came. */
+/** A Problem is a call that failed. Its status is zero if no reply came. byNode says that it is a node's own answer, and not a proxy's. */
 export class Problem extends Error {
   constructor(
     readonly status: number,
     detail: string,
+    readonly byNode = false,
   ) {
     super(detail);
   }
-
-  /** A write that failed like this may take effect all the same. A proxy's 502 is as doubtful as a node's 504. */
-  get outcomeUnknown() {
-    return this.status === 0 || (this.status >= 500 && this.status !== 503);
-  }
 }
+
+/** outcomeUnknown says that a write which failed like this may take effect all the same. Only a node's own 503 rules that out. */
+export const outcomeUnknown = (error: unknown) =>
+  error instanceof Problem && (error.status === 0 || (error.status >= 500 && !(error.status === 503 && error.byNode)));
 
 /** parseJSON keeps the digits of numbers that a float would round, such as a variable's 64-bit id. */
 export function parseJSON(text: string) {
@@ -75,8 +75,18 @@ async function attempt(method: string, path: string, body?: object, requestId?: 
   }
   session.offered ||= reply.headers.has("Millrace-Sign-In");
   if (reply.ok) return text;
-  const isProblem = reply.headers.get("Content-Type") === "application/problem+json";
-  throw new Problem(reply.status, isProblem ? JSON.parse(text).detail : `the reply was ${reply.status} ${reply.statusText}`);
+  if (reply.headers.get("Content-Type") === "application/problem+json")
+    throw new Problem(reply.status, parseReply(text).detail, true);
+  throw new Problem(reply.status, `the reply was ${reply.status} ${reply.statusText}`);
+}
+
+/** parseReply takes a reply that cannot be read for one that did not come. */
+function parseReply(text: string) {
+  try {
+    return parseJSON(text);
+  } catch {
+    throw new Problem(0, `the reply of the node at ${location.host} cannot be read`);
+  }
 }
 
 export const getText = (path: string) => call("GET", path);
@@ -107,7 +117,7 @@ export async function searchUpTo<Item>(path: string, filter: object, most: numbe
 }
 
 export async function write<Reply>(method: string, path: string, body: object, requestId: string): Promise<Reply> {
-  return parseJSON((await call(method, path, body, requestId)) || "null");
+  return parseReply((await call(method, path, body, requestId)) || "null");
 }
 
 /** definitions returns all that match, newest first. */

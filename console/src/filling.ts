@@ -1,42 +1,130 @@
 // This is the one module that knows form-js. It is loaded with the first form.
 import { Form } from "@bpmn-io/form-js-viewer";
+import { Draft, isSame, valueAt, type Path } from "./draft";
 import type { Variables } from "./replies";
+
+/** A FieldInstance is a field on the screen. One in a list has an instance for each item. */
+interface FieldInstance {
+  id: string;
+  valuePath: Path;
+  indexes?: Record<string, number>;
+}
+
+interface Field {
+  type: string;
+  disabled?: boolean;
+  serializeToString?: boolean;
+  valuesKey?: string;
+  valuesExpression?: string;
+}
+
+interface ListChange {
+  dataPath: Path;
+  index: number;
+}
+
+/** forFormJS gives plain numbers in place of the exact ones. A long integer is an id, so a text field is to show all its digits. */
+const forFormJS = (variables: Variables): Variables =>
+  JSON.parse(JSON.stringify(variables), (_, value, context?: { source: string }) =>
+    typeof value === "number" && !Number.isSafeInteger(value) && context && /^-?\d+$/.test(context.source)
+      ? context.source
+      : value,
+  );
+
+/** exactNumber returns a typed number with all its digits, if it has more than a float is sure to hold. */
+function exactNumber(typed: string) {
+  const [, sign, whole, fraction = ""] = /^(-?)0*(\d*)[.,]?(\d*)$/.exec(typed.trim()) ?? [];
+  if (whole === undefined || (whole + fraction).length <= 15) return undefined;
+  return JSON.rawJSON?.(`${sign}${whole || 0}${fraction && "." + fraction}`);
+}
+
+const fieldElement = (target: EventTarget | null) => (target as Element | null)?.closest(".fjs-form-field");
 
 /** A Filling is a deployed form on the screen. */
 export class Filling {
   private readonly form: Form;
-  /** shown is the JSON of each variable as the form first had it. */
-  private shown = new Map<string, string>();
   private given: Variables = {};
+  private draft = new Draft({}, {});
+  /** touched has the elements of the fields that the user has pressed or typed in. */
+  private readonly touched = new Set<Element>();
 
-  constructor(container: HTMLElement) {
+  constructor(private readonly container: HTMLElement) {
     // With its usual delay, form-js erases what has just been typed whenever it draws the form again. Its types lack the option.
     const options = { container, debounce: false };
     this.form = new Form(options);
   }
 
   async show(schema: string, variables: Variables) {
-    // form-js computes with floats, so it gets plain numbers in place of the exact ones.
-    const plain: Variables = JSON.parse(JSON.stringify(variables));
     this.given = variables;
-    this.shown = new Map(Object.entries(plain).map(([name, value]) => [name, JSON.stringify(value)]));
-    await this.form.importSchema(JSON.parse(schema), plain);
+    const bus = this.form.get<{ on<E>(type: string, listener: (event: E) => void): void }>("eventBus");
+    bus.on("import.done", () => void (this.draft = new Draft(variables, structuredClone(this.form._getState().data))));
+    bus.on<{ fieldInstance: FieldInstance; value: unknown }>("field.updated", ({ fieldInstance, value }) => {
+      if (this.changesByItself(fieldInstance)) this.draft.noteShown(fieldInstance.valuePath, value);
+    });
+    bus.on<ListChange>("repeatRenderManager.add", ({ dataPath, index }) => this.draft.spliceList(dataPath, index, 0, {}));
+    bus.on<ListChange>("repeatRenderManager.remove", ({ dataPath, index }) => this.draft.spliceList(dataPath, index, 1));
+    for (const type of ["pointerdown", "click", "keydown", "input", "change"]) {
+      this.container.addEventListener(type, (event) => this.noteTouch(event), { capture: true });
+    }
+    await this.form.importSchema(JSON.parse(schema), forFormJS(variables));
   }
 
-  /** entries marks the fields that are not valid, and throws if there are any. */
-  entries(): Variables {
+  /**
+   * entries returns the variables that the form has changed. To send another would undo what has been written to it meanwhile.
+   * It marks the fields that are not valid, and throws if there are any.
+   */
+  async entries(): Promise<Variables> {
+    // A date field takes over what was typed only after the next frame, or when the form is drawn again, which this causes.
+    this.form.validate();
+    await new Promise((drawn) => setTimeout(drawn));
     const { data, errors } = this.form.submit();
     if (Object.keys(errors).length > 0) throw new Error("some fields are missing or not valid: correct those that are marked");
-    // A value that the user has not changed keeps the digits that a float would round.
+    const paths = this.instances()
+      .filter((instance) => !this.fieldOf(instance).disabled)
+      .map((instance) => instance.valuePath);
     return Object.fromEntries(
-      Object.entries(data).map(([name, value]) => [
-        name,
-        this.shown.get(name) === JSON.stringify(value) ? this.given[name] : value,
-      ]),
+      Object.entries(this.draft.result(data, paths)).filter(([name, value]) => !isSame(value, valueAt(this.given, [name]))),
     );
   }
 
   destroy() {
     this.form.destroy();
+  }
+
+  private instances() {
+    return this.form.get<{ getAllKeyed(): FieldInstance[] }>("formFieldInstanceRegistry").getAllKeyed();
+  }
+
+  private fieldOf({ id }: FieldInstance) {
+    return this.form.get<{ get(id: string): Field }>("formFieldRegistry").get(id);
+  }
+
+  /** elementOf finds a field by the id that form-js gives its input. A field that has several adds a suffix to that. */
+  private elementOf({ id, indexes = {} }: FieldInstance) {
+    const input = CSS.escape([`fjs-form-${this.form._id}-${id}`, ...Object.values(indexes)].join("_"));
+    return fieldElement(this.container.querySelector(`[id="${input}"]`) ?? this.container.querySelector(`[id^="${input}-"]`));
+  }
+
+  private noteTouch({ type, target, isTrusted }: Event) {
+    // The calendar of a date field makes up events whenever it is given a value.
+    if (!isTrusted && (target as Element).matches(".flatpickr-input")) return;
+    const element = fieldElement(target);
+    if (element) this.touched.add(element);
+    const exact = type === "input" && exactNumber((target as HTMLInputElement).value ?? "");
+    if (!exact) return;
+    const instance = this.instances().find((instance) => this.elementOf(instance) === element);
+    if (!instance) return;
+    const field = this.fieldOf(instance);
+    if (field.type === "number" && !field.serializeToString)
+      this.draft.noteExact(instance.valuePath, Number(JSON.stringify(exact)), exact);
+  }
+
+  /** changesByItself is true of a field that the user has left alone, unless it is meant to follow other fields. */
+  private changesByItself(instance: FieldInstance) {
+    const { type, valuesKey, valuesExpression } = this.fieldOf(instance);
+    if (type === "expression" || type === "dynamiclist" || ((valuesKey || valuesExpression) && this.touched.size > 0))
+      return false;
+    const element = this.elementOf(instance);
+    return !!element && !this.touched.has(element);
   }
 }

@@ -1,5 +1,4 @@
-import { useEffect, useRef, useState } from "preact/hooks";
-import { newRequestId, Problem } from "./api";
+import { useEffect, useState } from "preact/hooks";
 
 /** Pauses between the reads of what is live: what moves, and what hardly does. */
 export const often = 2000;
@@ -67,36 +66,4 @@ export function useSettled<T>(value: T): T {
     return () => clearTimeout(timer);
   }, [value]);
   return settled;
-}
-
-export interface Writer {
-  busy: boolean;
-  error?: Error;
-  /** send runs a write with its request id. content is what the user asked for. */
-  send(content: string, write: (requestId: string) => Promise<unknown>): Promise<void>;
-}
-
-/**
- * useWriter keeps a write's request id until it is acknowledged, so that sending the same
- * content again takes effect once. A refusal keeps it too: it speaks for one attempt only.
- */
-export function useWriter(): Writer {
-  const [state, setState] = useState<{ busy: boolean; error?: Problem }>({ busy: false });
-  const pending = useRef(new Map<string, string>()).current;
-  return {
-    ...state,
-    async send(content, write) {
-      const requestId = pending.get(content) ?? newRequestId();
-      pending.set(content, requestId);
-      setState({ busy: true });
-      try {
-        await write(requestId);
-        pending.delete(content);
-        setState({ busy: false });
-      } catch (error) {
-        setState({ busy: false, error: error as Problem });
-      }
-      refresh();
-    },
-  };
 }

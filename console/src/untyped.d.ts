@@ -5,4 +5,5 @@ declare module "bpmn-auto-layout" {
 interface JSON {
   /** Wraps a number's text so that stringify writes it unchanged. Older browsers lack it. */
   rawJSON?(text: string): unknown;
+  isRawJSON?(value: unknown): boolean;
 }

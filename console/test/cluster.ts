@@ -1,6 +1,7 @@
 import { test as base, expect, type APIRequestContext, type Page } from "@playwright/test";
 import { readFileSync } from "node:fs";
 import { basename } from "node:path";
+import { model, type Element } from "./models";
 
 interface Node {
   url: string;
@@ -34,6 +35,21 @@ export class Programs {
 
   async start(processDefinitionId: string, businessId: string, variables: object): Promise<string> {
     return (await this.call("/v2/process-instances", { processDefinitionId, businessId, variables })).processInstanceKey;
+  }
+
+  /** run deploys a process and starts an instance of it. */
+  async run(id: string, ...branches: Element[][]) {
+    await this.deployText(`${id}.bpmn`, model(id, ...branches));
+    return this.start(id, `${id}-1`, { ref: id });
+  }
+
+  read = async (path: string) => (await this.request.get(path)).json();
+
+  /** events returns those of a type in an instance's journal. */
+  async events(instanceKey: string, type: string): Promise<Record<string, unknown>[]> {
+    return (await this.read(`/api/v1/instances/${instanceKey}/journal`)).events.filter(
+      (event: { type: string }) => event.type === type,
+    );
   }
 
   /** take leases the next job of a type. */

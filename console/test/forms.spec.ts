@@ -14,9 +14,13 @@ async function openTask(page: Page, programs: Programs, id: string, fields: obje
   return processInstanceKey as string;
 }
 
-/** complete returns the instance's variables as JSON text, by their names. */
 async function complete(page: Page, programs: Programs, processInstanceKey: string) {
   await button(page, "Complete").click();
+  return completed(page, programs, processInstanceKey);
+}
+
+/** completed returns the instance's variables as JSON text, by their names. */
+async function completed(page: Page, programs: Programs, processInstanceKey: string) {
   await expect(heading(page)).toContainText("Tasks");
   const { items } = await programs.call("/v2/variables/search", { filter: { processInstanceKey, scopeKey: processInstanceKey } });
   return Object.fromEntries(items.map(({ name, value }: Record<string, string>) => [name, value]));
@@ -34,4 +38,136 @@ test("what is typed stays when another field changes at that moment", async ({ p
     document.querySelector<HTMLInputElement>(".filling input[type=checkbox]")!.click();
   });
   expect(await complete(page, programs, key)).toEqual({ reason: '"It was dropped"', approved: "true" });
+});
+
+const id = "1234567890123456789";
+
+test("a value that the user has not touched is stored as it was", async ({ page, programs }) => {
+  const untouched = {
+    plain: id,
+    account: id,
+    port: '"Bergen"',
+    berth: '"none"',
+    price: '"12.50"',
+    weight: "0.12345678901234567890",
+    sent: '"2026-03-01T12:34:56.789+01:00"',
+    day: '"2026-03-01T12:00:00Z"',
+    nobody: "null",
+    remark: "null",
+  };
+  const fields = [
+    { type: "number", key: "plain", label: "Plain" },
+    { type: "textfield", key: "account", label: "Account", readonly: true },
+    { type: "select", key: "port", label: "Port", values: [{ label: "Oslo", value: "Oslo" }] },
+    { type: "select", key: "berth", label: "Berth", valuesExpression: '=["north", "south"]' },
+    { type: "number", key: "price", label: "Price" },
+    { type: "number", key: "weight", label: "Weight" },
+    {
+      type: "datetime",
+      subtype: "datetime",
+      key: "sent",
+      dateLabel: "Sent",
+      timeLabel: "At",
+      timeSerializingFormat: "utc_normalized",
+    },
+    { type: "datetime", subtype: "date", key: "day", dateLabel: "Day" },
+    { type: "textfield", key: "nobody", label: "Nobody" },
+    { type: "textfield", key: "remark.text", label: "Remark" },
+    { type: "number", key: "order.id", label: "Order", readonly: true },
+    { type: "textfield", key: "order.note", label: "Note" },
+    { type: "number", key: "typed", label: "Typed" },
+    { type: "checkbox", key: "fresh", label: "Fresh" },
+  ];
+  const members = Object.entries(untouched).map(([name, value]) => `"${name}": ${value}`);
+  const key = await openTask(page, programs, "exact", fields, `{${members}, "order": {"id": ${id}, "note": "old", "total": 12}}`);
+  await page.getByLabel("Note").fill("new");
+  await page.getByLabel("Typed").pressSequentially(id);
+  const shown = await page.getByLabel("Account").inputValue();
+  expect(await complete(page, programs, key)).toEqual({
+    ...untouched,
+    order: `{"id":${id},"note":"new","total":12}`,
+    typed: id,
+    fresh: "false",
+  });
+  expect(shown).toBe(id);
+});
+
+test("each kind of field stores what the user gives it", async ({ page, programs }) => {
+  const values = ["Oslo", "Bergen"].map((value) => ({ label: value, value }));
+  const fields = [
+    { type: "number", key: "count", label: "Count" },
+    { type: "expression", key: "twice", expression: "=2 * count", computeOn: "change" },
+    { type: "textarea", key: "note", label: "Note" },
+    { type: "select", key: "port", label: "Port", values },
+    { type: "radio", key: "size", label: "Size", values: ["Small", "Large"].map((value) => ({ label: value, value })) },
+    { type: "datetime", subtype: "date", key: "day", dateLabel: "Day" },
+  ];
+  const key = await openTask(
+    page,
+    programs,
+    "kinds",
+    fields,
+    '{"count": 1, "note": "old", "port": "Oslo", "size": "Small", "day": "2026-03-01"}',
+  );
+  await page.getByLabel("Count").fill("21");
+  await page.getByLabel("Note").fill("");
+  await page.locator(".fjs-select-display").click();
+  await page.locator(".fjs-dropdownlist").getByText("Bergen").click();
+  await page.getByLabel("Large").check();
+  await page.getByLabel("Day").click();
+  await page.getByLabel("March 12, 2026").click();
+  await expect(page.getByLabel("Day", { exact: true })).toHaveValue(/12/);
+  expect(await complete(page, programs, key)).toEqual({
+    count: "21",
+    twice: "42",
+    note: '""',
+    port: '"Bergen"',
+    size: '"Large"',
+    day: '"2026-03-12"',
+  });
+});
+
+test("the items of a list keep what the form does not show, also when one is removed", async ({ page, programs }) => {
+  const components = [
+    { type: "textfield", key: "name", label: "Name" },
+    { type: "number", key: "id", label: "Number" },
+  ];
+  const fields = [{ type: "dynamiclist", path: "parcels", isRepeating: true, allowAddRemove: true, components }];
+  const parcels = `[{"name":"a","id":1,"kg":1},{"name":"b","id":${id},"kg":2},{"name":"c","id":"3.0","kg":3}]`;
+  const key = await openTask(page, programs, "list", fields, `{"parcels": ${parcels}}`);
+  await page.getByLabel("Name").nth(2).fill("C");
+  await page.locator(".fjs-repeat-row-remove").first().dispatchEvent("click");
+  await expect(page.getByLabel("Name")).toHaveCount(2);
+  await page.locator(".fjs-repeat-render-add").click();
+  await page.getByLabel("Name").nth(2).fill("d");
+  expect(await complete(page, programs, key)).toEqual({
+    parcels: `[{"name":"b","id":${id},"kg":2},{"name":"C","id":"3.0","kg":3},{"name":"d","id":null}]`,
+  });
+});
+
+test("a form does not undo a change that was made while it was open", async ({ page, programs }) => {
+  const key = await openTask(
+    page,
+    programs,
+    "meanwhile",
+    [{ type: "textfield", key: "port", label: "Port" }],
+    '{"port": "Oslo"}',
+  );
+  await expect(
+    await page.request.put(`/v2/element-instances/${key}/variables`, { data: { variables: { port: "Bergen" } } }),
+  ).toBeOK();
+  expect(await complete(page, programs, key)).toEqual({ port: '"Bergen"' });
+});
+
+test("a date is stored although the task is completed in the moment that its field is left", async ({ page, programs }) => {
+  const fields = [{ type: "datetime", subtype: "date", key: "day", dateLabel: "Day" }];
+  const key = await openTask(page, programs, "dated", fields, '{"day": "2026-03-01"}');
+  const day = page.getByLabel("Day", { exact: true });
+  await expect(day).toHaveValue("3/1/2026");
+  await day.fill("4/12/2026");
+  await button(page, "Complete").evaluate(async (complete: HTMLElement) => {
+    await complete.focus();
+    complete.click();
+  });
+  expect(await completed(page, programs, key)).toEqual({ day: '"2026-04-12"' });
 });

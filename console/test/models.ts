@@ -10,12 +10,30 @@ export const job = (id: string, type = id) => element("serviceTask", id, extensi
 export const userTask = (id: string, formId?: string) =>
   element("userTask", id, extensions(`<zeebe:userTask/>${formId ? `<zeebe:formDefinition formId="${formId}"/>` : ""}`));
 
+export const timer = (id: string, duration: string) =>
+  element("intermediateCatchEvent", id, `<timerEventDefinition><timeDuration>${duration}</timeDuration></timerEventDefinition>`);
+
+/** awaits waits for the message that has its id for a name, and the variable ref for a key. */
+export const awaits = (id: string) =>
+  element("intermediateCatchEvent", id, `<messageEventDefinition messageRef="message-${id}"/>`);
+
+export const awaitsSignal = (id: string) =>
+  element("intermediateCatchEvent", id, `<signalEventDefinition signalRef="signal-${id}"/>`);
+
+/** definitionOf returns the message or the signal that an element refers to, if any. */
+function definitionOf([id, xml]: Element) {
+  if (xml.includes("signalRef")) return `<signal id="signal-${id}" name="${id}"/>`;
+  const subscription = extensions('<zeebe:subscription correlationKey="=ref"/>');
+  return xml.includes("messageRef") ? `<message id="message-${id}" name="${id}">${subscription}</message>` : "";
+}
+
 /** model returns a process whose branches run side by side, each through its elements in order. */
 export function model(id: string, ...branches: Element[][]) {
   const flow = (from: string, to: string) => `<sequenceFlow id="${from}-${to}" sourceRef="${from}" targetRef="${to}"/>`;
   const body = branches.flatMap((branch) => branch.map(([id, xml], n) => xml + flow(branch[n - 1]?.[0] ?? "start", id)));
   return `<definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL" xmlns:zeebe="http://camunda.org/schema/zeebe/1.0"
     id="models" targetNamespace="test">
+    ${branches.flat().map(definitionOf).join("")}
     <process id="${id}" isExecutable="true"><startEvent id="start"/>${body.join("")}</process>
   </definitions>`;
 }

@@ -83,6 +83,9 @@ func (c *check) flatten(kind api.Search_Kind, conditions []*api.Condition) (flat
 			if len(alternative.Conditions) == 0 {
 				c.invalid("an alternative of $or is empty, so every instance would match: give it a condition, or leave it out")
 			}
+			if len(api.IncidentConditions(alternative.Conditions)) > 0 {
+				c.invalid("an alternative of $or cannot filter by %s or %s: put them beside $or", api.FieldIncidentElementID, api.FieldIncidentMessage)
+			}
 			flat = append(flat, alternative.Conditions...)
 		}
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,6 +30,8 @@ type Judge func(Kept) Judgement
 // A Judgement says whether an instance meets a filter, and what it cost to find that out.
 type Judgement struct {
 	Matches bool
+	// Incidents has the sorted versions of the elements whose incidents meet the filter, if that has conditions on incidents.
+	Incidents []uint64
 	// Refusal is set if the filter was too costly to try.
 	Refusal *api.Response
 	Cost    time.Duration
@@ -198,7 +201,13 @@ type openIncident struct {
 // incidents, so this may take many slices. Each element is tried once, even if it fails again.
 func (r *sliceRun) resolveIncidents() {
 	cursor := r.part.Unfinished
-	for n, incident := range r.openIncidents(cursor) {
+	meant, refusal := r.incidentsMeant(cursor)
+	if refusal != nil {
+		r.count(cursor.Instance, Result{Code: refusal.Code, Detail: refusal.Detail})
+		r.part.Unfinished = nil
+		return
+	}
+	for n, incident := range meant {
 		if n > 0 && r.spent() {
 			return
 		}
@@ -216,6 +225,22 @@ func (r *sliceRun) resolveIncidents() {
 	}
 	r.count(cursor.Instance, Result{})
 	r.part.Unfinished = nil
+}
+
+// incidentsMeant returns the open incidents that meet the filter's conditions on incidents, or why those could not be tried.
+func (r *sliceRun) incidentsMeant(cursor *record.IncidentCursor) (meant []openIncident, refusal *api.Response) {
+	open := r.openIncidents(cursor)
+	conditions := api.IncidentConditions(r.plan.Conditions)
+	if len(open) == 0 || len(conditions) == 0 {
+		return open, nil
+	}
+	i := r.instances.get(cursor.Instance)
+	judgement := r.NewJudge(conditions)(Kept{i.Instance, r.shard, i})
+	r.meter.ChargeWork(int(judgement.Cost / timePerWork))
+	return slices.DeleteFunc(open, func(incident openIncident) bool {
+		_, meets := slices.BinarySearch(judgement.Incidents, incident.element)
+		return !meets
+	}), judgement.Refusal
 }
 
 func (r *sliceRun) openIncidents(cursor *record.IncidentCursor) (open []openIncident) {

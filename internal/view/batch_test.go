@@ -84,3 +84,33 @@ func TestManyIncidentsOfOneInstanceAreResolvedOnceInBoundedSlices(t *testing.T) 
 		require.Equal(t, items, resolved)
 	}
 }
+
+func TestAFilterOnIncidentsResolvesOnlyThoseThatMeetIt(t *testing.T) {
+	plan := &api.BatchPlan{Type: api.BatchPlan_RESOLVE_INCIDENT, Conditions: []*api.Condition{
+		is(api.FieldIncidentElementID, "notify"), where(api.FieldIncidentMessage, api.Condition_LIKE, "*down"),
+	}}
+	f, started := beginBatch(t, "notify: serviceTask; job notify\ncharge: serviceTask; job charge\nstart -> notify -> end\nstart -> charge -> end", 3, plan)
+	failures := []map[string]string{
+		{"notify": "mail is down", "charge": "bank is down"},
+		{"charge": "bank is down"},
+		{"notify": "no address", "charge": "bank is down"},
+	}
+	for n, messages := range failures {
+		for _, job := range waitsOf(f.instance(started[n]), "JOB") {
+			if message, fails := messages[job.ElementId]; fails {
+				f.fail(job.Key, message)
+			}
+		}
+	}
+	slice := f.nextSlice()
+	require.Len(t, slice.BatchSlice.Targets, 1)
+	f.commit(slice)
+	for n, want := range [][]string{{"charge"}, {"charge"}, {"charge", "notify"}} {
+		var open []string
+		for _, incident := range waitsOf(f.instance(started[n]), "INCIDENT") {
+			open = append(open, incident.ElementId)
+		}
+		require.ElementsMatch(t, want, open, n)
+	}
+	require.EqualValues(t, 1, f.batch().Completed)
+}

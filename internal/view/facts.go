@@ -75,6 +75,19 @@ func ofInstance(inst *process.Instance) search.Facts {
 	}
 }
 
+// ofIncident returns what one incident tells about its instance.
+func ofIncident(holder process.ActiveElement) search.Facts {
+	return func(c search.Condition) search.Verdict {
+		switch c.Field {
+		case api.FieldIncidentElementID:
+			return c.Texts(holder.Element().ID)
+		case api.FieldIncidentMessage:
+			return c.Texts(holder.Describe().Incident.GetMessage())
+		}
+		return search.Unknown
+	}
+}
+
 func ofElement(e *bpmn.Element) search.Facts {
 	return func(c search.Condition) search.Verdict {
 		switch c.Field {

@@ -50,7 +50,7 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 		switch s.req.Kind {
 		case api.Search_INSTANCES:
 			// An alternative of "$or" needs all its facts at once.
-			if s.admits(ofTimes(kept.StartedAt, kept.EndedAt), ofInstance(kept.Instance), definition, owner) {
+			if s.admits(ofTimes(kept.StartedAt, kept.EndedAt), ofInstance(kept.Instance), definition, owner) && s.admitsAnIncident(kept) {
 				emit(new(api.Item), 0, "")
 			}
 		case api.Search_VARIABLES:
@@ -71,6 +71,22 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 
 // admits reports whether the facts do not rule the filter out. It ignores the fields that they lack.
 func (s *Search) admits(facts ...search.Facts) bool { return s.filter.Judge(facts...) != search.Fails }
+
+// admitsAnIncident reports whether the filter says nothing about an instance's incidents, or one of them meets it.
+func (s *Search) admitsAnIncident(kept shard.Kept) bool {
+	return len(s.ofIncidents) == 0 || len(s.incidentsMeant(kept)) > 0
+}
+
+// incidentsMeant returns the versions of the elements whose incidents meet the filter's conditions on incidents.
+func (s *Search) incidentsMeant(kept shard.Kept) (elements []uint64) {
+	for active := range kept.ActiveElements() {
+		if active.HasIncident() && s.ofIncidents.Judge(ofIncident(active)) == search.Passes {
+			elements = append(elements, active.Version())
+		}
+	}
+	slices.Sort(elements)
+	return elements
+}
 
 type emitter func(item *api.Item, rank uint64, name string) (more bool)
 

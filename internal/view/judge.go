@@ -10,16 +10,20 @@ import (
 // costs are estimates. So it gives the same answer on every replica.
 func (v *View) NewJudge(conditions []*api.Condition) shard.Judge {
 	s := &Search{view: v, req: &api.Search{Kind: api.Search_INSTANCES, Conditions: conditions}}
-	s.filter = search.NewMeteredFilter(conditions, &s.Meter)
+	s.prepareFilter()
 	return func(kept shard.Kept) shard.Judgement {
 		s.beginStep()
 		matches := false
 		for range s.items(kept) {
 			matches = true
 		}
+		var incidents []uint64
+		if matches && len(s.ofIncidents) > 0 {
+			incidents = s.incidentsMeant(kept)
+		}
 		if s.TooCostly() {
 			return shard.Judgement{Refusal: search.TooCostly(), Cost: s.Cost()}
 		}
-		return shard.Judgement{Matches: matches, Cost: s.Cost()}
+		return shard.Judgement{Matches: matches, Incidents: incidents, Cost: s.Cost()}
 	}
 }

@@ -98,6 +98,8 @@ func withoutIncident(c search.Condition) search.Verdict {
 		return c.Texts()
 	case api.FieldIncidentKey:
 		return c.Optional(0)
+	case api.FieldIncidentElementID, api.FieldIncidentMessage:
+		return search.Fails
 	}
 	return search.Unknown
 }

@@ -28,6 +28,8 @@ type Search struct {
 	req       *api.Search
 	firstPage bool
 	filter    search.Filter
+	// ofIncidents is the part of the filter that one of an instance's incidents must meet.
+	ofIncidents search.Filter
 	// past says that the filter admits items that have ended.
 	past bool
 
@@ -56,11 +58,16 @@ type Search struct {
 // Search prepares a search.
 func (v *View) Search(req *api.Search) *Search {
 	s := &Search{view: v, req: proto.CloneOf(req), firstPage: req.From == nil}
-	s.filter = search.NewMeteredFilter(s.req.Conditions, &s.Meter)
+	s.prepareFilter()
 	s.past = wantsPast(req.Kind, search.NewFilter(req.Conditions))
 	s.lookUp = s.findNamed()
 	s.sortInstances()
 	return s
+}
+
+func (s *Search) prepareFilter() {
+	s.filter = search.NewMeteredFilter(s.req.Conditions, &s.Meter)
+	s.ofIncidents = search.NewMeteredFilter(api.IncidentConditions(s.req.Conditions), &s.Meter)
 }
 
 // findNamed reports whether the filter names its instances by key or by business id, and notes them.

@@ -65,10 +65,10 @@ function instructions(type: BatchType, target?: string, elements?: string) {
 }
 
 /** BatchForm shows how many instances an operation would change, and begins it. */
-function BatchForm({ type, filter }: { type: BatchType; filter: object }) {
+function BatchForm({ type, filter, effect = actions[type].effect }: { type: BatchType; filter: object; effect?: string }) {
   const [target, setTarget] = useState("");
   const [elements, setElements] = useState("");
-  const { verb, route, effect } = actions[type];
+  const { verb, route } = actions[type];
   const body = { filter, ...instructions(type, target, elements) };
   const preview = useRead(
     () => ask<BatchPreview>("api/v1/batch-operations/preview", { ...body, batchOperationType: type }),
@@ -118,29 +118,43 @@ function BatchForm({ type, filter }: { type: BatchType; filter: object }) {
   );
 }
 
-export const RetryAll = ({ filter, label = "Retry all matching" }: { filter: object; label?: string }) => (
-  <Dialog button={label} title="Retry the incidents of all matching instances">
-    {() => <BatchForm type="RESOLVE_INCIDENT" filter={filter} />}
+/** An IncidentFilter is a search of open incidents. */
+interface IncidentFilter {
+  elementId?: string;
+  errorMessage?: unknown;
+  state: string;
+}
+
+/** RetryAll retries the incidents that a search finds, and no other of their instances' incidents. */
+export function RetryAll({ filter, label = "Retry all matching" }: { filter: IncidentFilter; label?: string }) {
+  const { elementId, errorMessage, state: _, ...ofInstance } = filter;
+  const selection = { ...ofInstance, hasIncident: true, incidentElementId: elementId, incidentErrorMessage: errorMessage };
+  return (
+    <Dialog button={label} title="Retry all matching incidents">
+      {() => <BatchForm type="RESOLVE_INCIDENT" filter={selection} effect="will have their matching incidents retried once." />}
+    </Dialog>
+  );
+}
+
+export const ChangeAll = ({ filter }: { filter: object }) => (
+  <Dialog button="Change all matching" title="Change all matching instances">
+    {() => <AnyBatchForm filter={filter} />}
   </Dialog>
 );
 
-export function ChangeAll({ filter }: { filter: object }) {
+function AnyBatchForm({ filter }: { filter: object }) {
   const [type, setType] = useState<BatchType>("RESOLVE_INCIDENT");
   return (
-    <Dialog button="Change all matching" title="Change all matching instances">
-      {() => (
-        <div class="form">
-          <div class="field">
-            <label for="batch-type">Operation</label>
-            <select id="batch-type" value={type} onChange={(event) => setType(event.currentTarget.value as BatchType)}>
-              {Object.entries(actions).map(([value, { verb }]) => (
-                <option value={value}>{verb}</option>
-              ))}
-            </select>
-          </div>
-          <BatchForm key={type} type={type} filter={filter} />
-        </div>
-      )}
-    </Dialog>
+    <div class="form">
+      <div class="field">
+        <label for="batch-type">Operation</label>
+        <select id="batch-type" value={type} onChange={(event) => setType(event.currentTarget.value as BatchType)}>
+          {Object.entries(actions).map(([value, { verb }]) => (
+            <option value={value}>{verb}</option>
+          ))}
+        </select>
+      </div>
+      <BatchForm key={type} type={type} filter={filter} />
+    </div>
   );
 }

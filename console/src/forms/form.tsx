@@ -1,12 +1,17 @@
-import type { ComponentChildren as Children, JSX } from "preact";
-import { useEffect, useId, useRef, useState } from "preact/hooks";
+import { render, type ComponentChildren as Children, type JSX } from "preact";
+import { useState } from "preact/hooks";
 import { parseJSON } from "../api";
-import { useWriter } from "../hooks";
 import { WriteFailure } from "../parts/states";
 import type { Variables } from "../replies";
+import { isRepeatedClick, useWriter } from "../writer";
+
+let fields = 0;
+
+/** useFieldId counts by itself, because Preact's useId would begin again in each dialog. */
+const useFieldId = () => useState(() => `field-${++fields}`)[0];
 
 export function Field({ label, hint, ...input }: { label: string; hint?: string } & JSX.IntrinsicElements["input"]) {
-  const id = useId();
+  const id = useFieldId();
   return (
     <div class="field">
       <label for={id}>{label}</label>
@@ -17,7 +22,7 @@ export function Field({ label, hint, ...input }: { label: string; hint?: string 
 }
 
 export function Choice({ label, name, options, chosen }: { label: string; name: string; options: string[][]; chosen?: string }) {
-  const id = useId();
+  const id = useFieldId();
   // Preact would put a chosen value back at each render, undoing the user's choice.
   const [value, setValue] = useState(chosen ?? options[0]?.[0]);
   return (
@@ -33,7 +38,7 @@ export function Choice({ label, name, options, chosen }: { label: string; name: 
 }
 
 export function VariablesField({ required }: { required?: boolean }) {
-  const id = useId();
+  const id = useFieldId();
   return (
     <div class="field">
       <label for={id}>Variables</label>
@@ -69,7 +74,7 @@ interface FormProps {
   dangerous?: boolean;
   /** cancel gives a form that is not in a dialog a way out. */
   cancel?: () => void;
-  submit: (entries: Entries, requestId: string) => Promise<unknown>;
+  submit: (entries: Entries, requestId: string, inDoubt: boolean) => Promise<unknown>;
   children: Children;
 }
 
@@ -79,19 +84,23 @@ export function Form({ verb, dangerous, cancel, submit, children }: FormProps) {
   const send = (event: Event) => {
     event.preventDefault();
     const entries = new Entries(new FormData(event.currentTarget as HTMLFormElement));
-    if (!writer.busy) writer.send(String(entries), (requestId) => submit(entries, requestId));
+    writer.send(String(entries), (requestId, inDoubt) => submit(entries, requestId, inDoubt));
   };
   return (
     <form class="form" onSubmit={send}>
       {children}
-      <WriteFailure error={writer.error} />
+      <WriteFailure of={writer.failure} />
       <div class="row">
         {cancel && (
           <button type="button" onClick={cancel}>
             Cancel
           </button>
         )}
-        <button class={dangerous ? "danger" : "primary"} aria-busy={writer.busy}>
+        <button
+          class={dangerous ? "danger" : "primary"}
+          aria-busy={writer.busy}
+          onClick={(click) => isRepeatedClick(click) && click.preventDefault()}
+        >
           {verb}
         </button>
       </div>
@@ -99,51 +108,63 @@ export function Form({ verb, dangerous, cancel, submit, children }: FormProps) {
   );
 }
 
-/** A Dialog is a button, and what opens over the page when it is pressed. */
-export function Dialog(props: { button: string; title: string; primary?: boolean; children: (close: () => void) => Children }) {
-  const [open, setOpen] = useState(false);
-  const dialog = useRef<HTMLDialogElement>(null);
-  const close = () => dialog.current?.close();
-  useEffect(() => dialog.current?.showModal(), [open]);
-  return (
+type DialogContent = (close: () => void) => Children;
+
+/**
+ * openDialog draws a dialog apart from the page, which goes on reading. So the dialog keeps what was on the screen when
+ * it was opened, and stays even if its button goes. It closes when the user leaves the page.
+ */
+function openDialog(title: string, content: DialogContent) {
+  const dialog = document.body.appendChild(document.createElement("dialog"));
+  const close = () => dialog.close();
+  dialog.setAttribute("aria-label", title);
+  addEventListener("hashchange", close);
+  dialog.addEventListener("close", () => {
+    removeEventListener("hashchange", close);
+    render(null, dialog);
+    dialog.remove();
+  });
+  render(
     <>
-      <button class={props.primary ? "primary" : undefined} onClick={() => setOpen(true)}>
-        {props.button}
+      <h2>{title}</h2>
+      {content(close)}
+      <button class="close" aria-label="Close" onClick={close}>
+        ×
       </button>
-      {open && (
-        <dialog ref={dialog} aria-label={props.title} onClose={() => setOpen(false)}>
-          <h2>{props.title}</h2>
-          {props.children(close)}
-          <button class="close" aria-label="Close" onClick={close}>
-            ×
-          </button>
-        </dialog>
-      )}
-    </>
+    </>,
+    dialog,
   );
+  dialog.showModal();
+}
+
+/** A Dialog is a button, and what opens over the page when it is pressed. */
+export const Dialog = (props: { button: string; title: string; primary?: boolean; children: DialogContent }) => (
+  <button class={props.primary ? "primary" : undefined} onClick={() => openDialog(props.title, props.children)}>
+    {props.button}
+  </button>
+);
+
+interface ActionProps {
+  label: string;
+  /** subject names what the button acts on, if that can change while its label does not. */
+  subject?: string;
+  primary?: boolean;
+  send: (requestId: string) => Promise<unknown>;
 }
 
 /** An Action is a button that sends one write at once. */
-export function Action({
-  label,
-  primary,
-  send,
-}: {
-  label: string;
-  primary?: boolean;
-  send: (requestId: string) => Promise<unknown>;
-}) {
-  const writer = useWriter();
+export function Action({ label, subject = "", primary, send }: ActionProps) {
+  const writer = useWriter(`${label} ${subject}`);
   return (
     <div class="retry">
       <button
         class={primary ? "primary" : undefined}
-        onClick={() => writer.busy || writer.send(label, send)}
+        onClick={(click) => isRepeatedClick(click) || writer.send("", send)}
         aria-busy={writer.busy}
       >
         {label}
       </button>
-      <WriteFailure error={writer.error} />
+      <WriteFailure of={writer.failure} />
     </div>
   );
 }

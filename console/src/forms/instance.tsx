@@ -4,6 +4,12 @@ import type { Instance } from "../replies";
 import { Action, Choice, Dialog, Field, Form, VariablesField, type Entries } from "./form";
 import { MigrateForm, ModifyForm } from "./repair";
 
+/** thisMinute is the earliest time that a timer can be moved to. One in the past would fire it, and is likely a slip. */
+function thisMinute() {
+  const now = new Date();
+  return new Date(now.getTime() - now.getTimezoneOffset() * 60_000).toISOString().slice(0, "2026-03-01T12:00".length);
+}
+
 /** InstanceActions are what can be done to an instance that has not ended. */
 export function InstanceActions({ of }: { of: Instance }) {
   const { processInstanceKey: key, businessId, waits } = of;
@@ -15,7 +21,7 @@ export function InstanceActions({ of }: { of: Instance }) {
     return write(
       "POST",
       `api/v1/instances/${key}/timers`,
-      { elementId: entries.text("element"), dueAt: due && new Date(due) },
+      { elementId: entries.text("element"), dueAt: due && new Date(due).toISOString() },
       requestId,
     );
   }
@@ -31,7 +37,14 @@ export function InstanceActions({ of }: { of: Instance }) {
           {(close) => (
             <Form verb="Move" submit={(e, id) => moveTimer(e, id).then(close)}>
               <Choice label="Timer" name="element" options={timers.map((id) => [id, id])} />
-              <Field label="Due" name="due" type="datetime-local" hint="Leave this empty to fire it now." />
+              <Field
+                label="Due"
+                name="due"
+                type="datetime-local"
+                min={thisMinute()}
+                max="9999-12-31T23:59"
+                hint="Leave this empty to fire it now."
+              />
             </Form>
           )}
         </Dialog>

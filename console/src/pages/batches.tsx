@@ -1,9 +1,10 @@
 import { get, search, write } from "../api";
 import { count, moment, words } from "../format";
 import { actions } from "../forms/batch";
-import { often, useRead, useWriter } from "../hooks";
+import { Action } from "../forms/form";
+import { often, useRead } from "../hooks";
 import { Card, Page, Table, Tile, type Column, type Tone } from "../parts/layout";
-import { Empty, Loaded, MissingShards, Notice, WriteFailure } from "../parts/states";
+import { Empty, Loaded, MissingShards, Notice } from "../parts/states";
 import { InstanceLink, Nothing, Pill, When } from "../parts/values";
 import { link } from "../place";
 import type { BatchOperation, Key } from "../replies";
@@ -62,14 +63,8 @@ const failureColumns: Column<BatchOperation["failures"][number]>[] = [
 
 export function BatchPage({ batchKey }: { batchKey: Key }) {
   const reading = useRead(() => get<BatchOperation>(`v2/batch-operations/${batchKey}`), [], often);
-  const writer = useWriter();
   const order = (label: string, route: string) => (
-    <button
-      aria-busy={writer.busy}
-      onClick={() => writer.busy || writer.send(route, (id) => write("POST", `v2/batch-operations/${batchKey}/${route}`, {}, id))}
-    >
-      {label}
-    </button>
+    <Action label={label} send={(id) => write("POST", `v2/batch-operations/${batchKey}/${route}`, {}, id)} />
   );
   const batch = reading.value;
   const orders = batch && !batch.endDate && (
@@ -85,7 +80,6 @@ export function BatchPage({ batchKey }: { batchKey: Key }) {
       lead={batch && `key ${batchKey} · began ${moment(batch.startDate)}${batch.actorId ? ` · by ${batch.actorId}` : ""}`}
       aside={orders}
     >
-      <WriteFailure error={writer.error} />
       <Loaded reading={reading}>{(batch) => <Progress of={batch} />}</Loaded>
     </Page>
   );

@@ -59,7 +59,7 @@ const groupColumns: Column<Group>[] = [
   { name: "Process", cell: (g) => <ProcessLink to={g} /> },
   { name: "Element", cell: (g) => <code>{g.elementId}</code> },
   { name: "Cause of the oldest", cell: (g) => <Example of={g} /> },
-  { name: "Action", numeric: true, cell: (g) => <RetryAll label="Retry all" filter={{ ...groupFilter(g), state: undefined }} /> },
+  { name: "Action", numeric: true, cell: (g) => <RetryAll label="Retry all" filter={groupFilter(g)} /> },
 ];
 
 function Groups() {
@@ -81,7 +81,7 @@ export function IncidentsPage({ query }: { query: Query }) {
   const retryAll = (incidents: Incident[]) => (
     <>
       {incidents.length > 1 && <Retry label={`Retry these ${incidents.length}`} incidents={incidents} />}
-      {incidents.length > 0 && <RetryAll filter={{ ...filter, state: undefined, hasIncident: true }} />}
+      {incidents.length > 0 && <RetryAll filter={filter} />}
     </>
   );
   const none =

@@ -4,12 +4,13 @@ import { useAssignee } from "../assignee";
 import type { Filling } from "../filling";
 import { moment, words } from "../format";
 import { Action, Dialog, Field, Form, VariablesField } from "../forms/form";
-import { often, useRead, useWriter } from "../hooks";
+import { often, useRead } from "../hooks";
 import { Card, Page } from "../parts/layout";
 import { Empty, Loaded, Loading, Notice, WriteFailure } from "../parts/states";
 import { InstanceLink, Nothing, Pill, ProcessLink } from "../parts/values";
 import { go, link } from "../place";
 import type { Key, UserTask, Variable, Variables, View } from "../replies";
+import { isRepeatedClick, useWriter } from "../writer";
 import { candidates, Due } from "./tasks";
 import { VariableList } from "./variables";
 
@@ -59,13 +60,13 @@ function Claim({ task }: { task: UserTask }) {
   if (!me.choose) return me.name ? <Action label="Claim" primary send={(id) => claim(me.name!, id)} /> : null;
   return (
     <Dialog button="Claim" title="Claim this task" primary>
-      {() => (
+      {(close) => (
         <Form
           verb="Claim it"
           submit={(entries, id) => {
             const name = entries.text("name") ?? "";
             me.choose?.(name);
-            return claim(name, id);
+            return claim(name, id).then(close);
           }}
         >
           <Field
@@ -164,9 +165,9 @@ function DeployedForm({ schema, variables, complete }: DeployedFormProps) {
         () => {},
       );
   }, []);
-  function send() {
+  async function send() {
     try {
-      const entries = filling!.entries();
+      const entries = await filling!.entries();
       setInvalid(undefined);
       writer.send(JSON.stringify(entries), (requestId) => complete(entries, requestId));
     } catch (error) {
@@ -179,9 +180,9 @@ function DeployedForm({ schema, variables, complete }: DeployedFormProps) {
       <link rel="stylesheet" href="console/filling.css" />
       <div class="filling" ref={container} />
       {!filling && <Loading />}
-      <WriteFailure error={invalid ?? writer.error} />
+      <WriteFailure of={invalid ? { doubt: writer.failure.doubt, refusal: invalid } : writer.failure} />
       <div class="row">
-        <button class="primary" disabled={!filling} aria-busy={writer.busy} onClick={() => writer.busy || send()}>
+        <button class="primary" disabled={!filling} aria-busy={writer.busy} onClick={(click) => isRepeatedClick(click) || send()}>
           Complete
         </button>
       </div>

@@ -80,7 +80,7 @@ export function VariableList({ variables, scopeKey }: { variables: [string, unkn
       {variables
         .toSorted(([a], [b]) => a.localeCompare(b))
         .map(([name, value]) => (
-          <div>
+          <div key={name}>
             <dt>{name}</dt>
             <dd>
               {scopeKey && editing === name ? (

@@ -3,6 +3,7 @@ import { Problem } from "../api";
 import { capital, count, plural } from "../format";
 import type { Reading } from "../hooks";
 import type { Gathered } from "../replies";
+import type { Failure } from "../writer";
 import type { Tone } from "./layout";
 
 export function Empty({ title, children }: { title: string; children?: Children }) {
@@ -59,18 +60,20 @@ export function MissingShards({ of }: { of?: Gathered }) {
   return <Notice tone="warn">This is incomplete: {which} did not answer. The instances there are left out.</Notice>;
 }
 
-export function WriteFailure({ error }: { error?: Error }) {
-  if (!error) return null;
-  if (error instanceof Problem && error.outcomeUnknown) {
-    return (
-      <Notice tone="warn">
-        <strong>This may have taken effect:</strong> {error.message}. Sending it again unchanged is safe: it counts once.
-      </Notice>
-    );
-  }
+export function WriteFailure({ of: { doubt, resendable, refusal } }: { of: Failure }) {
   return (
-    <Notice tone="bad">
-      <strong>Refused:</strong> {error.message}
-    </Notice>
+    <>
+      {doubt && (
+        <Notice tone="warn">
+          <strong>{resendable ? "This" : "An earlier request"} may have taken effect:</strong> {doubt.message}.
+          {resendable && " Sending it again unchanged is safe: it counts once."}
+        </Notice>
+      )}
+      {refusal && (
+        <Notice tone="bad">
+          <strong>Refused:</strong> {refusal.message}
+        </Notice>
+      )}
+    </>
   );
 }

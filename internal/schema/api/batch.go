@@ -40,6 +40,11 @@ func (p *BatchPlan) Selection() []*Condition {
 	return all
 }
 
+// IncidentConditions returns the conditions that say which of an instance's incidents are meant. Without any, all are.
+func IncidentConditions(conditions []*Condition) []*Condition {
+	return slices.DeleteFunc(slices.Clone(conditions), func(c *Condition) bool { return !FiltersIncidents(c.Field) })
+}
+
 // Ended reports whether the operation will change no more instances.
 func (b *Batch) Ended() bool {
 	return b.State == Batch_COMPLETED || b.State == Batch_CANCELED || b.State == Batch_FAILED

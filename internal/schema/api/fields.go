@@ -42,6 +42,8 @@ const (
 	FieldHasFailed           = "hasFailedWithRetriesLeft"
 	FieldHasIncident         = "hasIncident"
 	FieldHasStartForm        = "hasStartForm"
+	FieldIncidentElementID   = "incidentElementId"
+	FieldIncidentMessage     = "incidentErrorMessage"
 	FieldIncidentKey         = "incidentKey"
 	FieldInstanceKey         = "processInstanceKey"
 	FieldInstanceVariables   = "processInstanceVariables"
@@ -105,6 +107,7 @@ var Fields = map[Search_Kind]map[string]Datatype{
 	Search_INSTANCES: ofInstance(map[string]Datatype{
 		FieldState: Text, FieldHasIncident: Truth, FieldStartDate: Time, FieldEndDate: Time, FieldElementID: Text,
 		FieldErrorMessage: Text, FieldParentKey: Key, FieldParentElementKey: Key, FieldVariables: Text, FieldTags: Text, FieldDefinitionName: Text,
+		FieldIncidentElementID: Text, FieldIncidentMessage: Text,
 	}),
 	Search_INCIDENTS: ofInstance(map[string]Datatype{
 		FieldIncidentKey: Key, FieldErrorType: Text, FieldErrorMessage: Text, FieldElementID: Text,
@@ -158,6 +161,12 @@ func (k Search_Kind) InCatalog() bool {
 // FiltersVariables reports whether a field stands for variables, of which a Condition names one.
 func FiltersVariables(field string) bool {
 	return field == FieldVariables || field == FieldInstanceVariables || field == FieldLocalVariables
+}
+
+// FiltersIncidents reports whether a field of instances is about one of their incidents. An instance meets the
+// conditions on these fields if one and the same open incident meets them all.
+func FiltersIncidents(field string) bool {
+	return field == FieldIncidentElementID || field == FieldIncidentMessage
 }
 
 // ItemStates has the states of one kind of item.

@@ -45,6 +45,6 @@ func asksWhereEndedWere(filter Filter) bool {
 		return c.Field == api.FieldState && c.Texts(api.State_ACTIVE.String()) == Fails && c.Texts(api.State_SUSPENDED.String()) == Fails
 	})
 	return excludesActive && slices.ContainsFunc(filter, func(c Condition) bool {
-		return (c.Field == api.FieldElementID || c.Field == api.FieldErrorMessage) && !c.Negative()
+		return api.FiltersIncidents(c.Field) || (c.Field == api.FieldElementID || c.Field == api.FieldErrorMessage) && !c.Negative()
 	})
 }

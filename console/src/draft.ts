@@ -1,0 +1,75 @@
+import type { Variables } from "./replies";
+
+/** A Path leads from a variable's name to a value inside it. */
+export type Path = (string | number)[];
+
+type Container = Record<string | number, unknown>;
+
+const isContainer = (value: unknown): value is Container =>
+  typeof value === "object" && value !== null && !JSON.isRawJSON?.(value);
+
+const memberOf = (value: unknown, step: string | number) =>
+  isContainer(value) && Object.hasOwn(value, step) ? value[step] : undefined;
+
+export const valueAt = (root: unknown, path: Path) => path.reduce(memberOf, root);
+
+/** withValue returns a copy of root that has a value at a path. Whatever is in the way is replaced. */
+function withValue(root: unknown, [step, ...rest]: Path, value: unknown): unknown {
+  if (step === undefined) return value;
+  const inner = withValue(memberOf(root, step), rest, value);
+  if (typeof step === "number") return Object.assign(Array.isArray(root) ? [...root] : [], { [step]: inner });
+  return { ...(isContainer(root) && !Array.isArray(root) && root), [step]: inner };
+}
+
+/** isVacant says that nothing is at a path, and that nothing would have to be replaced to put a value there. */
+function isVacant(root: unknown, [step, ...rest]: Path): boolean {
+  if (root === undefined) return true;
+  if (step === undefined || !isContainer(root) || Array.isArray(root) !== (typeof step === "number")) return false;
+  return isVacant(memberOf(root, step), rest);
+}
+
+export const isSame = (a: unknown, b: unknown) => JSON.stringify(a) === JSON.stringify(b);
+
+/**
+ * A Draft tells what the user has changed in a form from what the form has made of its variables. A form converts, rounds
+ * and drops values as it shows them. So the draft keeps each value twice: as it is stored, and as the form shows it.
+ */
+export class Draft {
+  constructor(
+    private stored: unknown,
+    private shown: unknown,
+  ) {}
+
+  /** noteShown says that the form has changed a value by itself, and not for the user. */
+  noteShown(path: Path, value: unknown) {
+    this.shown = withValue(this.shown, path, value);
+  }
+
+  /** noteExact says what a value that the form shows stands for. */
+  noteExact(path: Path, shown: unknown, exact: unknown) {
+    this.noteShown(path, shown);
+    this.stored = withValue(this.stored, path, exact);
+  }
+
+  /** spliceList follows a list that has lost an item or gained one, so that the other items keep their values. */
+  spliceList(path: Path, index: number, removed: number, ...added: object[]) {
+    const splice = (root: unknown) => {
+      const list = valueAt(root, path);
+      return withValue(
+        root,
+        path,
+        (Array.isArray(list) ? list : Array(index + removed).fill({})).toSpliced(index, removed, ...added),
+      );
+    };
+    this.stored = splice(this.stored);
+    this.shown = splice(this.shown);
+  }
+
+  /** result lays the changed values of some fields over the stored variables. A field that has no stored value gives its own. */
+  result(data: unknown, fields: Path[]): Variables {
+    const changed = fields.filter((path) => !isSame(valueAt(data, path), valueAt(this.shown, path)));
+    const lay = (root: unknown, path: Path) => withValue(root, path, valueAt(data, path));
+    const edited = changed.reduce(lay, this.stored);
+    return fields.filter((path) => isVacant(edited, path)).reduce(lay, edited) as Variables;
+  }
+}

@@ -1,0 +1,68 @@
+// Every write of the console goes through a Writer, which keeps these rules.
+//
+// - An intention is what the user has confirmed: one content, for one purpose. It has one request id.
+// - To send it again is to run the write that was first confirmed, whatever the page has read since.
+// - An intention ends when a write is acknowledged, or when its button comes to mean something else. The next press gets a new id.
+// - A refusal speaks for one attempt. An outcome that was once unknown stays so until a write is acknowledged.
+import { useMemo, useRef, useState } from "preact/hooks";
+import { newRequestId, outcomeUnknown } from "./api";
+import { refresh } from "./hooks";
+
+/** A Write is told whether an earlier attempt may have taken effect. */
+type Write = (requestId: string, inDoubt: boolean) => Promise<unknown>;
+
+interface Intention {
+  requestId: string;
+  write: Write;
+  /** doubt is the latest failure, if the outcome of any attempt was unknown. */
+  doubt?: Error;
+}
+
+export interface Failure {
+  /** doubt says that a write may have taken effect. resendable says that the button would send that write again. */
+  doubt?: Error;
+  resendable?: boolean;
+  /** refusal is that of the latest write, none of whose attempts has taken effect. */
+  refusal?: Error;
+}
+
+export interface Writer {
+  busy: boolean;
+  failure: Failure;
+  /** send does nothing while a write is under way. content is what the user has filled in. */
+  send(content: string, write: Write): Promise<void>;
+}
+
+/** useWriter takes the purpose of a button whose meaning follows what the page reads, such as Suspend and Resume. */
+export function useWriter(purpose = ""): Writer {
+  const intentions = useMemo(() => new Map<string, Intention>(), [purpose]);
+  const sending = useRef(false);
+  const [shown, show] = useState<{ busy?: boolean; doubted?: Intention; refusal?: Error }>({});
+  async function send(content: string, write: Write) {
+    if (sending.current) return;
+    sending.current = true;
+    const intention = intentions.get(content) ?? { requestId: newRequestId(), write };
+    intentions.set(content, intention);
+    show({ busy: true });
+    try {
+      await intention.write(intention.requestId, !!intention.doubt);
+      intentions.clear();
+      show({});
+    } catch (error) {
+      if (intention.doubt || outcomeUnknown(error)) {
+        intention.doubt = error as Error;
+        show({ doubted: intention });
+      } else {
+        show({ doubted: [...intentions.values()].find((other) => other.doubt), refusal: error as Error });
+      }
+    }
+    sending.current = false;
+    refresh();
+  }
+  const { busy = false, doubted, refusal } = shown;
+  const resendable = doubted && !refusal && [...intentions.values()].includes(doubted);
+  return { busy, failure: { doubt: doubted?.doubt, resendable, refusal }, send };
+}
+
+/** isRepeatedClick is true of the second click of a double click, by which time something else may be under the pointer. */
+export const isRepeatedClick = (click: MouseEvent) => click.detail > 1;

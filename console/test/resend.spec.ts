@@ -1,0 +1,340 @@
+// These tests lose the reply to each kind of write that the console can make, and press its button again.
+import { expect, type Locator, type Page, type Request, type Route } from "@playwright/test";
+import { button, heading, shape, test, type Programs } from "./cluster";
+import { awaits, awaitsSignal, job, model, timer, userTask } from "./models";
+
+const isWrite = (request: Request) => "idempotency-key" in request.headers();
+
+const sent = (request: Request) => [request.method(), request.url(), request.headers()["idempotency-key"], request.postData()];
+
+const doubt = (page: Page) => page.getByText("may have taken effect");
+
+/** A Network is what lies between the page and its node. */
+class Network {
+  /** writes has those that the page has sent. */
+  readonly writes: Request[] = [];
+  /** losing says that writes reach the node, and that their replies are lost. */
+  losing = false;
+  /** deaf makes reads fail, so that the page goes on showing what it last saw. */
+  deaf = false;
+
+  static async of(page: Page) {
+    const network = new Network();
+    await page.route(/\/(v2|api)\//, (route) => network.carry(route));
+    return network;
+  }
+
+  private async carry(route: Route) {
+    if (!isWrite(route.request())) return this.deaf ? route.abort() : route.continue();
+    this.writes.push(route.request());
+    if (!this.losing) return route.continue();
+    await route.fetch();
+    await route.abort("connectionreset");
+  }
+}
+
+/** pressTwice presses a button and loses the reply. After meanwhile it presses again, which must send the same request. */
+async function pressTwice(page: Page, network: Network, target: Locator, meanwhile = async () => {}) {
+  const before = network.writes.length;
+  network.losing = true;
+  await target.click();
+  await expect(doubt(page)).toBeVisible();
+  const first = network.writes.splice(before);
+  network.losing = false;
+  await meanwhile();
+  await expect(page.getByText("Sending it again unchanged is safe")).toBeVisible();
+  await target.click();
+  await expect(doubt(page)).toBeHidden();
+  await expect(page.locator('[aria-busy="true"]')).toHaveCount(0);
+  await expect(page.getByText("Refused:")).toBeHidden();
+  // The boundary between the files of a deployment is the browser's own choice.
+  const comparable = (request: Request) => sent(request).slice(0, request.url().endsWith("/deployments") ? -1 : undefined);
+  expect(network.writes.splice(before).map(comparable).sort()).toEqual(first.map(comparable).sort());
+}
+
+/** inDialog fills in a dialog and sends it twice. In between, the page behind it has come to show what the first did. */
+async function inDialog(
+  page: Page,
+  opener: string,
+  verb: string,
+  fields: Record<string, string>,
+  moved?: () => Promise<unknown>,
+) {
+  const network = await Network.of(page);
+  await button(page, opener).click();
+  const dialog = page.getByRole("dialog");
+  for (const [label, text] of Object.entries(fields)) {
+    const field = dialog.getByLabel(label, { exact: true });
+    await ((await field.evaluate((e) => e.tagName)) === "SELECT" ? field.selectOption(text) : field.fill(text));
+  }
+  await pressTwice(page, network, dialog.getByRole("button", { name: verb, exact: true }), async () => void (await moved?.()));
+  await expect(dialog).toBeHidden();
+}
+
+/** onPage sends a write twice from a page that cannot read in between, and so keeps its button. */
+async function onPage(page: Page, name: string) {
+  const network = await Network.of(page);
+  await expect(button(page, name)).toBeEnabled();
+  network.deaf = true;
+  await pressTwice(page, network, button(page, name));
+  network.deaf = false;
+}
+
+const busy = (page: Page, id: string) => () => expect(shape(page, id)).toHaveClass(/busy/);
+const headed = (page: Page, text: string) => () => expect(heading(page)).toContainText(text);
+
+async function open(page: Page, programs: Programs, ...process: Parameters<Programs["run"]>) {
+  const key = await programs.run(...process);
+  await page.goto(`/#/instances/${key}`);
+  await expect(heading(page)).toContainText("Active");
+  return key;
+}
+
+async function openTask(page: Page, programs: Programs, id: string, formId?: string) {
+  const processInstanceKey = await programs.run(id, [userTask("review", formId), job("pay")]);
+  const { items } = await programs.call("/v2/user-tasks/search", { filter: { processInstanceKey } });
+  await page.goto(`/#/tasks/${items[0].userTaskKey}`);
+  return processInstanceKey;
+}
+
+const operations = async (programs: Programs) => (await programs.call("/v2/batch-operations/search", {})).items.length;
+
+test("a modification", async ({ page, programs }) => {
+  const key = await open(page, programs, "modified", [job("check"), job("pay")]);
+  await inDialog(page, "Modify", "Modify it", { Activate: "pay" }, busy(page, "pay"));
+  expect(await programs.events(key, "INSTANCE_MODIFIED")).toHaveLength(1);
+});
+
+test("a message to an instance", async ({ page, programs }) => {
+  const key = await open(page, programs, "told", [awaits("cleared"), awaits("paid")]);
+  await inDialog(page, "Send message", "Send", {}, busy(page, "paid"));
+  expect(await programs.events(key, "MESSAGE_RECEIVED")).toHaveLength(1);
+});
+
+test("a migration", async ({ page, programs }) => {
+  const key = await open(page, programs, "migrated", [job("check")]);
+  await programs.deployText("migrated.bpmn", model("migrated", [job("check"), job("pay")]));
+  await inDialog(page, "Migrate", "Migrate it", {}, headed(page, "v2"));
+  expect(await programs.events(key, "INSTANCE_MIGRATED")).toHaveLength(1);
+});
+
+test("a timer that is fired", async ({ page, programs }) => {
+  const key = await open(page, programs, "hurried", [timer("hold", "P30D"), timer("rest", "P30D")]);
+  await inDialog(page, "Move timer", "Move", {}, busy(page, "rest"));
+  expect(await programs.events(key, "TIMER_FIRED")).toHaveLength(1);
+});
+
+test("variables, from the dialog and from the editor", async ({ page, programs }) => {
+  const key = await open(page, programs, "set", [job("check")]);
+  await inDialog(page, "Set variables", "Set", { Variables: '{"port": "Oslo"}' });
+  await button(page, "Edit port").click();
+  await page.getByLabel("Value of port").fill('"Bergen"');
+  await onPage(page, "Save");
+  expect((await programs.events(key, "VARIABLES_UPDATED")).map((event) => event.variables)).toEqual([
+    { port: "Oslo" },
+    { port: "Bergen" },
+  ]);
+});
+
+test("a suspension, a resumption, a cancellation and an erasure", async ({ page, programs }) => {
+  const key = await open(page, programs, "ended", [job("check")]);
+  await onPage(page, "Suspend");
+  await onPage(page, "Resume");
+  await inDialog(page, "Cancel instance", "Cancel it", {}, headed(page, "Erase"));
+  for (const type of ["SUSPENDED", "RESUMED", "TERMINATED"])
+    expect(await programs.events(key, `INSTANCE_${type}`)).toHaveLength(1);
+  await inDialog(page, "Erase", "Erase it", {});
+  expect(await programs.read(`/api/v1/instances/${key}`)).toMatchObject({ status: 404 });
+});
+
+test("a retry", async ({ page, programs }) => {
+  const key = await programs.run("retried", [job("flaky")]);
+  await programs.work("flaky", 1, "failure", { retries: 0 });
+  await page.goto(`/#/instances/${key}`);
+  const network = await Network.of(page);
+  await expect(button(page, "Retry")).toBeVisible();
+  network.deaf = true;
+  // A retry is three requests. Each of them loses its reply once.
+  let lose = 0;
+  await page.route(/\/resolution$|\/jobs\//, async (route) => {
+    if (--lose !== 0) return route.fallback();
+    await route.fetch();
+    await route.abort("connectionreset");
+  });
+  for (const nth of [1, 2]) {
+    lose = nth;
+    await button(page, "Retry").click();
+    await expect.poll(() => lose).toBe(0);
+    await expect(button(page, "Retry")).toHaveAttribute("aria-busy", "false");
+    await expect(doubt(page)).toBeVisible();
+  }
+  await pressTwice(page, network, button(page, "Retry"));
+  expect(await programs.events(key, "JOB_UPDATED")).toHaveLength(1);
+  expect(await programs.events(key, "INCIDENT_RESOLVED")).toHaveLength(1);
+});
+
+test("a claim, its release and the completion of a task", async ({ page, programs }) => {
+  const key = await openTask(page, programs, "claimed");
+  await inDialog(page, "Claim", "Claim it", { "Your name": "ada" }, headed(page, "Unassign"));
+  await onPage(page, "Unassign");
+  await onPage(page, "Complete");
+  expect(await programs.events(key, "USER_TASK_ASSIGNED")).toHaveLength(2);
+  expect(await programs.events(key, "USER_TASK_COMPLETED")).toHaveLength(1);
+});
+
+test("a task's form", async ({ page, programs }) => {
+  await programs.deploy("test/review.form");
+  const key = await openTask(page, programs, "filled", "review");
+  await page.getByLabel("Reason").fill("It was dropped");
+  await onPage(page, "Complete");
+  expect(await programs.events(key, "USER_TASK_COMPLETED")).toHaveLength(1);
+});
+
+test("a published message and a signal", async ({ page, programs }) => {
+  const key = await programs.run("sent", [awaits("arrived"), awaitsSignal("closed"), job("check")]);
+  await page.goto("/#/send");
+  await page.getByLabel("Message name").fill("arrived");
+  await page.getByLabel("Correlation key").fill("sent");
+  await onPage(page, "Publish");
+  await expect.poll(() => programs.events(key, "SIGNAL_WAIT_OPENED")).toHaveLength(1);
+  await page.goto("/#/send");
+  await page.getByLabel("Signal name").fill("closed");
+  await onPage(page, "Broadcast");
+  await expect.poll(() => programs.events(key, "SIGNAL_RECEIVED")).toHaveLength(1);
+  expect(await programs.events(key, "MESSAGE_RECEIVED")).toHaveLength(1);
+});
+
+test("a deployment, a start, an index, and the suspension and resumption of a process", async ({ page, programs }) => {
+  await page.goto("/#/processes");
+  const network = await Network.of(page);
+  await button(page, "Deploy").click();
+  const dialog = page.getByRole("dialog");
+  await dialog
+    .getByLabel("Files")
+    .setInputFiles({ name: "whole.bpmn", mimeType: "text/xml", buffer: Buffer.from(model("whole", [job("check")])) });
+  await pressTwice(page, network, dialog.getByRole("button", { name: "Deploy" }));
+  await dialog.getByRole("link", { name: "whole" }).click();
+  await expect(button(page, "Start instance")).toBeVisible();
+  const process = page.url();
+
+  await inDialog(page, "Index a variable", "Apply", { Variable: "port" }, headed(page, "Indexed variables: port"));
+  await inDialog(page, "Start instance", "Start", {});
+  const { items } = await programs.call("/v2/process-instances/search", { filter: { processDefinitionId: "whole" } });
+  expect(items).toMatchObject([{ processDefinitionVersion: 1 }]);
+  for (const [verb, opposite, type] of [
+    ["Suspend", "Resume", "INSTANCE_SUSPENDED"],
+    ["Resume", "Suspend", "INSTANCE_RESUMED"],
+  ] as const) {
+    await page.goto(process);
+    await inDialog(page, `${verb} process`, verb, {}, headed(page, `${opposite} process`));
+    await expect(heading(page)).toContainText("Completed");
+    expect(await programs.events(items[0].processInstanceKey, type)).toHaveLength(1);
+  }
+});
+
+test("batch operations, although their lists have emptied", async ({ page, programs }) => {
+  const key = await programs.run("batched", [job("broken")]);
+  await programs.work("broken", 1, "failure", { retries: 0 });
+  const before = await operations(programs);
+  const emptied = (type: string) => async () => {
+    await expect.poll(() => programs.events(key, type)).toHaveLength(1);
+    await page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
+    await expect(page.locator("main tbody tr")).toHaveCount(0);
+  };
+  await page.goto("/#/incidents?process=batched");
+  await inDialog(page, "Retry all matching", "Retry incidents", {}, emptied("INCIDENT_RESOLVED"));
+  await page.goto("/#/instances?process=batched&state=ACTIVE");
+  await inDialog(
+    page,
+    "Change all matching",
+    "Cancel instances",
+    { Operation: "CANCEL_PROCESS_INSTANCE" },
+    emptied("INSTANCE_TERMINATED"),
+  );
+  expect(await operations(programs)).toBe(before + 2);
+});
+
+/** openBatch shows a batch operation that never ends. A real one would end at some moment of the test, so this stands in for the node. */
+async function openBatch(page: Page) {
+  const batch = {
+    batchOperationType: "CANCEL_PROCESS_INSTANCE",
+    state: "ACTIVE",
+    startDate: "2026-03-01T12:00:00Z",
+    failures: [],
+    missingShards: [],
+  };
+  const counts = { operationsCompletedCount: 0, operationsFailedCount: 0, operationsTotalCount: 9 };
+  const orders = { ids: [] as string[], losing: false };
+  await page.route("**/v2/batch-operations/7", (route) => route.fulfill({ json: { ...batch, ...counts } }));
+  await page.route("**/v2/batch-operations/7/*", (route) => {
+    orders.ids.push(route.request().headers()["idempotency-key"]!);
+    if (!route.request().url().endsWith("/cancellation")) batch.state = batch.state === "ACTIVE" ? "SUSPENDED" : "ACTIVE";
+    return orders.losing ? route.abort("connectionreset") : route.fulfill({ status: 204 });
+  });
+  await page.goto("/#/batches/7");
+  return orders;
+}
+
+test("an order to a batch operation keeps its id, and a later one gets another", async ({ page }) => {
+  const orders = await openBatch(page);
+  for (const [name, losing] of [
+    ["Suspend", true],
+    ["Resume", false],
+    ["Suspend", false],
+    ["Cancel the rest", true],
+    ["Cancel the rest", false],
+  ] as const) {
+    orders.losing = losing;
+    const count = orders.ids.length;
+    await button(page, name).click();
+    await expect.poll(() => orders.ids.length).toBe(count + 1);
+    await expect(page.locator('[aria-busy="true"]')).toHaveCount(0);
+    await expect(doubt(page)).toHaveCount(losing ? 1 : 0);
+  }
+  expect(orders.ids.map((id) => orders.ids.indexOf(id))).toEqual([0, 1, 2, 3, 3]);
+});
+
+test("a suspension after one whose reply was lost takes effect, whoever has resumed in between", async ({ page, programs }) => {
+  const key = await open(page, programs, "toggled", [job("check")]);
+  const network = await Network.of(page);
+  for (const resume of [
+    () => button(page, "Resume").click(),
+    () => programs.call(`/v2/process-instances/${key}/resumption`, {}),
+  ]) {
+    network.losing = true;
+    await button(page, "Suspend").click();
+    await expect(doubt(page)).toBeVisible();
+    await expect(button(page, "Resume")).toBeVisible();
+    network.losing = false;
+    await resume();
+    await button(page, "Suspend").click();
+    await expect(heading(page)).toContainText("Suspended");
+    await expect(button(page, "Resume")).toHaveAttribute("aria-busy", "false");
+    await button(page, "Resume").click();
+    await expect(button(page, "Suspend")).toHaveAttribute("aria-busy", "false");
+  }
+  expect(await programs.events(key, "INSTANCE_SUSPENDED")).toHaveLength(4);
+});
+
+test("an outcome that was once unknown is not shown as refused", async ({ page, programs }) => {
+  const { deployments } = await programs.deployText("doubted.bpmn", model("doubted", [job("check")]));
+  await page.goto(`/#/processes/${deployments[0].processDefinition.processDefinitionKey}`);
+  await button(page, "Start instance").click();
+  const answer = (detail: string, contentType: string) =>
+    page.route(
+      "**/v2/process-instances",
+      (route) => route.fulfill({ status: 503, contentType, body: JSON.stringify({ detail }) }),
+      { times: 1 },
+    );
+  const notices = page.getByRole("dialog").locator(".notice");
+
+  await answer("", "text/html");
+  await button(page, "Start").click();
+  await expect(notices, "a proxy may have passed the request on").toHaveText([/^This may have taken effect: the reply was 503/]);
+  await answer("the shard has no leader", "application/problem+json");
+  await button(page, "Start").click();
+  await expect(notices).toHaveText([/^This may have taken effect: the shard has no leader/]);
+  await page.getByRole("dialog").getByLabel("Variables").fill("{");
+  await button(page, "Start").click();
+  await expect(notices).toHaveText([/^An earlier request may have taken effect/, /^Refused: the variables are not JSON/]);
+});

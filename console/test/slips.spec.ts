@@ -1,0 +1,113 @@
+// An action must change what was on the screen when it was confirmed, and nothing else.
+import { expect, type Page } from "@playwright/test";
+import { button, card, heading, rows, shape, test, type Programs } from "./cluster";
+import { job, timer } from "./models";
+
+/** incidentsAt returns the elements of a process's open incidents. */
+async function incidentsAt(programs: Programs, processDefinitionId: string): Promise<string[]> {
+  const { items } = await programs.call("/v2/incidents/search", { filter: { processDefinitionId, state: "ACTIVE" } });
+  return items.map((incident: { elementId: string }) => incident.elementId).sort();
+}
+
+const fail = (programs: Programs, type: string, count: number, errorMessage = "") =>
+  programs.work(type, count, "failure", { retries: 0, errorMessage });
+
+/** writesOf collects the paths of the writes that the page sends. */
+function writesOf(page: Page) {
+  const writes: string[] = [];
+  page.on("request", (request) => request.headers()["idempotency-key"] && writes.push(new URL(request.url()).pathname));
+  return writes;
+}
+
+for (const [id, query] of [
+  ["placed", "element=notify"],
+  ["worded", "message=mail"],
+] as const) {
+  test(`all matching incidents are retried and no others, given ${query}`, async ({ page, programs }) => {
+    await programs.run(id, [job("notify", `${id}-notify`)], [job("charge", `${id}-charge`)]);
+    await programs.start(id, `${id}-2`, {});
+    await fail(programs, `${id}-notify`, 1, "the mail server is down");
+    await fail(programs, `${id}-charge`, 2, "do not retry");
+    await page.goto(`/#/incidents?process=${id}&${query}`);
+    await expect(rows(page, "Results")).toHaveCount(1);
+    await button(page, "Retry all matching").click();
+    await expect(page.getByRole("dialog")).toContainText("will have");
+    const preview = await page.getByRole("dialog").innerText();
+    await button(page, "Retry incidents").click();
+    await expect(heading(page)).toContainText("Completed");
+    expect(await incidentsAt(programs, id)).toEqual(["charge", "charge"]);
+    expect(preview).toContain("1 instance will");
+  });
+}
+
+test("the second click of a double click retries nothing", async ({ page, programs }) => {
+  await programs.run("clicked", [job("declined")]);
+  for (const n of [2, 3]) await programs.start("clicked", `clicked-${n}`, {});
+  await fail(programs, "declined", 3);
+  await page.goto("/#/incidents?process=clicked");
+  const writes = writesOf(page);
+  await button(page, "Retry").first().click();
+  await expect(rows(page, "Results")).toHaveCount(2);
+  const count = writes.length;
+  await button(page, "Retry").first().hover();
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await Promise.all([page.waitForResponse("**/incidents/search"), button(page, "Refresh").click()]);
+  expect(writes).toHaveLength(count);
+  expect(await incidentsAt(programs, "clicked")).toHaveLength(2);
+});
+
+test("a retry of an incident that has been resolved leaves the job as it is", async ({ page, programs }) => {
+  const key = await programs.run("stale", [job("mended")]);
+  await fail(programs, "mended", 1);
+  await page.goto("/#/incidents?process=stale");
+  await expect(rows(page, "Results")).toHaveCount(1);
+  const { items } = await programs.call("/v2/incidents/search", { filter: { processInstanceKey: key } });
+  await expect(await page.request.patch(`/v2/jobs/${items[0].jobKey}`, { data: { changeset: { retries: 10 } } })).toBeOK();
+  await programs.call(`/v2/incidents/${items[0].incidentKey}/resolution`, {});
+  await button(page, "Retry").click();
+  await expect(page.getByText("No open incident matches")).toBeVisible();
+  expect((await programs.read(`/api/v1/instances/${key}`)).waits).toMatchObject([{ retries: 10 }]);
+});
+
+test("a slip in the year does not fire a timer", async ({ page, programs }) => {
+  const key = await programs.run("held", [timer("hold", "P30D"), job("destroy")]);
+  await page.goto(`/#/instances/${key}`);
+  const writes = writesOf(page);
+  await button(page, "Move timer").click();
+  const due = page.getByRole("dialog").getByLabel("Due");
+  for (const slip of ["29991-03-01T10:30", "0299-03-01T10:30", "2019-03-01T10:30"]) {
+    await due.evaluate((input: HTMLInputElement, value) => (input.value = value), slip);
+    expect(await due.evaluate((input: HTMLInputElement) => input.validity.valid), slip).toBe(false);
+    await button(page, "Move").click();
+  }
+  await due.fill("2999-03-01T10:30");
+  await button(page, "Move").click();
+  await expect(page.getByRole("dialog")).toBeHidden();
+  expect(writes).toHaveLength(1);
+  expect((await programs.read(`/api/v1/instances/${key}`)).waits).toMatchObject([{ dueAt: "2999-03-01T10:30:00.000Z" }]);
+});
+
+test("an instance that has moved on behind the dialog is not modified", async ({ page, programs }) => {
+  const key = await programs.run("moving", [job("weigh"), job("ship")]);
+  await page.goto(`/#/instances/${key}`);
+  await button(page, "Modify").click();
+  await page.getByLabel("Activate").selectOption("ship");
+  await programs.work("weigh", 1, "completion");
+  await expect(shape(page, "ship")).toHaveClass(/busy/);
+  await button(page, "Modify it").click();
+  await expect(page.getByRole("alert")).toContainText("has left weigh");
+  expect(await programs.events(key, "INSTANCE_MODIFIED")).toEqual([]);
+});
+
+test("the editor keeps what was typed when the instance gets another variable", async ({ page, programs }) => {
+  const key = await programs.run("edited", [job("check")]);
+  await page.goto(`/#/instances/${key}`);
+  await button(page, "Edit ref").click();
+  await page.getByLabel("Value of ref").fill('"typed"');
+  await expect(
+    await page.request.put(`/v2/element-instances/${key}/variables`, { data: { variables: { earlier: 1 } } }),
+  ).toBeOK();
+  await expect(card(page, "Variables")).toContainText("earlier");
+  expect(await page.getByLabel("Value of ref").inputValue()).toBe('"typed"');
+});

@@ -1,0 +1,11 @@
+# The variable editor lost what was typed when the instance got another variable
+
+**How it showed.** The old value came back as soon as the instance had a new variable that sorts earlier.
+
+**Cause.** The rows had no keys, so the editor was made anew in another row.
+
+**Fix.** Each row has its name for a key.
+
+**Test.** "the editor keeps what was typed…" in `console/test/slips.spec.ts`. It fails without the fix.
+
+**Cost.** None.

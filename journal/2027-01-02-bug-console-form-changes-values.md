@@ -1,0 +1,13 @@
+# Completing a task's form rounded ids and dropped values that the user had not touched
+
+**How it showed.** With only a note changed, a 19-digit id was rounded, a member that the form did not show was dropped, and a value outside the options of a select field became null.
+
+**Cause.** form-js converts the values that it shows. The console compared whole variables, and with what it had given to form-js instead of what form-js had made of that.
+
+**Fix.** `console/src/draft.ts` keeps each value as it is stored and as the form shows it, and lays only the changed fields over the stored variables. It follows the items of a list, and ignores what an untouched field does to itself.
+A typed number keeps all its digits. An unchanged variable is not sent, so it cannot undo a change that was made while the form was open. A date that was typed just before "Complete" is no longer missed.
+A number field still shows a long number rounded, though it stores it exactly.
+
+**Test.** `console/test/forms.spec.ts`. Its cases fail without the fix, and the reproduction now holds.
+
+**Cost.** A form's expressions see an integer above 2^53 as a text, unless a number field shows it. They saw it rounded before.

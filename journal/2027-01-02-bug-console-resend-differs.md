@@ -1,0 +1,12 @@
+# Sending a form again after a lost reply sent something else
+
+**How it showed.** The console advised sending the form again unchanged. That doubled a token, sent the next awaited message, or migrated the instance back.
+
+**Cause.** A dialog was drawn from the live instance, which the first attempt had changed. Its fields changed with it, and other content got another request id.
+
+**Fix.** A dialog is drawn once, apart from the page, and stays even if its button goes. `console/src/writer.ts` keeps the write that was first confirmed, and runs that again under its id.
+Before a modification is first sent, the console checks that the instance is still at the element to terminate. That is a read of its own, so an instance that moves on in the milliseconds between still gets the activation.
+
+**Test.** `console/test/resend.spec.ts` loses the reply to each kind of write, presses the button again, and compares the two requests and the journal. The cases of the three reproductions fail without the fix, and the reproductions now hold.
+
+**Cost.** One more read for a modification.
