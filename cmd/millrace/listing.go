@@ -75,8 +75,16 @@ func (l *listing[Item]) report(r *remote, what string, heading []any, row func(I
 			fmt.Fprintln(w, "There are more: raise --limit")
 		}
 	})
-	if err != nil || len(l.MissingShards) == 0 {
+	if err != nil {
 		return err
 	}
-	return fmt.Errorf("the list lacks the %s of shards %v, which did not answer: see `millrace status`", what, l.MissingShards)
+	return requireAllShards(what, l.MissingShards)
+}
+
+// requireAllShards fails if an answer lacks some shards, so that a script cannot take it for the whole.
+func requireAllShards(what string, missing []uint64) error {
+	if len(missing) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the list lacks the %s of shards %v, which did not answer: see `millrace status`", what, missing)
 }

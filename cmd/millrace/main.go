@@ -24,11 +24,33 @@ var root = &cobra.Command{
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := root.ExecuteContext(ctx)
+	err := execute(ctx, os.Args[1:])
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "millrace:", err)
 		os.Exit(1)
+	}
+}
+
+func execute(ctx context.Context, args []string) error {
+	root.SetArgs(args)
+	root.InitDefaultCompletionCmd()
+	refuseUnknownSubcommands(root)
+	return root.ExecuteContext(ctx)
+}
+
+// refuseUnknownSubcommands makes each command that only groups others fail if it gets an argument. Cobra would print the help and succeed.
+func refuseUnknownSubcommands(cmd *cobra.Command) {
+	if !cmd.Runnable() {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			if len(args) > 0 {
+				return fmt.Errorf("unknown command %q: `%s --help` lists the commands", args[0], cmd.CommandPath())
+			}
+			return cmd.Help()
+		}
+	}
+	for _, sub := range cmd.Commands() {
+		refuseUnknownSubcommands(sub)
 	}
 }
 

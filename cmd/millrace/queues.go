@@ -27,7 +27,10 @@ func queuesCommand() *cobra.Command {
 		if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
 			return err
 		}
-		return r.report(append([]rest.JobQueue{}, cluster.Queues...), func(w io.Writer) { describeQueues(w, cluster) })
+		if err := r.report(append([]rest.JobQueue{}, cluster.Queues...), func(w io.Writer) { describeQueues(w, cluster) }); err != nil {
+			return err
+		}
+		return requireAllShards("jobs", leaderless(cluster))
 	})
 	return cmd
 }
@@ -46,11 +49,15 @@ func describeQueues(w io.Writer, c rest.Cluster) {
 		tableRow(w, q.Type, waiting, wholeSeconds(q.OldestAge), cmp.Or(strings.Join(workers, ", "), "none"))
 	}
 	describeUnserved(w, c)
+}
+
+func leaderless(c rest.Cluster) (shards []uint64) {
 	for _, shard := range c.Shards {
 		if shard.Leader == nil {
-			fmt.Fprintf(w, "Shard %d has no leader, so its jobs are not counted\n", shard.ID)
+			shards = append(shards, shard.ID)
 		}
 	}
+	return shards
 }
 
 func describeUnserved(w io.Writer, c rest.Cluster) {

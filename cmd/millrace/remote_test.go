@@ -22,7 +22,7 @@ import (
 func runRemote(t *testing.T, addresses, line string) (string, error) {
 	cmd := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
 	cmd.AddCommand(drainCommand(), deployCommand(), startCommand(), messageCommand(), signalCommand(),
-		cancelCommand(), journalCommand(), instancesCommand(), statusCommand(), batchCommand(), eraseCommand())
+		cancelCommand(), journalCommand(), instancesCommand(), statusCommand(), batchCommand(), eraseCommand(), queuesCommand())
 	var out bytes.Buffer
 	cmd.SetOut(&out)
 	cmd.SetIn(strings.NewReader(`{"from": "stdin"}`))

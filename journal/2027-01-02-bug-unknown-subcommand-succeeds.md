@@ -1,0 +1,11 @@
+# `millrace batch stop 5` did nothing and exited with 0
+
+**How it showed.** A mistyped subcommand of `batch`, `index` or `bench` printed the help and succeeded, so a script believed that it had stopped an operation.
+
+**Cause.** Cobra does that for a command that cannot run by itself.
+
+**Fix.** Every such command, wherever it is in the tree, fails if it gets an argument.
+
+**Test.** `TestAnUnknownSubcommandFails` in `cmd/millrace` tries every command that has subcommands. It fails without the fix, and the reproduction now holds.
+
+**Cost.** None.
