@@ -86,6 +86,9 @@ func (f *batchFlags) body(action string) (map[string]any, error) {
 	}
 	filter, err := f.filter.members()
 	body := map[string]any{"filter": filter}
+	if f.filter.given("ended-ago") {
+		body["endedAgo"] = f.filter.endedAgo.Milliseconds()
+	}
 	if action == "migrate" {
 		body["migrationPlan"] = migrationPlan(f.target, f.mappings)
 	}

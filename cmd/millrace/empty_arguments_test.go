@@ -3,6 +3,7 @@ package main
 import (
 	"io"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
@@ -61,4 +62,10 @@ func TestAFilterFlagCountsAlsoWithItsZeroValue(t *testing.T) {
 		require.Len(t, conditions, 1, flag)
 		require.Equal(t, field, conditions[0].Field)
 	}
+}
+
+func TestABatchOperationSaysWhichAgeItsDateStandsFor(t *testing.T) {
+	seen, err := requestsOf(t, "batch", "create", "erase", "--yes", "--ended-ago", "24h")
+	require.NoError(t, err)
+	require.Equal(t, (24 * time.Hour).Milliseconds(), seen[0].GetCreateBatch().GetEndedAgo())
 }

@@ -2,8 +2,10 @@ package engine
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -74,7 +76,7 @@ func fingerprint(req *api.Request) uint64 {
 	case *api.Request_DeleteResource:
 		f = f.number(18).number(op.DeleteResource.ResourceKey)
 	case *api.Request_CreateBatch:
-		f = f.number(170).encoding(op.CreateBatch)
+		f = f.number(170).encoding(timeless(op.CreateBatch))
 	case *api.Request_MoveTimer:
 		f = f.number(174).encoding(op.MoveTimer)
 	case *api.Request_Suspend:
@@ -94,6 +96,16 @@ func fingerprint(req *api.Request) uint64 {
 		}
 	}
 	return xxhash.Sum64(f) | 1
+}
+
+// timeless returns a plan without the dates that its client has worked out from an age, and that a repeat works out anew.
+func timeless(plan *api.BatchPlan) *api.BatchPlan {
+	if plan.EndedAgo == nil {
+		return plan
+	}
+	plan = proto.CloneOf(plan)
+	plan.Conditions = slices.DeleteFunc(plan.Conditions, func(c *api.Condition) bool { return c.Field == api.FieldEndDate })
+	return plan
 }
 
 type fields []byte

@@ -17,3 +17,8 @@ func TestABatchPlanWithAnEmptyConditionIsRefused(t *testing.T) {
 		requireRefused(t, req, api.Code_INVALID_ARGUMENT, "is empty")
 	}
 }
+
+func TestAnAgeWithoutItsDateIsRefused(t *testing.T) {
+	req := parse(t, `create_batch {type: DELETE_PROCESS_INSTANCE ended_ago: 1000 conditions {field: "state" operands {text: "COMPLETED"}}}`)
+	requireRefused(t, req, api.Code_INVALID_ARGUMENT, "endDate")
+}

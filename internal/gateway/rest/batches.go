@@ -14,7 +14,8 @@ func erase(c *call, _ *emptyRequest) *api.Request {
 }
 
 type batchRequest struct {
-	Filter instanceFilter `json:"filter" doc:"As in a search of instances. Neither it nor any part of it may be empty or null."`
+	Filter   instanceFilter `json:"filter" doc:"As in a search of instances. Neither it nor any part of it may be empty or null."`
+	EndedAgo *int64         `json:"endedAgo,omitempty" doc:"The age in milliseconds from which filter.endDate was worked out. A repeat is then compared by this, and keeps the first request's date."`
 }
 
 type batchMigrationRequest struct {
@@ -35,7 +36,7 @@ func (b *batchRequest) plan(c *call, kind api.BatchPlan_Type) *api.BatchPlan {
 			c.invalid("filter.%.40s is empty, or a part of it is: give it a value, or leave it out if it is not meant to narrow the operation", field)
 		}
 	}
-	return &api.BatchPlan{Type: kind, Conditions: c.conditions(api.Search_INSTANCES, b.Filter)}
+	return &api.BatchPlan{Type: kind, Conditions: c.conditions(api.Search_INSTANCES, b.Filter), EndedAgo: b.EndedAgo}
 }
 
 // hasEmptyPart reports whether valid JSON has null, or an empty string, list or object, at any depth.

@@ -7700,7 +7700,9 @@ type JobQueue struct {
 	// How long jobs have been waiting since a worker last asked for them, or since their leader was elected.
 	Idle int64 `protobuf:"varint,5,opt,name=idle,proto3" json:"idle,omitempty"`
 	// The names of some workers that have polled in the last 70 s.
-	Workers       []string `protobuf:"bytes,6,rep,name=workers,proto3" json:"workers,omitempty"`
+	Workers []string `protobuf:"bytes,6,rep,name=workers,proto3" json:"workers,omitempty"`
+	// How long ago a worker last asked a shard that has waiting jobs, or else how long ago the newest of their leaders was elected.
+	Unasked       int64 `protobuf:"varint,7,opt,name=unasked,proto3" json:"unasked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7775,6 +7777,13 @@ func (x *JobQueue) GetWorkers() []string {
 		return x.Workers
 	}
 	return nil
+}
+
+func (x *JobQueue) GetUnasked() int64 {
+	if x != nil {
+		return x.Unasked
+	}
+	return 0
 }
 
 // Move replaces a shard, or the catalog's group, by its successors.
@@ -8705,8 +8714,10 @@ type BatchPlan struct {
 	Mappings []*ElementMapping `protobuf:"bytes,4,rep,name=mappings,proto3" json:"mappings,omitempty"`
 	// For a suspension or a resumption: an instance is changed only into the state that its definition has then.
 	FollowsDefinition bool `protobuf:"varint,5,opt,name=follows_definition,json=followsDefinition,proto3" json:"follows_definition,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The client has worked out its conditions on endDate from this age. A repeat is compared by the age, since its dates are later.
+	EndedAgo      *int64 `protobuf:"varint,6,opt,name=ended_ago,json=endedAgo,proto3,oneof" json:"ended_ago,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchPlan) Reset() {
@@ -8772,6 +8783,13 @@ func (x *BatchPlan) GetFollowsDefinition() bool {
 		return x.FollowsDefinition
 	}
 	return false
+}
+
+func (x *BatchPlan) GetEndedAgo() int64 {
+	if x != nil && x.EndedAgo != nil {
+		return *x.EndedAgo
+	}
+	return 0
 }
 
 // SteerBatch suspends, resumes or cancels a batch operation.
@@ -9803,7 +9821,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\asettled\x18\a \x01(\bR\asettled\x12#\n" +
 	"\rcatalog_group\x18\b \x01(\x04R\fcatalogGroup\x12.\n" +
 	"\x06queues\x18\xaa\x01 \x03(\v2\x15.millrace.v1.JobQueueR\x06queues\x12$\n" +
-	"\x0emax_report_age\x18\t \x01(\x03R\fmaxReportAge\"\xa1\x01\n" +
+	"\x0emax_report_age\x18\t \x01(\x03R\fmaxReportAge\"\xbb\x01\n" +
 	"\bJobQueue\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\x04R\awaiting\x12\x1a\n" +
@@ -9811,7 +9829,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"oldest_age\x18\x04 \x01(\x03R\toldestAge\x12\x12\n" +
 	"\x04idle\x18\x05 \x01(\x03R\x04idle\x12\x18\n" +
-	"\aworkers\x18\x06 \x03(\tR\aworkers\"l\n" +
+	"\aworkers\x18\x06 \x03(\tR\aworkers\x12\x18\n" +
+	"\aunasked\x18\a \x01(\x03R\aunasked\"l\n" +
 	"\x04Move\x12&\n" +
 	"\x04from\x18\x01 \x01(\v2\x12.millrace.v1.ShardR\x04from\x12\"\n" +
 	"\x02to\x18\x02 \x03(\v2\x12.millrace.v1.ShardR\x02to\x12\x18\n" +
@@ -9881,7 +9900,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x06action\x18\x04 \x01(\tR\x06action\x12\x1a\n" +
 	"\bsubjects\x18\x05 \x03(\tR\bsubjects\"*\n" +
 	"\x05Erase\x12!\n" +
-	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\"\xe3\x03\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\"\x93\x04\n" +
 	"\tBatchPlan\x12/\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1b.millrace.v1.BatchPlan.TypeR\x04type\x126\n" +
 	"\n" +
@@ -9889,7 +9908,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"conditions\x12%\n" +
 	"\x0edefinition_key\x18\x03 \x01(\x04R\rdefinitionKey\x127\n" +
 	"\bmappings\x18\x04 \x03(\v2\x1b.millrace.v1.ElementMappingR\bmappings\x12-\n" +
-	"\x12follows_definition\x18\x05 \x01(\bR\x11followsDefinition\"\xdd\x01\n" +
+	"\x12follows_definition\x18\x05 \x01(\bR\x11followsDefinition\x12 \n" +
+	"\tended_ago\x18\x06 \x01(\x03H\x00R\bendedAgo\x88\x01\x01\"\xdd\x01\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CANCEL_PROCESS_INSTANCE\x10\x01\x12\x14\n" +
@@ -9898,7 +9918,9 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x17MODIFY_PROCESS_INSTANCE\x10\x04\x12\x1b\n" +
 	"\x17DELETE_PROCESS_INSTANCE\x10\x05\x12\x1c\n" +
 	"\x18SUSPEND_PROCESS_INSTANCE\x10\x06\x12\x1b\n" +
-	"\x17RESUME_PROCESS_INSTANCE\x10\a\"Y\n" +
+	"\x17RESUME_PROCESS_INSTANCE\x10\aB\f\n" +
+	"\n" +
+	"_ended_ago\"Y\n" +
 	"\n" +
 	"SteerBatch\x12\x1b\n" +
 	"\tbatch_key\x18\x01 \x01(\x04R\bbatchKey\x12.\n" +
@@ -10374,6 +10396,7 @@ func file_millrace_v1_api_proto_init() {
 	file_millrace_v1_api_proto_msgTypes[15].OneofWrappers = []any{}
 	file_millrace_v1_api_proto_msgTypes[21].OneofWrappers = []any{}
 	file_millrace_v1_api_proto_msgTypes[32].OneofWrappers = []any{}
+	file_millrace_v1_api_proto_msgTypes[98].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -7299,6 +7299,11 @@ func (m *JobQueue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unasked != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unasked))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Workers) > 0 {
 		for iNdEx := len(m.Workers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Workers[iNdEx])
@@ -8184,6 +8189,11 @@ func (m *BatchPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndedAgo != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.EndedAgo))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.FollowsDefinition {
 		i--
@@ -11780,6 +11790,9 @@ func (m *JobQueue) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Unasked != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unasked))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12128,6 +12141,9 @@ func (m *BatchPlan) SizeVT() (n int) {
 	}
 	if m.FollowsDefinition {
 		n += 2
+	}
+	if m.EndedAgo != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.EndedAgo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -29405,6 +29421,25 @@ func (m *JobQueue) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Workers = append(m.Workers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unasked", wireType)
+			}
+			m.Unasked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unasked |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -31570,6 +31605,26 @@ func (m *BatchPlan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsDefinition = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedAgo", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndedAgo = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
