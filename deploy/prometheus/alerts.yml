@@ -11,9 +11,12 @@ groups:
         annotations:
           summary: "No node of {{ $labels.job }} answers."
 
-      # A shard whose nodes are all dead has no series, so it is missing from the count.
+      # A shard whose nodes are all dead has no series, so it is missing from the count. With no replica at all, the count
+      # itself is missing. A blank node knows of no groups, so if only such nodes answer, the last day tells how many there were.
       - alert: MillraceShardDown
-        expr: max by (job) (millrace_groups) - count by (job) (count by (job, group) (millrace_replica_leading)) > 0
+        expr: |
+          (max by (job) (millrace_groups) > 0 or max by (job) (max_over_time(millrace_groups[1d])))
+            - (count by (job) (count by (job, group) (millrace_replica_leading)) or 0 * max by (job) (millrace_groups)) > 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -78,9 +81,10 @@ groups:
         annotations:
           summary: Timers are more than 5 s late.
 
-      # Workers that are merely slow still ask some shard for jobs, so this takes the least of all nodes.
+      # Workers that are merely slow still ask some shard for jobs, so this takes the least idle time of all nodes.
+      # New jobs are no sign of a worker, so it takes the longest wait.
       - alert: MillraceJobsUnserved
-        expr: min by (job, job_type) (millrace_jobs_idle_seconds) > 120
+        expr: min by (job, job_type) (millrace_jobs_idle_seconds) > 120 and max by (job, job_type) (millrace_jobs_unserved_seconds) > 120
         labels: {severity: page}
         annotations:
           summary: "Jobs of type {{ $labels.job_type }} are waiting, and no worker has asked for them in two minutes."

@@ -146,6 +146,25 @@ tests:
           - exp_labels: {job: millrace, severity: page}
             exp_annotations: {summary: 1 of the groups of millrace have no replica that answers.}
 
+  - name: every shard pages when the only nodes that answer have no replica, or are blank
+    interval: 15s
+    input_series:
+      - {series: 'millrace_groups{job="drained", instance="a"}', values: "4x8 stale"}
+      - {series: 'millrace_replica_leading{job="drained", instance="a", group="0"}', values: "1x8 stale"}
+      - {series: 'millrace_groups{job="drained", instance="b"}', values: "4x40"}
+      - {series: 'millrace_groups{job="wiped", instance="a"}', values: "2x8 stale _x4 0x26"}
+      - {series: 'millrace_replica_leading{job="wiped", instance="a", group="0"}', values: "1x8 stale"}
+      - {series: 'millrace_groups{job="new", instance="a"}', values: "0x40"}
+      - {series: 'millrace_groups{job="silent", instance="a"}', values: "2x8 stale"}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: MillraceShardDown
+        exp_alerts:
+          - exp_labels: {job: drained, severity: page}
+            exp_annotations: {summary: 4 of the groups of drained have no replica that answers.}
+          - exp_labels: {job: wiped, severity: page}
+            exp_annotations: {summary: 2 of the groups of wiped have no replica that answers.}
+
   - name: certificates that have 3, 20 and 300 days left
     interval: 1m
     input_series:
@@ -173,6 +192,11 @@ tests:
       - {series: 'millrace_jobs_idle_seconds{job="millrace", instance="b", job_type="dead"}', values: "0+60x30"}
       - {series: 'millrace_jobs_idle_seconds{job="millrace", instance="a", job_type="slow"}', values: "0+60x30"}
       - {series: 'millrace_jobs_idle_seconds{job="millrace", instance="b", job_type="slow"}', values: "1x30"}
+      - {series: 'millrace_jobs_idle_seconds{job="millrace", instance="a", job_type="fresh"}', values: "9000+60x30"}
+      - {series: 'millrace_jobs_unserved_seconds{job="millrace", instance="a", job_type="dead"}', values: "0+60x30"}
+      - {series: 'millrace_jobs_unserved_seconds{job="millrace", instance="b", job_type="dead"}', values: "1x30"}
+      - {series: 'millrace_jobs_unserved_seconds{job="millrace", instance="a", job_type="slow"}', values: "0+60x30"}
+      - {series: 'millrace_jobs_unserved_seconds{job="millrace", instance="a", job_type="fresh"}', values: "1x30"}
       - {series: 'millrace_jobs_oldest_seconds{job="millrace", instance="a", job_type="slow"}', values: "0+60x30"}
     alert_rule_test:
       - {eval_time: 1m, alertname: MillraceJobsUnserved}

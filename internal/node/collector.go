@@ -175,6 +175,7 @@ func (s scrape) queues(all []*api.JobQueue) {
 		others.Waiting += q.Waiting
 		others.OldestAge = max(others.OldestAge, q.OldestAge)
 		others.Idle = max(others.Idle, q.Idle)
+		others.Unasked = max(others.Unasked, q.Unasked)
 	}
 	s.with("job_type", "").queue(others)
 }
@@ -182,7 +183,8 @@ func (s scrape) queues(all []*api.JobQueue) {
 func (s scrape) queue(q *api.JobQueue) {
 	s.gauge("jobs_waiting", "Jobs that no worker holds, on the shards that this node leads.", float64(q.Waiting))
 	s.gauge("jobs_oldest_seconds", "How long the oldest waiting job has been queued.", float64(q.OldestAge)/1000)
-	s.gauge("jobs_idle_seconds", "How long jobs have been waiting since a worker last asked for them.", float64(q.Idle)/1000)
+	s.gauge("jobs_idle_seconds", "How long ago a worker last asked for the waiting jobs, or else their leader was elected.", float64(q.Unasked)/1000)
+	s.gauge("jobs_unserved_seconds", "How long jobs have been waiting since a worker last asked for them.", float64(q.Idle)/1000)
 }
 
 func (s scrape) tally(t shard.Tally) {

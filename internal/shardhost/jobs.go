@@ -28,14 +28,16 @@ type jobLeaser struct {
 	queues map[string]*jobQueue
 	// nextExpiry is no later than the end of any lease.
 	nextExpiry time.Duration
+	electedAt  time.Duration
 }
 
 // A jobQueue is the leader's cursor into the stored jobs of one type.
 type jobQueue struct {
 	// from is where an activation begins to read. All jobs before it are leased.
 	from shard.JobPlace
-	// askedAt is when a worker last asked for these jobs, or else when the first was offered.
-	askedAt time.Duration
+	// offeredAt is when the first of these jobs was offered. askedAt is when a worker last asked for them since, or
+	// else when the leader was elected.
+	offeredAt, askedAt time.Duration
 	// rateLimit is nil unless a burst has added to the queue. withheld says that the limit is used up, and that
 	// no worker is told of the queue meanwhile.
 	rateLimit *jobRateLimit
@@ -52,7 +54,7 @@ type lease struct {
 }
 
 func newJobLeaser(l *leaderState) *jobLeaser {
-	j := &jobLeaser{leaderState: l, queues: map[string]*jobQueue{}}
+	j := &jobLeaser{leaderState: l, queues: map[string]*jobQueue{}, electedAt: l.Runtime.Now()}
 	for _, jobType := range l.shard.JobTypes() {
 		j.offer(jobType, shard.JobPlace{})
 	}
@@ -68,7 +70,7 @@ func (j *jobLeaser) end() {
 // offer records that the job at a place has no lease.
 func (j *jobLeaser) offer(jobType string, place shard.JobPlace) {
 	if q := j.queues[jobType]; q == nil {
-		j.queues[jobType] = &jobQueue{from: place, askedAt: j.Runtime.Now()}
+		j.queues[jobType] = &jobQueue{from: place, offeredAt: j.Runtime.Now(), askedAt: j.electedAt}
 		j.Node.Supply(j.ID, jobType, true)
 	} else if place.Compare(q.from) < 0 {
 		q.from = place

@@ -102,9 +102,10 @@ func (c *queueCensus) report(now time.Duration) []*api.JobQueue {
 			continue
 		}
 		age := max(0, c.leader.env.Now()-count.oldest)
+		q := c.leader.jobs.queues[jobType]
 		report = append(report, &api.JobQueue{
 			Type: jobType, Waiting: max(count.whole, count.soFar), Counting: !count.passed, OldestAge: age,
-			Idle: min(age, (now - c.leader.jobs.queues[jobType].askedAt).Milliseconds()),
+			Idle: min(age, (now - max(q.offeredAt, q.askedAt)).Milliseconds()), Unasked: (now - q.askedAt).Milliseconds(),
 		})
 	}
 	slices.SortStableFunc(report, func(a, b *api.JobQueue) int { return cmp.Compare(b.OldestAge, a.OldestAge) })

@@ -26,9 +26,11 @@ func MergeQueues(parts []*JobQueue) []*JobQueue {
 			q = &JobQueue{Type: part.Type}
 			byType[part.Type] = q
 		}
-		if part.Waiting > 0 && (q.Waiting == 0 || part.Idle < q.Idle) {
-			q.Idle = part.Idle
+		if part.Waiting > 0 && (q.Waiting == 0 || part.Unasked < q.Unasked) {
+			q.Unasked = part.Unasked
 		}
+		// A worker that asks one shard is at work for all. A job that reaches another shard is no sign of a worker.
+		q.Idle = min(max(q.Idle, part.Idle), q.Unasked)
 		q.Waiting += part.Waiting
 		q.Counting = q.Counting || part.Counting
 		q.OldestAge = max(q.OldestAge, part.OldestAge)

@@ -48,3 +48,19 @@ func TestAQueueShowsItsBacklogAndWhoPolls(t *testing.T) {
 		w.must(q.Waiting == jobs && q.Unserved() && len(q.Workers) == 0, "once its worker has gone it is %v", q)
 	})
 }
+
+func TestJobsThatTrickleInWithoutAWorkerAreUnserved(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		w.deploy(sketched("narrow", "pack: serviceTask; job engrave\nstart -> pack -> end"))
+		w.startMany("narrow", 1)
+		w.sleep(50 * time.Second)
+		q := w.queue("engrave")
+		w.must(!q.Unserved(), "a job of 50 s is %v", q)
+
+		w.startMany("narrow", 20) // Some of these reach shards that had no such job.
+		w.sleep(15 * time.Second)
+		q = w.queue("engrave")
+		w.must(q.Waiting == 21 && q.Unserved(), "with a job of 65 s and later ones it is %v", q)
+	})
+}
