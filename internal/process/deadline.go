@@ -34,11 +34,6 @@ func (deadline *Wait) spares(w *Wait) bool {
 	return deadline.element.Kind == bpmn.StartEvent && w.token == deadline.token && w.element.Kind != bpmn.StartEvent
 }
 
-// HasDeadline reports whether any timer in this instance's tree of calls may close w.
-func (inst *Instance) HasDeadline(w *Wait) bool {
-	return inst.hasIndirectDeadline(w) || inst.Caller.HasIndirectDeadline || inst.hasDeadlineAbove(w)
-}
-
 func (inst *Instance) hasIndirectDeadline(w *Wait) bool {
 	enders := bpmn.ByTimer | bpmn.ByChild
 	if inst.Model.TimersMayThrowSignals || inst.Caller.Instance != 0 {
@@ -89,15 +84,21 @@ func (r *Runner) timeOutIndirectly(completing bool) {
 	}
 	var ended []*Wait
 	collect := func(w *Wait) {
-		if w.mayMissMessage() && !w.timedOut && w.ID != r.unaskedBy && w.ID <= r.closings.before && r.inst.hasIndirectDeadline(w) {
+		if w.mayMissMessage() && !w.timedOut && w.ID != r.unaskedBy && w.ID <= r.closings.before && (r.mustTerminate || r.inst.hasIndirectDeadline(w)) {
 			ended = append(ended, w)
 		}
 	}
 	for _, w := range r.closings.waits {
 		collect(w)
 	}
-	for w := r.inst.root.waits; completing && w != nil; w = w.next {
-		collect(w)
+	if r.mustTerminate { // A runtime instruction is about to close them all, and the model knows nothing of that.
+		for w := range r.inst.Waits() {
+			collect(w)
+		}
+	} else {
+		for w := r.inst.root.waits; completing && w != nil; w = w.next {
+			collect(w)
+		}
 	}
 	slices.SortFunc(ended, byID)
 	for _, w := range ended {

@@ -290,8 +290,10 @@ func (h *harness) checkChains(events []*api.Event) {
 	if catch.Loop != nil {
 		catch = catch.Loop.Activity
 	}
-	opens := slices.ContainsFunc(events, func(e *api.Event) bool { return strings.HasPrefix(e.Type, "SIGNAL_WAIT_") })
-	require.True(h.t, catch.Leads&bpmn.ToSignal != 0 || !opens, "%s has led to a signal", catch.ID)
+	for prefix, goal := range map[string]bpmn.Goals{"SIGNAL_WAIT_": bpmn.ToSignal, "MESSAGE_WAIT_OPENED": bpmn.ToMessage, "SIGNAL_THROWN": bpmn.ToThrow} {
+		reached := slices.ContainsFunc(events, func(e *api.Event) bool { return strings.HasPrefix(e.Type, prefix) })
+		require.True(h.t, catch.Leads&goal != 0 || !reached, "%s has led to %s", catch.ID, prefix)
+	}
 }
 
 func counts(inst *Instance) []any {

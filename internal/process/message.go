@@ -41,16 +41,6 @@ func (r *Runner) Correlate(inst *Instance, c Cause, waitID uint64, m Message) []
 // message, without any further input.
 func (w *Wait) Returns() bool { return w.Leads()&bpmn.ToMessage != 0 }
 
-// Reopens reports whether something other than its message may close the wait, and open another message
-// wait in the same step.
-func (w *Wait) Reopens() bool { return w.element.Reopens }
-
-// IsFollowed reports whether the message that w takes may lead to another message wait in the instance's tree of calls.
-// A child does not know its parent's model, so it assumes that.
-func (inst *Instance) IsFollowed(w *Wait) bool {
-	return w.element.Followed || inst.Caller.Instance != 0
-}
-
 // HasLeftMessageWait reports whether any message wait of the instance has closed.
 func (inst *Instance) HasLeftMessageWait() bool { return inst.leftMessageWait }
 

@@ -69,20 +69,11 @@ func (r *Runner) Migrate(inst *Instance, c Cause, req *api.Migrate) ([]byte, *Re
 // closeUnmapped closes the waits whose events have no mapping. It also closes those that the shard
 // has indexed by something that the migration changes, and returns the events that reopen them.
 func (r *Runner) closeUnmapped(p *migrationPlan) (reopened []event) {
-	goals := bpmn.ToSignal | bpmn.ToChild
-	if r.inst.Caller.Instance != 0 || r.inst.StartCorrelationKey != "" {
-		goals |= bpmn.ToParent
-	}
 	for _, w := range slices.Clone(r.inst.waits) {
 		target := p.element(w.element)
-		refiled := target != nil && (w.Kind == MessageWait || w.Kind == SignalWait) &&
-			(target.Leads&^w.Leads()&goals != 0 || w.Kind == MessageWait && p.from.ID != p.to.ID)
+		refiled := target != nil && w.Kind == MessageWait && p.from.ID != p.to.ID
 		if refiled {
-			e := event{kind: messageWaitOpened, element: target, subject: w.token.id, name: w.Name, correlationKey: w.CorrelationKey}
-			if w.Kind == SignalWait {
-				e.kind = r.signalWait(w.Name)
-			}
-			reopened = append(reopened, e)
+			reopened = append(reopened, event{kind: messageWaitOpened, element: target, subject: w.token.id, name: w.Name, correlationKey: w.CorrelationKey})
 		}
 		if target == nil || refiled {
 			r.emit(w.closed())

@@ -3,7 +3,7 @@ package process
 import "github.com/millrace-io/millrace/internal/model/bpmn"
 
 // An outlook tells where an instance may get to without further input from a client. The shard's
-// acknowledgement barrier asks this in order to hold a reply back until the signal waits that a
+// acknowledgement barrier asks this in order to hold a reply back until the waits that a
 // request leads to are open.
 //
 // It counts the waits that can end by themselves, by the goals (see bpmn.Goals) that lie behind
@@ -52,16 +52,6 @@ func (w *Wait) Leads() bpmn.Goals { return w.element.Leads }
 // HasPending reports whether any wait is Pending.
 func (inst *Instance) HasPending() bool { return inst.outlook.pending > 0 }
 
-// Nears returns the goals that the instance may reach without further input, counting the paths
-// through a buffered message or a child.
-func (inst *Instance) Nears() bpmn.Goals {
-	goals := inst.outlook.possible.goals() | inst.outlook.certain.goals() | bpmn.ToSignal*bpmn.Goals(bit(inst.HasPending()))
-	if inst.paused() {
-		return goals | inst.Model.Leads
-	}
-	return goals
-}
-
 // HeadsFor reports whether the instance has unfinished work of its own that may lead to one of the
 // goals.
 func (inst *Instance) HeadsFor(goals bpmn.Goals) bool {
@@ -71,6 +61,7 @@ func (inst *Instance) HeadsFor(goals bpmn.Goals) bool {
 	if inst.Suspended() {
 		return false // The request that resumes it waits for the rest.
 	}
+	goals &^= bpmn.ToThrow // A loop can throw for ever, so no barrier follows the throws of a paused instance.
 	if inst.paused() && inst.root.children == 0 && goals&bpmn.ToParent != 0 {
 		return true // A suspension has put off its completion.
 	}

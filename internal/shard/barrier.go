@@ -1,55 +1,57 @@
 package shard
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// ackBarriers holds a reply back until the signal waits that its request leads to are open.
+// ackBarriers holds a reply back until the consequences of its request are in place.
 //
-// The problem: a client completes a job, gets its reply, and broadcasts a signal at once. If the job
-// led to a signal wait, the client expects that wait to get the signal. But opening a signal wait can
-// take a round trip to the name's directory, and the way there can lead through a decision, a
-// message, a child or a parent on other shards.
+// The problem: a client gets a reply and sends its next request at once, which must find the state that
+// the first one has brought about. But a step reaches other shards only by envelopes, which can take
+// any time. The next request could overtake them, and close a wait before its message has arrived, or
+// publish a message that expires before its wait has opened.
 //
-// The invariant: when a request is acknowledged, every signal wait that it leads to is open.
+// The invariant: when a request is acknowledged,
+//
+//   - every signal wait that it has led to is open,
+//   - every message wait that it has led to is known to its mailbox, and has been offered all the
+//     acknowledged messages that it may take,
+//   - every signal that it has sent, or has made an instance throw, has been delivered, and
+//   - a message that it has published has been taken by every process that the mailbox knew to be waiting.
 //
 // The steps:
 //
-//  1. A command whose instance may be heading for a signal wait is answered with Result.Barrier. The
-//     leader keeps that reply until the key appears in Effects.Released.
-//  2. An instance blocks its barrier while one of its signal waits awaits the directory, while it has
-//     work left that may lead to such a wait, or while an envelope that names it in
-//     Envelope.barrier_instance is unconfirmed.
+//  1. An instance's barrier stands while an envelope that names it in Envelope.barrier_instance is
+//     unconfirmed, and while the instance has work of its own left that may open a wait.
+//  2. A command whose step has raised the barrier is answered with Result.Barrier. The leader keeps that
+//     reply until the key appears in Effects.Released.
 //  3. The receiver of such an envelope answers with a barrier of its own. The envelope therefore
-//     stays unconfirmed, and the barrier extends back to the publication, the broadcast, the parent
-//     or the child that began it.
-//  4. Whatever may have ended a barrier adds the instance to reviews. The end of the commit checks
+//     stays unconfirmed, and the barrier extends back to the request that began it.
+//  4. Messages and signals have barriers too, which stand until they have been delivered and the
+//     barriers of their receivers have ended. See message_barrier.go and signalFanouts.
+//  5. Whatever may have ended a barrier adds the instance to reviews. The end of the commit checks
 //     those instances and releases them.
 //
-// A mailbox must know that a message wait leads to a signal wait before it acknowledges a message for
-// it. So the instance also blocks until the mailbox has confirmed that subscription.
+// Some work never ends, such as a loop of scripts or a process that calls itself, and its start must
+// still be answered. So there is one exemption, for work that cannot open any wait. Within an instance
+// that follows from its model (bpmn.Goals). For a call, and for the end of an instance that a message
+// started, it follows from all that is deployed. These two ways are the barrier paths, and
+// Meta.barrier_paths has those that can lead to a wait.
 //
-// Whether a call, or the end of an instance that a message started, can lead to a signal wait depends
-// on other models, even on ones deployed later. These two ways are the barrier paths. A wait is
-// stored with the paths that it could take, and whoever ends it compares them with
-// Meta.barrier_paths, the paths that are deployed by then.
+// No barrier may depend on itself:
 //
-// Two rules avoid deadlocks. A parent waiting for its call to be confirmed must not wait for a child
-// that is waiting for the parent to confirm its end or its throw. So the child's last update removes
-// the call from the outbox, and a throw that arrives early is answered at once and repeated as an
-// echo (see call_throw.go). Secondly, a signal that an instance throws has no barrier, because its
-// receivers may be throwing signals to that instance in turn.
-//
-// The same chain serves a child whose call has a deadline. A message that ends such a child has not
-// beaten the timer until the parent has the result, so its publication waits for the child's barrier
-// too. No other request does, unless it leads to a signal wait.
-//
-// Other models pay for none of this.
+//   - A mailbox never holds its reply to a wait. It has the update sent again until it owes nothing, and
+//     that depends only on answers to offers, which are sent at once.
+//   - A parent that waits for its call must not wait for a child that is waiting for the parent to
+//     confirm its end or its throw. So the child's last update removes the call from the outbox, and
+//     a throw that arrives early is answered at once and repeated as an echo (see call_throw.go).
+//   - A thrown signal can reach its own thrower, or an instance that throws one back. So its fan-out waits
+//     only for what its receivers do for themselves (blocksItself), and no barrier follows the signals that they throw.
 type ackBarriers struct {
 	*state
 	instances *instanceTable
@@ -58,6 +60,10 @@ type ackBarriers struct {
 
 	// reviews lists the instances whose barriers may have ended in the current commit.
 	reviews []uint64
+	// raised counts the envelopes that were sent with a barrier. Only differences are the same on all replicas.
+	raised int
+	// ignoreThrows is set during the steps whose thrown signals no barrier follows.
+	ignoreThrows bool
 }
 
 // forCaller is added to a child's key to name the barrier of its call, which echoes do not block. No
@@ -70,137 +76,155 @@ func (s *Shard) HasBarrier(key uint64) bool {
 	if key&forCaller != 0 {
 		return s.barriers.blocksCall(s.instances.get(key &^ forCaller))
 	}
+	if i := s.instances.get(key); i != nil {
+		return s.barriers.blocks(i)
+	}
+	if msg := s.mailboxes.message(key); msg != nil {
+		return s.mailboxes.loadFor(key, msg).barrierStands(key, msg)
+	}
 	b := s.directory.broadcastRow(key)
-	return b.GetUnlogged() > 0 || b.GetContested() || s.barriers.blocks(s.instances.get(key)) || s.fanouts.open().hasBarrier(key) || s.mailboxes.barrierStands(key)
+	return s.directory.isUndelivered(b) || b.GetContested()
 }
 
-// exitPaths returns the barrier paths that an instance's end, or a throw of its, may take.
-func exitPaths(inst *process.Instance) uint32 {
-	switch {
-	case inst.Caller.Instance != 0:
-		return record.ByCall
-	case inst.StartCorrelationKey != "":
-		return record.BySuccession
-	}
-	return 0
+// MayWaitAtBarrier reports whether the receiver of an envelope may hold its reply back.
+func MayWaitAtBarrier(m *record.Envelope) bool {
+	return m.BarrierInstance != 0 && m.Wait == nil || m.Offer.GetAwaited()
 }
 
-// barrierPaths returns the barrier paths that the end of a wait may take.
-func barrierPaths(inst *process.Instance, w *process.Wait) (paths uint32) {
-	if w.Leads()&bpmn.ToChild != 0 {
-		paths = record.ByCall
+// followsExit reports whether an instance's barrier extends to what its end, or a throw of its, brings about.
+// A message that ends a child has not beaten the deadline of its call until the parent has the result.
+func (ab *ackBarriers) followsExit(inst *process.Instance) bool {
+	if inst.Caller.Instance != 0 {
+		return inst.Caller.HasDeadline || ab.meta.BarrierPaths&record.ByCall != 0
 	}
-	if w.Leads()&bpmn.ToParent != 0 {
-		paths |= exitPaths(inst)
-	}
-	return paths
-}
-
-// pathDeployed reports whether, by what is deployed, one of some paths may lead to a signal wait.
-func (ab *ackBarriers) pathDeployed(paths uint32) bool { return ab.meta.BarrierPaths&paths != 0 }
-
-// goals returns the places in a model from which an instance may cause a signal wait to open.
-func (ab *ackBarriers) goals(inst *process.Instance) bpmn.Goals {
-	goals := bpmn.ToSignal
-	if ab.pathDeployed(record.ByCall) {
-		goals |= bpmn.ToChild
-	}
-	if ab.pathDeployed(exitPaths(inst)) {
-		goals |= bpmn.ToParent
-	}
-	return goals
-}
-
-// leadsToSignalWait reports whether the end of a wait may open a signal wait.
-func (ab *ackBarriers) leadsToSignalWait(inst *process.Instance, w *process.Wait) bool {
-	return w.Leads()&ab.goals(inst) != 0
-}
-
-// keyFor returns the barrier that a reply about an instance may have to wait for, or zero. i may be
-// nil.
-func (ab *ackBarriers) keyFor(i *instance) uint64 {
-	if i != nil && (ab.pathDeployed(exitPaths(i.Instance)) || i.nears&ab.goals(i.Instance) != 0) {
-		return i.Key
-	}
-	return 0
-}
-
-// messageHasBarrier reports whether a message that a wait takes must not be acknowledged before its
-// instance's barrier has ended.
-func (ab *ackBarriers) messageHasBarrier(inst *process.Instance, w *process.Wait) bool {
-	return ab.leadsToSignalWait(inst, w) || inst.Caller.HasDeadline && w.Leads()&bpmn.ToParent != 0
-}
-
-// keyForMessage is like keyFor, for the reply to an envelope that carries a message or its consequence
-// towards a parent's deadline. i may be nil.
-func (ab *ackBarriers) keyForMessage(i *instance) uint64 {
-	if i != nil && i.Caller.HasDeadline {
-		return i.Key
-	}
-	return ab.keyFor(i)
-}
-
-// blocks reports whether an instance's barrier stands. The answer is right only while no local
-// envelope is waiting to be received.
-func (ab *ackBarriers) blocks(i *instance) bool {
-	return ab.blocksCall(i) || ab.keyFor(i) != 0 && ab.rows.Get(annex(i.Key, annexEchoCount)) != nil
-}
-
-// blocksCall is like blocks, but ignores the echoes of throws.
-func (ab *ackBarriers) blocksCall(i *instance) bool {
-	if ab.keyForMessage(i) == 0 {
-		return false
-	}
-	goals := ab.goals(i.Instance)
-	if i.Caller.HasDeadline {
-		goals |= bpmn.ToParent
-	}
-	return i.HeadsFor(goals) || ab.rows.Get(annex(i.Key, annexBarrierCount)) != nil
-}
-
-// countEnvelope records that an envelope has entered or left the outbox, if a barrier depends on it.
-func (ab *ackBarriers) countEnvelope(m *record.Envelope, entered bool) {
-	if m.GetBarrierInstance() == 0 {
-		return
-	}
-	key := annex(m.BarrierInstance, annexBarrierCount)
-	count := uint64(0)
-	if m.Throw.GetEcho() {
-		key = annex(m.BarrierInstance, annexEchoCount)
-	}
-	if row := ab.rows.Get(key); row != nil {
-		count = rows.Number(row)
-	}
-	switch {
-	case entered:
-		ab.rows.Put(key, rows.NumberValue(count+1))
-	case count > 1:
-		ab.rows.Put(key, rows.NumberValue(count-1))
-	default:
-		if count == 1 { // Otherwise the count has been swept with its instance.
-			ab.rows.Delete(key)
-		}
-		ab.reviews = append(ab.reviews, m.BarrierInstance)
-	}
-}
-
-// detachEnvelope makes the envelope at an outbox key, if there is one, stop blocking its instance's
-// barrier. The envelope stays in the outbox.
-func (ab *ackBarriers) detachEnvelope(key rows.Key) {
-	if m := rows.Load[record.Envelope](ab.rows, key); m.GetBarrierInstance() != 0 {
-		ab.countEnvelope(m, false)
-		m.BarrierInstance = 0
-		ab.rows.Put(key, ab.encode(m))
-	}
+	return inst.StartCorrelationKey != "" && ab.meta.BarrierPaths&record.BySuccession != 0
 }
 
 // keyForExit returns the barrier that the envelope of an instance's end or throw is to block, or
 // zero.
 func (ab *ackBarriers) keyForExit(i *instance) uint64 {
-	if ab.pathDeployed(exitPaths(i.Instance)) || i.Caller.HasDeadline {
+	if ab.followsExit(i.Instance) {
 		return i.Key
 	}
 	return 0
+}
+
+// isBusy reports whether an instance has work of its own left that may open a wait, in it or in another instance.
+func (ab *ackBarriers) isBusy(i *instance) bool {
+	if !i.unsettled {
+		return false
+	}
+	goals := bpmn.ToWait
+	if ab.meta.BarrierPaths&record.ByCall != 0 {
+		goals |= bpmn.ToChild
+	}
+	if ab.followsExit(i.Instance) {
+		goals |= bpmn.ToParent
+	}
+	return i.HeadsFor(goals)
+}
+
+// A barrierMark is the state before a command, by which keySince tells what the command has done.
+type barrierMark struct {
+	version uint64
+	raised  int
+}
+
+// mark is called before a command moves an instance. i may be nil.
+func (ab *ackBarriers) mark(i *instance) barrierMark {
+	if i == nil {
+		return barrierMark{raised: ab.raised}
+	}
+	return barrierMark{i.Version, ab.raised}
+}
+
+// keySince returns the barrier that the reply to a command has to wait for, or zero. A step that has left
+// nothing to do need not wait for the consequences of other steps. A command that made no step may be a repeat, and
+// what its first attempt left to do is not known. i may be nil.
+func (ab *ackBarriers) keySince(mark barrierMark, i *instance) uint64 {
+	if i == nil || i.Version > mark.version && ab.raised == mark.raised && !ab.isBusy(i) {
+		return 0
+	}
+	return i.Key
+}
+
+// blocks reports whether an instance's barrier stands. The answer is right only while no local
+// envelope is waiting to be received. i may be nil, here and in the next two.
+func (ab *ackBarriers) blocks(i *instance) bool {
+	return i != nil && (ab.isBusy(i) || ab.countsOf(i.Key) != barrierCounts{})
+}
+
+// blocksCall is like blocks, but ignores the echoes of throws.
+func (ab *ackBarriers) blocksCall(i *instance) bool {
+	if i == nil {
+		return false
+	}
+	counts := ab.countsOf(i.Key)
+	return ab.isBusy(i) || counts[ownEnvelopes] > 0 || counts[onwardEnvelopes] > 0
+}
+
+// blocksItself is like blocks, but ignores all that depends on the barrier of another instance.
+func (ab *ackBarriers) blocksItself(i *instance) bool {
+	return i != nil && (ab.isBusy(i) || ab.countsOf(i.Key)[ownEnvelopes] > 0)
+}
+
+// barrierCounts are an instance's unconfirmed envelopes that block its barrier, by kind.
+type barrierCounts [3]uint32
+
+const (
+	// ownEnvelopes are the updates of message waits, and onwardEnvelopes those that move other instances.
+	ownEnvelopes = iota
+	onwardEnvelopes
+	echoEnvelopes
+)
+
+func (ab *ackBarriers) countsOf(instance uint64) (counts barrierCounts) {
+	if row := ab.rows.Get(annex(instance, annexBarrierCounts)); row != nil {
+		for kind := range counts {
+			counts[kind] = binary.BigEndian.Uint32(row[4*kind:])
+		}
+	}
+	return counts
+}
+
+func (ab *ackBarriers) saveCounts(instance uint64, counts barrierCounts) {
+	key := annex(instance, annexBarrierCounts)
+	if counts == (barrierCounts{}) {
+		ab.rows.Delete(key)
+		return
+	}
+	row := make([]byte, 0, 4*len(counts))
+	for _, count := range counts {
+		row = binary.BigEndian.AppendUint32(row, count)
+	}
+	ab.rows.Put(key, row)
+}
+
+// countEnvelope records that an envelope has entered or left the outbox, if a barrier depends on it.
+func (ab *ackBarriers) countEnvelope(m *record.Envelope, entered bool) {
+	instance := m.GetBarrierInstance()
+	if instance == 0 {
+		return
+	}
+	kind := onwardEnvelopes
+	if m.Wait != nil {
+		kind = ownEnvelopes
+	} else if m.Throw.GetEcho() {
+		kind = echoEnvelopes
+	}
+	counts := ab.countsOf(instance)
+	if entered {
+		counts[kind]++
+		ab.saveCounts(instance, counts)
+		return
+	}
+	if counts[kind] > 0 { // Otherwise the counts have been swept with their instance.
+		counts[kind]--
+		ab.saveCounts(instance, counts)
+	}
+	if counts[kind] == 0 {
+		ab.reviews = append(ab.reviews, instance)
+	}
 }
 
 // review ends a commit by releasing the barriers that no longer stand, and ending the fan-outs that
@@ -210,18 +234,32 @@ func (ab *ackBarriers) review() {
 	for len(ab.reviews) > 0 {
 		slices.Sort(ab.reviews)
 		for _, key := range slices.Compact(ab.reviews) {
-			i := ab.instances.get(key)
-			if (i == nil || i.Caller.Instance != 0) && !ab.blocksCall(i) {
-				ab.effects.Released = append(ab.effects.Released, key|forCaller)
-			}
-			if !ab.blocks(i) {
-				ab.effects.Released = append(ab.effects.Released, key)
-				ab.fanouts.onBarrierEnded(key)
-			}
+			ab.reviewInstance(key)
 			ab.instances.cache.release()
 		}
 		ab.reviews = ab.reviews[:0]
 		ab.fanouts.endUnblocked()
 		ab.outbox.deliverLocal()
 	}
+}
+
+func (ab *ackBarriers) reviewInstance(key uint64) {
+	i := ab.instances.get(key)
+	if (i == nil || i.Caller.Instance != 0) && !ab.blocksCall(i) {
+		ab.effects.Released = append(ab.effects.Released, key|forCaller)
+	}
+	if !ab.blocks(i) {
+		ab.effects.Released = append(ab.effects.Released, key)
+		ab.fanouts.onBarrierEnded(key, func(*fanout) bool { return true })
+	} else if !ab.blocksItself(i) {
+		ab.fanouts.onBarrierEnded(key, func(f *fanout) bool { return f.Signal.Thrown })
+	}
+}
+
+// whileIgnoringThrows runs steps whose thrown signals no barrier follows, if ignore is set.
+func (ab *ackBarriers) whileIgnoringThrows(ignore bool, steps func()) {
+	outer := ab.ignoreThrows
+	ab.ignoreThrows = ignore
+	steps()
+	ab.ignoreThrows = outer
 }

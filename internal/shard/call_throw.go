@@ -69,7 +69,7 @@ func (ct *callTable) answerThrow(m *record.Envelope) Result {
 	case !t.Echo && ct.pendingCall(t.To).GetBarrierInstance() != 0:
 		return Result{Receipt: &record.Receipt{Early: true}}
 	default:
-		return Result{Barrier: ct.barriers.keyForMessage(ct.instances.get(t.To.Instance))}
+		return Result{Barrier: t.To.Instance}
 	}
 }
 

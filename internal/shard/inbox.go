@@ -36,10 +36,7 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 		}
 		result = ib.mailboxes.onSubscriptionUpdate(m.Slot, m.Wait, m.Before)
 	case m.Offer != nil:
-		ib.messageWaits.onOffer(m)
-		if m.Offer.Subscription.HasBarrier && m.Offer.Message != 0 {
-			result.Barrier = ib.barriers.keyForMessage(ib.instances.get(m.Offer.Subscription.Instance))
-		}
+		result.Barrier = ib.barrierAfter(m, m.Offer.Subscription.Instance, func() { ib.messageWaits.onOffer(m) })
 	case m.StartedInstanceEnded != nil:
 		result = ib.mailboxes.onStartedInstanceEnded(m)
 	case m.Interest != nil:
@@ -55,14 +52,13 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 			result.Receipt = &record.Receipt{Rest: result.Receipt.GetRest(), Declined: true}
 			break
 		}
-		if backlog := ib.fanouts.backlogOf(m.Signal.Name); backlog != nil {
+		if ib.fanouts.open().isUnfinished(m.Signal.Key) {
+			result.Receipt = &record.Receipt{Rest: result.Receipt.GetRest(), Unfinished: true, Backlog: ib.fanouts.backlogOf(m.Signal.Name)}
+		} else if backlog := ib.fanouts.backlogOf(m.Signal.Name); backlog != nil {
 			result.Receipt = &record.Receipt{Rest: result.Receipt.GetRest(), Backlog: backlog}
 		}
-		if ib.fanouts.open().hasBarrier(m.Signal.Key) {
-			result.Barrier = m.Signal.Key
-		}
 	case m.BroadcastRequest != nil:
-		result = ib.directory.onBroadcastRequest(m.Slot, m.BroadcastRequest, cmd)
+		result = ib.directory.onBroadcastRequest(m, cmd)
 	case m.FanoutResult != nil:
 		ib.directory.onFanoutResult(m.FanoutResult)
 	case m.Decide != nil && m.Binding.GetKind() == record.Binding_FORM:
@@ -70,19 +66,28 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 	case m.Decide != nil:
 		result.Provisional = ib.decisions.decide(m.Decide, definitions)
 	case m.Call != nil:
-		if child := ib.calls.onCall(m.Slot, m.Call, definitions); m.BarrierInstance != 0 && ib.barriers.keyFor(ib.instances.get(child)) != 0 {
+		if child := ib.calls.onCall(m.Slot, m.Call, definitions); m.BarrierInstance != 0 && child != 0 {
 			result.Barrier = child | forCaller
 		}
 	case m.Child != nil:
-		ib.calls.onChildUpdate(m.Child)
-		if m.BarrierInstance != 0 {
-			result.Barrier = ib.barriers.keyForMessage(ib.instances.get(m.Child.Caller.Instance))
-		}
+		result.Barrier = ib.barrierAfter(m, m.Child.Caller.Instance, func() { ib.calls.onChildUpdate(m.Child) })
 	case m.Throw != nil:
 		ib.calls.onThrow(m.Throw)
 		result = ib.calls.answerThrow(m)
 	}
 	return result
+}
+
+// barrierAfter lets an envelope move an instance, and returns the barrier that its reply has to wait for, or zero.
+func (ib *inbox) barrierAfter(m *record.Envelope, instance uint64, move func()) uint64 {
+	if !MayWaitAtBarrier(m) {
+		move()
+		return 0
+	}
+	i := ib.instances.get(instance)
+	mark := ib.barriers.mark(i)
+	move()
+	return ib.barriers.keySince(mark, i)
 }
 
 // addresseeIsCaughtUp delivers the signals that are owed to the instance which an envelope may move,
@@ -118,7 +123,7 @@ func (ib *inbox) addresseeIsCaughtUp(m *record.Envelope) bool {
 // onConfirmed tells the part that sent an envelope that the receiver has committed it.
 func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	switch {
-	case m.Offer != nil && m.Offer.Subscription.HasBarrier:
+	case m.Offer.GetAwaited():
 		ib.mailboxes.onOfferConfirmed(m.Offer)
 	case m.BroadcastRequest != nil:
 		ib.fallback.onRequestConfirmed(m.BroadcastRequest, receipt.GetSignal())

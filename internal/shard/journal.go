@@ -64,20 +64,19 @@ const (
 
 // The kinds of row in an instance's annex, with the rest of each key and, after the arrow, the value.
 const (
-	annexChunk        = 'c' // last version → first version, steps
-	annexDeferredPath = 'd' // holder, version → variables; see deferred_paths.go
-	annexPathHolder   = 'f' // scope, element → holder
-	annexGrowth       = 'g' // → its bucket; see diskGuard
-	annexSnapshot     = 's' // → its core
-	annexPage         = 'p' // a process.PageKey; see pageRows
-	annexAlias        = 'x' // block of keys
-	annexReceipt      = 'y' // target, request id → fingerprint
-	annexTook         = 't' // wait → its answer to the last offer that it accepted, while it stays open
-	annexThrow        = 'e' // thrower, wait
-	annexBarrierCount = 'h' // → how many envelopes in the outbox block its barrier
-	annexEchoCount    = 'o' // → how many echoes of throws block it
-	annexSetAside     = 'q' // → the instance's row, once an operator has set it aside
-	annexTask         = 'u' // user task → the task as it ended
+	annexChunk         = 'c' // last version → first version, steps
+	annexDeferredPath  = 'd' // holder, version → variables; see deferred_paths.go
+	annexPathHolder    = 'f' // scope, element → holder
+	annexGrowth        = 'g' // → its bucket; see diskGuard
+	annexSnapshot      = 's' // → its core
+	annexPage          = 'p' // a process.PageKey; see pageRows
+	annexAlias         = 'x' // block of keys
+	annexReceipt       = 'y' // target, request id → fingerprint
+	annexTook          = 't' // wait → its answer to the last offer that it accepted, while it stays open
+	annexThrow         = 'e' // thrower, wait
+	annexBarrierCounts = 'h' // → its barrierCounts
+	annexSetAside      = 'q' // → the instance's row, once an operator has set it aside
+	annexTask          = 'u' // user task → the task as it ended
 )
 
 // annex returns the prefix of an instance's annex rows of one kind.
@@ -97,8 +96,8 @@ type instance struct {
 	replayBuffer []byte
 	// coreBytes is the size of the snapshot's core.
 	coreBytes int
-	// nears is the goals that the instance was near after its last recorded step; see ackBarriers.
-	nears bpmn.Goals
+	// unsettled says that the instance had work of its own left after its last recorded step; see ackBarriers.
+	unsettled bool
 	// reportedVersion is the last version that the change log has for it.
 	reportedVersion uint64
 	// weight is what the cache has counted for it.
@@ -173,7 +172,7 @@ func (it *instanceTable) load(key uint64) *instance {
 		panic(fmt.Sprintf("shard: instance %d is at version %d, with chunks up to %d and a snapshot at %d", key, i.Version, i.head.chunked, i.head.snapshot))
 	}
 	i.reportedVersion = i.Version
-	i.nears = i.Nears()
+	i.unsettled = i.HeadsFor(bpmn.AllGoals)
 	it.cache.add(i)
 	return i
 }
@@ -255,10 +254,10 @@ func (it *instanceTable) record(i *instance, step []byte) {
 	}
 	it.changes.addStep(i)
 
-	if it.barriers.keyForMessage(i) != 0 {
+	if i.unsettled {
 		it.barriers.reviews = append(it.barriers.reviews, i.Key)
 	}
-	i.nears = i.Nears()
+	i.unsettled = i.HeadsFor(bpmn.AllGoals)
 	if i.State != api.State_ACTIVE {
 		it.sweeps.at(it.meta.Now+it.meta.Settings.Retention, sweepJournal, rows.NumberValue(i.Key))
 		it.mailboxes.reportStartedInstanceEnded(i)

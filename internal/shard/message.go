@@ -92,7 +92,6 @@ func (mb *mailboxTable) load(slot uint32, name, correlationKey, messageID string
 	row := mb.rows.Get(b.key)
 	rows.Decode(row, b)
 	b.stored = row != nil
-	b.HasBarrier = b.HasBarrier || mb.barriers.pathDeployed(b.BarrierPaths)
 	return b
 }
 
@@ -170,6 +169,11 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		mb.noteRefusal(b)
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
 			"%d messages of this name and correlation key are already waiting to be taken by process %q; nothing was stored, try again later", maxDelayedAcks, consumer.ProcessId)
+	}
+	if len(b.AwaitedOffers) >= maxDelayedAcks {
+		mb.noteRefusal(b)
+		return refuse(api.Code_RESOURCE_EXHAUSTED,
+			"%d messages of this name and correlation key have been taken, and the waits that follow them are not open yet; nothing was stored, try again later", maxDelayedAcks)
 	}
 	if consumer := mb.overdueConsumer(b); consumer != nil {
 		mb.noteRefusal(b)
@@ -280,7 +284,7 @@ func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, ms
 		}
 	}
 	for _, consumer := range b.Consumers {
-		if consumer.BarrierFrom == 0 && mustDelayAck(consumer) {
+		if consumer.BarrierFrom == 0 && consumer.First != nil {
 			consumer.BarrierFrom = buffered.Position
 		}
 	}
@@ -289,8 +293,7 @@ func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, ms
 }
 
 // onSubscriptionUpdate applies what an instance says about one of its waits, which may be the answer
-// to an offer. If the wait has a barrier and is offered a message as it opens, the reply
-// waits for that message's barrier. before has the updates of earlier waits that were sent along with it.
+// to an offer. before has the updates of earlier waits that were sent along with it.
 func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.SubscriptionUpdate, before []*record.SubscriptionUpdate) Result {
 	b := mb.load(slot, update.Name, update.CorrelationKey, "")
 	consumer := b.consumer(update.ProcessId)
@@ -305,16 +308,13 @@ func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.Subscri
 	mb.advance(b, consumer)
 	mb.save(b)
 
-	if !update.Closed && b.awaitsFormerAnswer(update.Subscription) {
+	if update.Closed {
+		return Result{}
+	}
+	if b.awaitsFormerAnswer(update.Subscription) {
 		return putOff
 	}
-	if update.Subscription.HasBarrier && opens(update) && sameWait(consumer.OfferedTo, update.Subscription) {
-		return Result{Barrier: consumer.OfferedMessage, Provisional: true}
-	}
-	if update.Subscription.HasDeadline && !update.Closed && mayOweAcknowledged(consumer) {
-		return Result{Receipt: &record.Receipt{AskAgain: true}}
-	}
-	return Result{}
+	return askAgainIfOwing(consumer)
 }
 
 // applyUpdate changes a consumer's offer, stays and queue. The consumer must be advanced afterwards.
@@ -351,9 +351,9 @@ func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *
 		consumer.LastFollowing = uint32(len(answer.TookFollowing))
 		mb.noteTaken(b, consumer, answer.Subscription.Instance, answer.TookThrough)
 	}
-	if b.HasBarrier || consumer.BarrierFrom != 0 || consumer.OfferAwaited {
-		mb.effects.Released = append(mb.effects.Released, consumer.OfferedMessage)
-	}
+	// The answer of a wait that declined may repeat what it took of an earlier offer, which lies before this one.
+	b.shortenAwaitedOffer(consumer.OfferedTo, consumer.OfferedPosition, answer.TookThrough)
+	mb.effects.Released = append(mb.effects.Released, consumer.OfferedMessage)
 	consumer.OfferedTo = nil
 	consumer.OfferedMessage = 0
 	consumer.OfferedPosition = 0
@@ -458,16 +458,15 @@ func (mb *mailboxTable) onStartedInstanceEnded(m *record.Envelope) Result {
 		consumer.Started = 0
 		consumer.StartedEndedAt = v.Since
 		mb.advance(b, consumer)
-		b.HasBarrier = b.HasBarrier || m.BarrierInstance != 0 && consumer.OfferedTo != nil
 		mb.save(b)
 	}
 	switch {
 	case m.BarrierInstance == 0:
 		return Result{}
 	case consumer.Started == 0: // A start may yet follow the answer to an offer.
-		return Result{Barrier: consumer.OfferedMessage, Provisional: consumer.OfferedTo != nil}
+		return askAgainIfOwing(consumer)
 	default:
-		return Result{Barrier: mb.barriers.keyFor(mb.instances.get(consumer.Started))}
+		return Result{Barrier: consumer.Started}
 	}
 }
 
@@ -498,24 +497,16 @@ func (mb *mailboxTable) findSubscription(b *mailbox, consumer *record.Consumer, 
 // addSubscription queues a subscription by the time that it opened. The first in the queue then has a
 // claim to every message that a later one has a claim to, apart from extensions.
 func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, received *record.Subscription) {
-	t := &record.Subscription{
-		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, HasBarrier: received.HasBarrier, BarrierPaths: received.BarrierPaths,
-		HasDeadline: received.HasDeadline, Returns: received.Returns, Followed: received.Followed, Reopens: received.Reopens, StaysOpen: received.StaysOpen,
+	if mb.isSubscribed(b, consumer, received) || b.awaitsFormerAnswer(received) {
+		return
 	}
-	t.TopInstance = received.TopInstance
+	t := &record.Subscription{
+		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, TopInstance: received.TopInstance,
+		Returns: received.Returns, StaysOpen: received.StaysOpen,
+	}
 	// However the two shards' clocks differ, the wait is open by now.
 	t.Leeway = max(received.Leeway, t.OpenedAt-mb.meta.Now)
-	b.HasBarrier = b.HasBarrier || t.HasBarrier
-	b.BarrierPaths |= t.BarrierPaths
-	if known := mb.findSubscription(b, consumer, t); known != nil {
-		mb.updateSubscription(b, consumer, known, t)
-		return
-	}
-	if b.awaitsFormerAnswer(received) {
-		return
-	}
 	mb.carryOver(b, consumer, t, received.FormerProcessIds)
-	countSubscription(consumer, t)
 	if consumer.First == nil {
 		consumer.First = t
 		return
@@ -529,31 +520,12 @@ func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, r
 	includeInSearch(consumer, t)
 }
 
-// updateSubscription adds to a queued subscription what a migration has given it. It takes nothing
-// away, because an older update can arrive after a newer one.
-func (mb *mailboxTable) updateSubscription(b *mailbox, consumer *record.Consumer, known, received *record.Subscription) {
-	gained := &record.Subscription{
-		HasDeadline: received.HasDeadline && !known.HasDeadline, Followed: received.Followed && !known.Followed, Reopens: received.Reopens && !known.Reopens,
-	}
-	if !gained.HasDeadline && !gained.Followed && !gained.Reopens {
-		return
-	}
-	countSubscription(consumer, gained)
-	known.HasDeadline = known.HasDeadline || gained.HasDeadline
-	known.Followed = known.Followed || gained.Followed
-	known.Reopens = known.Reopens || gained.Reopens
-	if known != consumer.First {
-		mb.rows.Put(messageSubscriptionKey(b, consumer, known), mb.encode(known))
-	}
-}
-
 // removeSubscription takes a subscription out of the queue, if it is there.
 func (mb *mailboxTable) removeSubscription(b *mailbox, consumer *record.Consumer, t *record.Subscription) {
 	known := mb.findSubscription(b, consumer, t)
 	if known == nil {
 		return
 	}
-	uncountSubscription(consumer, known)
 	if known == consumer.First && consumer.Queued == 0 {
 		consumer.First = nil
 		return

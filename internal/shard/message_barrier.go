@@ -3,17 +3,45 @@ package shard
 import (
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// publicationResult returns the reply to a publication. A publication can meet several barriers, one
-// after another, so a reply with a barrier is provisional: the command is repeated to find the next.
+// This is the mailbox's part of ackBarriers.
+//
+// The problem: a message reaches an instance on another shard some time after the mailbox has it, and that
+// can be any time. If it were acknowledged at once, a deadline or the sender's next request could close
+// the wait first, and the sender's next message could expire before the wait for it had opened.
+//
+// The invariant: a wait that its mailbox has confirmed has no acknowledged message on its way to it.
+//
+// The steps:
+//
+//  1. A publication's acknowledgement is delayed for each consumer that has a wait. Those of all later messages
+//     are then delayed too (Consumer.barrier_from).
+//  2. That ends when the process has taken the message, or the consumer has no wait any more.
+//     Until then it does not expire for that process: for its sender, it has not been published yet.
+//  3. The publication also waits until the offer that delivered it is confirmed (Mailbox.awaited_offers).
+//     The instance's shard replies to that offer when the instance's barrier has ended.
+//  4. A mailbox refuses further publications while maxDelayedAcks of them wait in either way.
+//
+// That leaves the messages that were acknowledged before the mailbox knew of the wait:
+//
+//  5. The mailbox does not confirm a wait's update while one of those may be owed to it. The update stays in
+//     the outbox, where it blocks its instance's barrier, and is sent again.
+//  6. A deadline always fires on time. If the wait's update is still in the outbox then, the wait has
+//     had no answer, and its journal says that a message may have been missed.
+
+// maxDelayedAcks is a few offers' worth, so that only a consumer which is falling behind reaches it.
+const maxDelayedAcks = 4 * (maxFollowing + 1)
+
+// publicationResult returns the reply to a publication. One that can start instances can meet several barriers,
+// one after another, so its reply is provisional: the command is repeated to find the next.
 func (mb *mailboxTable) publicationResult(cmd *record.Command, b *mailbox, key uint64) Result {
 	if b.StartsDue && !mb.continueMessageStarts(key) {
 		return putOff
 	}
-	if !b.HasBarrier && len(cmd.Definitions) == 0 {
+	if len(cmd.Definitions) == 0 {
 		if b.delaysAcks() {
 			return Result{Key: key, Barrier: key}
 		}
@@ -21,56 +49,123 @@ func (mb *mailboxTable) publicationResult(cmd *record.Command, b *mailbox, key u
 	}
 	mb.outbox.deliverLocal()
 	msg := mb.message(key)
-	b = mb.loadFor(key, msg)
-	barrier := b.offerWithBarrier(msg.Position)
-	if len(msg.Unconfirmed) > 0 || b.delaysAckOf(msg) {
-		barrier = key
+	if mb.loadFor(key, msg).barrierStands(key, msg) {
+		return Result{Key: key, Barrier: key, Provisional: true}
 	}
 	for _, d := range msg.Deliveries {
 		if mb.startedBy(msg, d.ProcessId) != nil && mb.barriers.blocks(mb.instances.get(d.InstanceKey)) {
-			barrier = d.InstanceKey
+			return Result{Key: key, Barrier: d.InstanceKey, Provisional: true}
 		}
 	}
-	return Result{Key: key, Barrier: barrier, Provisional: barrier != 0}
+	return Result{Key: key}
 }
 
-// offerWithBarrier returns a message on offer that lies no later than a position, if this mailbox
-// has had a subscription with a barrier. Otherwise it returns zero.
-func (b *mailbox) offerWithBarrier(position uint64) uint64 {
-	for _, consumer := range b.Consumers {
-		if b.HasBarrier && consumer.OfferedTo != nil && consumer.OfferedPosition <= position {
-			return consumer.OfferedMessage
-		}
-	}
-	return 0
+// delaysAcks reports whether the barrier of any message may stand.
+func (b *mailbox) delaysAcks() bool {
+	return len(b.AwaitedOffers) > 0 || slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.BarrierFrom != 0 })
 }
 
 // barrierStands reports whether the barrier that is named by a message's key still stands.
-func (mb *mailboxTable) barrierStands(key uint64) bool {
-	msg := mb.message(key)
-	if msg == nil {
+func (b *mailbox) barrierStands(key uint64, msg *record.Message) bool {
+	isAwaited := func(consumer *record.Consumer) bool { return consumer.OfferAwaited && consumer.OfferedMessage == key }
+	carries := func(o *record.AwaitedOffer) bool {
+		return o.First <= msg.Position && msg.Position <= o.Last || o.First <= msg.FirstPosition && msg.FirstPosition <= o.Last
+	}
+	return b.delaysAckOf(msg) || slices.ContainsFunc(b.AwaitedOffers, carries) || slices.ContainsFunc(b.Consumers, isAwaited)
+}
+
+// delaysAckOf reports whether the acknowledgement of a message waits for some process to take it.
+func (b *mailbox) delaysAckOf(msg *record.Message) bool {
+	return slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool {
+		return consumer.BarrierFrom != 0 && msg.Position >= consumer.BarrierFrom && !takenBy(msg, consumer.ProcessId)
+	})
+}
+
+// mayOweAcknowledged reports whether a wait of the consumer may yet be offered a message that has
+// been acknowledged. An offer of an unacknowledged message proves that no acknowledged one is left
+// before it, unless an older subscription, with a claim to older messages, has arrived since, or
+// a skipped message has been revived.
+func mayOweAcknowledged(consumer *record.Consumer) bool {
+	if consumer.OfferedTo == nil {
 		return false
 	}
-	b := mb.loadFor(key, msg)
-	offeredWithBarrier := slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool {
-		return consumer.OfferedMessage == key && (b.HasBarrier || consumer.OfferAwaited)
+	offersUnacknowledged := consumer.BarrierFrom != 0 && consumer.OfferedPosition >= consumer.BarrierFrom
+	return !offersUnacknowledged || !sameWait(consumer.OfferedTo, consumer.First) || consumer.Cursor < consumer.SkippedThrough
+}
+
+// congestedConsumer returns a consumer that delays as many acknowledgements as it may, or nil.
+func (b *mailbox) congestedConsumer() *record.Consumer {
+	for _, consumer := range b.Consumers {
+		if consumer.BarrierFrom != 0 && b.Last-max(consumer.BarrierFrom-1, consumer.OfferedPosition) >= maxDelayedAcks {
+			return consumer
+		}
+	}
+	return nil
+}
+
+// releasePublications acknowledges the messages that a consumer has delayed. Renewals are never
+// refused, so there can be more than it releases here. Their senders are answered when they ask
+// again.
+func (mb *mailboxTable) releasePublications(b *mailbox, consumer *record.Consumer) {
+	released := 0
+	mb.scanBuffer(b, max(consumer.BarrierFrom-1, consumer.Cursor), func(buffered *record.BufferedMessage) bool {
+		mb.effects.Released = append(mb.effects.Released, buffered.Message)
+		released++
+		return released < maxDelayedAcks+maxFollowing
 	})
-	return len(msg.Unconfirmed) > 0 || offeredWithBarrier || b.delaysAckOf(msg)
+	consumer.BarrierFrom = 0
 }
 
-// awaitConfirmation makes a message's barrier stand until its offer to a subscription is confirmed.
-func (mb *mailboxTable) awaitConfirmation(key uint64, msg *record.Message, t *record.Subscription) {
-	if !slices.ContainsFunc(msg.Unconfirmed, func(u *record.Subscription) bool { return sameWait(t, u) }) {
-		msg.Unconfirmed = append(msg.Unconfirmed, t)
-		mb.rows.Put(rows.In(tableMessage).Key(key), mb.encode(msg))
+// awaitOffer makes the barriers of an offer's messages stand until it is confirmed.
+func (b *mailbox) awaitOffer(o *record.Offer) {
+	o.Awaited = true
+	awaited := &record.AwaitedOffer{Instance: o.Subscription.Instance, Wait: o.Subscription.Wait, First: o.Position, Last: o.Position}
+	if n := len(o.Following); n > 0 {
+		awaited.Last = o.Following[n-1].Position
+	}
+	b.AwaitedOffers = append(b.AwaitedOffers, awaited)
+}
+
+// shortenAwaitedOffer leaves only the messages up to a position in the offer that began at first. It forgets
+// the offer if none is left.
+func (b *mailbox) shortenAwaitedOffer(t *record.Subscription, first, last uint64) {
+	n := slices.IndexFunc(b.AwaitedOffers, func(o *record.AwaitedOffer) bool {
+		return o.Instance == t.Instance && o.Wait == t.Wait && o.First == first
+	})
+	switch {
+	case n < 0:
+	case last < first:
+		b.AwaitedOffers = slices.Delete(b.AwaitedOffers, n, n+1)
+	default:
+		b.AwaitedOffers[n].Last = last
 	}
 }
 
-// onOfferConfirmed ends what awaitConfirmation began.
+// onOfferConfirmed ends what awaitOffer began.
 func (mb *mailboxTable) onOfferConfirmed(o *record.Offer) {
-	if msg := mb.message(o.Message); msg != nil {
-		msg.Unconfirmed = slices.DeleteFunc(msg.Unconfirmed, func(t *record.Subscription) bool { return sameWait(t, o.Subscription) })
-		mb.rows.Put(rows.In(tableMessage).Key(o.Message), mb.encode(msg))
-	}
+	b := mb.load(keys.Slot(o.Message), o.Name, o.CorrelationKey, "")
+	b.shortenAwaitedOffer(o.Subscription, o.Position, 0)
+	mb.save(b)
 	mb.effects.Released = append(mb.effects.Released, o.Message)
+	for _, next := range o.Following {
+		mb.effects.Released = append(mb.effects.Released, next.Message)
+	}
+}
+
+// askAgainIfOwing answers an envelope that must not be confirmed while the consumer may owe an acknowledged message.
+func askAgainIfOwing(consumer *record.Consumer) Result {
+	if mayOweAcknowledged(consumer) {
+		return Result{Receipt: &record.Receipt{AskAgain: true}}
+	}
+	return Result{}
+}
+
+// isUnanswered is for a local update that the mailbox did not confirm. Most often the local
+// envelopes that followed it have settled the matter. Otherwise it has to go to the outbox, to be sent
+// again like any other.
+func (mb *mailboxTable) isUnanswered(m *record.Envelope) bool {
+	update := m.Wait
+	b := mb.load(m.Slot, update.Name, update.CorrelationKey, "")
+	consumer := b.consumer(update.ProcessId)
+	return mayOweAcknowledged(consumer) && mb.isSubscribed(b, consumer, update.Subscription) && mb.rows.Get(OutboxKey(m)) == nil
 }

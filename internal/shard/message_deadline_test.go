@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // acknowledged sends a publication, or repeats it, and reports whether the reply is given at once.
@@ -47,6 +46,32 @@ func TestATimerThatLeadsToATerminateEndEventIsADeadline(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { mustHaveDeadline(t, common+path) })
 	}
+}
+
+// The instruction belongs to the instance, so nothing in its model says that the timer is a deadline.
+func TestATimerThatLeadsToARuntimeInstructionIsADeadline(t *testing.T) {
+	req := start("p", "", nil)
+	req.GetStart().TerminateAfter = []string{"late"}
+	c := newDayLongCluster(t)
+	c.deploy("p", "paid: receiveTask; message paid k2\nlate: intermediateCatchEvent; duration PT20S\nstart -> paid\nstart -> late")
+	passDeadline := func(instance uint64) {
+		c.now += 20 * second
+		c.settleWithoutMessages()
+		require.Equal(t, api.State_TERMINATED, c.describe(instance).Summary.State)
+	}
+
+	known := c.must("known", "k1", req)
+	c.settle()
+	require.False(t, c.acknowledged("m", publish("paid", "k2", 0, nil)), "the instance has not taken it")
+	passDeadline(known)
+	require.False(t, c.hasEvent(known, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
+	c.settle()
+
+	unknown := c.must("unknown to the mailbox", "k1", req)
+	require.True(t, c.acknowledged("early", publish("paid", "k2", hour, nil)))
+	passDeadline(unknown)
+	require.True(t, c.hasEvent(unknown, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
+	c.mustLeaveNothing()
 }
 
 func TestATimerThatLeadsToACompletionConditionIsADeadline(t *testing.T) {
@@ -224,20 +249,17 @@ func TestAMessageThatEndsAChildIsAcknowledgedOnlyOnceItHasBeatenTheParentsTimer(
 	}
 }
 
-func TestARolloutWaitsForSubscriptionsThatPredateItsBarrierPath(t *testing.T) {
+// No deployment can make a wait matter more than it did, because every wait delays its request and its messages.
+func TestAMessageWaitsForAPathThatWasDeployedAfterItsWaitOpened(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("ship", "cleared: receiveTask; message cleared k2\ncall: callActivity; call leg\nstart -> cleared -> call")
-	c.must("r", "k1", start("ship", "", nil))
+	started := c.submit(c.command("r", "k1", start("ship", "", nil)))
+	require.True(t, c.shards[0].HasBarrier(started.Barrier), "the mailbox has not heard of the wait")
 	c.deploy("leg", "news: intermediateCatchEvent; signal s3\nstart -> news")
-	c.everywhere(&record.Command{StartEvents: &record.StartEvents{CatalogVersion: 7, BarrierPaths: c.barrierPaths}})
-	reached := func(r *replica) uint64 {
-		return c.commit(r, &record.Command{StartEvents: new(record.StartEvents)})[0].Receipt.StartEvents.CatalogVersion
-	}
-	require.Zero(t, reached(c.shards[0]), "the mailbox has not heard of the wait")
-	require.EqualValues(t, 7, reached(c.shards[1]))
-
 	c.settle()
-	require.EqualValues(t, 7, reached(c.shards[0]))
-	require.False(t, c.acknowledged("m", publish("cleared", "k2", hour, nil)))
+	require.False(t, c.shards[0].HasBarrier(started.Barrier))
+
+	newImpatientClient(c, 1).ask("m", "", publish("cleared", "k2", hour, nil))
+	require.True(t, c.anyHasEvent("SIGNAL_WAIT_OPENED"))
 	c.mustLeaveNothing()
 }

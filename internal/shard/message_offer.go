@@ -49,13 +49,13 @@ func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, next match)
 		Subscription: t, Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position,
 	}}
 	m.Offer.AfterLoss = mb.latestLoss()
-	m.Offer.NothingOwed = t.HasDeadline && !mayOweAcknowledged(consumer)
-	t.HasBarrier = t.HasBarrier || mb.barriers.pathDeployed(t.BarrierPaths)
-	if t.HasBarrier {
-		// Each message has a barrier that needs its own confirmation, so such a subscription gets no runs.
-		mb.awaitConfirmation(buffered.Message, msg, t)
-	} else if t.Returns || t.StaysOpen {
+	m.Offer.NothingOwed = !mayOweAcknowledged(consumer)
+	if t.Returns || t.StaysOpen {
 		mb.addFollowing(b, consumer, m)
+	}
+	b.shortenAwaitedOffer(t, buffered.Position, 0) // After a loss, this replaces the same offer.
+	if consumer.BarrierFrom != 0 {
+		b.awaitOffer(m.Offer)
 	}
 	mb.outbox.send(m)
 }
@@ -95,9 +95,6 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	o := m.Offer
 	update := &record.SubscriptionUpdate{Name: o.Name, CorrelationKey: o.CorrelationKey, ProcessId: o.ProcessId, Subscription: o.Subscription}
 	answer := &record.Envelope{Slot: keys.SlotOf(mw.Salt, o.CorrelationKey), Wait: update}
-	if o.Subscription.HasBarrier && o.Message != 0 {
-		mw.barriers.detachEnvelope(OutboxKey(answer)) // The reply to the wait's opening is waiting for the reply to this offer.
-	}
 	i := mw.instances.get(o.Subscription.Instance)
 	if i != nil {
 		mw.fanouts.deliverOwed(i)
@@ -125,12 +122,18 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 		opening := mw.opening(i.Instance, w)
 		if n == 0 && !slices.ContainsFunc(opening.Before, opens) {
 			update.Successor = opening.Wait.Subscription
+			if o.NothingOwed {
+				// The mailbox goes on holding publications for this instance, so a busy loop need not block its barrier.
+				opening.BarrierInstance = 0
+			}
 		}
 		mw.outbox.send(opening)
 	}
 	copyTook(update, &a.took)
 	if w := i.Wait(o.Subscription.Wait); w != nil {
-		update.Subscription = mw.updateForOpen(i.Instance, w).Wait.Subscription // A migration may have changed it since the mailbox was told.
+		if !o.NothingOwed {
+			answer.BarrierInstance = i.Key // The answer replaces the opening, and more messages may be owed.
+		}
 		a.took.NothingOwed = o.NothingOwed
 		a.took.AfterLoss = o.AfterLoss
 		mw.rows.Put(tookKey(i.Key, w.ID), mw.encode(&a.took))
@@ -196,7 +199,7 @@ func (a *offerTaking) nextWait() *process.Wait {
 		return w // The mailbox has judged its claim.
 	}
 	// A wait that has just opened has a claim to all that the last one had, because no time lies between them.
-	if len(a.opened) == 0 || a.waits.barriers.messageHasBarrier(a.instance.Instance, a.opened[0]) {
+	if len(a.opened) == 0 {
 		return nil
 	}
 	return a.opened[0]

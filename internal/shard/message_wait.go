@@ -39,10 +39,7 @@ func (mw *messageWaits) updateFor(inst *process.Instance, w *process.Wait) *reco
 			Name:           w.Name,
 			CorrelationKey: w.CorrelationKey,
 			ProcessId:      w.ProcessID(),
-			Subscription: &record.Subscription{
-				Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, TopInstance: inst.Caller.TopCall().Instance,
-				HasBarrier: mw.barriers.messageHasBarrier(inst, w), BarrierPaths: barrierPaths(inst, w),
-			},
+			Subscription:   &record.Subscription{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, TopInstance: inst.Caller.TopCall().Instance},
 		},
 	}
 }
@@ -52,10 +49,7 @@ func (mw *messageWaits) updateForOpen(inst *process.Instance, w *process.Wait) *
 	update := mw.updateFor(inst, w)
 	subscription := update.Wait.Subscription
 	subscription.Leeway = mw.meta.Now - mw.meta.Passed
-	subscription.HasDeadline = inst.HasDeadline(w)
 	subscription.Returns = w.Returns()
-	subscription.Followed = inst.IsFollowed(w)
-	subscription.Reopens = w.Reopens()
 	subscription.StaysOpen = w.StaysOpen()
 	subscription.FormerProcessIds = inst.FormerProcesses()
 	return update
@@ -70,35 +64,11 @@ func (mw *messageWaits) open(inst *process.Instance, w *process.Wait) {
 
 func (mw *messageWaits) opening(inst *process.Instance, w *process.Wait) *record.Envelope {
 	update := mw.updateForOpen(inst, w)
-	if mw.barriers.leadsToSignalWait(inst, w) {
-		update.BarrierInstance = inst.Key
-	}
+	update.BarrierInstance = inst.Key
 	if hasOtherMessageWait(inst, w) || inst.HasLeftMessageWait() {
 		update.Before = mw.earlierUpdates(inst, update)
 	}
 	return update
-}
-
-// migrate applies a Migrate request. It tells the mailboxes of the waits that stay open, since the
-// new model may give them a deadline or let another wait follow them.
-func (mw *messageWaits) migrate(inst *process.Instance, cause process.Cause, op *api.Migrate) ([]byte, *process.Refusal) {
-	before := inst.Version
-	step, refusal := mw.runner.Migrate(inst, cause, op)
-	if refusal != nil {
-		return nil, refusal
-	}
-	for w := range inst.Waits() {
-		if w.Kind != process.MessageWait || w.ID > before || !inst.HasDeadline(w) && !inst.IsFollowed(w) && !w.Reopens() {
-			continue
-		}
-		// This replaces the wait's last update in the outbox, and so must also say what the wait took.
-		update := mw.opening(inst, w)
-		if copyTook(update.Wait, mw.took(inst.Key, w.ID)) {
-			update.BarrierInstance = 0
-		}
-		mw.outbox.send(update)
-	}
-	return step, nil
 }
 
 // hasOtherMessageWait reports whether an instance has a message wait that opened before w. For a wide

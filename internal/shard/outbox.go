@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -75,6 +77,8 @@ func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
 		return key.Kind('h').Number(m.Child.Caller.Instance).Number(m.Child.Caller.Wait)
 	case m.Throw != nil:
 		return key.Kind('t').Number(m.Throw.Thrower).Number(m.Throw.Wait).Number(m.Throw.From)
+	case m.BroadcastRequest.GetConfirmed():
+		return key.Kind('b').Text(m.BroadcastRequest.RequestId)
 	case m.BroadcastRequest != nil:
 		return key.Kind(outboxBroadcastRequest).Text(m.BroadcastRequest.Name).Text(m.BroadcastRequest.RequestId)
 	default:
@@ -84,6 +88,9 @@ func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
 
 // send queues an envelope. A local one bypasses the outbox, unless a node has to look up its binding.
 func (ob *outbox) send(m *record.Envelope) {
+	if m.BarrierInstance != 0 {
+		ob.barriers.raised++
+	}
 	if ob.Slots.Contains(m.Slot) && m.Binding == nil {
 		ob.local = append(ob.local, m)
 	} else {
@@ -117,7 +124,27 @@ func (ob *outbox) persist(m *record.Envelope) {
 // only while no instance or mailbox is half changed.
 func (ob *outbox) deliverLocal() {
 	since := ob.runner.Work()
-	var unanswered []*record.Envelope
+	for len(ob.local) > 0 {
+		// An envelope's barrier depends on the envelopes that it has caused, so those are settled first.
+		for _, h := range slices.Backward(ob.receiveLocal(since)) {
+			if ob.isStillHeld(h) {
+				ob.persist(h.envelope)
+			} else {
+				ob.inbox.onConfirmed(h.envelope, h.result.Receipt)
+			}
+			ob.instances.cache.release()
+		}
+	}
+}
+
+// A heldEnvelope is a local one whose reply could not be given as it was received.
+type heldEnvelope struct {
+	envelope *record.Envelope
+	result   Result
+}
+
+// receiveLocal empties the queue of local envelopes, and returns those that may have to be sent again.
+func (ob *outbox) receiveLocal(since int) (held []heldEnvelope) {
 	for next := 0; next < len(ob.local); next++ {
 		m := ob.local[next]
 		// A signal costs little until it is delivered, and must arrive before the instances that it starts.
@@ -126,27 +153,33 @@ func (ob *outbox) deliverLocal() {
 			continue
 		}
 		ob.localQuota = max(0, ob.localQuota-1-len(m.FollowingVariables))
-		// The barrier of a local subscription update depends only on local envelopes, and so ends within this
-		// commit.
-		if result := ob.inbox.receive(m, nil); result.PutOff || result.Barrier != 0 && m.Wait == nil {
+		switch result := ob.inbox.receive(m, nil); {
+		case result.Provisional:
 			ob.persist(m)
-		} else if result.Receipt.GetAskAgain() {
-			unanswered = append(unanswered, m)
-		} else {
+		case result.Barrier != 0 || result.Receipt.GetAskAgain():
+			held = append(held, heldEnvelope{m, result})
+		default:
 			ob.inbox.onConfirmed(m, result.Receipt)
 		}
 		ob.instances.cache.release()
 	}
-	for _, m := range unanswered {
-		ob.mailboxes.persistIfUnanswered(m)
-	}
 	clear(ob.local)
 	ob.local = ob.local[:0]
+	return held
+}
+
+// isStillHeld reports whether the local envelopes that followed one have left its reply waiting.
+func (ob *outbox) isStillHeld(h heldEnvelope) bool {
+	if h.envelope.Wait != nil {
+		return ob.mailboxes.isUnanswered(h.envelope)
+	}
+	i := ob.instances.get(h.result.Barrier)
+	return i == nil || ob.barriers.blocks(i)
 }
 
 // Confirmation returns what the sender of an envelope is to log once the receiver has committed it.
 func Confirmation(m *record.Envelope, receipt *record.Receipt) *record.Confirmation {
-	plain := receipt == nil && m.BarrierInstance == 0 && (m.Wait != nil || m.Offer != nil && !m.Offer.Subscription.HasBarrier)
+	plain := receipt == nil && m.BarrierInstance == 0 && (m.Wait != nil || m.Offer != nil && !m.Offer.Awaited)
 	return &record.Confirmation{OutboxKey: OutboxKey(m), Serial: m.Serial, Receipt: receipt, Plain: plain}
 }
 

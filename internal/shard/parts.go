@@ -46,13 +46,13 @@ func (s *Shard) connectParts() {
 	s.disk = diskGuard{state: &s.state}
 	s.changes = changeLog{state: &s.state, sweeps: &s.sweeps}
 	s.requests = instanceRequests{
-		state: &s.state, instances: &s.instances, jobs: &s.jobs, messageWaits: &s.messageWaits,
+		state: &s.state, instances: &s.instances, jobs: &s.jobs,
 		fanouts: &s.fanouts, barriers: &s.barriers, suspensions: &s.suspensions,
 	}
 	s.host = processHost{
 		state: &s.state, instances: &s.instances, timers: &s.timers, jobs: &s.jobs,
 		decisions: &s.decisions, calls: &s.calls, messageWaits: &s.messageWaits, signalWaits: &s.signalWaits,
-		fallback: &s.fallback, outbox: &s.outbox,
+		fallback: &s.fallback, outbox: &s.outbox, barriers: &s.barriers,
 	}
 	s.starts = startTable{state: &s.state, models: &s.models, instances: &s.instances, barriers: &s.barriers}
 	s.startEvents = startEventTable{state: &s.state, models: &s.models}
@@ -84,8 +84,7 @@ func (s *Shard) connectParts() {
 		fanouts: &s.fanouts, outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
 	}
 	s.signalWaits = signalWaits{
-		state: &s.state, fanouts: &s.fanouts, outbox: &s.outbox, barriers: &s.barriers,
-		sweeps: &s.sweeps,
+		state: &s.state, fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,
 	}
 	s.fanouts = signalFanouts{
 		state: &s.state, instances: &s.instances, signalWaits: &s.signalWaits, fallback: &s.fallback,

@@ -20,6 +20,7 @@ type processHost struct {
 	signalWaits  *signalWaits
 	fallback     *fallbackBroadcasts
 	outbox       *outbox
+	barriers     *ackBarriers
 }
 
 // NextKey implements process.Host. An instance that has used up its block of keys gets another, and

@@ -13,12 +13,11 @@ import (
 // journal, so a repeat is recognized for as long as the journal, or the dedup window, lasts.
 type instanceRequests struct {
 	*state
-	instances    *instanceTable
-	jobs         *jobQueues
-	messageWaits *messageWaits
-	fanouts      *signalFanouts
-	barriers     *ackBarriers
-	suspensions  *suspensions
+	instances   *instanceTable
+	jobs        *jobQueues
+	fanouts     *signalFanouts
+	barriers    *ackBarriers
+	suspensions *suspensions
 }
 
 // apply answers a repeat from its receipt. Otherwise it runs the request and records its step.
@@ -30,7 +29,7 @@ func (ir *instanceRequests) apply(cmd *record.Command) Result {
 		return notFound(noun, target)
 	}
 	if fingerprint := ir.instances.receipt(i, key, target, req.RequestId); fingerprint == cmd.Fingerprint {
-		return Result{Barrier: ir.barriers.keyFor(i)}
+		return Result{Barrier: key}
 	} else if fingerprint != 0 {
 		return reused(req.RequestId)
 	}
@@ -44,6 +43,7 @@ func (ir *instanceRequests) apply(cmd *record.Command) Result {
 	if !ir.fanouts.catchUp(i) {
 		return putOff
 	}
+	mark := ir.barriers.mark(i)
 	step, refusal := ir.run(i.Instance, req, process.Cause{
 		Time:      ir.meta.Now,
 		RequestID: req.RequestId,
@@ -54,7 +54,7 @@ func (ir *instanceRequests) apply(cmd *record.Command) Result {
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
 	ir.instances.record(i, step)
-	return Result{Barrier: ir.barriers.keyFor(i)}
+	return Result{Barrier: ir.barriers.keySince(mark, i)}
 }
 
 // run passes a request to the runner, and returns the step or the refusal.
@@ -81,7 +81,7 @@ func (ir *instanceRequests) run(inst *process.Instance, req *api.Request, cause 
 	case *api.Request_Suspend:
 		return ir.suspensions.apply(inst, cause, op.Suspend)
 	case *api.Request_Migrate:
-		return ir.messageWaits.migrate(inst, cause, op.Migrate)
+		return ir.runner.Migrate(inst, cause, op.Migrate)
 	case *api.Request_CompleteUserTask:
 		return ir.runner.CompleteUserTask(inst, cause, op.CompleteUserTask)
 	case *api.Request_AssignUserTask:

@@ -24,11 +24,11 @@ import (
 //  1. Before a shard opens its first wait for a name, it registers in the directory (signalWaits).
 //  2. broadcast gives the signal a key, and sends one envelope to each shard in the directory.
 //  3. Each of those logs the signal and begins a fan-out to its own subscriptions (signalFanouts).
-//     From then on the signal cannot be lost or overtaken there, so the shard confirms the envelope.
-//  4. The broadcast is acknowledged when all have confirmed. The leader need not wait until it has
-//     logged their confirmations; see IsLoggedEverywhere.
-//  5. Each shard sends a FanoutResult when it has finished. After the last of these, and the dedup
-//     window, a sweep deletes the broadcast.
+//     From then on the signal cannot be lost there, so the shard confirms the envelope.
+//  4. Each shard sends a FanoutResult when its fan-out has ended. The last of these ends the broadcast's barrier,
+//     so nothing that is sent after the acknowledgement can overtake a delivery. If all fan-outs end as they begin, the
+//     leader need not wait for that; see IsDeliveredEverywhere.
+//  5. After the dedup window, a sweep deletes the broadcast.
 //
 // signal_span.go deals with shards that have split since they registered, and fallbackBroadcasts with
 // the time when this shard has no quorum. signal_admission.go says when a signal is refused.
@@ -129,7 +129,8 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 		}
 	}
 	key := sd.newKey(slot)
-	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: sd.meta.Now, Repeatable: op.Thrower != 0, StartsDue: cmd.GetPostponeStarts()}
+	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: sd.meta.Now, Thrown: op.Thrower != 0, Repeatable: op.Thrower != 0, StartsDue: cmd.GetPostponeStarts()}
+	b.AfterLoss = sd.latestLoss()
 	sd.charge(b, directory)
 	for _, interest := range directory {
 		b.Delivering = append(b.Delivering, &record.Span{First: interest.FirstSlot, Last: interest.LastSlot})
@@ -138,7 +139,7 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 		b.Delivering = []*record.Span{{Last: keys.Slots - 1}}
 	}
 	b.Shards = uint32(len(b.Delivering))
-	sd.sendToSpans(b, &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint, Costly: b.Charged}, keys.Range{Last: keys.Slots - 1})
+	sd.sendToSpans(b, &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint, Costly: b.Charged, Thrown: b.Thrown}, keys.Range{Last: keys.Slots - 1})
 	sd.rows.Insert(signalIDKey(op.Name, id), sd.encode(&record.Answer{Key: key, Fingerprint: op.Fingerprint}))
 	sd.saveBroadcast(key, b)
 	if len(definitions) > 0 {
@@ -153,7 +154,7 @@ func (sd *signalDirectory) broadcastResult(key uint64, b *record.Broadcast) Resu
 		return contestedResult(key, b)
 	} else if len(b.Unstarted) > 0 {
 		return Result{Key: key, Provisional: true, PutOff: true}
-	} else if b.Unlogged > 0 {
+	} else if sd.isUndelivered(b) {
 		return Result{Key: key, Barrier: key, Provisional: len(b.Started) > 0}
 	}
 	for _, started := range b.Started {
@@ -162,6 +163,12 @@ func (sd *signalDirectory) broadcastResult(key uint64, b *record.Broadcast) Resu
 		}
 	}
 	return Result{Key: key}
+}
+
+// isUndelivered reports whether a broadcast, which may be nil, waits for a shard to report that it has finished. An accepted
+// loss may have taken that report, so the signals from before it wait only until every shard has logged them.
+func (sd *signalDirectory) isUndelivered(b *record.Broadcast) bool {
+	return b.GetUnlogged() > 0 || len(b.GetDelivering()) > 0 && b.AfterLoss == sd.latestLoss()
 }
 
 // saveBroadcast writes a broadcast's row, and schedules its deletion once nothing is left to do.

@@ -31,7 +31,8 @@ import (
 //     resumes without a gap or a repeat.
 //  3. Any other command that is about to move an instance first calls catchUp, which delivers what
 //     that instance is owed ahead of the cursor.
-//  4. At the end, the shard sends its count to the shard of the signal's name.
+//  4. The fan-out ends when it has served them all, and the barriers that its deliveries raised have ended.
+//     The shard then sends its count to the shard of the signal's name.
 //
 // A fan-out without a signal walks the same rows, to open the waits that were pending until the
 // directory confirmed this shard's interest.
@@ -130,9 +131,7 @@ func (sf *signalFanouts) onSignal(m *record.Envelope) bool {
 func (sf *signalFanouts) beginSignal(m *record.Envelope) {
 	signal := m.Signal
 	sf.rows.Put(seenSignalKey(signal.Name, signal.RequestId), sf.encode(&record.SeenSignal{Key: signal.Key, Fingerprint: signal.Fingerprint}))
-	interest := sf.signalWaits.interest(signal.Name)
-	hasBarrier := interest.GetLeadsToSignalWait() || sf.barriers.pathDeployed(interest.GetBarrierPaths())
-	sf.begin(&record.Fanout{Name: signal.Name, Signal: signal, Variables: m.Variables, Slot: sf.Slots.First, LeadsToSignalWait: hasBarrier})
+	sf.begin(&record.Fanout{Name: signal.Name, Signal: signal, Variables: m.Variables, Slot: sf.Slots.First})
 }
 
 // onResultConfirmed schedules the deletion of a seen signal's row. The name's shard knows by now that
@@ -248,9 +247,6 @@ func (sf *signalFanouts) end(f *fanout) {
 	case f.Signal.Key == 0:
 		sf.fallback.onFanoutEnded(f)
 	default:
-		if f.LeadsToSignalWait {
-			sf.effects.Released = append(sf.effects.Released, f.Signal.Key)
-		}
 		m := sf.resultEnvelope(f.Signal, f.Reached)
 		m.FanoutResult.Cost = unlessNegligible(sf.timeFor(f.Work))
 		sf.outbox.send(m)
@@ -314,8 +310,11 @@ func (sf *signalFanouts) deliverOwed(i *instance) {
 func (sf *signalFanouts) deliverSignal(f *fanout, i *instance, w *process.Wait, cause process.Cause) {
 	before := sf.meter.Reading().Work
 	sf.rows.Put(signalSubscriptionKey(i.Key, w), rows.NumberValue(f.Serial))
-	sf.instances.record(i, sf.runner.Signal(i.Instance, cause, w.ID, f.Signal.Key, f.Variables))
-	if f.LeadsToSignalWait && sf.barriers.keyFor(i) != 0 {
+	mark := sf.barriers.mark(i)
+	sf.barriers.whileIgnoringThrows(f.Signal.Thrown, func() {
+		sf.instances.record(i, sf.runner.Signal(i.Instance, cause, w.ID, f.Signal.Key, f.Variables))
+	})
+	if sf.barriers.keySince(mark, i) != 0 {
 		if sf.open().block(f, i.Key) {
 			sf.rows.Put(fanoutBarrierKey(f, i.Key), []byte{})
 		}
@@ -326,9 +325,9 @@ func (sf *signalFanouts) deliverSignal(f *fanout, i *instance, w *process.Wait, 
 	sf.open().touch(f)
 }
 
-// onBarrierEnded takes an instance off the list of each fan-out that waits for its barrier.
-func (sf *signalFanouts) onBarrierEnded(instance uint64) {
-	for _, f := range sf.open().unblock(instance) {
+// onBarrierEnded takes an instance off the lists of the fan-outs that wait for its barrier, and for which that has ended.
+func (sf *signalFanouts) onBarrierEnded(instance uint64, ended func(*fanout) bool) {
+	for _, f := range sf.open().unblock(instance, ended) {
 		sf.rows.Delete(fanoutBarrierKey(f, instance))
 	}
 }

@@ -114,10 +114,9 @@ func (l *fanoutList) next() *fanout { return l.turns.Front().Value.(*fanoutQueue
 // all returns every fan-out, oldest first. It is for repairs after a split.
 func (l *fanoutList) all() []*fanout { return slices.SortedFunc(maps.Values(l.bySerial), bySerial) }
 
-// hasBarrier reports whether a signal that leads to a signal wait has a fan-out that has not ended.
-func (l *fanoutList) hasBarrier(signal uint64) bool {
-	f := l.bySignal[signalID{key: signal}]
-	return f != nil && f.LeadsToSignalWait
+// isUnfinished reports whether a signal has a fan-out that has not ended.
+func (l *fanoutList) isUnfinished(signal uint64) bool {
+	return l.bySignal[signalID{key: signal}] != nil
 }
 
 func (l *fanoutList) add(f *fanout) {
@@ -222,15 +221,23 @@ func (l *fanoutList) block(f *fanout, instance uint64) bool {
 	return true
 }
 
-// unblock returns the fan-outs that waited for an instance's barrier, and lets them go.
-func (l *fanoutList) unblock(instance uint64) []*fanout {
-	blocked := l.blockedBy[instance]
-	delete(l.blockedBy, instance)
-	for _, f := range blocked {
+// unblock lets go the fan-outs for which an instance's barrier has ended, and returns them.
+func (l *fanoutList) unblock(instance uint64, ended func(*fanout) bool) (freed []*fanout) {
+	var left []*fanout
+	for _, f := range l.blockedBy[instance] {
+		if !ended(f) {
+			left = append(left, f)
+			continue
+		}
+		freed = append(freed, f)
 		f.barriers--
 		if f.Walked && f.barriers == 0 {
 			l.unblocked = append(l.unblocked, f)
 		}
 	}
-	return blocked
+	delete(l.blockedBy, instance)
+	if len(left) > 0 {
+		l.blockedBy[instance] = left
+	}
+	return freed
 }

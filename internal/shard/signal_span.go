@@ -69,17 +69,17 @@ func (sd *signalDirectory) onSignalConfirmed(m *record.Envelope, receipt *record
 	sd.saveBroadcast(m.Signal.Key, b)
 }
 
-// IsLoggedEverywhere reports whether some confirmations that are not in the log yet would end the
-// barrier of a broadcast. It is for use between commits.
+// IsDeliveredEverywhere reports whether some confirmations that are not in the log yet show that all the
+// fan-outs of a broadcast have ended. It is for use between commits.
 //
-// If so, the broadcast can be acknowledged at once. The signal is committed here and on every shard
+// If so, the broadcast can be acknowledged at once. The signal is committed here, and its deliveries on every shard
 // that is owed it, and that is all that an acknowledgement promises. Should the confirmations be lost, the
 // next leader sends the envelopes again, and their receivers recognize them.
 //
-// A receipt with any content changes the broadcast or the directory, and so has to be logged first.
-func (s *Shard) IsLoggedEverywhere(signal uint64, confirmations []*record.Confirmation) bool {
+// A receipt with any content either says that the fan-out goes on, or has to be logged first.
+func (s *Shard) IsDeliveredEverywhere(signal uint64, confirmations []*record.Confirmation) bool {
 	b := s.directory.broadcastRow(signal)
-	if b == nil || b.Contested || len(confirmations) < int(b.Unlogged) || s.fanouts.open().hasBarrier(signal) {
+	if b == nil || b.Contested || len(confirmations) < len(b.Delivering) {
 		return false
 	}
 	confirmed := 0
@@ -88,19 +88,15 @@ func (s *Shard) IsLoggedEverywhere(signal uint64, confirmations []*record.Confir
 			confirmed++
 		}
 	}
-	return confirmed == int(b.Unlogged)
+	return confirmed == len(b.Delivering)
 }
 
-// countLogged counts one envelope of a broadcast as logged. The last one ends the broadcast's
-// barrier.
+// countLogged counts one envelope of a broadcast as logged.
 func (sd *signalDirectory) countLogged(key uint64, b *record.Broadcast) {
 	if b.Unlogged == 0 {
 		panic(fmt.Sprintf("shard: signal %d was logged by more shards than the %d that it was sent to", key, b.Shards))
 	}
 	b.Unlogged--
-	if b.Unlogged == 0 {
-		sd.effects.Released = append(sd.effects.Released, key)
-	}
 }
 
 // onFanoutResult removes a shard's slots from a broadcast. That shard will forget the signal in time,
@@ -133,6 +129,9 @@ func (sd *signalDirectory) onFanoutResult(r *record.FanoutResult) {
 	for _, m := range recalled {
 		sd.sendToSpans(b, m.Signal, keys.Range{First: m.Slot, Last: m.LastSlot})
 		sd.countLogged(r.Signal, b)
+	}
+	if len(b.Delivering) == 0 {
+		sd.effects.Released = append(sd.effects.Released, r.Signal)
 	}
 	sd.saveBroadcast(r.Signal, b)
 }

@@ -22,6 +22,9 @@ func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte
 	signal := &record.Signal{Name: name, RequestId: fmt.Sprintf("~%d.%d", inst.Key, inst.Version), Fingerprint: variables.Fingerprint(doc) | 1}
 	m := ph.fallback.broadcastRequest(signal, bytes.Clone(doc))
 	m.BroadcastRequest.Thrower = inst.Key
+	if !ph.barriers.ignoreThrows {
+		m.BarrierInstance = inst.Key
+	}
 	ph.outbox.send(m)
 }
 
@@ -37,27 +40,38 @@ func (ph *processHost) MustThrottle(inst *process.Instance, name string) bool {
 
 // onBroadcastRequest broadcasts a signal for another shard. The receipt has the signal's key, or zero if
 // its request id was used with other content. A thrown signal that is refused stays in its outbox.
-func (sd *signalDirectory) onBroadcastRequest(slot uint32, a *record.BroadcastRequest, cmd *record.Command) Result {
+func (sd *signalDirectory) onBroadcastRequest(m *record.Envelope, cmd *record.Command) Result {
+	a := m.BroadcastRequest
 	if !a.Confirmed {
-		result := sd.broadcast(slot, a, cmd)
+		result := sd.broadcast(m.Slot, a, cmd)
 		if result.Key == 0 && (result.Code == api.Code_RESOURCE_EXHAUSTED || result.Provisional && result.Barrier == 0) {
 			return result
 		}
 		return Result{Receipt: &record.Receipt{Signal: result.Key}}
 	}
 	key := rows.Load[record.Answer](sd.rows, signalIDKey(a.Name, a.RequestId)).GetKey()
-	if b := sd.broadcastRow(key); b.GetRepeatable() {
+	b := sd.broadcastRow(key)
+	if b.GetRepeatable() {
 		b.Repeatable = false
 		sd.saveBroadcast(key, b)
 	}
-	return Result{Receipt: &record.Receipt{Signal: key}}
+	if m.BarrierInstance == 0 || b == nil || b.Contested {
+		return Result{}
+	}
+	return sd.broadcastResult(key, b)
 }
 
 // confirmThrow tells the name's shard that a thrown signal's request will not be sent again. Until
 // then that shard must remember the id, because this one could be down for longer than the dedup
 // window with the request unconfirmed.
+//
+// It is this second envelope that waits for the signal's barrier. The first must not, because it counts towards
+// maxThrown, and one shard that is down would then throttle the throwers on all others.
 func (sd *signalDirectory) confirmThrow(m *record.Envelope) {
 	if a := m.BroadcastRequest; a.Thrower != 0 && !a.Confirmed {
-		sd.outbox.send(&record.Envelope{Slot: m.Slot, BroadcastRequest: &record.BroadcastRequest{Name: a.Name, RequestId: a.RequestId, Thrower: a.Thrower, Confirmed: true}})
+		sd.outbox.send(&record.Envelope{
+			Slot: m.Slot, BarrierInstance: m.BarrierInstance,
+			BroadcastRequest: &record.BroadcastRequest{Name: a.Name, RequestId: a.RequestId, Thrower: a.Thrower, Confirmed: true},
+		})
 	}
 }

@@ -28,10 +28,9 @@ import (
 //     subscription is left.
 type signalWaits struct {
 	*state
-	fanouts  *signalFanouts
-	outbox   *outbox
-	barriers *ackBarriers
-	sweeps   *sweepQueue
+	fanouts *signalFanouts
+	outbox  *outbox
+	sweeps  *sweepQueue
 
 	// interests caches the rows of tableInterest, including their absence.
 	interests map[string]*record.Interest
@@ -77,12 +76,8 @@ func (sw *signalWaits) open(inst *process.Instance, w *process.Wait) {
 	sw.rows.Insert(signalSubscriptionKey(inst.Key, w), rows.NumberValue(seen))
 	if interest := sw.interest(w.Name); interest == nil {
 		epoch := sw.nextSerial()
-		sw.saveInterest(w.Name, &record.Interest{Epoch: epoch, LeadsToSignalWait: sw.barriers.leadsToSignalWait(inst, w), BarrierPaths: barrierPaths(inst, w)})
+		sw.saveInterest(w.Name, &record.Interest{Epoch: epoch})
 		sw.register(w.Name, sw.interest(w.Name), epoch)
-	} else if !interest.LeadsToSignalWait && (sw.barriers.leadsToSignalWait(inst, w) || barrierPaths(inst, w)&^interest.BarrierPaths != 0) {
-		interest.LeadsToSignalWait = sw.barriers.leadsToSignalWait(inst, w)
-		interest.BarrierPaths = interest.BarrierPaths | barrierPaths(inst, w)
-		sw.saveInterest(w.Name, interest)
 	}
 	sw.noteSubscription(inst.Key, w, 1)
 }

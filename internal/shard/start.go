@@ -77,6 +77,7 @@ func (st *startTable) start(cmd *record.Command, op *api.Start) Result {
 
 	cause := process.Cause{Time: st.meta.Now, RequestID: requestID}
 	inst := st.instances.blank(cmd.Slot, m)
+	mark := st.barriers.mark(inst)
 	step, refusal := st.runner.Start(inst.Instance, m.definition.Key, cause, op)
 	if refusal != nil {
 		st.instances.cache.drop(inst.Key)
@@ -89,7 +90,7 @@ func (st *startTable) start(cmd *record.Command, op *api.Start) Result {
 		st.rows.Put(startKey(cmd.Slot, startEarlier, m.ID, op.BusinessId).Text(latest.RequestId), st.encode(latest))
 	}
 	st.rows.Put(key, st.encode(answer))
-	return Result{Key: inst.Key, Definition: m.definition, Barrier: st.barriers.keyFor(st.instances.create(inst, step))}
+	return Result{Key: inst.Key, Definition: m.definition, Barrier: st.barriers.keySince(mark, st.instances.create(inst, step))}
 }
 
 // findStart returns the key of a start's row in the start table, the start that is in that row
@@ -126,7 +127,7 @@ func (s *Shard) FirstAnswer(cmd *record.Command) Result {
 	}
 	result := s.starts.repeatStart(cmd, first)
 	if result.Barrier != 0 && s.HasBarrier(result.Barrier) {
-		return refuse(api.Code_UNKNOWN, "this start is stored, but its signal waits are not open yet: repeat it with the same request id")
+		return refuse(api.Code_UNKNOWN, "this start is stored, but the waits that it leads to are not open yet: repeat it with the same request id")
 	}
 	return result
 }
@@ -140,7 +141,7 @@ func (st *startTable) repeatStart(cmd *record.Command, first *record.Answer) Res
 	if first.Fingerprint != cmd.Fingerprint {
 		return reused(cmd.Request.RequestId)
 	}
-	return Result{Key: first.Key, Definition: st.models.process(first.Definition).definition, Barrier: st.barriers.keyFor(st.instances.get(first.Key))}
+	return Result{Key: first.Key, Definition: st.models.process(first.Definition).definition, Barrier: first.Key}
 }
 
 // startByMessage starts an instance in the message's own slot, so that its mailbox learns of its end

@@ -125,7 +125,7 @@ func (se *startEventTable) difference(wanted []*record.StartEvent) (updates []*r
 }
 
 // apply stores an update if the shard has logged its models, and reports which version the table has
-// reached. It reports none while a new barrier path is unsettled.
+// reached.
 func (se *startEventTable) apply(update *record.StartEvents) Result {
 	update.Events = slices.DeleteFunc(update.Events, func(event *record.StartEvent) bool {
 		return !se.Keeps(startEventKey(event.Signal, event.Name), nil)
@@ -134,36 +134,7 @@ func (se *startEventTable) apply(update *record.StartEvents) Result {
 		return Result{NeedsModel: missing[0]}
 	}
 	se.update(update)
-	progress := &record.StartEventsProgress{LastSlot: se.Slots.Last}
-	if se.settleBarrierPaths() {
-		progress.CatalogVersion = se.meta.StartEventsVersion
-	}
-	return Result{Receipt: &record.Receipt{StartEvents: progress}}
-}
-
-// settleBarrierPaths reports whether the mailboxes know of every wait that a new barrier path concerns.
-//
-// The request that opened such a wait before the path was deployed did not wait for the mailbox. While
-// the mailbox has not heard of the wait, it would acknowledge a message at once, before the signal wait
-// that the message now leads to is open. So the shard does not confirm the rollout until then.
-func (se *startEventTable) settleBarrierPaths() bool {
-	if se.meta.SettledBarrierPaths == se.meta.BarrierPaths {
-		return true
-	}
-	settled := true
-	outbox := rows.In(tableOutbox)
-	se.rows.Scan(outbox, outbox.End(), func(_, value []byte) bool {
-		var m record.Envelope
-		rows.Decode(value, &m)
-		newPaths := se.meta.BarrierPaths &^ m.BarrierPaths
-		predates := !m.Wait.GetClosed() && m.Wait.GetSubscription().GetBarrierPaths()&newPaths != 0
-		settled = !predates && !se.meter.Exhausted()
-		return settled
-	})
-	if settled {
-		se.meta.SettledBarrierPaths = se.meta.BarrierPaths
-	}
-	return settled
+	return Result{Receipt: &record.Receipt{StartEvents: &record.StartEventsProgress{LastSlot: se.Slots.Last, CatalogVersion: se.meta.StartEventsVersion}}}
 }
 
 // StartEventsNewerThan returns the version of the catalog that an update of the start events must exceed.

@@ -73,7 +73,9 @@ func (sd *signalDirectory) continueSignalStarts(key uint64, b *record.Broadcast)
 	for len(b.Unstarted) > 0 && !sd.meter.Exhausted() {
 		definition := b.Unstarted[0]
 		i := sd.instances.blank(sd.starts.anySlot(), sd.models.process(definition))
-		sd.starts.createWithoutRequest(i, sd.runner.StartBySignal(i.Instance, definition, cause, key, b.Name, b.StartVariables))
+		sd.barriers.whileIgnoringThrows(b.Thrown, func() {
+			sd.starts.createWithoutRequest(i, sd.runner.StartBySignal(i.Instance, definition, cause, key, b.Name, b.StartVariables))
+		})
 		b.Unstarted = b.Unstarted[1:]
 		b.Started = append(b.Started, i.Key)
 		b.Delivered++

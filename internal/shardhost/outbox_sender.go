@@ -66,6 +66,8 @@ type destination struct {
 	slots keys.Range
 	// load is the weight in flight, and atBarrier the part of it that maxAtBarrier bounds.
 	load, atBarrier int
+	// resting counts the envelopes that are kept back before they are sent again; see retryLater.
+	resting int
 	// retries is the part of the window that the backlog may fill. What waits at a barrier does not count.
 	retries flow.RetryWindow
 	// backlog says that the outbox has envelopes for these slots that are not in flight. The outbox is then
@@ -210,9 +212,9 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 	cmd := &record.Command{Envelope: envelope}
 	sent := inFlightEnvelope{destination: dest, topic: topicOf(envelope), slot: envelope.Slot, serial: envelope.Serial, weight: 1 + envelope.SizeVT()/1024}
 	sent.signal = envelope.Signal.GetKey()
-	if envelope.BarrierInstance != 0 && dest.atBarrier+sent.weight > maxAtBarrier {
+	if mayWait := shard.MayWaitAtBarrier(envelope); mayWait && dest.atBarrier+sent.weight > maxAtBarrier {
 		cmd.SkipBarrierWait = true
-	} else if envelope.BarrierInstance != 0 {
+	} else if mayWait {
 		sent.atBarrier = sent.weight
 	}
 	command, _ := cmd.MarshalVT()
@@ -258,11 +260,16 @@ func (s *outboxSender) postpone(sent inFlightEnvelope) {
 	}
 }
 
-// retryLater frees an envelope's share of the window, and keeps it from being sent for askAgainAfter.
+// retryLater frees an envelope's share of the window, and keeps it from being sent for askAgainAfter. The more
+// envelopes rest like this, the longer they do, so that repeating them costs the receiver a bounded part of its time.
 func (s *outboxSender) retryLater(sent inFlightEnvelope) {
 	sent.destination.addLoad(sent.topic, -sent.weight)
 	sent.weight = 0
-	s.after(askAgainAfter, func() { s.settle(sent, false) })
+	sent.destination.resting++
+	s.after(askAgainAfter*time.Duration(1+sent.destination.resting/window), func() {
+		sent.destination.resting--
+		s.settle(sent, false)
+	})
 	s.catchUp(sent.destination)
 }
 
@@ -297,7 +304,7 @@ func signalsIn(batch []inFlightEnvelope) (signals []uint64) {
 // acknowledgeEarly answers the broadcasts whose last receipts have come, one commit before their barriers end.
 func (s *outboxSender) acknowledgeEarly(signals []uint64) {
 	for _, signal := range signals {
-		if s.barriers.holds(signal) && s.shard.IsLoggedEverywhere(signal, s.signalConfirmations[signal]) {
+		if s.barriers.holds(signal) && s.shard.IsDeliveredEverywhere(signal, s.signalConfirmations[signal]) {
 			s.barriers.release(signal)
 		}
 	}

@@ -89,3 +89,36 @@ func TestRefusedEnvelopesAreSentAgainSlowlyUntilOneIsLogged(t *testing.T) {
 	r.clock.Advance(time.Second)
 	require.Equal(t, envelopes, logged)
 }
+
+// A stuckReceiver holds back every reply that it may, as a shard does whose barriers stand.
+type stuckReceiver struct {
+	Node
+	// updates counts the envelopes by which barriers end.
+	updates int
+}
+
+func (r *stuckReceiver) Deliver(_ uint32, _ *record.Binding, command []byte, done func(*record.Receipt, Outcome)) {
+	var cmd record.Command
+	if err := cmd.UnmarshalVT(command); err != nil {
+		panic(err)
+	}
+	if cmd.Envelope.Offer == nil {
+		r.updates++
+		done(nil, Logged)
+	} else if cmd.SkipBarrierWait {
+		done(&record.Receipt{AskAgain: true}, Logged)
+	}
+}
+
+func TestOffersAtBarriersLeaveRoomForTheEnvelopesThatEndThem(t *testing.T) {
+	r := newRig(t)
+	to := &stuckReceiver{Node: r.host.Node}
+	r.host.Node = to
+	for n := range uint64(4) {
+		offer := &record.Offer{Subscription: &record.Subscription{Instance: 1, Wait: n}, Message: 1, Awaited: true}
+		r.host.leader.outbox.send([]*record.Envelope{{Serial: n + 1, Offer: offer, Variables: make([]byte, 1<<20)}})
+		r.clock.Advance(time.Millisecond)
+	}
+	r.host.leader.outbox.send([]*record.Envelope{{Serial: 5, Interest: &record.InterestUpdate{Name: "s"}}})
+	require.Equal(t, 1, to.updates)
+}

@@ -2,11 +2,11 @@ package bpmn
 
 import "slices"
 
-// Goals is a set of things that an instance can reach without further input. The acknowledgement
-// barrier uses them to decide whether a reply has to wait for signal waits to open.
+// Goals is a set of things that an instance can reach without further input. A reply need not wait
+// for work that can reach none of them, which may be work that never ends.
 type Goals uint8
 
-// The goals. ToChild and ToParent matter because another instance may then wait for a signal.
+// The goals. ToThrow, ToChild and ToParent matter because another instance may then open a wait.
 const (
 	// ToSignal is the opening of a wait for a signal.
 	ToSignal Goals = 1 << iota
@@ -16,8 +16,17 @@ const (
 	ToParent
 	// ToMessage is the opening of a wait for a message.
 	ToMessage
+	// ToThrow is the throw of a signal.
+	ToThrow
 
 	GoalCount = iota
+)
+
+const (
+	// ToWait has the goals that concern the next message or signal that a client sends.
+	ToWait = ToSignal | ToMessage | ToThrow
+	// AllGoals has every goal.
+	AllGoals Goals = 1<<GoalCount - 1
 )
 
 // A moment is a node of the graph that markGoals searches: the activation or the end of an element,
@@ -59,6 +68,9 @@ func markGoals(p *Process) {
 		if awaitsMessage(e) {
 			goals[ToMessage] = append(goals[ToMessage], entering(e))
 		}
+		if e.Kind == SignalThrow {
+			goals[ToThrow] = append(goals[ToThrow], entering(e))
+		}
 		if e.Kind == CallActivity {
 			goals[ToChild] = append(goals[ToChild], entering(e))
 		}
@@ -69,76 +81,13 @@ func markGoals(p *Process) {
 			jumps = append(jumps, entering(e), ending(e))
 		}
 	}
-	for _, goal := range []Goals{ToSignal, ToChild, ToParent, ToMessage} {
+	for _, goal := range []Goals{ToSignal, ToChild, ToParent, ToMessage, ToThrow} {
 		if len(goals[goal]) > 0 {
 			p.Leads |= goal
 			markBackwards(goal, append(goals[goal], jumps...), causes)
 		}
 	}
 	markEnders(p, effects)
-	markReopenings(p)
-	markFollowed(p, causes)
-}
-
-// markFollowed sets Followed. It adds to the graph of causes what needs further input, such as a job's result.
-func markFollowed(p *Process, causes map[moment][]moment) {
-	var goals []moment
-	for _, e := range p.Elements[1:] {
-		effects := []moment{ending(e), hearing(e.Scope)} // Hearing stands for an error or an escalation here.
-		for _, event := range slices.Concat(e.Catches, e.Handlers) {
-			effects = append(effects, ending(event))
-		}
-		for _, effect := range effects {
-			causes[effect] = append(causes[effect], entering(e))
-		}
-		if awaitsMessage(e) || e.Kind == CallActivity || e.Kind == Compensate {
-			goals = append(goals, entering(e))
-		}
-	}
-	reaching := connected(goals, causes)
-	for _, catch := range p.messageCatches() {
-		catch.Followed = reaching[ending(catch)]
-	}
-}
-
-// markReopenings sets Reopens. Like markGoals it may mark too much, and it does not compare names.
-func markReopenings(p *Process) {
-	waitsAgain := func(e *Element) bool { return e.Leads&ToMessage != 0 }
-	// interruptions counts, for each element, the ways in which it can be ended from outside so that a wait follows.
-	interruptions := map[*Element]int{}
-	interrupts := func(event, host *Element) bool { return event != host && !event.NonInterrupting && waitsAgain(event) }
-	for _, e := range p.Elements {
-		for _, event := range slices.Concat(e.Catches, e.Handlers) {
-			if interrupts(event, e) {
-				interruptions[e]++
-			}
-		}
-		if e.Kind == TerminateEnd && waitsAgain(e.Scope) {
-			interruptions[e.Scope]++
-		}
-		if completesEarly := e.AdHoc != nil || e.Kind == MultiInstance && e.Loop.Until != nil; completesEarly && waitsAgain(e) {
-			interruptions[e]++
-		}
-	}
-	for _, host := range p.Elements {
-		if !awaitsMessage(host) {
-			continue
-		}
-		around := 0
-		for e := host; e != nil; e = e.Scope {
-			around += interruptions[e]
-		}
-		for _, catch := range host.Catches {
-			others := around
-			if interrupts(catch, host) {
-				others--
-			}
-			endsWithHost := catch != host && host.Kind != EventGateway && waitsAgain(host)
-			if catch.Trigger.Kind == Message && (others > 0 || endsWithHost) {
-				catch.Reopens = true
-			}
-		}
-	}
 }
 
 // connected returns some moments, and all that a graph leads to from them.
@@ -165,7 +114,7 @@ func markBackwards(goal Goals, moments []moment, causes map[moment][]moment) {
 	}
 }
 
-// ListensAtStart reports whether a call of the process may open a wait for a signal in
+// ListensAtStart reports whether a call of the process may reach ToWait in
 // its child, without anything from outside.
 func (p *Process) ListensAtStart() bool { return p.NoneStart != nil && p.listensAfter(p.NoneStart) }
 
@@ -178,13 +127,12 @@ func (p *Process) ListensAtMessageStart() bool {
 
 // ListensAfterCall is like ListensAtStart for a child's end or throw, in its parent.
 func (p *Process) ListensAfterCall() bool {
-	return slices.ContainsFunc(p.Elements, func(e *Element) bool { return e.Kind == CallActivity && e.Leads&ToSignal != 0 })
+	return slices.ContainsFunc(p.Elements, func(e *Element) bool { return e.Kind == CallActivity && e.Leads&ToWait != 0 })
 }
 
 func (p *Process) listensAfter(start *Element) bool {
 	root := p.Elements[0]
-	return start.Leads&ToSignal != 0 || awaitsSignal(root) ||
-		slices.ContainsFunc(root.Catches, func(c *Element) bool { return c.Trigger.Kind == Message && c.Leads&ToSignal != 0 })
+	return start.Leads&ToWait != 0 || awaitsSignal(root) || awaitsMessage(root)
 }
 
 func awaitsSignal(e *Element) bool {

@@ -139,11 +139,6 @@ type Element struct {
 	EntryLeads, Leads Goals
 	// EndedBy has what may end the wait of a message catch or a call, without further input.
 	EndedBy Enders
-	// Reopens marks a message catch whose wait something other than its message may close, in a step that
-	// goes on to open a wait for a message.
-	Reopens bool
-	// Followed marks a message catch whose message may lead to a wait for any message, or to a call, at any later time.
-	Followed bool
 
 	// Start is a subprocess's start event.
 	Start *Element

@@ -697,11 +697,11 @@ type Deployed struct {
 	HasTimerStarts       bool                   `protobuf:"varint,31,opt,name=has_timer_starts,json=hasTimerStarts,proto3" json:"has_timer_starts,omitempty"`
 	HasConditionalStarts bool                   `protobuf:"varint,50,opt,name=has_conditional_starts,json=hasConditionalStarts,proto3" json:"has_conditional_starts,omitempty"`
 	VersionTag           string                 `protobuf:"bytes,32,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
-	// An instance may wait for a signal as soon as it starts.
+	// An instance may wait for a message or a signal, or throw a signal, as soon as it starts.
 	ListensAtStart bool `protobuf:"varint,33,opt,name=listens_at_start,json=listensAtStart,proto3" json:"listens_at_start,omitempty"`
 	// The ids of the processes that it calls. An empty id stands for an expression.
 	Calls []string `protobuf:"bytes,34,rep,name=calls,proto3" json:"calls,omitempty"`
-	// An instance may wait for a signal as soon as a message starts it, or as soon as a child
+	// It may do so as soon as a message starts it, or as soon as a child
 	// ends or throws.
 	ListensAtMessageStart bool `protobuf:"varint,35,opt,name=listens_at_message_start,json=listensAtMessageStart,proto3" json:"listens_at_message_start,omitempty"`
 	ListensAfterCall      bool `protobuf:"varint,36,opt,name=listens_after_call,json=listensAfterCall,proto3" json:"listens_after_call,omitempty"`

@@ -1384,7 +1384,7 @@ type Envelope struct {
 	Throw   *Throw       `protobuf:"bytes,33,opt,name=throw,proto3" json:"throw,omitempty"`
 	Decide  *Decide      `protobuf:"bytes,20,opt,name=decide,proto3" json:"decide,omitempty"`
 	// The instance whose barrier stands until this envelope is confirmed. The receiver delays its
-	// reply in turn, until the signal waits that the envelope leads to are open.
+	// reply in turn, until the consequences of the envelope are in place.
 	BarrierInstance uint64 `protobuf:"fixed64,34,opt,name=barrier_instance,json=barrierInstance,proto3" json:"barrier_instance,omitempty"`
 	// The sender's Meta.barrier_paths.
 	BarrierPaths  uint32 `protobuf:"varint,35,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
@@ -2328,12 +2328,14 @@ type Receipt struct {
 	// Answers a message without a correlation key: it is to be published in the slot of the empty key.
 	Referred bool `protobuf:"varint,3,opt,name=referred,proto3" json:"referred,omitempty"`
 	// The envelope is logged, but is to be sent again, not confirmed. It answers one with skip_barrier_wait,
-	// and the update of a wait with a deadline that may still be owed an acknowledged message.
+	// and the update of a wait that may still be owed an acknowledged message.
 	AskAgain bool `protobuf:"varint,4,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	// Answers a throw whose reply could not wait for the parent's barrier, since that was waiting for the call.
 	Early bool `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
 	// Answers a signal whose id the receiver has had with other content.
 	Declined bool `protobuf:"varint,6,opt,name=declined,proto3" json:"declined,omitempty"`
+	// Answers a signal whose fan-out has not ended yet.
+	Unfinished bool `protobuf:"varint,7,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// Answers an update of the start events.
 	StartEvents *StartEventsProgress `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
 	// From the catalog, with its answer to a deployment or a deletion.
@@ -2434,6 +2436,13 @@ func (x *Receipt) GetEarly() bool {
 func (x *Receipt) GetDeclined() bool {
 	if x != nil {
 		return x.Declined
+	}
+	return false
+}
+
+func (x *Receipt) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
 	}
 	return false
 }
@@ -2620,21 +2629,10 @@ type Subscription struct {
 	FormerProcessIds []string `protobuf:"bytes,21,rep,name=former_process_ids,json=formerProcessIds,proto3" json:"former_process_ids,omitempty"`
 	// Only in the mailbox: the last position that its instance took under one of those processes.
 	TakenBefore uint64 `protobuf:"varint,22,opt,name=taken_before,json=takenBefore,proto3" json:"taken_before,omitempty"`
-	// A message that it takes is acknowledged only when its instance's barrier has ended, because taking it
-	// may open a wait for a signal, or end a call that has a deadline.
-	HasBarrier bool `protobuf:"varint,5,opt,name=has_barrier,json=hasBarrier,proto3" json:"has_barrier,omitempty"`
-	// Those of Meta.barrier_paths that would make it so.
-	BarrierPaths uint32 `protobuf:"varint,6,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
-	// A timer would take the wait away.
-	HasDeadline bool `protobuf:"varint,7,opt,name=has_deadline,json=hasDeadline,proto3" json:"has_deadline,omitempty"`
 	// After taking a message, the instance may at once open another wait for one.
 	Returns bool `protobuf:"varint,8,opt,name=returns,proto3" json:"returns,omitempty"`
 	// It is a non-interrupting event, which takes any number of messages.
-	StaysOpen bool `protobuf:"varint,9,opt,name=stays_open,json=staysOpen,proto3" json:"stays_open,omitempty"`
-	// Something other than a message may close the wait, and open another message wait at once.
-	Reopens bool `protobuf:"varint,10,opt,name=reopens,proto3" json:"reopens,omitempty"`
-	// The message that it takes may lead, at any later time, to another message wait in its tree of calls.
-	Followed      bool `protobuf:"varint,11,opt,name=followed,proto3" json:"followed,omitempty"`
+	StaysOpen     bool `protobuf:"varint,9,opt,name=stays_open,json=staysOpen,proto3" json:"stays_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2718,27 +2716,6 @@ func (x *Subscription) GetTakenBefore() uint64 {
 	return 0
 }
 
-func (x *Subscription) GetHasBarrier() bool {
-	if x != nil {
-		return x.HasBarrier
-	}
-	return false
-}
-
-func (x *Subscription) GetBarrierPaths() uint32 {
-	if x != nil {
-		return x.BarrierPaths
-	}
-	return 0
-}
-
-func (x *Subscription) GetHasDeadline() bool {
-	if x != nil {
-		return x.HasDeadline
-	}
-	return false
-}
-
 func (x *Subscription) GetReturns() bool {
 	if x != nil {
 		return x.Returns
@@ -2749,20 +2726,6 @@ func (x *Subscription) GetReturns() bool {
 func (x *Subscription) GetStaysOpen() bool {
 	if x != nil {
 		return x.StaysOpen
-	}
-	return false
-}
-
-func (x *Subscription) GetReopens() bool {
-	if x != nil {
-		return x.Reopens
-	}
-	return false
-}
-
-func (x *Subscription) GetFollowed() bool {
-	if x != nil {
-		return x.Followed
 	}
 	return false
 }
@@ -2930,10 +2893,12 @@ type Offer struct {
 	Position       uint64                 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
 	// The next messages in order, which the instance takes for as long as it comes straight back to wait.
 	Following []*FollowingMessage `protobuf:"bytes,8,rep,name=following,proto3" json:"following,omitempty"`
-	// The wait has a deadline, and no acknowledged message is owed to it. Those on offer are not acknowledged yet.
+	// No acknowledged message is owed to the wait. Those on offer are not acknowledged yet.
 	NothingOwed bool `protobuf:"varint,9,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
 	// The sender's LossRepair.latest. A mailbox that has lost writes gives out its positions again.
-	AfterLoss     uint64 `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
+	AfterLoss uint64 `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
+	// Publications wait for the offer's confirmation, so its reply waits for the instance's barrier.
+	Awaited       bool `protobuf:"varint,10,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3036,6 +3001,13 @@ func (x *Offer) GetAfterLoss() uint64 {
 		return x.AfterLoss
 	}
 	return 0
+}
+
+func (x *Offer) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 type FollowingMessage struct {
@@ -3333,7 +3305,9 @@ type Signal struct {
 	RequestId   string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Fingerprint uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Earlier signals of the name took some time to deliver, so this one gets no first batch.
-	Costly        bool `protobuf:"varint,5,opt,name=costly,proto3" json:"costly,omitempty"`
+	Costly bool `protobuf:"varint,5,opt,name=costly,proto3" json:"costly,omitempty"`
+	// An instance threw it.
+	Thrown        bool `protobuf:"varint,6,opt,name=thrown,proto3" json:"thrown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3399,6 +3373,13 @@ func (x *Signal) GetFingerprint() uint64 {
 func (x *Signal) GetCostly() bool {
 	if x != nil {
 		return x.Costly
+	}
+	return false
+}
+
+func (x *Signal) GetThrown() bool {
+	if x != nil {
+		return x.Thrown
 	}
 	return false
 }
@@ -3697,10 +3678,8 @@ type Meta struct {
 	// How many slots it has, by which it notices a split.
 	Width uint32 `protobuf:"varint,70,opt,name=width,proto3" json:"width,omitempty"`
 	// The ways in which, by what is deployed, one instance's step may open another's wait
-	// for a signal: a set of ByCall and BySuccession. It only grows.
+	// for a message or a signal: a set of ByCall and BySuccession. It only grows.
 	BarrierPaths uint32 `protobuf:"varint,30,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
-	// Those of barrier_paths for which the outbox is known to hold no subscription from before the shard had them.
-	SettledBarrierPaths uint32 `protobuf:"varint,31,opt,name=settled_barrier_paths,json=settledBarrierPaths,proto3" json:"settled_barrier_paths,omitempty"`
 	// The last version of the catalog of which the shard has all start events, and the last of which it has any.
 	StartEventsVersion uint64 `protobuf:"varint,60,opt,name=start_events_version,json=startEventsVersion,proto3" json:"start_events_version,omitempty"`
 	StartEventsBegun   uint64 `protobuf:"varint,61,opt,name=start_events_begun,json=startEventsBegun,proto3" json:"start_events_begun,omitempty"`
@@ -3866,13 +3845,6 @@ func (x *Meta) GetWidth() uint32 {
 func (x *Meta) GetBarrierPaths() uint32 {
 	if x != nil {
 		return x.BarrierPaths
-	}
-	return 0
-}
-
-func (x *Meta) GetSettledBarrierPaths() uint32 {
-	if x != nil {
-		return x.SettledBarrierPaths
 	}
 	return 0
 }
@@ -4111,9 +4083,8 @@ type Mailbox struct {
 	LatestExpiry int64 `protobuf:"varint,5,opt,name=latest_expiry,json=latestExpiry,proto3" json:"latest_expiry,omitempty"`
 	// The longest time to live of all its messages so far, once it has had two.
 	LongestLife int64 `protobuf:"varint,8,opt,name=longest_life,json=longestLife,proto3" json:"longest_life,omitempty"`
-	// Whether any of its subscriptions so far had a barrier, and the barrier paths of them all.
-	HasBarrier    bool   `protobuf:"varint,6,opt,name=has_barrier,json=hasBarrier,proto3" json:"has_barrier,omitempty"`
-	BarrierPaths  uint32 `protobuf:"varint,7,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
+	// The offers that have Offer.awaited, and have been neither confirmed nor declined.
+	AwaitedOffers []*AwaitedOffer `protobuf:"bytes,6,rep,name=awaited_offers,json=awaitedOffers,proto3" json:"awaited_offers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4197,16 +4168,78 @@ func (x *Mailbox) GetLongestLife() int64 {
 	return 0
 }
 
-func (x *Mailbox) GetHasBarrier() bool {
+func (x *Mailbox) GetAwaitedOffers() []*AwaitedOffer {
 	if x != nil {
-		return x.HasBarrier
+		return x.AwaitedOffers
 	}
-	return false
+	return nil
 }
 
-func (x *Mailbox) GetBarrierPaths() uint32 {
+// AwaitedOffer is an offer of the messages from position first to position last.
+type AwaitedOffer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	Wait          uint64                 `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	First         uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitedOffer) Reset() {
+	*x = AwaitedOffer{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedOffer) ProtoMessage() {}
+
+func (x *AwaitedOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	if x != nil {
-		return x.BarrierPaths
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedOffer.ProtoReflect.Descriptor instead.
+func (*AwaitedOffer) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *AwaitedOffer) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *AwaitedOffer) GetWait() uint64 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
+}
+
+func (x *AwaitedOffer) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *AwaitedOffer) GetLast() uint64 {
+	if x != nil {
+		return x.Last
 	}
 	return 0
 }
@@ -4230,7 +4263,7 @@ type BufferedMessage struct {
 
 func (x *BufferedMessage) Reset() {
 	*x = BufferedMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4242,7 +4275,7 @@ func (x *BufferedMessage) String() string {
 func (*BufferedMessage) ProtoMessage() {}
 
 func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4255,7 +4288,7 @@ func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BufferedMessage.ProtoReflect.Descriptor instead.
 func (*BufferedMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BufferedMessage) GetPosition() uint64 {
@@ -4340,15 +4373,10 @@ type Consumer struct {
 	// is known not to.
 	Startable   bool   `protobuf:"varint,11,opt,name=startable,proto3" json:"startable,omitempty"`
 	StartCursor uint64 `protobuf:"varint,12,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
-	// How many of its waits have Subscription.has_deadline, and how many have Subscription.followed.
-	WithDeadline uint64 `protobuf:"varint,13,opt,name=with_deadline,json=withDeadline,proto3" json:"with_deadline,omitempty"`
-	Followed     uint64 `protobuf:"varint,14,opt,name=followed,proto3" json:"followed,omitempty"`
 	// From this position on, a publication is not acknowledged until the process has taken it. Zero for none.
 	BarrierFrom uint64 `protobuf:"varint,15,opt,name=barrier_from,json=barrierFrom,proto3" json:"barrier_from,omitempty"`
 	// How many of Offer.following the last accepted offer delivered.
 	LastFollowing uint32 `protobuf:"varint,16,opt,name=last_following,json=lastFollowing,proto3" json:"last_following,omitempty"`
-	// How many of its waits have Subscription.reopens.
-	Reopening uint64 `protobuf:"varint,17,opt,name=reopening,proto3" json:"reopening,omitempty"`
 	// The times in which the process has had a wait, or senders were refused, oldest first. Until it has skipped
 	// a message, they and the next three fields are dropped whenever its line of messages is empty.
 	Stays []*Stay `protobuf:"bytes,22,rep,name=stays,proto3" json:"stays,omitempty"`
@@ -4372,7 +4400,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4384,7 +4412,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4397,7 +4425,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Consumer) GetProcessId() string {
@@ -4498,20 +4526,6 @@ func (x *Consumer) GetStartCursor() uint64 {
 	return 0
 }
 
-func (x *Consumer) GetWithDeadline() uint64 {
-	if x != nil {
-		return x.WithDeadline
-	}
-	return 0
-}
-
-func (x *Consumer) GetFollowed() uint64 {
-	if x != nil {
-		return x.Followed
-	}
-	return 0
-}
-
 func (x *Consumer) GetBarrierFrom() uint64 {
 	if x != nil {
 		return x.BarrierFrom
@@ -4522,13 +4536,6 @@ func (x *Consumer) GetBarrierFrom() uint64 {
 func (x *Consumer) GetLastFollowing() uint32 {
 	if x != nil {
 		return x.LastFollowing
-	}
-	return 0
-}
-
-func (x *Consumer) GetReopening() uint64 {
-	if x != nil {
-		return x.Reopening
 	}
 	return 0
 }
@@ -4601,7 +4608,7 @@ type InstanceStays struct {
 
 func (x *InstanceStays) Reset() {
 	*x = InstanceStays{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4613,7 +4620,7 @@ func (x *InstanceStays) String() string {
 func (*InstanceStays) ProtoMessage() {}
 
 func (x *InstanceStays) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4626,7 +4633,7 @@ func (x *InstanceStays) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstanceStays.ProtoReflect.Descriptor instead.
 func (*InstanceStays) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *InstanceStays) GetStays() []*Stay {
@@ -4654,7 +4661,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4666,7 +4673,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4679,7 +4686,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Stay) GetSince() int64 {
@@ -4707,7 +4714,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4719,7 +4726,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4732,7 +4739,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -4760,8 +4767,6 @@ type Message struct {
 	Position       uint64                 `protobuf:"varint,7,opt,name=position,proto3" json:"position,omitempty"`
 	Starts         []uint64               `protobuf:"varint,8,rep,packed,name=starts,proto3" json:"starts,omitempty"`
 	Deliveries     []*api.Delivery        `protobuf:"bytes,9,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
-	// The subscriptions that have a barrier and have not confirmed an offer of it.
-	Unconfirmed []*Subscription `protobuf:"bytes,10,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// It has no correlation key, and yet shares its mailbox with the waits for the empty one.
 	Referred bool `protobuf:"varint,11,opt,name=referred,proto3" json:"referred,omitempty"`
 	// Set once the message has been renewed: its first position.
@@ -4772,7 +4777,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4784,7 +4789,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4797,7 +4802,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Message) GetName() string {
@@ -4863,13 +4868,6 @@ func (x *Message) GetDeliveries() []*api.Delivery {
 	return nil
 }
 
-func (x *Message) GetUnconfirmed() []*Subscription {
-	if x != nil {
-		return x.Unconfirmed
-	}
-	return nil
-}
-
 func (x *Message) GetReferred() bool {
 	if x != nil {
 		return x.Referred
@@ -4894,10 +4892,6 @@ type Interest struct {
 	ReviewDue bool `protobuf:"varint,3,opt,name=review_due,json=reviewDue,proto3" json:"review_due,omitempty"`
 	// How often the time until a review has doubled.
 	Doublings uint32 `protobuf:"varint,4,opt,name=doublings,proto3" json:"doublings,omitempty"`
-	// Some subscriber may go straight on to another wait for a signal.
-	LeadsToSignalWait bool `protobuf:"varint,5,opt,name=leads_to_signal_wait,json=leadsToSignalWait,proto3" json:"leads_to_signal_wait,omitempty"`
-	// Those of Meta.barrier_paths that would make it so.
-	BarrierPaths uint32 `protobuf:"varint,6,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
 	// The subscriptions at the last count, and how many instances they belonged to.
 	Subscriptions int64 `protobuf:"varint,7,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	Subscribers   int64 `protobuf:"varint,8,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
@@ -4911,7 +4905,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4923,7 +4917,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4936,7 +4930,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -4963,20 +4957,6 @@ func (x *Interest) GetReviewDue() bool {
 func (x *Interest) GetDoublings() uint32 {
 	if x != nil {
 		return x.Doublings
-	}
-	return 0
-}
-
-func (x *Interest) GetLeadsToSignalWait() bool {
-	if x != nil {
-		return x.LeadsToSignalWait
-	}
-	return false
-}
-
-func (x *Interest) GetBarrierPaths() uint32 {
-	if x != nil {
-		return x.BarrierPaths
 	}
 	return 0
 }
@@ -5023,6 +5003,10 @@ type Broadcast struct {
 	Delivered  uint64  `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// The instances that it started.
 	Started []uint64 `protobuf:"fixed64,30,rep,packed,name=started,proto3" json:"started,omitempty"`
+	// An instance threw it.
+	Thrown bool `protobuf:"varint,34,opt,name=thrown,proto3" json:"thrown,omitempty"`
+	// LossRepair.latest as it was when the signal was stored.
+	AfterLoss uint64 `protobuf:"varint,35,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	// Its thrower may still repeat the BroadcastRequest.
 	Repeatable bool `protobuf:"varint,31,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
 	// It is delivered, and is to start its processes when the BroadcastRequest comes again.
@@ -5042,7 +5026,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5054,7 +5038,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5067,7 +5051,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Broadcast) GetName() string {
@@ -5133,6 +5117,20 @@ func (x *Broadcast) GetStarted() []uint64 {
 	return nil
 }
 
+func (x *Broadcast) GetThrown() bool {
+	if x != nil {
+		return x.Thrown
+	}
+	return false
+}
+
+func (x *Broadcast) GetAfterLoss() uint64 {
+	if x != nil {
+		return x.AfterLoss
+	}
+	return 0
+}
+
 func (x *Broadcast) GetRepeatable() bool {
 	if x != nil {
 		return x.Repeatable
@@ -5193,7 +5191,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5205,7 +5203,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5218,7 +5216,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -5249,10 +5247,8 @@ type Fanout struct {
 	Reached uint64 `protobuf:"varint,6,opt,name=reached,proto3" json:"reached,omitempty"`
 	// After a split, the successor with this slot keeps the count so far.
 	Slot uint32 `protobuf:"varint,7,opt,name=slot,proto3" json:"slot,omitempty"`
-	// A fan-out that leads to signal waits lasts until those are open, which
-	// may be after it has walked to the end.
-	LeadsToSignalWait bool `protobuf:"varint,8,opt,name=leads_to_signal_wait,json=leadsToSignalWait,proto3" json:"leads_to_signal_wait,omitempty"`
-	Walked            bool `protobuf:"varint,9,opt,name=walked,proto3" json:"walked,omitempty"`
+	// It has served all its subscriptions, and lasts only until the barriers of their instances have ended.
+	Walked bool `protobuf:"varint,9,opt,name=walked,proto3" json:"walked,omitempty"`
 	// Names take turns. In the oldest fan-out of a name, these are the serial and the time at which its
 	// last turn ended. The times and the cost here are in microseconds.
 	Turn    uint64 `protobuf:"varint,10,opt,name=turn,proto3" json:"turn,omitempty"`
@@ -5270,7 +5266,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5282,7 +5278,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5295,7 +5291,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Fanout) GetSerial() uint64 {
@@ -5345,13 +5341,6 @@ func (x *Fanout) GetSlot() uint32 {
 		return x.Slot
 	}
 	return 0
-}
-
-func (x *Fanout) GetLeadsToSignalWait() bool {
-	if x != nil {
-		return x.LeadsToSignalWait
-	}
-	return false
 }
 
 func (x *Fanout) GetWalked() bool {
@@ -5432,7 +5421,7 @@ type BatchPart struct {
 
 func (x *BatchPart) Reset() {
 	*x = BatchPart{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5444,7 +5433,7 @@ func (x *BatchPart) String() string {
 func (*BatchPart) ProtoMessage() {}
 
 func (x *BatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5457,7 +5446,7 @@ func (x *BatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPart.ProtoReflect.Descriptor instead.
 func (*BatchPart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{53}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *BatchPart) GetBatch() *api.Batch {
@@ -5521,7 +5510,7 @@ type IncidentCursor struct {
 
 func (x *IncidentCursor) Reset() {
 	*x = IncidentCursor{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5533,7 +5522,7 @@ func (x *IncidentCursor) String() string {
 func (*IncidentCursor) ProtoMessage() {}
 
 func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5546,7 +5535,7 @@ func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentCursor.ProtoReflect.Descriptor instead.
 func (*IncidentCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{54}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *IncidentCursor) GetInstance() uint64 {
@@ -5589,7 +5578,7 @@ type BatchSlice struct {
 
 func (x *BatchSlice) Reset() {
 	*x = BatchSlice{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5601,7 +5590,7 @@ func (x *BatchSlice) String() string {
 func (*BatchSlice) ProtoMessage() {}
 
 func (x *BatchSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5614,7 +5603,7 @@ func (x *BatchSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSlice.ProtoReflect.Descriptor instead.
 func (*BatchSlice) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{55}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BatchSlice) GetBatchKey() uint64 {
@@ -5671,7 +5660,7 @@ type BatchTarget struct {
 
 func (x *BatchTarget) Reset() {
 	*x = BatchTarget{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5683,7 +5672,7 @@ func (x *BatchTarget) String() string {
 func (*BatchTarget) ProtoMessage() {}
 
 func (x *BatchTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5696,7 +5685,7 @@ func (x *BatchTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTarget.ProtoReflect.Descriptor instead.
 func (*BatchTarget) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{56}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BatchTarget) GetInstance() uint64 {
@@ -5931,7 +5920,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
 	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x14\n" +
-	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xd9\x04\n" +
+	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xf9\x04\n" +
 	"\aReceipt\x123\n" +
 	"\x04past\x18\x01 \x01(\v2\x1f.millrace.record.v1.PastSignalsR\x04past\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x06R\x06signal\x12\x12\n" +
@@ -5940,7 +5929,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\breferred\x18\x03 \x01(\bR\breferred\x12\x1b\n" +
 	"\task_again\x18\x04 \x01(\bR\baskAgain\x12\x14\n" +
 	"\x05early\x18\x05 \x01(\bR\x05early\x12\x1a\n" +
-	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12J\n" +
+	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\a \x01(\bR\n" +
+	"unfinished\x12J\n" +
 	"\fstart_events\x18< \x01(\v2'.millrace.record.v1.StartEventsProgressR\vstartEvents\x125\n" +
 	"\arollout\x18= \x01(\v2\x1b.millrace.record.v1.RolloutR\arollout\x12\x1b\n" +
 	"\tchange_id\x18T \x01(\x06R\bchangeId\x12H\n" +
@@ -5955,7 +5947,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04pace\x18\x03 \x01(\x03R\x04pace\"F\n" +
 	"\vPastSignals\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
-	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xbf\x03\n" +
+	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xa0\x02\n" +
 	"\fSubscription\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x1b\n" +
@@ -5963,17 +5955,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x06leeway\x18\x04 \x01(\x03R\x06leeway\x12!\n" +
 	"\ftop_instance\x18\x14 \x01(\x06R\vtopInstance\x12,\n" +
 	"\x12former_process_ids\x18\x15 \x03(\tR\x10formerProcessIds\x12!\n" +
-	"\ftaken_before\x18\x16 \x01(\x04R\vtakenBefore\x12\x1f\n" +
-	"\vhas_barrier\x18\x05 \x01(\bR\n" +
-	"hasBarrier\x12#\n" +
-	"\rbarrier_paths\x18\x06 \x01(\rR\fbarrierPaths\x12!\n" +
-	"\fhas_deadline\x18\a \x01(\bR\vhasDeadline\x12\x18\n" +
+	"\ftaken_before\x18\x16 \x01(\x04R\vtakenBefore\x12\x18\n" +
 	"\areturns\x18\b \x01(\bR\areturns\x12\x1d\n" +
 	"\n" +
-	"stays_open\x18\t \x01(\bR\tstaysOpen\x12\x18\n" +
-	"\areopens\x18\n" +
-	" \x01(\bR\areopens\x12\x1a\n" +
-	"\bfollowed\x18\v \x01(\bR\bfollowed\"\xf9\x03\n" +
+	"stays_open\x18\t \x01(\bR\tstaysOpen\"\xf9\x03\n" +
 	"\x12SubscriptionUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -5990,7 +5975,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\aleft_at\x18\v \x01(\x03R\x06leftAt\x12\x1d\n" +
 	"\n" +
 	"after_loss\x18V \x01(\x04R\tafterLoss\x120\n" +
-	"\x14successor_process_id\x18\x14 \x01(\tR\x12successorProcessId\"\x84\x03\n" +
+	"\x14successor_process_id\x18\x14 \x01(\tR\x12successorProcessId\"\x9e\x03\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -6004,7 +5989,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tfollowing\x18\b \x03(\v2$.millrace.record.v1.FollowingMessageR\tfollowing\x12!\n" +
 	"\fnothing_owed\x18\t \x01(\bR\vnothingOwed\x12\x1d\n" +
 	"\n" +
-	"after_loss\x18V \x01(\x04R\tafterLoss\"m\n" +
+	"after_loss\x18V \x01(\x04R\tafterLoss\x12\x18\n" +
+	"\aawaited\x18\n" +
+	" \x01(\bR\aawaited\"m\n" +
 	"\x10FollowingMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\x06R\amessage\x12\x1d\n" +
 	"\n" +
@@ -6035,14 +6022,15 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"cheap_from\x18\v \x01(\x03R\tcheapFrom\x12\x1f\n" +
 	"\vcheap_until\x18\f \x01(\x03R\n" +
 	"cheapUntil\x12\x18\n" +
-	"\aguessed\x18\r \x01(\x03R\aguessed\"\x87\x01\n" +
+	"\aguessed\x18\r \x01(\x03R\aguessed\"\x9f\x01\n" +
 	"\x06Signal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x16\n" +
-	"\x06costly\x18\x05 \x01(\bR\x06costly\"\xbd\x01\n" +
+	"\x06costly\x18\x05 \x01(\bR\x06costly\x12\x16\n" +
+	"\x06thrown\x18\x06 \x01(\bR\x06thrown\"\xbd\x01\n" +
 	"\x10BroadcastRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -6067,7 +6055,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12\x12\n" +
-	"\x04cost\x18\a \x01(\x03R\x04cost\"\xac\a\n" +
+	"\x04cost\x18\a \x01(\x03R\x04cost\"\xf8\x06\n" +
 	"\x04Meta\x12\x1c\n" +
 	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x129\n" +
 	"\x18process_settings_version\x18\xaa\x01 \x01(\x04R\x16processSettingsVersion\x12\x16\n" +
@@ -6090,8 +6078,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"generation\x126\n" +
 	"\x06losses\x18V \x01(\v2\x1e.millrace.record.v1.LossRepairR\x06losses\x12\x14\n" +
 	"\x05width\x18F \x01(\rR\x05width\x12#\n" +
-	"\rbarrier_paths\x18\x1e \x01(\rR\fbarrierPaths\x122\n" +
-	"\x15settled_barrier_paths\x18\x1f \x01(\rR\x13settledBarrierPaths\x120\n" +
+	"\rbarrier_paths\x18\x1e \x01(\rR\fbarrierPaths\x120\n" +
 	"\x14start_events_version\x18< \x01(\x04R\x12startEventsVersion\x12,\n" +
 	"\x12start_events_begun\x18= \x01(\x04R\x10startEventsBegun\x12)\n" +
 	"\x10disk_nearly_full\x18\x9b\x01 \x01(\bR\x0ediskNearlyFull\x123\n" +
@@ -6117,7 +6104,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"startsDone\x12\x1c\n" +
 	"\tvariables\x18\x06 \x01(\fR\tvariables\x126\n" +
 	"\astarted\x18\a \x03(\v2\x1c.millrace.v1.StartedInstanceR\astarted\x12\x1c\n" +
-	"\tunblocked\x18\b \x01(\rR\tunblocked\"\xe5\x02\n" +
+	"\tunblocked\x18\b \x01(\rR\tunblocked\"\xe8\x02\n" +
 	"\aMailbox\x12\x1e\n" +
 	"\n" +
 	"starts_due\x18\x8c\x01 \x01(\bR\tstartsDue\x12\x12\n" +
@@ -6127,10 +6114,13 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"olderCount\x12:\n" +
 	"\tconsumers\x18\x04 \x03(\v2\x1c.millrace.record.v1.ConsumerR\tconsumers\x12#\n" +
 	"\rlatest_expiry\x18\x05 \x01(\x03R\flatestExpiry\x12!\n" +
-	"\flongest_life\x18\b \x01(\x03R\vlongestLife\x12\x1f\n" +
-	"\vhas_barrier\x18\x06 \x01(\bR\n" +
-	"hasBarrier\x12#\n" +
-	"\rbarrier_paths\x18\a \x01(\rR\fbarrierPaths\"\x88\x02\n" +
+	"\flongest_life\x18\b \x01(\x03R\vlongestLife\x12G\n" +
+	"\x0eawaited_offers\x18\x06 \x03(\v2 .millrace.record.v1.AwaitedOfferR\rawaitedOffers\"h\n" +
+	"\fAwaitedOffer\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
+	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\x04R\x04last\"\x88\x02\n" +
 	"\x0fBufferedMessage\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\x06R\amessage\x12 \n" +
@@ -6142,7 +6132,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rlatest_expiry\x18\x06 \x01(\x03R\flatestExpiry\x12\x18\n" +
 	"\arenewal\x18\a \x01(\bR\arenewal\x12 \n" +
 	"\ftime_to_live\x18\b \x01(\x03R\n" +
-	"timeToLive\"\xbb\b\n" +
+	"timeToLive\"\xdc\a\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -6160,12 +6150,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x10started_ended_at\x18\n" +
 	" \x01(\x03R\x0estartedEndedAt\x12\x1c\n" +
 	"\tstartable\x18\v \x01(\bR\tstartable\x12!\n" +
-	"\fstart_cursor\x18\f \x01(\x04R\vstartCursor\x12#\n" +
-	"\rwith_deadline\x18\r \x01(\x04R\fwithDeadline\x12\x1a\n" +
-	"\bfollowed\x18\x0e \x01(\x04R\bfollowed\x12!\n" +
+	"\fstart_cursor\x18\f \x01(\x04R\vstartCursor\x12!\n" +
 	"\fbarrier_from\x18\x0f \x01(\x04R\vbarrierFrom\x12%\n" +
-	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\x12\x1c\n" +
-	"\treopening\x18\x11 \x01(\x04R\treopening\x12.\n" +
+	"\x0elast_following\x18\x10 \x01(\rR\rlastFollowing\x12.\n" +
 	"\x05stays\x18\x16 \x03(\v2\x18.millrace.record.v1.StayR\x05stays\x124\n" +
 	"\brefusals\x18( \x03(\v2\x18.millrace.record.v1.StayR\brefusals\x122\n" +
 	"\areaches\x18) \x03(\v2\x18.millrace.record.v1.StayR\areaches\x12\x1f\n" +
@@ -6185,7 +6172,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xb7\x03\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xf3\x02\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -6199,23 +6186,19 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x06starts\x18\b \x03(\x04R\x06starts\x125\n" +
 	"\n" +
 	"deliveries\x18\t \x03(\v2\x15.millrace.v1.DeliveryR\n" +
-	"deliveries\x12B\n" +
-	"\vunconfirmed\x18\n" +
-	" \x03(\v2 .millrace.record.v1.SubscriptionR\vunconfirmed\x12\x1a\n" +
+	"deliveries\x12\x1a\n" +
 	"\breferred\x18\v \x01(\bR\breferred\x12%\n" +
-	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\"\xe3\x02\n" +
+	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\"\x8d\x02\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +
 	"\n" +
 	"review_due\x18\x03 \x01(\bR\treviewDue\x12\x1c\n" +
-	"\tdoublings\x18\x04 \x01(\rR\tdoublings\x12/\n" +
-	"\x14leads_to_signal_wait\x18\x05 \x01(\bR\x11leadsToSignalWait\x12#\n" +
-	"\rbarrier_paths\x18\x06 \x01(\rR\fbarrierPaths\x12$\n" +
+	"\tdoublings\x18\x04 \x01(\rR\tdoublings\x12$\n" +
 	"\rsubscriptions\x18\a \x01(\x03R\rsubscriptions\x12 \n" +
 	"\vsubscribers\x18\b \x01(\x03R\vsubscribers\x12\x14\n" +
 	"\x05drift\x18\t \x01(\x03R\x05drift\x122\n" +
-	"\x15registered_after_loss\x18V \x01(\x04R\x13registeredAfterLoss\"\xf4\x03\n" +
+	"\x15registered_after_loss\x18V \x01(\x04R\x13registeredAfterLoss\"\xab\x04\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -6228,7 +6211,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"delivering\x18F \x03(\v2\x18.millrace.record.v1.SpanR\n" +
 	"delivering\x12\x1c\n" +
 	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x18\n" +
-	"\astarted\x18\x1e \x03(\x06R\astarted\x12\x1e\n" +
+	"\astarted\x18\x1e \x03(\x06R\astarted\x12\x16\n" +
+	"\x06thrown\x18\" \x01(\bR\x06thrown\x12\x1d\n" +
+	"\n" +
+	"after_loss\x18# \x01(\x04R\tafterLoss\x12\x1e\n" +
 	"\n" +
 	"repeatable\x18\x1f \x01(\bR\n" +
 	"repeatable\x12\x1d\n" +
@@ -6241,7 +6227,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\aawaited\x18\xa1\x01 \x01(\bR\aawaitedJ\x04\b\a\x10\b\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\rR\x04last\"\xc8\x03\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\"\x97\x03\n" +
 	"\x06Fanout\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -6249,8 +6235,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x18\n" +
 	"\areached\x18\x06 \x01(\x04R\areached\x12\x12\n" +
-	"\x04slot\x18\a \x01(\rR\x04slot\x12/\n" +
-	"\x14leads_to_signal_wait\x18\b \x01(\bR\x11leadsToSignalWait\x12\x16\n" +
+	"\x04slot\x18\a \x01(\rR\x04slot\x12\x16\n" +
 	"\x06walked\x18\t \x01(\bR\x06walked\x12\x12\n" +
 	"\x04turn\x18\n" +
 	" \x01(\x04R\x04turn\x12\x17\n" +
@@ -6304,7 +6289,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),             // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),             // 1: millrace.record.v1.Binding.Kind
@@ -6351,31 +6336,32 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Answer)(nil),                // 42: millrace.record.v1.Answer
 	(*ConditionalEvaluation)(nil), // 43: millrace.record.v1.ConditionalEvaluation
 	(*Mailbox)(nil),               // 44: millrace.record.v1.Mailbox
-	(*BufferedMessage)(nil),       // 45: millrace.record.v1.BufferedMessage
-	(*Consumer)(nil),              // 46: millrace.record.v1.Consumer
-	(*InstanceStays)(nil),         // 47: millrace.record.v1.InstanceStays
-	(*Stay)(nil),                  // 48: millrace.record.v1.Stay
-	(*Skip)(nil),                  // 49: millrace.record.v1.Skip
-	(*Message)(nil),               // 50: millrace.record.v1.Message
-	(*Interest)(nil),              // 51: millrace.record.v1.Interest
-	(*Broadcast)(nil),             // 52: millrace.record.v1.Broadcast
-	(*Span)(nil),                  // 53: millrace.record.v1.Span
-	(*Fanout)(nil),                // 54: millrace.record.v1.Fanout
-	(*BatchPart)(nil),             // 55: millrace.record.v1.BatchPart
-	(*IncidentCursor)(nil),        // 56: millrace.record.v1.IncidentCursor
-	(*BatchSlice)(nil),            // 57: millrace.record.v1.BatchSlice
-	(*BatchTarget)(nil),           // 58: millrace.record.v1.BatchTarget
-	(*api.Request)(nil),           // 59: millrace.v1.Request
-	(*api.Batch)(nil),             // 60: millrace.v1.Batch
-	(*api.Definition)(nil),        // 61: millrace.v1.Definition
-	(*api.Requirements)(nil),      // 62: millrace.v1.Requirements
-	(*api.Decision)(nil),          // 63: millrace.v1.Decision
-	(*api.StartedInstance)(nil),   // 64: millrace.v1.StartedInstance
-	(*api.Delivery)(nil),          // 65: millrace.v1.Delivery
-	(*api.Place)(nil),             // 66: millrace.v1.Place
+	(*AwaitedOffer)(nil),          // 45: millrace.record.v1.AwaitedOffer
+	(*BufferedMessage)(nil),       // 46: millrace.record.v1.BufferedMessage
+	(*Consumer)(nil),              // 47: millrace.record.v1.Consumer
+	(*InstanceStays)(nil),         // 48: millrace.record.v1.InstanceStays
+	(*Stay)(nil),                  // 49: millrace.record.v1.Stay
+	(*Skip)(nil),                  // 50: millrace.record.v1.Skip
+	(*Message)(nil),               // 51: millrace.record.v1.Message
+	(*Interest)(nil),              // 52: millrace.record.v1.Interest
+	(*Broadcast)(nil),             // 53: millrace.record.v1.Broadcast
+	(*Span)(nil),                  // 54: millrace.record.v1.Span
+	(*Fanout)(nil),                // 55: millrace.record.v1.Fanout
+	(*BatchPart)(nil),             // 56: millrace.record.v1.BatchPart
+	(*IncidentCursor)(nil),        // 57: millrace.record.v1.IncidentCursor
+	(*BatchSlice)(nil),            // 58: millrace.record.v1.BatchSlice
+	(*BatchTarget)(nil),           // 59: millrace.record.v1.BatchTarget
+	(*api.Request)(nil),           // 60: millrace.v1.Request
+	(*api.Batch)(nil),             // 61: millrace.v1.Batch
+	(*api.Definition)(nil),        // 62: millrace.v1.Definition
+	(*api.Requirements)(nil),      // 63: millrace.v1.Requirements
+	(*api.Decision)(nil),          // 64: millrace.v1.Decision
+	(*api.StartedInstance)(nil),   // 65: millrace.v1.StartedInstance
+	(*api.Delivery)(nil),          // 66: millrace.v1.Delivery
+	(*api.Place)(nil),             // 67: millrace.v1.Place
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	59, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	60, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	18, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
 	27, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	15, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
@@ -6386,16 +6372,16 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	13, // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	6,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
 	4,  // 10: millrace.record.v1.Command.losses:type_name -> millrace.record.v1.Losses
-	60, // 11: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
-	57, // 12: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
+	61, // 11: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
+	58, // 12: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
 	3,  // 13: millrace.record.v1.Losses.accepted:type_name -> millrace.record.v1.Loss
-	53, // 14: millrace.record.v1.LossRepair.unannounced:type_name -> millrace.record.v1.Span
+	54, // 14: millrace.record.v1.LossRepair.unannounced:type_name -> millrace.record.v1.Span
 	10, // 15: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
 	8,  // 16: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
 	9,  // 17: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
-	61, // 18: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	62, // 19: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	63, // 20: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	62, // 18: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	63, // 19: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	64, // 20: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
 	32, // 21: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
 	33, // 22: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
 	36, // 23: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
@@ -6428,25 +6414,25 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	34, // 50: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
 	17, // 51: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
 	5,  // 52: millrace.record.v1.Meta.losses:type_name -> millrace.record.v1.LossRepair
-	64, // 53: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
-	45, // 54: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
-	46, // 55: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
-	31, // 56: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
-	49, // 57: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
-	31, // 58: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	48, // 59: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
-	48, // 60: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.Stay
-	48, // 61: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.Stay
-	48, // 62: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
-	65, // 63: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	31, // 64: millrace.record.v1.Message.unconfirmed:type_name -> millrace.record.v1.Subscription
-	53, // 65: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	65, // 53: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
+	46, // 54: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
+	47, // 55: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
+	45, // 56: millrace.record.v1.Mailbox.awaited_offers:type_name -> millrace.record.v1.AwaitedOffer
+	31, // 57: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
+	50, // 58: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	31, // 59: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
+	49, // 60: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
+	49, // 61: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.Stay
+	49, // 62: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.Stay
+	49, // 63: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
+	66, // 64: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	54, // 65: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
 	37, // 66: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	60, // 67: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
-	66, // 68: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
-	56, // 69: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
-	58, // 70: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
-	66, // 71: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	61, // 67: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	67, // 68: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	57, // 69: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	59, // 70: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	67, // 71: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
 	72, // [72:72] is the sub-list for method output_type
 	72, // [72:72] is the sub-list for method input_type
 	72, // [72:72] is the sub-list for extension type_name
@@ -6465,7 +6451,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

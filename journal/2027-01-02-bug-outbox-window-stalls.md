@@ -1,0 +1,11 @@
+# Offers that waited at barriers blocked the envelopes that would have released them
+
+**How it showed.** 150 messages of 1 MB, each leading to a signal wait, took up to 40 s and got 127 answers of 504, with no fault. Another process's message took 23 s.
+
+**Cause.** The sender keeps three quarters of its window free of envelopes whose replies may be held. It recognized those by one field, which offers and signals lack, so two large offers filled the window.
+
+**Fix.** The shard says which envelopes may wait (`MayWaitAtBarrier`), and that includes offers. A signal's envelope no longer waits at all. The more envelopes are told to ask again, the longer each rests, so their repeats are bounded too.
+
+**Test.** `TestOffersAtBarriersLeaveRoomForTheEnvelopesThatEndThem` in `internal/shardhost` fails without the fix. The original reproduction now holds.
+
+**Cost.** An offer of over 512 KiB whose instance is not at rest at once is sent a second time, half a second later.
