@@ -18,6 +18,8 @@ import (
 const (
 	// readBufferBytes is the size of gRPC's own read buffer, which an accountedConn replaces.
 	readBufferBytes = 32 << 10
+	// openHeadersBytes is what a call's headers can take while they are parsed. Compression lets a few bytes stand for all of it.
+	openHeadersBytes = 2 * maxHeaderBytes
 	// evictionGrace is how long an evicted client has to take its answers, and then again to hang up.
 	evictionGrace = 2 * time.Second
 )
@@ -26,7 +28,7 @@ const (
 // can be read.
 type accountingCredentials struct {
 	credentials.TransportCredentials
-	pool *memory.Pool
+	pool, strangers *memory.Pool
 }
 
 // connInfo carries a connection to its calls.
@@ -44,6 +46,7 @@ func (c accountingCredentials) ServerHandshake(socket net.Conn) (net.Conn, crede
 		Conn: conn, socket: socket, in: bufio.NewReaderSize(conn, readBufferBytes), unread: clientPrefaceBytes, calls: map[uint32]*call{},
 	}
 	accounted.account = c.pool.Open(func() { go accounted.evict() })
+	accounted.headers = c.strangers.Open(func() { go accounted.evict() })
 	return accounted, connInfo{info, accounted}, nil
 }
 
@@ -59,12 +62,15 @@ type accountedConn struct {
 	// socket is the connection below TLS.
 	socket  net.Conn
 	account *memory.Account
+	// headers pays for headers that span several frames, whose sender is not known until the last.
+	headers *memory.Account
 
 	// These belong to the goroutine that reads. current is the frame that gRPC has last begun to read, and
 	// unread is what is left of it.
-	in      *bufio.Reader
-	current frame
-	unread  int
+	in           *bufio.Reader
+	current      frame
+	unread       int
+	holdsHeaders bool
 	// out belongs to the goroutine that writes.
 	out frameFollower
 
@@ -91,6 +97,7 @@ func (c *accountedConn) Read(p []byte) (int, error) {
 }
 
 func (c *accountedConn) nextFrame() error {
+	c.chargeHeaders(c.current.leavesHeadersOpen())
 	header, err := c.in.Peek(frameHeaderBytes)
 	if err != nil {
 		return err
@@ -110,6 +117,15 @@ func (c *accountedConn) nextFrame() error {
 	}
 	c.unread = frameHeaderBytes + c.current.length
 	return nil
+}
+
+func (c *accountedConn) chargeHeaders(open bool) {
+	if open && !c.holdsHeaders {
+		c.headers.Hold(openHeadersBytes)
+	} else if !open && c.holdsHeaders {
+		c.headers.Drop(openHeadersBytes)
+	}
+	c.holdsHeaders = open
 }
 
 func (c *accountedConn) Write(p []byte) (int, error) {
@@ -180,6 +196,7 @@ func (c *accountedConn) owesAnswers() bool {
 
 func (c *accountedConn) Close() error {
 	c.account.Close()
+	c.headers.Close()
 	if !c.hungUp.Load() {
 		return c.Conn.Close()
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,9 +28,9 @@ const patience = 20 * time.Second
 // A testService has three methods. Idle sends its headers and reads nothing, Leave returns when it is told to, and
 // Write stands for a write that is stored and not yet confirmed.
 type testService struct {
-	listener      net.Listener
-	pool          *memory.Pool
-	stored, leave chan struct{}
+	listener        net.Listener
+	pool, strangers *memory.Pool
+	stored, leave   chan struct{}
 }
 
 var bothWays = &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}
@@ -53,7 +54,9 @@ func startTestService(t *testing.T, budget int) *testService {
 		})
 	}
 	rules := patient()
+	s.strangers = memory.NewPool(budget, 0)
 	rules.Memory = s.pool
+	rules.Strangers = s.strangers
 	roles := map[string]api.Role{"/Test/Idle": api.RoleRead, "/Test/Leave": api.RoleRead, "/Test/Write": api.RoleRead}
 	server := grpc.NewServer(append(rules.GRPC(roles), grpc.StaticStreamWindowSize(8<<20), grpc.StaticConnWindowSize(8<<20))...)
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Test", Methods: []grpc.MethodDesc{{MethodName: "Write", Handler: write}}, Streams: []grpc.StreamDesc{
@@ -124,6 +127,30 @@ func TestCallsThatAreOverHoldNothing(t *testing.T) {
 		close(s.leave)
 		require.Eventually(t, func() bool { return s.used() == 0 }, patience, time.Millisecond)
 	})
+}
+
+func TestUnfinishedHeadersOfCallsAreBoundedTogether(t *testing.T) {
+	const room, strangers = 2, 8
+	s := startTestService(t, room*openHeadersBytes)
+	long := metadata.AppendToOutgoingContext(withToken(t), "long", strings.Repeat("~", 40<<10))
+	rpc, err := s.dial(t).NewStream(long, bothWays, "/Test/Idle")
+	require.NoError(t, err)
+	header, _ := rpc.Header()
+	require.NotNil(t, header)
+	require.Eventually(t, func() bool {
+		used, _ := s.strangers.Stats()
+		return used == 0
+	}, patience, time.Millisecond)
+
+	for range strangers {
+		frames := http2.NewFramer(say(t, s.listener, http2.ClientPreface), nil)
+		require.NoError(t, frames.WriteSettings())
+		require.NoError(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0x83}}))
+	}
+	require.Eventually(t, func() bool {
+		_, evictions := s.strangers.Stats()
+		return evictions >= strangers-room
+	}, patience, time.Millisecond)
 }
 
 func TestIdleCallsAreRefusedBeyondTheirBudget(t *testing.T) {

@@ -7,11 +7,13 @@ const (
 	clientPrefaceBytes = 24
 	frameHeaderBytes   = 9
 
-	dataFrame    = 0
-	headersFrame = 1
-	resetFrame   = 3
+	dataFrame         = 0
+	headersFrame      = 1
+	resetFrame        = 3
+	continuationFrame = 9
 
-	endStreamFlag = 1
+	endStreamFlag  = 1
+	endHeadersFlag = 4
 )
 
 // A frame is the header of an HTTP/2 frame.
@@ -32,6 +34,11 @@ func parseFrame(header []byte) frame {
 // endsCall reports whether a frame from the server is a call's trailers, or resets its stream.
 func (f frame) endsCall() bool {
 	return f.kind == resetFrame || f.kind == headersFrame && f.flags&endStreamFlag != 0
+}
+
+// leavesHeadersOpen reports whether a frame has headers, and more of them must follow.
+func (f frame) leavesHeadersOpen() bool {
+	return (f.kind == headersFrame || f.kind == continuationFrame) && f.flags&endHeadersFlag == 0
 }
 
 // A frameFollower finds the frames in the bytes that a server writes.

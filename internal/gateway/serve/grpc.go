@@ -37,7 +37,7 @@ func (r Rules) GRPC(roles map[string]api.Role) []grpc.ServerOption {
 		transport = credentials.NewTLS(r.TLS)
 	}
 	return []grpc.ServerOption{
-		grpc.Creds(accountingCredentials{transport, r.Memory}), grpc.StatsHandler(callAccounting{}), grpc.ChainUnaryInterceptor(admitUnary),
+		grpc.Creds(accountingCredentials{transport, r.Memory, r.Strangers}), grpc.StatsHandler(callAccounting{}), grpc.ChainUnaryInterceptor(admitUnary),
 		grpc.ForceServerCodecV2(boundedCodec{pool: r.Memory}), grpc.ReadBufferSize(0),
 		//lint:ignore SA1019 Its replacement is one decompressor for the whole process, clients included.
 		grpc.RPCDecompressor(deferredGzip{}),

@@ -13,8 +13,14 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/memory"
 )
 
-// maxHeaderLines is several times what a browser sends through a chain of proxies.
-const maxHeaderLines = 200
+const (
+	// maxHeaderLines is several times what a browser sends through a chain of proxies.
+	maxHeaderLines = 200
+	// readAheadBytes is the size of net/http's buffer. It reads more at once only within a body.
+	readAheadBytes = 4096
+	// readAheadLines bounds the lines that it gets in one read. Those that belong to the next request are not counted for that.
+	readAheadLines = 40
+)
 
 var errTooManyHeaders = fmt.Errorf("the request has more than %d header lines", maxHeaderLines)
 
@@ -62,6 +68,8 @@ type headerConn struct {
 	halfCloser
 	account   *memory.Account
 	handshake func() error
+	// withheld has been read, and not yet passed on.
+	withheld []byte
 
 	mu sync.Mutex
 	// inHeaders says that the server waits for a request's headers, and lines counts those that it has read.
@@ -79,9 +87,32 @@ func (c *headerConn) Read(p []byte) (int, error) {
 		refuseUnparsed(c, http.StatusRequestHeaderFieldsTooLarge, errTooManyHeaders.Error())
 		return 0, errTooManyHeaders
 	}
-	n, err := c.halfCloser.Read(p)
+	n, err := c.readFewLines(p)
 	c.charge(p[:n])
 	return n, err
+}
+
+func (c *headerConn) readFewLines(p []byte) (int, error) {
+	if len(c.withheld) > 0 {
+		n := copy(p, firstLines(c.withheld, readAheadLines))
+		c.withheld = c.withheld[n:]
+		return n, nil
+	}
+	n, err := c.halfCloser.Read(p)
+	if err != nil || len(p) > readAheadBytes {
+		return n, err
+	}
+	passed := len(firstLines(p[:n], readAheadLines))
+	c.withheld = append([]byte(nil), p[passed:n]...)
+	return passed, nil
+}
+
+func firstLines(text []byte, lines int) []byte {
+	rest := text
+	for ; lines > 0 && len(rest) > 0; lines-- {
+		_, rest, _ = bytes.Cut(rest, []byte{'\n'})
+	}
+	return text[:len(text)-len(rest)]
 }
 
 func (c *headerConn) hasTooManyLines() bool {

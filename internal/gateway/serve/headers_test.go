@@ -54,6 +54,8 @@ func TestARequestWithTooManyHeaderLinesIsRefused(t *testing.T) {
 	many := "GET / HTTP/1.1\nHost: a\n" + headerLines(3000) + "\n"
 
 	require.Equal(t, []int{431}, statuses(t, say(t, listener, many), 1))
+	pipelined := "GET / HTTP/1.1\nHost: a\n\nGET / HTTP/1.1\nHost: a\n" + headerLines(600) + "\n"
+	require.Equal(t, []int{200, 431}, statuses(t, say(t, listener, pipelined), 2))
 	require.Equal(t, []int{200, 200, 200, 431}, statuses(t, say(t, listener, strings.Repeat(ordinary, 3)+"\n\n"+many), 4))
 }
 
