@@ -22,6 +22,7 @@ type holdings struct {
 	backups   *backups
 	counters  *shardhost.Counters
 	shardNode *shardNode
+	models    *shard.ModelCache
 
 	// held has the groups that this node is a member or an observer of.
 	held []*record.Placement
@@ -58,7 +59,7 @@ func (h *holdings) arrange() {
 	shards = max(shards, len(m.Catalog.Replicas))
 	wanted := replica.Arrangement{LastGroup: m.LastGroup, ClusterVersion: m.ClusterVersion, CheckpointBytes: h.config.Sizes.CheckpointBytes / shards}
 	for _, p := range h.held {
-		wanted.Groups = append(wanted.Groups, h.describeGroup(m, p, h.config.Sizes.InstanceCache/shards, h.config.Sizes.ModelCache/shards))
+		wanted.Groups = append(wanted.Groups, h.describeGroup(m, p, h.config.Sizes.InstanceCache/shards))
 	}
 	h.mesh.HearOfBackup(m.LastBackup)
 	h.host.Arrange(wanted)
@@ -81,7 +82,7 @@ func (h *holdings) announceDeletions(m *catalog.Map) {
 func (h *holdings) holds(p *record.Placement) bool { return slices.Contains(p.Replicas, h.self) }
 
 // describeGroup tells the replica host how to open one group.
-func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes, modelBytes int) replica.GroupConfig {
+func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes int) replica.GroupConfig {
 	g := replica.GroupConfig{ID: p.Id, Replicas: p.Replicas, Origin: h.origin.describe(m, p)}
 	origin := m.Origin(p.Id)
 	if move := m.MoveOf(p.Id); move != nil {
@@ -89,7 +90,7 @@ func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes
 	}
 	config := shardhost.Config{
 		ID: p.Id, Node: h.shardNode, Runtime: h.runtime, Counters: h.counters, Leaves: h.handoffs[p.Id],
-		Shard:     shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), Cluster: m.Cluster, CacheBytes: cacheBytes, ModelBytes: modelBytes},
+		Shard:     shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), Cluster: m.Cluster, CacheBytes: cacheBytes, Models: h.models},
 		Deletions: h.listeners[p.Id], OnWork: h.config.OnWork,
 	}
 	if origin != nil {

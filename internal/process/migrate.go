@@ -24,6 +24,17 @@ func (inst *Instance) ModelAt(version uint64) *bpmn.Process {
 	return inst.Model
 }
 
+// DefinitionsSince returns the keys of the definitions that the instance has been migrated from after a version.
+func (inst *Instance) DefinitionsSince(version uint64) (definitions []uint64) {
+	for _, m := range slices.Backward(inst.migrations) {
+		if m.version <= version {
+			break
+		}
+		definitions = append(definitions, m.from)
+	}
+	return definitions
+}
+
 // FirstDefinition returns the key of the definition that the instance was started with.
 func (inst *Instance) FirstDefinition() uint64 {
 	if len(inst.migrations) > 0 {

@@ -187,7 +187,7 @@ func (c *cluster) deploy(processID, sketch string) {
 	require.NoError(c.t, err)
 	c.definitions[processID] = key
 	c.addBarrierPaths(processes[0])
-	model := &record.Model{Xml: xml, Definition: &api.Definition{Key: key, ProcessId: processID}}
+	model := &record.Model{Xml: xml, ParseWork: int64(processes[0].Excerpt.Work), Definition: &api.Definition{Key: key, ProcessId: processID}}
 	c.everywhere(&record.Command{Model: model})
 	if len(processes[0].TimerStarts) > 0 {
 		c.schedule(&record.Schedule{ProcessId: processID, CatalogVersion: key, Definition: key, Model: model, LatestSince: c.now})

@@ -58,6 +58,8 @@ const (
 	wideBreadth, maxWideTail = 128, 1 << 10
 	// wideReplayWork is the work of replaying one byte of a wide instance's journal.
 	wideReplayWork = 8
+	// maxReplayedMigrations is how many migrations may follow a snapshot.
+	maxReplayedMigrations = 1
 	// stepRoom is left after a row for the step that it was loaded for.
 	stepRoom = 192
 )
@@ -121,6 +123,11 @@ func (h *head) fields() [4]*uint64 {
 
 func (i *instance) wide() bool { return max(i.Breadth(), i.PagedTokens()) > wideBreadth }
 
+// migratedOften reports whether the instance needs a snapshot, so that loading it does not parse one model after another.
+func (i *instance) migratedOften() bool {
+	return len(i.DefinitionsSince(i.head.snapshot)) > maxReplayedMigrations
+}
+
 func (i *instance) tail() []byte { return i.row[i.tailAt:] }
 
 // beginRow gives the instance a new row with an empty tail.
@@ -180,7 +187,7 @@ func (it *instanceTable) load(key uint64) *instance {
 // replay rebuilds an instance's state from its snapshot, the chunks since, and its tail.
 func (it *instanceTable) replay(i *instance, key uint64) {
 	if i.head.snapshot == 0 {
-		i.Reset(key, it.models.process(i.head.definition).Process)
+		i.Reset(key, it.models.processOf(i.head.definition))
 	} else {
 		i.Instance, i.coreBytes = it.openSnapshot(key, i.head.definition)
 	}
@@ -239,7 +246,7 @@ func (it *instanceTable) create(i *instance, step []byte) *instance {
 func (it *instanceTable) record(i *instance, step []byte) {
 	it.movedProcess = i.FirstDefinition()
 	first := i.head.chunked == 0 && len(i.tail()) == 0
-	if size := len(i.tail()) + len(step); size > maxTail || size > maxWideTail && i.wide() {
+	if size := len(i.tail()) + len(step); size > maxTail || size > maxWideTail && i.wide() || i.migratedOften() {
 		it.spill(i, step)
 	} else {
 		i.row = append(i.row, step...)
@@ -288,7 +295,7 @@ func (it *instanceTable) spill(i *instance, step []byte) {
 	it.disk.addChunk(i.Key, len(i.tail())+len(step))
 	i.head.chunked = i.Version
 	i.head.replayBytes += uint64(len(i.tail()) + len(step))
-	if i.head.replayBytes > uint64(i.coreBytes) && (i.head.replayBytes >= minReplayBytes || i.wide()) {
+	if i.head.replayBytes > uint64(i.coreBytes) && (i.head.replayBytes >= minReplayBytes || i.wide()) || i.migratedOften() {
 		core := i.Save(pageRows{it, i.Key}, pageLimits)
 		it.rows.Put(annex(i.Key, annexSnapshot), core)
 		i.coreBytes = len(core)
@@ -360,6 +367,11 @@ func (it *instanceTable) activeAndCaughtUp(key uint64) *instance {
 // charge charges for an instance as if it had not been cached. A short one is replayed for each
 // use. A long one stays in the cache until the entry ends, and so is charged once.
 func (it *instanceTable) charge(i *instance) {
+	it.models.pay(i.DefinitionKey)
+	it.models.pay(i.head.definition)
+	for _, earlier := range i.DefinitionsSince(i.head.snapshot) {
+		it.models.pay(earlier)
+	}
 	replayed := len(i.row) + int(i.head.replayBytes)
 	switch {
 	case !i.long():

@@ -45,7 +45,7 @@ func (k Kept) Explain(record *process.Record) (_ *api.EvaluatedDecision, steps i
 
 // wholeJournal returns the journal in pieces, unless it is too long to replay.
 func (k Kept) wholeJournal() (_ [][]byte, ok bool) {
-	if k.Version > maxHistoryEvents {
+	if k.Version > maxHistoryEvents || !k.shard.instances.mayParsePast(k.stored) {
 		return nil, false
 	}
 	var chunks [][]byte
@@ -63,16 +63,30 @@ func (k Kept) wholeJournal() (_ [][]byte, ok bool) {
 	return append(chunks, bytes.Clone(k.stored.tail())), true
 }
 
+// mayParsePast reports whether one read can afford to parse all the models that an instance has been migrated from.
+func (it *instanceTable) mayParsePast(i *instance) bool {
+	work := int64(0)
+	for _, definition := range slices.Compact(slices.Sorted(slices.Values(i.DefinitionsSince(0)))) {
+		work += it.models.head(definition).ParseWork
+	}
+	return work <= maxPaidWork
+}
+
 // past replays an instance's journal up to a version, which may lie inside a step.
 func (it *instanceTable) past(i *instance, version uint64) (*process.Instance, *api.Response) {
 	if version > i.Version {
 		return nil, api.Failure(api.Code_NOT_FOUND, "instance %d has no version %d: its last is %d", i.Key, version, i.Version)
 	}
-	then := process.New(i.Key, i.ModelAt(1))
+	if version < i.head.snapshot && !it.mayParsePast(i) {
+		return nil, api.Failure(api.Code_TOO_LARGE, "version %d lies behind too many migrations between large models: read the journal", version)
+	}
+	var then *process.Instance
 	room := maxPastBytes
 	if i.head.snapshot != 0 && version >= i.head.snapshot {
 		// Every load replays what follows the snapshot, so that needs no bound here.
 		then, _ = it.openSnapshot(i.Key, i.head.definition)
+	} else {
+		then = process.New(i.Key, i.ModelAt(1))
 	}
 	then.Models = it.models.processOf
 	// The chunks are replayed after the scan, because a replay may scan the snapshot's pages.

@@ -211,7 +211,7 @@ func (mb *mailboxTable) wouldStart(cmd *record.Command, op *api.Publish) bool {
 		return false
 	}
 	return slices.ContainsFunc(mb.startEvents.lookUp(false, op.Name), func(definition uint64) bool {
-		consumer := b.consumer(mb.models.process(definition).ID)
+		consumer := b.consumer(mb.models.definition(definition).ProcessId)
 		return consumer.First == nil && consumer.Started == 0
 	})
 }
@@ -219,7 +219,9 @@ func (mb *mailboxTable) wouldStart(cmd *record.Command, op *api.Publish) bool {
 // hasReceiver reports whether a mailbox has a subscription, or one of some definitions is free to start.
 func (mb *mailboxTable) hasReceiver(b *mailbox, starts []uint64) bool {
 	subscribed := func(consumer *record.Consumer) bool { return consumer.First != nil }
-	free := func(definition uint64) bool { return b.consumer(mb.models.process(definition).ID).Started == 0 }
+	free := func(definition uint64) bool {
+		return b.consumer(mb.models.definition(definition).ProcessId).Started == 0
+	}
 	return slices.ContainsFunc(b.Consumers, subscribed) || slices.ContainsFunc(starts, free)
 }
 
@@ -278,7 +280,7 @@ func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, ms
 	mb.addBuffered(b, buffered)
 	b.published = msg
 	for _, definition := range msg.Starts {
-		if consumer := b.consumer(mb.models.process(definition).ID); !consumer.Startable {
+		if consumer := b.consumer(mb.models.definition(definition).ProcessId); !consumer.Startable {
 			consumer.Startable = true
 			consumer.StartCursor = b.Last - 1
 		}
@@ -413,8 +415,8 @@ func (mb *mailboxTable) startInstances(b *mailbox, consumer *record.Consumer) {
 // startedBy returns the version of a process that a message can start, or nil.
 func (mb *mailboxTable) startedBy(msg *record.Message, processID string) *model {
 	for _, definition := range msg.Starts {
-		if m := mb.models.process(definition); m.ID == processID {
-			return m
+		if mb.models.definition(definition).ProcessId == processID {
+			return mb.models.process(definition)
 		}
 	}
 	return nil

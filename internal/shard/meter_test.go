@@ -50,17 +50,19 @@ func (b *compactionBrake) YieldToLoops() {
 func newBoundedCluster(t testing.TB) *cluster {
 	c := newDayLongCluster(t)
 	t.Cleanup(func() { brake.on.Store(false) })
-	var allocatedBefore, storedBefore int
+	var allocatedBefore, storedBefore, parsedBefore int
 	c.committing = func(r *replica) {
 		brake.on.Store(true)
 		allocatedBefore = allocated()
 		storedBefore = r.store.DirtyBytes()
+		parsedBefore = r.ParseWork()
 	}
 	c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
 		require.Less(t, allocated()-allocatedBefore, maxAllocatedPerEntry, "bytes allocated by one entry")
 		brake.on.Store(false)
 		require.Less(t, r.store.DirtyBytes()-storedBefore, maxStoredPerEntry, "bytes stored by one entry")
 		require.Less(t, effects.Cost.Work, 4*Budget.Work, "work of one entry")
+		require.Less(t, r.ParseWork()-parsedBefore, effects.Cost.Work+maxPaidWork, "parsing in one entry")
 		if r.store.DirtyBytes() > 64<<20 {
 			r.checkpoint()
 		}
@@ -297,6 +299,7 @@ var amplifiers = []string{
 	"intermediateCatchEvent; duration PT1S; output copy =big",
 	"intermediateCatchEvent; when =count(for i in 1..3000 return v0) = string length(v1); output copy =big",
 	"task; input copy =big; listen start work",
+	"userTask; with userTask; header form " + strings.Repeat("x", 60_000),
 	"adHocSubProcess; with adHoc activeElementsCollection =[\"inside\",\"inside\"] outputCollection all outputElement =big",
 }
 

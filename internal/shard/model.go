@@ -2,14 +2,13 @@ package shard
 
 import (
 	"cmp"
-	"maps"
-	"math"
-	"slices"
-	"weak"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/dmn"
 	"github.com/millrace-io/millrace/internal/platform/lru"
+	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -20,84 +19,68 @@ import (
 //
 // A shard never reads the catalog, because its replicas' nodes may each have a different version of
 // it. A command that needs a model is refused with Result.NeedsModel until the leader has logged that
-// model. Rows never change, so the parsed models can be cached. Their reads are not
-// metered, because replicas differ in what they have cached.
+// model. A model never changes, so it can be cached in parsed form.
+//
+// The problem: parsing a model can cost as much as thousands of steps, so the meter has to see it. But
+// replicas differ in what they have cached, and must all be charged the same. A charge in every entry
+// would be the same, and would slow a large model down although it is parsed only once.
+//
+// So the charges follow a cache that exists only in the rows. A model is paid for at its first use, and is then
+// free until maxPaidWork has been charged for others.
+//
+// The invariant: whatever a replica has cached, an entry parses no model twice, and spends at most
+// maxPaidWork on models that it is not charged for.
+//
+// Reads are the affair of one replica. They watch ParseWork, and end their slice after a costly model.
 type modelTable struct {
 	*state
 
-	parsed *modelCache
+	// heads caches what is stored about each model, apart from its source.
+	heads *lru.Cache[uint64, *record.Model]
+	// used has the models of the entry that is being applied, and is empty between entries.
+	used map[uint64]usedModel
+	// payments are those of that entry.
+	payments []payment
+	// parseWork is what this replica has in fact spent on parsing.
+	parseWork int
 	// processOf is given to every instance as its Models. It is made once, to save an allocation for each.
 	processOf func(definition uint64) *bpmn.Process
 }
 
-// These estimate how many times the size of its file a parsed model takes.
-const parsedBPMNFactor, parsedDMNFactor = 3, 8
+// The kinds of row that a model has.
+const (
+	modelHead    = 'h' // → a record.Model without its source
+	modelSource  = 's' // → its XML
+	modelPayment = 'p' // → Meta.parse_work after the model was last charged for
+)
 
-// A modelCache holds the models that were used last.
-type modelCache struct {
-	recent *lru.Cache[uint64, parsedModel]
-	// inUse finds a process that has left the cache while a cached instance still refers to it. Without
-	// it, each such instance could come to hold a copy of its own.
-	inUse map[uint64]weak.Pointer[bpmn.Process]
+const (
+	// maxPaidWork is about a second, and about 20 MB of XML.
+	maxPaidWork = 100 * process.BatchWork
+	// SliceParseWork is what a read, or a view's background work, may spend on parsing before it lets the log
+	// go on. It can run over by the models of one instance.
+	SliceParseWork = process.BatchWork / 2
+	// headCacheBytes is enough for thousands of definitions, each of which takes headOverhead beyond its encoding.
+	headCacheBytes, headOverhead = 2 << 20, 400
+	// workPerByte estimates the memory of a parsed model from the work of parsing it.
+	workPerByte = 2
+)
+
+func modelRow(key uint64, kind byte) rows.Key { return rows.In(tableModel).Number(key).Kind(kind) }
+
+// A usedModel is what an entry has done with a model. It may have been paid for without being parsed, and the reverse.
+type usedModel struct {
+	parsedModel
+	paid bool
 }
 
-// A parsedModel has one of its fields set.
-type parsedModel struct {
-	process *model
-	dmnFile *dmnFile
-}
-
-func newModelCache(bytes int) *modelCache {
-	return &modelCache{lru.New[uint64, parsedModel](cmp.Or(bytes, math.MaxInt)), map[uint64]weak.Pointer[bpmn.Process]{}}
-}
-
-// ForgetModels drops from memory the models for which unwanted reports true. One that is needed again
-// is parsed again, so this never changes a result.
-func (s *Shard) ForgetModels(unwanted func(key uint64) bool) {
-	cache := s.models.parsed
-	cache.recent.DeleteFunc(unwanted)
-	maps.DeleteFunc(cache.inUse, func(_ uint64, p weak.Pointer[bpmn.Process]) bool { return p.Value() == nil })
-}
+// A payment says what Meta.parse_work was after a model had been charged for.
+type payment struct{ model, total uint64 }
 
 // A model is a parsed process with the definition that it belongs to.
 type model struct {
 	*bpmn.Process
 	definition *api.Definition
-}
-
-// install stores a model, unless the shard has it already.
-func (mt *modelTable) install(m *record.Model) {
-	if key := cmp.Or(m.Definition.GetKey(), m.Requirements.GetKey()); !mt.hasLogged(key) {
-		mt.rows.Insert(rows.In(tableModel).Number(key), mt.encode(m))
-	}
-}
-
-func (mt *modelTable) hasLogged(key uint64) bool {
-	return mt.parsed.recent.Get(key) != parsedModel{} || mt.rows.Unmetered.Get(rows.In(tableModel).Number(key)) != nil
-}
-
-// process returns a definition that the shard has logged, or nil.
-func (mt *modelTable) process(key uint64) *model {
-	if m := mt.parsed.recent.Get(key).process; m != nil {
-		return m
-	}
-	row := rows.Parse[record.Model](mt.rows.Unmetered.Get(rows.In(tableModel).Number(key)))
-	if row == nil {
-		return nil
-	}
-	m := &model{mt.parsed.inUse[key].Value(), row.Definition}
-	if m.Process == nil {
-		processes, err := bpmn.Parse(row.Definition.ResourceName, row.Xml)
-		rows.Check(err)
-		at := slices.IndexFunc(processes, func(p *bpmn.Process) bool { return p.ID == row.Definition.ProcessId })
-		if at < 0 {
-			return nil
-		}
-		m.Process = processes[at]
-		mt.parsed.inUse[key] = weak.Make(m.Process)
-	}
-	mt.parsed.recent.Put(key, parsedModel{process: m}, parsedBPMNFactor*len(row.Xml))
-	return m
 }
 
 // A dmnFile is a DMN file that the shard has logged.
@@ -107,29 +90,130 @@ type dmnFile struct {
 	deployed map[string]*api.Decision
 }
 
-// dmnFile returns nil if the key is not that of a logged DMN file.
-func (mt *modelTable) dmnFile(key uint64) *dmnFile {
-	if f := mt.parsed.recent.Get(key).dmnFile; f != nil {
-		return f
+// install stores a model, unless the shard has it already.
+func (mt *modelTable) install(m *record.Model) {
+	key := cmp.Or(m.Definition.GetKey(), m.Requirements.GetKey())
+	if mt.hasLogged(key) {
+		return
 	}
-	row := rows.Parse[record.Model](mt.rows.Unmetered.Get(rows.In(tableModel).Number(key)))
-	if row.GetRequirements() == nil {
-		return nil
+	byteWork := bpmn.ByteWork
+	if m.Requirements != nil {
+		byteWork = dmn.ByteWork
 	}
-	graph, err := dmn.Parse(row.Requirements.ResourceName, row.Xml)
-	rows.Check(err)
-	f := &dmnFile{graph, map[string]*api.Decision{}}
-	for _, d := range row.Decisions {
-		f.deployed[d.Id] = d
-	}
-	mt.parsed.recent.Put(key, parsedModel{dmnFile: f}, parsedDMNFactor*len(row.Xml))
-	return f
+	mt.rows.Insert(modelRow(key, modelSource), m.Xml)
+	mt.rows.Insert(modelRow(key, modelHead), mt.encode(&record.Model{
+		Definition: m.Definition, Requirements: m.Requirements, Decisions: m.Decisions,
+		XmlHash: xxhash.Sum64(m.Xml), ParseWork: max(m.ParseWork, int64(byteWork*len(m.Xml))),
+	}))
 }
 
-// lookUpProcess returns the process of a definition that the shard has logged, or nil.
-func (mt *modelTable) lookUpProcess(key uint64) *bpmn.Process {
-	if m := mt.process(key); m != nil {
-		return m.Process
+// head returns a model without its source, or nil. It is not metered, because replicas differ in what they have cached.
+func (mt *modelTable) head(key uint64) *record.Model {
+	if head := mt.heads.Get(key); head != nil {
+		return head
 	}
-	return nil
+	row := mt.rows.Unmetered.Get(modelRow(key, modelHead))
+	head := rows.Parse[record.Model](row)
+	if head != nil {
+		mt.heads.Put(key, head, headOverhead+len(row))
+	}
+	return head
+}
+
+func (mt *modelTable) hasLogged(key uint64) bool { return mt.head(key) != nil }
+
+// definition returns a definition that the shard has logged. It parses nothing.
+func (mt *modelTable) definition(key uint64) *api.Definition { return mt.head(key).Definition }
+
+// process pays for a definition that the shard has logged, and returns it.
+func (mt *modelTable) process(key uint64) *model {
+	mt.pay(key)
+	return &model{mt.parsed(key).process, mt.definition(key)}
+}
+
+// dmnFile pays for a DMN file and returns it, or nil if the key is not that of a logged one.
+func (mt *modelTable) dmnFile(key uint64) *dmnFile {
+	mt.pay(key)
+	return mt.parsed(key).dmnFile
+}
+
+// lookUpProcess returns the process of a definition that the shard has logged, or nil. It does not pay,
+// because only the replicas that have to load an instance call it. Whoever uses the instance pays.
+func (mt *modelTable) lookUpProcess(key uint64) *bpmn.Process { return mt.parsed(key).process }
+
+// pay charges the entry for parsing a model, unless that has lately been paid for. Between entries it does nothing.
+func (mt *modelTable) pay(key uint64) {
+	use := mt.used[key]
+	if !mt.applying || use.paid || !mt.hasLogged(key) {
+		return
+	}
+	use.paid = true
+	mt.used[key] = use
+	if last := mt.rows.Get(modelRow(key, modelPayment)); last != nil && mt.meta.ParseWork-rows.Number(last) <= maxPaidWork {
+		return
+	}
+	work := mt.head(key).ParseWork
+	mt.meter.ChargeWork(int(work))
+	mt.meta.ParseWork += uint64(work)
+	mt.payments = append(mt.payments, payment{key, mt.meta.ParseWork})
+}
+
+// save ends an entry. It writes the payments only now, because they may be made during a scan.
+func (mt *modelTable) save() {
+	for _, p := range mt.payments {
+		mt.rows.Put(modelRow(p.model, modelPayment), rows.NumberValue(p.total))
+	}
+	mt.payments = mt.payments[:0]
+	clear(mt.used)
+}
+
+// parsed returns a model from memory, or else parses it. An entry holds on to its models until it ends.
+func (mt *modelTable) parsed(key uint64) parsedModel {
+	use := mt.used[key]
+	if use.parsedModel != (parsedModel{}) {
+		return use.parsedModel
+	}
+	head := mt.head(key)
+	if head == nil {
+		return parsedModel{}
+	}
+	var cached bool
+	if use.parsedModel, cached = mt.cached(key, head); !cached {
+		use.parsedModel = mt.Models.add(modelID{key, head.XmlHash}, mt.parse(key, head), int(head.ParseWork/workPerByte))
+	}
+	if mt.applying {
+		mt.used[key] = use
+	}
+	return use.parsedModel
+}
+
+func (mt *modelTable) cached(key uint64, head *record.Model) (_ parsedModel, ok bool) {
+	return mt.Models.get(modelID{key, head.XmlHash}, int(head.ParseWork/workPerByte))
+}
+
+func (mt *modelTable) parse(key uint64, head *record.Model) parsedModel {
+	mt.parseWork += int(head.ParseWork)
+	source := mt.rows.Unmetered.Get(modelRow(key, modelSource))
+	if d := head.Definition; d != nil {
+		p, err := bpmn.ParseProcess(d.ResourceName, d.ProcessId, source)
+		rows.Check(err)
+		return parsedModel{process: p}
+	}
+	graph, err := dmn.Parse(head.Requirements.ResourceName, source)
+	rows.Check(err)
+	f := &dmnFile{graph, map[string]*api.Decision{}}
+	for _, d := range head.Decisions {
+		f.deployed[d.Id] = d
+	}
+	return parsedModel{dmnFile: f}
+}
+
+// ParseWork returns what this replica has spent on parsing models, in the meter's units. Only the difference
+// between two readings means anything, and only if no entry was applied between them.
+func (s *Shard) ParseWork() int { return s.models.parseWork }
+
+// CachedModel is like Model, but returns nil if the process would have to be parsed.
+func (s *Shard) CachedModel(definition uint64) *bpmn.Process {
+	m, _ := s.models.cached(definition, s.models.head(definition))
+	return m.process
 }

@@ -1,12 +1,16 @@
 package shard
 
 import (
+	"fmt"
 	"runtime"
+	"strings"
 	"testing"
 	"weak"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -28,7 +32,7 @@ func TestAForgottenModelGivesItsMemoryBack(t *testing.T) {
 func TestInstancesRunWithRoomForOneModel(t *testing.T) {
 	c := newCluster(t)
 	for _, s := range c.shards {
-		s.models.parsed = newModelCache(1)
+		s.Models = NewModelCache(1)
 	}
 	c.deploy("child", "start -> end")
 	c.deploy("parent", "call: callActivity; with calledElement processId child\nstart -> call -> end")
@@ -39,6 +43,79 @@ func TestInstancesRunWithRoomForOneModel(t *testing.T) {
 	s := c.shards[0]
 	inUse := s.Model(1)
 	s.Model(2)
-	require.Nil(t, s.models.parsed.recent.Get(1).process)
+	require.Nil(t, s.Models.recent.Get(modelID{1, s.models.head(1).XmlHash}).process)
 	require.Same(t, inUse, s.Model(1), "a model that is still in use was parsed twice")
+}
+
+// deployLarge deploys a process whose model costs about so much to parse.
+func (c *cluster) deployLarge(processID, sketch string, work int) {
+	c.deploy(processID, sketch+"\nunused: serviceTask; job unused; header text "+strings.Repeat("x", work/bpmn.ByteWork))
+}
+
+// forgetAllModels leaves a replica as it is after a restart, with room for one model.
+func (r *replica) forgetAllModels() {
+	r.Models = NewModelCache(1)
+	r.restart()
+}
+
+func TestAnEntryParsesOnlySoManyModels(t *testing.T) {
+	const versions, modelWork = 40, 5 * process.BatchWork
+	c := newDayLongCluster(t)
+	r := c.shards[0]
+	var keys []uint64
+	for n := range versions {
+		c.deployLarge("p", "wait: intermediateCatchEvent; signal s1\nstart -> wait -> end", modelWork)
+		keys = append(keys, c.must(fmt.Sprint(n), "k1", start("p", "", nil)))
+	}
+	c.settle()
+	r.forgetAllModels()
+	var before int
+	c.committing = func(r *replica) { before = r.ParseWork() }
+	c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
+		require.Less(t, r.ParseWork()-before, effects.Cost.Work+maxPaidWork+modelWork)
+		require.Less(t, effects.Cost.Work, 4*Budget.Work)
+	}
+	c.must("g", "", broadcast("s1", nil))
+	c.settle()
+	for _, key := range keys {
+		require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
+	}
+}
+
+func TestAModelIsChargedOnceWhateverIsCached(t *testing.T) {
+	const modelWork = process.BatchWork
+	costs := func(forget bool) (all []int) {
+		c := newDayLongCluster(t)
+		c.deployLarge("p", "start -> end", modelWork)
+		for n := range 3 {
+			if forget {
+				c.shards[0].forgetAllModels()
+			}
+			all = append(all, c.submit(c.command(fmt.Sprint(n), "k1", start("p", "", nil))).Cost.Work)
+		}
+		return all
+	}
+	cached := costs(false)
+	require.Equal(t, cached, costs(true))
+	require.Greater(t, cached[0], modelWork)
+	require.Less(t, cached[2], modelWork/100)
+}
+
+func TestLoadingAnInstanceDoesNotParseAllThatItWasMigratedFrom(t *testing.T) {
+	const sketch, modelWork = "pack: serviceTask; job pack\nstart -> pack -> end", SliceParseWork
+	c := newDayLongCluster(t)
+	c.deployLarge("p", sketch, modelWork)
+	key := c.must("r", "k1", start("p", "", nil))
+	for n := range 20 {
+		c.deployLarge("p", sketch, modelWork)
+		migrate := &api.Migrate{InstanceKey: key, DefinitionKey: c.definitions["p"], Mappings: []*api.ElementMapping{{SourceId: "pack", TargetId: "pack"}}}
+		c.must(fmt.Sprint(n), "", &api.Request{Op: &api.Request_Migrate{Migrate: migrate}})
+	}
+	r := c.home(key)
+	r.forgetAllModels()
+	version := c.version(key)
+	require.Less(t, r.ParseWork(), 4*modelWork)
+	c.page(key, 1, 0)
+	require.Less(t, r.ParseWork(), 8*modelWork, "a page of its journal does not either")
+	require.Len(t, c.journal(key, 1), int(version))
 }

@@ -65,7 +65,7 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 	return &res
 }
 
-// IsSmallRead reports whether a read of one object is sure to be cheap. It looks at one row at most.
+// IsSmallRead reports whether a read of one object is sure to be cheap. It looks at two rows at most.
 func (s *Shard) IsSmallRead(req *api.Request) bool {
 	if req.GetGetMessage() != nil || req.GetGetSignal() != nil {
 		return true
@@ -83,7 +83,7 @@ func (s *Shard) IsSmallRead(req *api.Request) bool {
 		row = row[max(0, n):]
 	}
 	// A journal gets its first snapshot at minSnapshotSpan bytes.
-	return h.snapshot == 0
+	return h.snapshot == 0 && (s.models.head(h.definition).ParseWork < SliceParseWork || s.CachedModel(h.definition) != nil)
 }
 
 // describe answers a GetInstance request.
@@ -98,7 +98,7 @@ func (it *instanceTable) describe(i *instance, req *api.GetInstance) *api.Respon
 	}
 	described := inst.Describe(req.Await.GetFetchVariables()...)
 	described.Variables = bytes.Clone(described.Variables)
-	described.Summary.Definition = it.models.process(inst.DefinitionKey).definition
+	described.Summary.Definition = it.models.definition(inst.DefinitionKey)
 	return &api.Response{Result: &api.Response_Instance{Instance: described}}
 }
 
@@ -110,12 +110,17 @@ func (s *Shard) Active(key uint64) bool {
 }
 
 // Definition returns a definition that the shard has logged.
-func (s *Shard) Definition(key uint64) *api.Definition { return s.models.process(key).definition }
+func (s *Shard) Definition(key uint64) *api.Definition { return s.models.definition(key) }
 
 // events returns a page of an instance's journal, from a version on.
 func (it *instanceTable) events(i *instance, from uint64, limit int) []*api.Event {
 	var page []*api.Event
 	size := 0
+	parsedBefore := it.models.parseWork
+	// Each migration brings another model, which may have to be parsed.
+	hasRoom := func() bool {
+		return len(page) == 0 || len(page) < limit && size < eventBytesPerPage && it.models.parseWork-parsedBefore < SliceParseWork
+	}
 	add := func(first uint64, steps []byte) bool {
 		events, err := i.Events(steps, first)
 		rows.Check(err)
@@ -125,12 +130,14 @@ func (it *instanceTable) events(i *instance, from uint64, limit int) []*api.Even
 				size += e.SizeVT()
 			}
 		}
-		return len(page) < limit && size < eventBytesPerPage
+		return hasRoom()
 	}
 	if from <= i.head.chunked {
 		it.chunks(i.Key, from, add)
 	}
-	add(i.head.chunked+1, bytes.Clone(i.tail()))
+	if hasRoom() {
+		add(i.head.chunked+1, bytes.Clone(i.tail()))
+	}
 	return page
 }
 

@@ -81,6 +81,7 @@ func (ir *instanceRequests) run(inst *process.Instance, req *api.Request, cause 
 	case *api.Request_Suspend:
 		return ir.suspensions.apply(inst, cause, op.Suspend)
 	case *api.Request_Migrate:
+		ir.instances.models.pay(op.Migrate.DefinitionKey)
 		return ir.runner.Migrate(inst, cause, op.Migrate)
 	case *api.Request_CompleteUserTask:
 		return ir.runner.CompleteUserTask(inst, cause, op.CompleteUserTask)

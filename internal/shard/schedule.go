@@ -129,5 +129,5 @@ func (sc *scheduleTable) fire(timer rows.Key, definition uint64) {
 // stays due.
 func (sc *scheduleTable) postpone(timer rows.Key, definition uint64) {
 	sc.rows.Delete(timer)
-	sc.save(rows.Load[record.Schedule](sc.rows, sc.scheduleKey(sc.models.process(definition).ID)), sc.meta.Passed+second)
+	sc.save(rows.Load[record.Schedule](sc.rows, sc.scheduleKey(sc.models.definition(definition).ProcessId)), sc.meta.Passed+second)
 }

@@ -26,6 +26,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/platform/lru"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -53,8 +54,8 @@ type Config struct {
 	CacheBytes int
 	// NewJudge prepares a filter. Only batch operations need it, and package view has the meaning of filters.
 	NewJudge func([]*api.Condition) Judge
-	// ModelBytes bounds the models kept parsed, unless it is zero. It never changes a result either.
-	ModelBytes int
+	// Models holds parsed models. If it is nil, the shard keeps all of its own. It never changes a result either.
+	Models *ModelCache
 
 	// treeSampleBits, if set, replaces the constant of that name, so that a test can fill a tree of calls.
 	treeSampleBits int
@@ -121,6 +122,8 @@ type Shard struct {
 // state is what all the parts of a shard share.
 type state struct {
 	Config
+	// applying is set from Begin to Commit.
+	applying bool
 	// movedProcess is the first definition of the instance that the running command moved last, or zero.
 	movedProcess uint64
 	// ClusterVersion is set between commits, at the same place on every replica; see record.ClusterVersion.
@@ -146,19 +149,21 @@ func Open(stored *store.Store, config Config) (*Shard, error) {
 		return nil, fmt.Errorf("the shard is in format %d and this build knows only %d: run a newer build", meta.Format, format)
 	}
 	s := &Shard{state: state{Config: config, rows: &rows.Store{Unmetered: stored}}}
-	s.models.parsed = newModelCache(config.ModelBytes)
+	s.Models = cmp.Or(config.Models, NewModelCache(0))
+	s.models.heads = lru.New[uint64, *record.Model](headCacheBytes)
 	s.Reload()
 	return s, nil
 }
 
 // Reload must be called after rows were written from outside, as by a write set or a snapshot.
-// It drops all state in memory except the listener and the parsed models, which never change.
+// It drops all state in memory except the listener and the models, which never change.
 func (s *Shard) Reload() {
 	models := s.models
 	listener := s.changes.listener
 	*s = Shard{state: state{Config: s.Config, ClusterVersion: s.ClusterVersion, rows: s.rows}}
 	s.connectParts()
-	s.models.parsed = models.parsed
+	s.models.heads = models.heads
+	s.models.used = map[uint64]usedModel{}
 	s.models.processOf = s.models.lookUpProcess
 	s.changes.listener = listener
 	s.instances.cache = newInstanceCache(s.CacheBytes)
@@ -182,6 +187,7 @@ func (s *Shard) Reload() {
 // fire by the first and are set by the second, so that clock uncertainty can only make them late.
 // The shard's parts read the two as meta.Passed and meta.Now, neither of which ever goes back.
 func (s *Shard) Begin(earliest, latest int64) {
+	s.applying = true
 	s.meter.BeginEntry()
 	s.instances.cache.pinned = true
 	s.meta.Passed = max(s.meta.Passed, earliest)
@@ -322,11 +328,13 @@ func (s *Shard) Commit() *Effects {
 	s.changes.save()
 	s.sweeps.save()
 	s.fanouts.save()
+	s.models.save()
 	s.rows.Put(rows.In(tableMeta), s.encode(s.meta))
 	s.effects.Tally.Events = s.runner.TakeTally()
 	s.effects.Tally.Envelopes = uint64(len(s.effects.Envelopes))
 	s.effects.Cost = s.meter.EntryCost()
 	s.instances.cache.unpin()
+	s.applying = false
 	return &s.effects
 }
 

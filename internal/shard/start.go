@@ -141,7 +141,7 @@ func (st *startTable) repeatStart(cmd *record.Command, first *record.Answer) Res
 	if first.Fingerprint != cmd.Fingerprint {
 		return reused(cmd.Request.RequestId)
 	}
-	return Result{Key: first.Key, Definition: st.models.process(first.Definition).definition, Barrier: first.Key}
+	return Result{Key: first.Key, Definition: st.models.definition(first.Definition), Barrier: first.Key}
 }
 
 // startByMessage starts an instance in the message's own slot, so that its mailbox learns of its end

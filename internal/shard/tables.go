@@ -12,7 +12,7 @@ import (
 // by hash. Then only the small ones pay for being written in random order.
 const (
 	tableMeta        = 1  //
-	tableModel       = 2  // definition
+	tableModel       = 2  // definition, kind
 	tableStart       = 3  // slot, kind, process, ids
 	tableMailbox     = 4  // slot, name, correlation key
 	tableMessageID   = 5  // mailbox, message id

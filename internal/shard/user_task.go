@@ -24,7 +24,7 @@ func (it *instanceTable) userTask(key uint64) *api.UserTask {
 		task = it.endedTask(i.Key, key)
 	}
 	if task != nil {
-		task.Definition = it.models.process(i.DefinitionKey).definition
+		task.Definition = it.models.definition(i.DefinitionKey)
 		task.Tags = i.Tags()
 		task.BusinessId = i.BusinessID
 	}

@@ -54,7 +54,7 @@ func (s *Shard) Decision(fileKey uint64, id string) (_ *api.Decision, logic stri
 }
 
 // Model returns the process of a definition that the shard has logged.
-func (s *Shard) Model(definition uint64) *bpmn.Process { return s.models.process(definition).Process }
+func (s *Shard) Model(definition uint64) *bpmn.Process { return s.models.processOf(definition) }
 
 // Owner returns the key of the instance that a key would belong to.
 func (s *Shard) Owner(member uint64) uint64 {

@@ -159,8 +159,9 @@ func (j *jobLeaser) activate(ask *api.ActivateJobs, q *jobQueue) (found []*api.J
 	})
 
 	size := 0
+	parsedBefore := j.shard.ParseWork()
 	for i, place := range places {
-		if size > maxJobBytes {
+		if size > maxJobBytes || j.shard.ParseWork()-parsedBefore >= shard.SliceParseWork {
 			drained = false
 			q.from = place
 			break

@@ -206,7 +206,11 @@ func (r *readScheduler) count(req *api.Count, reply replica.Reply) {
 		if read.behind {
 			return costOfWaiting, false
 		}
-		return sendAnswer(reply, &api.Response{Result: &api.Response_Counts{Counts: r.view.Count(req, r.env.Now())}}), true
+		counts := r.view.Count(req, r.env.Now())
+		if read.behind = counts == nil; read.behind {
+			return costOfWaiting, false
+		}
+		return sendAnswer(reply, &api.Response{Result: &api.Response_Counts{Counts: counts}}), true
 	}
 	r.large.Add(countFlow, &fair.Task{Bytes: req.SizeVT(), Slice: slice, Drop: read.drop})
 }

@@ -9,7 +9,7 @@ import (
 
 // A view shares its goroutine with the shard's writes, so a search or a page of the feed is gathered in
 // steps, and the writes go on between them. A step ends once it has cost costPerStep. It can run over by one
-// unit of work that cannot be divided: loading one instance, or trying the filter on one object. The
+// unit of work that cannot be divided: loading one instance with its model, or trying the filter on one object. The
 // limits of an instance bound the first, and maxMatchingCost bounds the second.
 const (
 	costPerStep     = time.Millisecond
@@ -34,6 +34,9 @@ type stepMeter struct {
 	search.Meter
 	// Overdue, if set, reports that the step has in fact taken long enough, as it does when it waits for the disk.
 	Overdue func() bool
+	// parser is the shard whose parsing ends the step, once its ParseWork reaches parseUntil.
+	parser     *shard.Shard
+	parseUntil int
 }
 
 // Cost returns what the last step cost.
@@ -44,8 +47,15 @@ func (m *stepMeter) beginStep() {
 	m.Limit = maxMatchingCost
 }
 
+// watchParsing ends the step once the shard has parsed a costly model. That is not part of the step's Cost, which
+// does not depend on what is cached.
+func (m *stepMeter) watchParsing(s *shard.Shard) {
+	m.parser = s
+	m.parseUntil = s.ParseWork() + shard.SliceParseWork
+}
+
 func (m *stepMeter) stepIsOver() bool {
-	return m.Spent >= costPerStep || m.Overdue != nil && m.Overdue()
+	return m.Spent >= costPerStep || m.parser.ParseWork() >= m.parseUntil || m.Overdue != nil && m.Overdue()
 }
 
 // chargeLoad charges for loading bytes. That is not matching, so it does not count towards the limit.

@@ -2,14 +2,18 @@ package view
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard"
 )
 
 // costlyConditions match any long value, but only after reading all of it.
@@ -104,4 +108,63 @@ func TestTheVariablesOfALargeScopeArePagedInOrder(t *testing.T) {
 		req.From = found.Next
 	}
 	require.Equal(t, want, got)
+}
+
+// startOnManyVersions gives each of some versions of a large model an instance that waits, and one that has ended.
+// The shard then has room for only one parsed model.
+func (f *fixture) startOnManyVersions(versions int) (oneModel int) {
+	xml := bpmntest.Sketch("large", "pack: serviceTask; job pack; header text "+strings.Repeat("x", shard.SliceParseWork)+"\nstart -> pack -> end")
+	for n := range uint64(versions) {
+		f.deploy(10+n, "large", xml)
+		f.start(10+n, "", "")
+		f.cancel(f.start(10+n, "", ""))
+	}
+	f.shard.Models = shard.NewModelCache(1)
+	return bpmn.ByteWork * len(xml)
+}
+
+func TestASliceOfAReadParsesFewModels(t *testing.T) {
+	const versions = 12
+	search := func(kind api.Search_Kind, want int, conditions ...*api.Condition) func(*fixture) func() bool {
+		return func(f *fixture) func() bool {
+			s := f.Search(&api.Search{Kind: kind, Conditions: conditions, Limit: 1000})
+			return func() bool { return s.Step() && assert.Len(f.t, s.Found().Items, want) }
+		}
+	}
+	byVariable := is(api.FieldVariables, "1")
+	byVariable.Variable = "v"
+	for name, begin := range map[string]func(*fixture) (slice func() (done bool)){
+		"count": func(f *fixture) func() bool {
+			return func() bool {
+				counts := f.Count(new(api.Count), f.now)
+				return counts != nil && assert.Equal(f.t, "pack", counts.Definitions[versions-1].Elements[0].ElementId)
+			}
+		},
+		"instances":       search(api.Search_INSTANCES, 2*versions),
+		"by variable":     search(api.Search_INSTANCES, 0, byVariable),
+		"active elements": search(api.Search_ELEMENTS, versions, is(api.FieldState, "ACTIVE"), is(api.FieldElementID, "pack")),
+		"all elements":    search(api.Search_ELEMENTS, 2*versions, is(api.FieldElementID, "pack")),
+		"feed": func(f *fixture) func() bool {
+			read := f.ReadFeed(&api.ReadFeed{Limit: 1000, Cursor: &api.FeedCursor{Progress: &api.Progress{LastSlot: everySlot.Last}}})
+			return func() bool { return read.Step() != nil }
+		},
+		"rebuild": func(f *fixture) func() bool {
+			f.Rebuild()
+			return func() bool { f.Advance(); return !f.Busy() }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			oneModel := f.startOnManyVersions(versions)
+			f.settle()
+			slice := begin(f)
+			for done, slices := false, 0; !done; slices++ {
+				require.Less(t, slices, 1000, "the read makes no progress")
+				runtime.GC() // Otherwise the cache would find the models that it has dropped.
+				before := f.shard.ParseWork()
+				done = slice()
+				require.LessOrEqual(t, f.shard.ParseWork()-before, 3*oneModel)
+			}
+		})
+	}
 }

@@ -1,13 +1,13 @@
 package view
 
 import (
-	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/view/index"
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
-// Count answers from the index's counters. The view must be countable.
+// Count answers from the index's counters. The view must be countable. It returns nil if it has only
+// learned more of the models, and must be called again in a later slice.
 func (v *View) Count(req *api.Count, now int64) *api.Counts {
 	counts := &api.Counts{Coverage: v.coverage(v.state.Cursor)}
 	if req.TimerHours > 0 {
@@ -16,12 +16,18 @@ func (v *View) Count(req *api.Count, now int64) *api.Counts {
 		}
 		return counts
 	}
+	if !v.withElements(func() { v.countDefinitions(req, counts) }) {
+		return nil
+	}
+	return counts
+}
+
+func (v *View) countDefinitions(req *api.Count, counts *api.Counts) {
 	for _, c := range v.serving.Counts(0, index.NewTerm(index.Task, 0, 0)) {
 		if req.DefinitionKey == 0 || req.DefinitionKey == c.Term.Definition() {
 			search.MergeCounts(counts, &api.Counts{Definitions: []*api.DefinitionCount{v.describeCount(c)}})
 		}
 	}
-	return counts
 }
 
 func (v *View) describeCount(c index.Count) *api.DefinitionCount {
@@ -49,14 +55,14 @@ func (v *View) describeCount(c index.Count) *api.DefinitionCount {
 
 // countElement counts the items of a multi-instance, and the body around them, which has
 // the same id, only if it has an incident.
-func countElement(e *bpmn.Element, kind index.Kind, times uint64) []*api.ElementCount {
-	switch body := e.Kind == bpmn.MultiInstance; {
-	case kind == index.Element && body:
+func countElement(e element, kind index.Kind, times uint64) []*api.ElementCount {
+	switch {
+	case kind == index.Element && e.isBody:
 		return nil
 	case kind == index.Element:
-		return []*api.ElementCount{{ElementId: e.ID, Active: times}}
-	case body:
-		return []*api.ElementCount{{ElementId: e.ID, Active: times, Incidents: times}}
+		return []*api.ElementCount{{ElementId: e.id, Active: times}}
+	case e.isBody:
+		return []*api.ElementCount{{ElementId: e.id, Active: times, Incidents: times}}
 	}
-	return []*api.ElementCount{{ElementId: e.ID, Incidents: times}}
+	return []*api.ElementCount{{ElementId: e.id, Incidents: times}}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/view/search"
@@ -88,15 +87,15 @@ func ofIncident(holder process.ActiveElement) search.Facts {
 	}
 }
 
-func ofElement(e *bpmn.Element) search.Facts {
+func ofElement(e element) search.Facts {
 	return func(c search.Condition) search.Verdict {
 		switch c.Field {
 		case api.FieldElementID:
-			return c.Texts(e.ID)
+			return c.Texts(e.id)
 		case api.FieldElementName:
-			return c.Texts(cmp.Or(e.Name, e.ID))
+			return c.Texts(cmp.Or(e.name, e.id))
 		case api.FieldType:
-			return c.Texts(e.Type)
+			return c.Texts(e.typeName)
 		}
 		return search.Unknown
 	}

@@ -36,6 +36,7 @@ func (v *View) ReadFeed(req *api.ReadFeed) *FeedRead { return &FeedRead{view: v,
 // Step does a slice of the read. It returns the answer once there is one, and until then nil.
 func (r *FeedRead) Step() *api.Response {
 	r.beginStep()
+	r.watchParsing(r.view.shard)
 	if r.req.Cursor.Progress.Change > r.view.shard.LastChange() {
 		return api.Failure(api.Code_INVALID_ARGUMENT, "the cursor is ahead of its shard: it is from another cluster, or from after the backup that this one was restored from")
 	}

@@ -45,15 +45,17 @@ func (v *View) countsOf(kind index.Kind) []index.Count {
 	return v.serving.Counts(index.NewTerm(kind, 0, 0), index.NewTerm(kind+1, 0, 0))
 }
 
-// canHaveHad reports whether an instance of a definition can have had a match, if it has had neither an
+// canHaveHad reports whether an instance of a definition may have had a match, if it has had neither an
 // incident nor a migration.
 func (v *View) canHaveHad(definition uint64, kind api.Search_Kind, f search.Filter) bool {
 	if kind == api.Search_INCIDENTS || f.Judge(search.OfDefinition(v.shard.Definition(definition))) == search.Fails {
 		return false
 	}
-	return slices.ContainsFunc(v.shard.Model(definition).Elements[1:], func(e *bpmn.Element) bool {
+	// A model only rules candidates out, so the search can go on without it.
+	model := v.affordableModel(definition)
+	return model == nil || slices.ContainsFunc(model.Elements[1:], func(e *bpmn.Element) bool {
 		if kind == api.Search_ELEMENTS {
-			return f.Judge(ofElement(e)) != search.Fails
+			return f.Judge(ofElement(summarize(e))) != search.Fails
 		}
 		return canHold(e, kind) && f.Judge(ofElementID(e.ID)) != search.Fails
 	})

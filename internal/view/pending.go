@@ -74,6 +74,13 @@ func (b *batch) add(key uint64, inst *process.Instance, settings *record.Process
 // addUnknown queues an instance whose entry has to be computed from its journal.
 func (b *batch) addUnknown(key uint64) { b.enqueue(key, len(b.entries)) }
 
+// addFolded computes an instance's entry from its journal at once, so that the caller sees what that costs.
+func (b *batch) addFolded(key uint64, s *shard.Shard) {
+	if !s.Visit(key, func(kept shard.Kept) { b.add(key, kept.Instance, s.ProcessSettings()) }) {
+		b.addUnknown(key)
+	}
+}
+
 // enqueue records that entries[from:] is the entry of the instance with this key.
 func (b *batch) enqueue(key uint64, from int) {
 	b.steps = append(b.steps, queuedStep{keys.Age(key), uint32(len(b.steps)), uint32(from), uint32(len(b.entries))})

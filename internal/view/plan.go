@@ -3,7 +3,6 @@ package view
 import (
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/view/index"
 	"github.com/millrace-io/millrace/internal/view/search"
@@ -37,7 +36,7 @@ func (v *View) clauses(kind api.Search_Kind, f search.Filter) []clause {
 	case api.Search_JOBS:
 		// A job's type is not the type of its element, which is what the index knows.
 		withoutType := slices.DeleteFunc(slices.Clone(f), func(c search.Condition) bool { return c.Field == api.FieldType })
-		return v.clause(kind, index.Element, withoutType).narrowed(func(term index.Term) bool { return v.element(term).MayHaveJob() })
+		return v.clause(kind, index.Element, withoutType).narrowed(func(term index.Term) bool { return v.element(term).mayHaveJob })
 	case api.Search_DECISION_INSTANCES: // The filter admits none of their states.
 		return []clause{{}}
 	case api.Search_MESSAGE_SUBSCRIPTIONS:
@@ -123,7 +122,7 @@ func (v *View) clause(kind api.Search_Kind, of index.Kind, f search.Filter) clau
 func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 	return func(c search.Condition) search.Verdict {
 		switch of := term.Kind(); {
-		case c.Field == api.FieldState && of == index.Task && v.element(term).Listeners != nil:
+		case c.Field == api.FieldState && of == index.Task && v.element(term).hasListeners:
 			return search.Unknown // The task may be waiting for its listeners.
 		case c.Field == api.FieldState && kind != api.Search_INSTANCES:
 			return c.Texts(api.States[kind].Current[0])
@@ -148,8 +147,4 @@ func (v *View) judgeRunning(c search.Condition, definition uint64) search.Verdic
 		return ifActive
 	}
 	return search.Unknown
-}
-
-func (v *View) element(term index.Term) *bpmn.Element {
-	return v.shard.Model(term.Definition()).Elements[term.Value()]
 }

@@ -114,6 +114,7 @@ func (s *Search) NeedsIndex() bool { return !s.lookUp }
 // refuse it if it is TooCostly.
 func (s *Search) Step() (done bool) {
 	s.beginStep()
+	s.watchParsing(s.view.shard)
 	if s.lookUp {
 		s.stepThroughNamed()
 	} else {
@@ -170,8 +171,8 @@ func (s *Search) stepThroughIndex() {
 		return
 	}
 	// Terms appear and disappear between steps, so the clauses are computed again.
-	clauses := s.clauses()
-	if s.TooCostly() {
+	var clauses []clause
+	if !s.view.withElements(func() { clauses = s.clauses() }) || s.TooCostly() {
 		return
 	}
 	if !s.Begun() {

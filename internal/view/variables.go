@@ -99,9 +99,13 @@ func (v *View) variableClause(states clause, c search.Condition) (narrowed claus
 	return narrowed, ok
 }
 
-// indexes reports whether the serving index has the values of a variable in all instances of a definition.
+// indexes reports whether the serving index is known to have the values of a variable in all instances of a definition.
 func (v *View) indexes(definition uint64, variable string) bool {
-	for name := range indexedVariables(v.shard.Model(definition), v.shard.ProcessSettings(), v.state.ServingSettings) {
+	model := v.affordableModel(definition)
+	if model == nil {
+		return false
+	}
+	for name := range indexedVariables(model, v.shard.ProcessSettings(), v.state.ServingSettings) {
 		if name == variable {
 			return true
 		}

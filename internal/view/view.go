@@ -15,6 +15,7 @@
 package view
 
 import (
+	"github.com/millrace-io/millrace/internal/platform/lru"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -51,11 +52,16 @@ type View struct {
 	changes     []shard.Change
 	// delta is the index delta being recorded for the followers, or nil if none is.
 	delta []byte
+
+	// These belong to withElements.
+	elements      *lru.Cache[index.Term, *element]
+	parseUntil    int
+	lackedElement bool
 }
 
 // Open returns the view of s that is stored in rows, and subscribes it to the steps of s.
 func Open(s *shard.Shard, rows *store.Store) *View {
-	v := &View{shard: s, rows: rows, pendingFrom: s.LastChange(), hasOldRows: true}
+	v := &View{shard: s, rows: rows, pendingFrom: s.LastChange(), hasOldRows: true, elements: lru.New[index.Term, *element](elementCacheBytes)}
 	if v.state.UnmarshalVT(rows.Get(stateKey)) != nil || v.state.Format != index.Format {
 		v.startOver()
 	} else if v.state.FirstSlot != s.Slots.First || v.state.LastSlot != s.Slots.Last {
@@ -165,12 +171,17 @@ func (v *View) Advance() {
 }
 
 func (v *View) catchUp() {
-	for v.changes = v.changes[:0]; v.state.Cursor < v.pendingFrom && len(v.changes) < foldsPerSlice; {
+	parseUntil := v.shard.ParseWork() + shard.SliceParseWork
+	folded := map[uint64]bool{}
+	for steps := 0; v.state.Cursor < v.pendingFrom && steps < foldsPerSlice && v.shard.ParseWork() < parseUntil; steps += len(v.changes) {
 		v.state.Cursor++
-		v.changes = v.shard.AppendChanges(v.changes, v.state.Cursor)
-	}
-	for _, c := range v.changes {
-		v.pending.addUnknown(c.Instance)
+		v.changes = v.shard.AppendChanges(v.changes[:0], v.state.Cursor)
+		for _, c := range v.changes {
+			if !folded[c.Instance] {
+				folded[c.Instance] = true
+				v.pending.addFolded(c.Instance, v.shard)
+			}
+		}
 	}
 }
 
@@ -185,8 +196,13 @@ func (v *View) prune() {
 func (v *View) build() {
 	instances, more := v.shard.InstancesAfter(v.state.BuiltTo, foldsPerSlice)
 	var found batch
+	parseUntil := v.shard.ParseWork() + shard.SliceParseWork
 	for _, key := range instances {
-		found.addUnknown(key)
+		if v.shard.ParseWork() >= parseUntil {
+			more = true
+			break
+		}
+		found.addFolded(key, v.shard)
 		v.state.BuiltTo = key
 	}
 	v.building.Apply(found.updates(v.shard))

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/dmn"
 	"github.com/millrace-io/millrace/internal/platform/lru"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -137,6 +138,9 @@ func (c *LocalCache) Model(key uint64) *record.Model {
 		return nil
 	}
 	model.Xml = content
+	if model.Definition != nil {
+		model.Xml = bpmn.Cut(content, c.Map().Definition(key).Excerpt)
+	}
 	return model
 }
 

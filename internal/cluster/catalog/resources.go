@@ -116,7 +116,7 @@ func (m *Map) model(key uint64) (*record.Model, File) {
 		return &record.Model{Requirements: r.Requirements, Decisions: r.Decisions}, r.File
 	}
 	if d := m.Definition(key); d != nil {
-		return &record.Model{Definition: d.Definition}, d.File
+		return &record.Model{Definition: d.Definition, ParseWork: d.ParseWork}, d.File
 	}
 	return nil, File{}
 }

@@ -7,10 +7,15 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/feel"
 	"github.com/millrace-io/millrace/internal/model/variables"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // adHocElements is the local variable that describes what an ad-hoc subprocess can activate.
 const adHocElements = "adHocSubProcessElements"
+
+// maxParameterBytes bounds the constants in all a file's calls of fromAi, as JSON. A number can be a thousand
+// times longer in that form than in the file.
+const maxParameterBytes = api.MaxInstanceVariables
 
 // An AdHoc says how an ad-hoc subprocess runs the elements inside it.
 type AdHoc struct {
@@ -120,9 +125,14 @@ func (g *graph) declareAdHocLocals(a *AdHoc, n *node) {
 	slices.SortFunc(elements, func(a, b *Element) int { return a.Index - b.Index })
 	described := []elementDescription{}
 	for _, e := range elements {
-		described = append(described, describeActivatable(e, g.nodes[e.Index]))
+		described = append(described, g.describeActivatable(e, g.nodes[e.Index]))
+	}
+	if g.parameterBytes > maxParameterBytes {
+		g.refuse(n, "the arguments of fromAi in this file come to more than %d MiB of JSON: shorten them", maxParameterBytes>>20)
+		return
 	}
 	list, _ := json.Marshal(described) // It has only strings and valid JSON.
+	n.part.work += len(list) * describedWork
 	doc := variables.Append(nil, []byte(adHocElements), list)
 	if a.Results != "" {
 		doc = variables.Append(doc, []byte(a.Results), []byte("[]"))
@@ -134,7 +144,7 @@ func (g *graph) declareAdHocLocals(a *AdHoc, n *node) {
 	}
 }
 
-func describeActivatable(e *Element, n *node) elementDescription {
+func (p *parser) describeActivatable(e *Element, n *node) elementDescription {
 	d := elementDescription{ID: e.ID, Name: e.Name, Properties: map[string]string{}}
 	if documentation := n.child(bpmnSpace, "documentation"); documentation != nil {
 		d.Documentation = documentation.content()
@@ -147,7 +157,10 @@ func describeActivatable(e *Element, n *node) elementDescription {
 	}
 	for _, mapping := range slices.Concat(e.Inputs, e.Outputs) {
 		if expression := mapping.Source.Expression; expression != nil {
-			d.Parameters = append(d.Parameters, expression.AIParameters()...)
+			parameters, size := expression.AIParameters(maxParameterBytes - p.parameterBytes)
+			d.Parameters = append(d.Parameters, parameters...)
+			p.parameterBytes += size
+			n.part.work += size * describedWork
 		}
 	}
 	return d

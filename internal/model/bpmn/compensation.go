@@ -5,7 +5,7 @@ func (p *parser) findAssociations(n *node) {
 	for child := range n.in(bpmnSpace) {
 		if child.is("association") {
 			source := unqualified(child.attr("sourceRef"))
-			p.associated[source] = append(p.associated[source], unqualified(child.attr("targetRef")))
+			p.associated[source] = append(p.associated[source], child)
 		}
 		p.findAssociations(child)
 	}
@@ -14,8 +14,9 @@ func (p *parser) findAssociations(n *node) {
 // addUndo gives an activity the handler that its compensation boundary event leads to.
 func (g *graph) addUndo(activity *Element, boundary *node) {
 	var handlers []*Element
-	for _, id := range g.associated[boundary.attr("id")] {
-		if e := g.elements[id]; e != nil {
+	for _, association := range g.associated[boundary.attr("id")] {
+		if e := g.elements[unqualified(association.attr("targetRef"))]; e != nil {
+			g.needed[association.part] = true
 			handlers = append(handlers, e)
 		}
 	}

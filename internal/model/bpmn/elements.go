@@ -1,9 +1,9 @@
 package bpmn
 
 import (
-	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -71,10 +71,18 @@ func (p *parser) allowExtensions(n *node, tags ...string) {
 	}
 }
 
-var capital = regexp.MustCompile("[A-Z]")
-
 // typeOf turns sendTask into SEND_TASK.
-func typeOf(tag string) string { return strings.ToUpper(capital.ReplaceAllString(tag, "_$0")) }
+func typeOf(tag string) string {
+	var words strings.Builder
+	words.Grow(len(tag) + 4)
+	for _, letter := range tag {
+		if unicode.IsUpper(letter) {
+			words.WriteByte('_')
+		}
+		words.WriteRune(unicode.ToUpper(letter))
+	}
+	return words.String()
+}
 
 func (p *parser) element(n *node) *Element {
 	e := &Element{ID: p.identify(n), Name: n.attr("name"), Type: typeOf(n.Name.Local)}
@@ -105,10 +113,11 @@ func (p *parser) element(n *node) *Element {
 		p.refuseUnsupported(n)
 		return e
 	}
+	loop := loopOf(n)
 	for child := range n.in(bpmnSpace) {
 		tag := child.Name.Local
 		read := isEventDefinition(tag) && strings.HasSuffix(n.Name.Local, "Event") || tag == "script" && n.Name.Local == "scriptTask"
-		if !read && !isDrawing(tag) && child != loopOf(n) {
+		if !read && !isDrawing(tag) && child != loop {
 			p.refuseUnsupported(child)
 		}
 	}

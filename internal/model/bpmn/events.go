@@ -151,6 +151,7 @@ func (p *parser) referredRoot(referrer *node, tag string) *node {
 		p.refuse(referrer, "%sRef %.256q names no %[1]s of this file: choose or create one", tag, ref)
 		return nil
 	}
+	p.needed[n.part] = true
 	return n
 }
 

@@ -20,6 +20,7 @@ type graph struct {
 }
 
 func (p *parser) process(n *node) *Process {
+	p.needed = map[*part]bool{n.part: true}
 	g := graph{parser: p, links: map[link]*Element{}}
 	g.Process = &Process{ID: p.identify(n), namedStarts: map[namedStart]*Element{}, elements: map[string]*Element{}}
 	p.allowExtensions(n, "versionTag", "userTaskForm")
@@ -42,10 +43,12 @@ func (p *parser) process(n *node) *Process {
 	if len(p.problems) == 0 {
 		markGoals(g.Process)
 	}
+	g.Excerpt = p.excerpt()
 	return g.Process
 }
 
 func (g *graph) add(e *Element, n *node, scope *Element) *Element {
+	n.part.work += elementWork
 	e.Index = len(g.Elements)
 	e.Scope = scope
 	g.Elements = append(g.Elements, e)
@@ -70,7 +73,7 @@ func (g *graph) fillWith(n *node, scope *Element) {
 	switch tag := n.Name.Local; {
 	case tag == "sequenceFlow":
 		g.flows = append(g.flows, n)
-	case n == loopOf(n.parent):
+	case n.is("multiInstanceLoopCharacteristics") && n == loopOf(n.parent):
 	case strings.HasSuffix(tag, "LoopCharacteristics"):
 		g.refuseUnsupported(n)
 	case !isDrawing(tag):

@@ -34,6 +34,7 @@ type Process struct {
 	TimersMayThrowSignals bool
 	// Watched has the names of the variables that its conditional events depend on.
 	Watched map[string]bool
+	Excerpt Excerpt
 
 	namedStarts map[namedStart]*Element
 	elements    map[string]*Element

@@ -23,34 +23,38 @@ const (
 // Parse returns the executable processes of a BPMN file. Its error lists every
 // problem, one a line, as "file:line: element: what is wrong: what to do".
 func Parse(resourceName string, xml []byte) ([]*Process, error) {
-	processes, _, err := parse(resourceName, xml)
+	processes, _, err := parse(resourceName, xml, everyProcess)
 	return processes, err
 }
 
 // Warnings lists what Parse passes over in a file although its author may expect an effect. They have
 // the same form as the problems.
 func Warnings(resourceName string, xml []byte) []string {
-	_, warnings, _ := parse(resourceName, xml)
+	_, warnings, _ := parse(resourceName, xml, everyProcess)
 	return warnings
 }
 
-func parse(resourceName string, xml []byte) (processes []*Process, warnings []string, err error) {
-	root, line, err := readXML(xml)
+func everyProcess(*node) bool { return true }
+
+func parse(resourceName string, xml []byte, wanted func(process *node) bool) (processes []*Process, warnings []string, err error) {
+	doc, line, err := readXML(xml)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s:%d: not a well-formed BPMN file: %w", resourceName, line, err)
 	}
+	root := doc.root
 	if root.Name.Space != bpmnSpace || root.Name.Local != "definitions" {
 		return nil, nil, fmt.Errorf("%s:%d: not a BPMN 2.0 file: its root must be <definitions xmlns=%q>", resourceName, root.line, bpmnSpace)
 	}
 	p := parser{
+		document:   doc,
 		byID:       map[string]*node{},
 		named:      map[*node]*Trigger{},
 		keyed:      map[*node]bool{},
 		startNames: map[*feel.Expression]string{},
-		associated: map[string][]string{},
+		associated: map[string][]*node{},
 	}
 	p.findAssociations(root)
-	processes = p.definitions(root)
+	processes = p.definitions(root, wanted)
 	warnings = describe(resourceName, p.warnings, "warnings")
 	if len(p.problems) > 0 {
 		return nil, warnings, errors.New(strings.Join(describe(resourceName, p.problems, "problems"), "\n"))
@@ -60,6 +64,7 @@ func parse(resourceName string, xml []byte) (processes []*Process, warnings []st
 
 // A parser goes on after a problem, so that one deployment shows them all.
 type parser struct {
+	document
 	byID     map[string]*node
 	problems []problem
 	warnings []problem
@@ -68,8 +73,12 @@ type parser struct {
 	named      map[*node]*Trigger
 	keyed      map[*node]bool
 	startNames map[*feel.Expression]string
-	// associated has, by id, the ids that associations lead to.
-	associated map[string][]string
+	// associated has the associations by the id of their source.
+	associated map[string][]*node
+	// needed has the parts of the file that the current process needs.
+	needed map[*part]bool
+	// constantSteps is bounded by maxConstantSteps, and parameterBytes by maxParameterBytes.
+	constantSteps, parameterBytes int
 }
 
 type problem struct {
@@ -104,13 +113,13 @@ func describe(resourceName string, all []problem, what string) []string {
 	return lines
 }
 
-func (p *parser) definitions(root *node) (processes []*Process) {
+func (p *parser) definitions(root *node, wanted func(process *node) bool) (processes []*Process) {
 	var executable []*node
 	for n := range root.in(bpmnSpace) {
 		switch tag := n.Name.Local; {
 		case oneOf(tag, "message", "signal", "error", "escalation"):
 			p.identify(n)
-		case tag == "process" && n.flag("isExecutable", false):
+		case tag == "process" && n.flag("isExecutable", false) && wanted(n):
 			executable = append(executable, n)
 		}
 	}
@@ -149,6 +158,7 @@ func (p *parser) text(at *node, what, value string) Text {
 	if !isExpression {
 		return Text{Static: value}
 	}
+	at.part.work += len(source) * sourceWork
 	expression, err := feel.Compile(source)
 	if err != nil {
 		p.refuse(at, "the %s is not valid FEEL: %v", what, err)

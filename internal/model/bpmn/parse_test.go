@@ -79,6 +79,7 @@ func FuzzParse(f *testing.F) {
 		processes, err := Parse("m.bpmn", xml)
 		require.NotEqual(t, err == nil, len(processes) == 0)
 		for _, p := range processes {
+			checkExcerpt(t, xml, p)
 			require.True(t, p.NoneStart != nil || len(p.MessageStarts) > 0)
 			for i, e := range p.Elements {
 				require.Equal(t, i, e.Index)

@@ -25,7 +25,7 @@ func (p *parser) startEvent(e *Element, definition *node) {
 			return
 		}
 		e.Kind = StartEvent
-		if e.Trigger.Time.Expression != nil && !isTime(e.Trigger.Kind, constant(e.Trigger.Time.Expression)) {
+		if e.Trigger.Time.Expression != nil && !isTime(e.Trigger.Kind, p.constant(definition, e.Trigger.Time.Expression)) && p.constantSteps <= maxConstantSteps {
 			p.refuse(definition, "the timer of a start event must give its date, duration or cycle without any variables: enter a fixed one")
 		}
 	case definition.is("conditionalEventDefinition"):
@@ -38,21 +38,21 @@ func (p *parser) startEvent(e *Element, definition *node) {
 
 func (p *parser) namedStart(definition *node, tag string, kind TriggerKind) *Trigger {
 	start := &Trigger{Kind: kind}
-	if _, trigger := p.referredTrigger(definition, tag); trigger != nil {
-		start.Name.Static = p.startName(definition, trigger.Name)
+	if named, trigger := p.referredTrigger(definition, tag); trigger != nil {
+		start.Name.Static = p.startName(definition, named, trigger.Name)
 	}
 	return start
 }
 
 // startName fixes a message or signal start's name now, since no instance exists yet
 // when that arrives.
-func (p *parser) startName(at *node, name Text) string {
+func (p *parser) startName(at, named *node, name Text) string {
 	if name.Expression == nil {
 		return name.Static
 	}
 	static, ok := p.startNames[name.Expression]
 	if !ok {
-		static, _ = constant(name.Expression).(string)
+		static, _ = p.constant(named, name.Expression).(string)
 		p.startNames[name.Expression] = static
 	}
 	if static == "" || len(static) > api.MaxName {
@@ -66,9 +66,20 @@ type noVariables struct{}
 
 func (noVariables) Variable(string) ([]byte, bool) { return nil, false }
 
-// constant returns what an expression gives without an instance, or nil.
-func constant(expression *feel.Expression) feel.Value {
-	value, _, _ := expression.Eval(noVariables{}, time.Unix(0, 0).UTC())
+// maxConstantSteps bounds the evaluation of the names and the timers of all a file's start events.
+const maxConstantSteps = 1_000_000
+
+// constant returns what the expression of a node gives without an instance, or nil.
+func (p *parser) constant(at *node, expression *feel.Expression) feel.Value {
+	if p.constantSteps > maxConstantSteps {
+		return nil
+	}
+	value, steps, _ := expression.Eval(noVariables{}, time.Unix(0, 0).UTC())
+	at.part.work += steps * stepWork
+	p.constantSteps += steps
+	if p.constantSteps > maxConstantSteps {
+		p.refuse(at, "the expressions of the file's start events need more than %d steps together: enter fixed values", maxConstantSteps)
+	}
 	return value
 }
 

@@ -15,6 +15,8 @@ const (
 	zeebeSpace = "http://camunda.org/schema/zeebe/1.0"
 
 	maxXMLDepth = 100
+	// maxAttributes keeps it cheap to look one up.
+	maxAttributes = 250
 )
 
 // A node is an XML element that remembers its line.
@@ -24,42 +26,84 @@ type node struct {
 	text     []byte
 	parent   *node
 	children []*node
+	// part is the child of the root that the node is or lies in, and nil for the root.
+	part *part
 }
 
-// readXML returns the root element, or an error and its line.
-func readXML(document []byte) (root *node, line int, err error) {
-	decoder := xml.NewDecoder(bytes.NewReader(document))
+// A document is a file's root element, and where that element's two tags are.
+type document struct {
+	root             *node
+	startTag, endTag span
+}
+
+// readXML returns a document, or an error and its line.
+func readXML(file []byte) (doc document, line int, err error) {
+	decoder := xml.NewDecoder(bytes.NewReader(file))
 	decoder.CharsetReader = func(string, io.Reader) (io.Reader, error) {
 		return nil, errors.New("save the file as UTF-8")
 	}
 	top := &node{}
 	for open, depth := top, 0; depth <= maxXMLDepth; {
 		line, _ = decoder.InputPos()
+		from := decoder.InputOffset()
 		token, err := decoder.Token()
+		at := span{int(from), int(decoder.InputOffset())}
 		if errors.Is(err, io.EOF) {
 			if len(top.children) != 1 {
-				return nil, line, errors.New("there must be exactly one root element")
+				return doc, line, errors.New("there must be exactly one root element")
 			}
-			return top.children[0], 0, nil
+			doc.root = top.children[0]
+			return doc, 0, nil
 		}
 		if err != nil {
 			line, _ = decoder.InputPos()
-			return nil, line, err
+			return doc, line, err
 		}
 		switch token := token.(type) {
 		case xml.StartElement:
-			child := &node{StartElement: token, line: line, parent: open}
-			open.children = append(open.children, child)
-			open = child
+			if len(token.Attr) > maxAttributes {
+				return doc, line, fmt.Errorf("an element has more than %d attributes", maxAttributes)
+			}
+			open = open.addChild(token, line)
 			depth = depth + 1
+			doc.opened(open, depth, at)
 		case xml.EndElement:
+			doc.closed(open, depth, at)
 			open = open.parent
 			depth = depth - 1
 		case xml.CharData:
 			open.text = append(open.text, token...)
 		}
 	}
-	return nil, line, fmt.Errorf("elements nest more than %d levels deep", maxXMLDepth)
+	return doc, line, fmt.Errorf("elements nest more than %d levels deep", maxXMLDepth)
+}
+
+func (n *node) addChild(start xml.StartElement, line int) *node {
+	child := &node{StartElement: start, line: line, parent: n, part: n.part}
+	n.children = append(n.children, child)
+	return child
+}
+
+// opened notes a node's start tag. The root is at depth 1.
+func (doc *document) opened(n *node, depth int, tag span) {
+	switch depth {
+	case 1:
+		doc.startTag = tag
+		return
+	case 2:
+		n.part = &part{span: tag}
+	}
+	n.part.work += nodeWork + len(n.Attr)*attributeWork
+}
+
+// closed notes a node's end tag.
+func (doc *document) closed(n *node, depth int, tag span) {
+	switch depth {
+	case 1:
+		doc.endTag = tag
+	case 2:
+		n.part.to = tag.to
+	}
 }
 
 func (n *node) attr(name string) string {

@@ -17,7 +17,7 @@ import (
 // maxDefined keeps a deployment's command small, however its files are filled.
 const maxDefined = 1000
 
-// maxStartableBytes bounds what a deployment makes a shard log. A shard stores a copy of the whole
+// maxStartableBytes bounds what a deployment makes a shard log. A shard may store nearly the whole
 // file for each process that a message or a signal can start.
 const maxStartableBytes = 64 << 20
 
@@ -45,7 +45,7 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 		p.problems = append(p.problems, fmt.Errorf("a deployment may define %d processes, decisions and forms, and this one has %d: deploy them in parts", maxDefined, n))
 	}
 	if p.startableBytes > maxStartableBytes {
-		p.problems = append(p.problems, fmt.Errorf("each process with a message or signal start event is stored with its whole file, which comes to %d MiB here "+
+		p.problems = append(p.problems, fmt.Errorf("each process with a message or signal start event counts with its whole file, which comes to %d MiB here "+
 			"and may be at most %d: put these processes into smaller files", p.startableBytes>>20, maxStartableBytes>>20))
 	}
 	return sources, errors.Join(p.problems...)
@@ -108,6 +108,8 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
 			HasConditionalStarts:  len(process.ConditionalStarts) > 0,
 			MessageCatches:        process.MessageCatches(),
+			Excerpt:               process.Excerpt.Offsets,
+			ParseWork:             int64(process.Excerpt.Work),
 			IndexedVariables:      process.IndexedVariables,
 			ListensAtStart:        process.ListensAtStart(),
 			ListensAtMessageStart: process.ListensAtMessageStart(),

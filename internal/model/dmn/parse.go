@@ -18,6 +18,9 @@ const (
 	maxDecisions = 1000
 )
 
+// ByteWork is the work of parsing one byte of a file, in the units of a shard's meter, which are roughly 10 ns.
+const ByteWork = 10
+
 // unsupported has the remedy for each kind of element that would change a result if it were skipped.
 var unsupported = map[string]string{
 	"import":          "copy what it imports into this file",

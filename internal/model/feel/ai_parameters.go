@@ -13,9 +13,10 @@ type AIParameter struct {
 	Options     json.RawMessage `json:"options,omitempty"`
 }
 
-// AIParameters describes the expression's calls of fromAi. It evaluates nothing, so its cost is bounded
-// by the size of the source.
-func (e *Expression) AIParameters() (parameters []AIParameter) {
+// AIParameters describes the expression's calls of fromAi. It evaluates nothing. size is the bytes of the
+// literals that it has written out. It gives up once that exceeds limit, and the parameters are then incomplete.
+func (e *Expression) AIParameters(limit int) (parameters []AIParameter, size int) {
+	w := constantWriter{limit: limit}
 	for _, arguments := range e.aiCalls {
 		name := referenceOf(arguments[0])
 		if name == "" {
@@ -23,13 +24,13 @@ func (e *Expression) AIParameters() (parameters []AIParameter) {
 		}
 		var details [4]json.RawMessage
 		for i, argument := range arguments[1:] {
-			if value, ok := constantOf(argument); ok && value != nil {
+			if value, ok := w.constantOf(argument); ok && value != nil {
 				details[i], _ = json.Marshal(value) // constantOf returns only what JSON can hold.
 			}
 		}
 		parameters = append(parameters, AIParameter{name, details[0], details[1], details[2], details[3]})
 	}
-	return parameters
+	return parameters, w.size
 }
 
 // referenceOf returns the text of a name or of a path from one, and "" for any other node.
@@ -45,25 +46,33 @@ func referenceOf(n node) string {
 	return ""
 }
 
+// A constantWriter counts the bytes of the literals that it turns into JSON.
+type constantWriter struct{ size, limit int }
+
 // constantOf returns a literal, or a list or context of literals, in a form that package json encodes.
-func constantOf(n node) (_ any, ok bool) {
+func (w *constantWriter) constantOf(n node) (_ any, ok bool) {
+	if w.size > w.limit {
+		return nil, false
+	}
 	switch n := n.(type) {
 	case literalNode:
 		if n.value == nil {
 			return nil, true
 		}
 		text, err := AppendJSON(nil, n.value)
+		w.size += len(text)
 		return json.RawMessage(text), err == nil
 	case negationNode:
 		literal, _ := n.operand.(literalNode)
 		if number, isNumber := literal.value.(Number); isNumber {
 			text := json.RawMessage("-" + number.String())
+			w.size += len(text)
 			return text, json.Valid(text)
 		}
 	case listNode:
 		list := make([]any, len(n.items))
 		for i, item := range n.items {
-			list[i], ok = constantOf(item)
+			list[i], ok = w.constantOf(item)
 			if !ok {
 				return nil, false
 			}
@@ -72,7 +81,7 @@ func constantOf(n node) (_ any, ok bool) {
 	case contextNode:
 		context := map[string]any{}
 		for _, entry := range n.entries {
-			context[entry.name], ok = constantOf(entry.value)
+			context[entry.name], ok = w.constantOf(entry.value)
 			if !ok {
 				return nil, false
 			}

@@ -709,8 +709,11 @@ type Deployed struct {
 	MessageCatches []string `protobuf:"bytes,37,rep,name=message_catches,json=messageCatches,proto3" json:"message_catches,omitempty"`
 	// The variables that its model declares as indexed.
 	IndexedVariables []string `protobuf:"bytes,170,rep,name=indexed_variables,json=indexedVariables,proto3" json:"indexed_variables,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The offsets of the parts of the file that it needs, and the work of parsing those; see bpmn.Excerpt.
+	Excerpt       []uint32 `protobuf:"varint,190,rep,packed,name=excerpt,proto3" json:"excerpt,omitempty"`
+	ParseWork     int64    `protobuf:"varint,191,opt,name=parse_work,json=parseWork,proto3" json:"parse_work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Deployed) Reset() {
@@ -825,6 +828,20 @@ func (x *Deployed) GetIndexedVariables() []string {
 		return x.IndexedVariables
 	}
 	return nil
+}
+
+func (x *Deployed) GetExcerpt() []uint32 {
+	if x != nil {
+		return x.Excerpt
+	}
+	return nil
+}
+
+func (x *Deployed) GetParseWork() int64 {
+	if x != nil {
+		return x.ParseWork
+	}
+	return 0
 }
 
 // CatalogCommand asks for a change. Ids, keys and versions are left for the
@@ -1286,7 +1303,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\frequirements\x18\n" +
 	" \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
-	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\"\x8e\x04\n" +
+	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\"\xc9\x04\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -1302,7 +1319,10 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x18listens_at_message_start\x18# \x01(\bR\x15listensAtMessageStart\x12,\n" +
 	"\x12listens_after_call\x18$ \x01(\bR\x10listensAfterCall\x12'\n" +
 	"\x0fmessage_catches\x18% \x03(\tR\x0emessageCatches\x12,\n" +
-	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\"\xfe\x05\n" +
+	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\x12\x19\n" +
+	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
+	"\n" +
+	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\"\xfe\x05\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +

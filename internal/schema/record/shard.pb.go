@@ -1234,11 +1234,16 @@ func (x *Work) GetDeliverySpeed() int64 {
 
 // Model is a definition, or a DMN file's decisions, with the source.
 type Model struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Definition    *api.Definition        `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
-	Xml           []byte                 `protobuf:"bytes,2,opt,name=xml,proto3" json:"xml,omitempty"`
-	Requirements  *api.Requirements      `protobuf:"bytes,10,opt,name=requirements,proto3" json:"requirements,omitempty"`
-	Decisions     []*api.Decision        `protobuf:"bytes,11,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Definition *api.Definition        `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
+	// For a definition, only the parts of the file that its process needs.
+	Xml []byte `protobuf:"bytes,2,opt,name=xml,proto3" json:"xml,omitempty"`
+	// What it costs to parse the source.
+	ParseWork int64 `protobuf:"varint,190,opt,name=parse_work,json=parseWork,proto3" json:"parse_work,omitempty"`
+	// A shard stores the source in a row of its own, and this hash in its place.
+	XmlHash       uint64            `protobuf:"fixed64,191,opt,name=xml_hash,json=xmlHash,proto3" json:"xml_hash,omitempty"`
+	Requirements  *api.Requirements `protobuf:"bytes,10,opt,name=requirements,proto3" json:"requirements,omitempty"`
+	Decisions     []*api.Decision   `protobuf:"bytes,11,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1285,6 +1290,20 @@ func (x *Model) GetXml() []byte {
 		return x.Xml
 	}
 	return nil
+}
+
+func (x *Model) GetParseWork() int64 {
+	if x != nil {
+		return x.ParseWork
+	}
+	return 0
+}
+
+func (x *Model) GetXmlHash() uint64 {
+	if x != nil {
+		return x.XmlHash
+	}
+	return 0
 }
 
 func (x *Model) GetRequirements() *api.Requirements {
@@ -3685,6 +3704,8 @@ type Meta struct {
 	StartEventsBegun   uint64 `protobuf:"varint,61,opt,name=start_events_begun,json=startEventsBegun,proto3" json:"start_events_begun,omitempty"`
 	// As the last DiskState said.
 	DiskNearlyFull bool `protobuf:"varint,155,opt,name=disk_nearly_full,json=diskNearlyFull,proto3" json:"disk_nearly_full,omitempty"`
+	// All the work that has been charged for parsing models.
+	ParseWork uint64 `protobuf:"varint,190,opt,name=parse_work,json=parseWork,proto3" json:"parse_work,omitempty"`
 	// Signals with subscribers are refused until this Unix time, in microseconds.
 	SignalsRefusedUntil int64 `protobuf:"varint,160,opt,name=signals_refused_until,json=signalsRefusedUntil,proto3" json:"signals_refused_until,omitempty"`
 	// The latest Work.delivery_speed.
@@ -3868,6 +3889,13 @@ func (x *Meta) GetDiskNearlyFull() bool {
 		return x.DiskNearlyFull
 	}
 	return false
+}
+
+func (x *Meta) GetParseWork() uint64 {
+	if x != nil {
+		return x.ParseWork
+	}
+	return 0
 }
 
 func (x *Meta) GetSignalsRefusedUntil() int64 {
@@ -5806,12 +5834,15 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\vtimers_from\x18\x06 \x01(\x03R\n" +
 	"timersFrom\x12\x14\n" +
 	"\x05slice\x18\a \x01(\x03R\x05slice\x12%\n" +
-	"\x0edelivery_speed\x18\b \x01(\x03R\rdeliverySpeed\"\xc6\x01\n" +
+	"\x0edelivery_speed\x18\b \x01(\x03R\rdeliverySpeed\"\x82\x02\n" +
 	"\x05Model\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
 	"definition\x12\x10\n" +
-	"\x03xml\x18\x02 \x01(\fR\x03xml\x12=\n" +
+	"\x03xml\x18\x02 \x01(\fR\x03xml\x12\x1e\n" +
+	"\n" +
+	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\x12\x1a\n" +
+	"\bxml_hash\x18\xbf\x01 \x01(\x06R\axmlHash\x12=\n" +
 	"\frequirements\x18\n" +
 	" \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
@@ -6055,7 +6086,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12\x12\n" +
-	"\x04cost\x18\a \x01(\x03R\x04cost\"\xf8\x06\n" +
+	"\x04cost\x18\a \x01(\x03R\x04cost\"\x98\a\n" +
 	"\x04Meta\x12\x1c\n" +
 	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x129\n" +
 	"\x18process_settings_version\x18\xaa\x01 \x01(\x04R\x16processSettingsVersion\x12\x16\n" +
@@ -6081,7 +6112,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rbarrier_paths\x18\x1e \x01(\rR\fbarrierPaths\x120\n" +
 	"\x14start_events_version\x18< \x01(\x04R\x12startEventsVersion\x12,\n" +
 	"\x12start_events_begun\x18= \x01(\x04R\x10startEventsBegun\x12)\n" +
-	"\x10disk_nearly_full\x18\x9b\x01 \x01(\bR\x0ediskNearlyFull\x123\n" +
+	"\x10disk_nearly_full\x18\x9b\x01 \x01(\bR\x0ediskNearlyFull\x12\x1e\n" +
+	"\n" +
+	"parse_work\x18\xbe\x01 \x01(\x04R\tparseWork\x123\n" +
 	"\x15signals_refused_until\x18\xa0\x01 \x01(\x03R\x13signalsRefusedUntil\x12&\n" +
 	"\x0edelivery_speed\x18\xa1\x01 \x01(\x03R\rdeliverySpeedJ\x04\b\n" +
 	"\x10\v\"\x95\x01\n" +

@@ -1111,6 +1111,21 @@ func (m *Model) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.XmlHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.XmlHash))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf9
+	}
+	if m.ParseWork != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParseWork))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Decisions) > 0 {
 		for iNdEx := len(m.Decisions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Decisions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3270,6 +3285,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ParseWork != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParseWork))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ProcessSettingsVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProcessSettingsVersion))
@@ -5464,6 +5486,12 @@ func (m *Model) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ParseWork != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ParseWork))
+	}
+	if m.XmlHash != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6370,6 +6398,9 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.ProcessSettingsVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProcessSettingsVersion))
+	}
+	if m.ParseWork != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ParseWork))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9773,6 +9804,35 @@ func (m *Model) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParseWork", wireType)
+			}
+			m.ParseWork = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ParseWork |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 191:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field XmlHash", wireType)
+			}
+			m.XmlHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.XmlHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15623,6 +15683,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProcessSettingsVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParseWork", wireType)
+			}
+			m.ParseWork = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ParseWork |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -20,7 +20,8 @@ import (
 // The steps:
 //
 //  1. All work is charged to the meter. The runner counts steps, FEEL and DMN, and Store counts each
-//     row that is read or written, so new code is metered without knowing it.
+//     row that is read or written, so new code is metered without knowing it. The shard's table
+//     of models charges for parsing.
 //  2. Shard.Apply runs no command whose class has used up its budget. It answers Result.PutOff, and
 //     the sender repeats the command in a later entry.
 //  3. Each loop over units of work stops when the meter is exhausted, and leaves a row from which a

@@ -1,0 +1,117 @@
+package bpmn
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+)
+
+// repeated formats a text with each number below count.
+func repeated(count int, format string) string {
+	var text strings.Builder
+	for n := range count {
+		fmt.Fprintf(&text, format, n)
+	}
+	return text.String()
+}
+
+func inProcess(body string) []byte {
+	return wrap(`<process id="p" isExecutable="true"><startEvent id="s"/>` + body + `</process>`)
+}
+
+func inputTask(id, source string) string {
+	return `<task id="` + id + `"><extensionElements><zeebe:ioMapping><zeebe:input target="v" source="=` + source + `"/></zeebe:ioMapping></extensionElements></task>`
+}
+
+const costlyStart = `<startEvent id="at%d"><timerEventDefinition>
+	<timeDuration>=if sum(for i in 1..300 return sqrt(i)) > 0 then "P1D" else "P2D"</timeDuration></timerEventDefinition></startEvent>`
+
+// costlyFiles have much of something that is slow to parse.
+var costlyFiles = map[string][]byte{
+	"tasks":       inProcess(repeated(7000, `<task id="t%d"/>`)),
+	"inner tasks": inProcess(`<subProcess id="sub"><startEvent id="inner"/>` + repeated(7000, `<task id="t%d"/>`) + `</subProcess>`),
+	"jobs":        bpmntest.Sketch("p", "start -> t0\n"+repeated(2000, "t%d: serviceTask; job work\nt%[1]d -> end%[1]d\nend%[1]d: endEvent\n")),
+	"drawings":    inProcess(strings.Repeat("<group/>", 20_000)),
+	"contexts":    inProcess(repeated(4, inputTask("t%d", "["+strings.Repeat("{},", 20_000)+"1]"))),
+	"names":       inProcess(repeated(4, inputTask("t%d", "["+strings.Repeat("a+b,", 15_000)+"1]"))),
+	"constants":   inProcess(repeated(4, costlyStart)),
+	"parameters":  inProcess(`<adHocSubProcess id="a">` + inputTask("t", "fromAi(toolCall.x, ["+strings.Repeat("1e6144,", 100)+"1])") + `</adHocSubProcess>`),
+}
+
+// checkExcerpt requires that a process's excerpt gives the same process, and that its work covers what parsing it
+// allocates. Allocation stands in for time, which a test cannot rely on.
+func checkExcerpt(t *testing.T, file []byte, whole *Process) {
+	const bytesPerWork, fixedBytes = 10, 200_000
+	excerpt := Cut(file, whole.Excerpt.Offsets)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	alone, err := ParseProcess("m.bpmn", whole.ID, excerpt)
+	runtime.ReadMemStats(&after)
+	require.NoError(t, err)
+	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), fixedBytes+bytesPerWork*whole.Excerpt.Work)
+	require.Equal(t, outline(whole), outline(alone))
+}
+
+// outline lists what a journal or another part of the file can tell of a process.
+func outline(p *Process) (lines []string) {
+	for _, e := range p.Elements {
+		lines = append(lines, fmt.Sprint(e.ID, e.Kind, e.StaticName(), e.Undo != nil, len(e.Catches), len(e.Handlers)))
+		if e.Trigger != nil {
+			lines = append(lines, fmt.Sprint(e.Trigger.CorrelationKey.Static, e.Trigger.CorrelationKey.Expression))
+		}
+	}
+	for _, flow := range p.Flows {
+		lines = append(lines, fmt.Sprint(flow.ID, flow.Target.ID))
+	}
+	return lines
+}
+
+func TestTheWorkOfAnExcerptCoversItsParsing(t *testing.T) {
+	for name, file := range costlyFiles {
+		t.Run(name, func(t *testing.T) {
+			processes, err := Parse("m.bpmn", file)
+			require.NoError(t, err)
+			checkExcerpt(t, file, processes[0])
+		})
+	}
+}
+
+func TestAnExcerptHasOnlyWhatItsProcessNeeds(t *testing.T) {
+	file := append([]byte("\ufeff<?xml version=\"1.0\"?>"), wrap(`<signal id="used" name="go"/><signal id="unneeded" name="stop"/>
+		<process id="first" isExecutable="true"><startEvent id="unneeded-start"><signalEventDefinition signalRef="unneeded"/></startEvent></process>
+		<collaboration><association sourceRef="undo" targetRef="handler"/></collaboration>
+		<process id="second" isExecutable="true">
+			<startEvent id="s"><signalEventDefinition signalRef="used"/></startEvent>
+			<task id="t"/><task id="handler" isForCompensation="true"/>
+			<boundaryEvent id="undo" attachedToRef="t"><compensateEventDefinition/></boundaryEvent>
+		</process>
+		<other:diagram id="unneeded-diagram"/>`)...)
+	processes, err := Parse("m.bpmn", file)
+	require.NoError(t, err)
+	require.NotContains(t, string(Cut(file, processes[1].Excerpt.Offsets)), "unneeded")
+	for _, p := range processes {
+		checkExcerpt(t, file, p)
+	}
+}
+
+func TestTheStartEventsOfAFileShareOneBudget(t *testing.T) {
+	_, err := Parse("m.bpmn", inProcess(repeated(200, costlyStart)))
+	require.ErrorContains(t, err, "steps together")
+	require.NotContains(t, err.Error(), "\n")
+}
+
+func TestTheArgumentsOfFromAiAreBoundedAsTheyAreWrittenOut(t *testing.T) {
+	call := inputTask("t%d", "fromAi(toolCall.x, ["+strings.Repeat("1e6144,", 9000)+"1])")
+	file := inProcess(`<adHocSubProcess id="a">` + repeated(2, call) + `</adHocSubProcess>`)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := Parse("m.bpmn", file)
+	runtime.ReadMemStats(&after)
+	require.ErrorContains(t, err, "the arguments of fromAi in this file come to more than 4 MiB")
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(100<<20))
+}
