@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
@@ -22,6 +23,9 @@ import (
 //  3. While the disk is nearly full, a step of an instance with a full bucket raises an incident
 //     instead of entering the next element.
 //  4. An operator makes room and resolves the incident, or cancels the instance and erases it.
+//
+// Whatever else could go on filling the disk waits or is refused meanwhile: the starts that one request has
+// left for later entries, messages that would only be buffered, and variables for an instance with a full bucket.
 type diskGuard struct{ *state }
 
 const (
@@ -49,9 +53,27 @@ func (g *diskGuard) addChunk(instance uint64, bytes int) {
 	g.rows.Put(annex(instance, annexGrowth), rows.Key(nil).Number(uint64(level)).Number(uint64(g.meta.Now)))
 }
 
+func (g *diskGuard) isFilling(instance uint64) bool {
+	return g.meta.DiskNearlyFull && g.growth(instance) > stopGrowth
+}
+
 // MustStop implements process.Host.
 func (ph *processHost) MustStop(inst *process.Instance) bool {
-	return ph.meta.DiskNearlyFull && ph.instances.disk.growth(inst.Key) > stopGrowth
+	return ph.instances.disk.isFilling(inst.Key)
+}
+
+// mayStartMore reports whether a loop that starts instances may go on in this entry.
+func (s *state) mayStartMore() bool { return !s.meter.Exhausted() && !s.meta.DiskNearlyFull }
+
+// refuseForDisk refuses a request that would only use up more of a nearly full disk.
+func refuseForDisk(why string) Result {
+	return refuse(api.Code_RESOURCE_EXHAUSTED, "the disk is nearly full, %s; nothing was stored, try again when there is room", why)
+}
+
+// refuses reports whether a request must not add to an instance's journal. A stopped instance enters no element,
+// so it has only so many jobs and tasks to finish, but it could be sent variables without end.
+func (g *diskGuard) refuses(instance uint64, req *api.Request) bool {
+	return (req.GetSetVariables() != nil || req.GetSendMessage() != nil) && g.isFilling(instance)
 }
 
 // DiskNearlyFull returns what the last DiskState in the log said.

@@ -139,3 +139,93 @@ func TestAStoppedMultiInstanceHasOneIncidentAndThenBeginsAllItsItems(t *testing.
 	c.settle()
 	require.Equal(t, items, c.rowCounts()["job"])
 }
+
+func TestTheRemainingStartsOfARequestWaitWhileTheDiskIsNearlyFull(t *testing.T) {
+	const processes = 30
+	doc := padded("v", nearlyMaximal)
+	for trigger, request := range map[string]*api.Request{
+		"message item":    publish("item", "k1", 0, doc),
+		"signal s1":       broadcast("s1", doc),
+		"when =v != null": evaluateConditions(doc),
+	} {
+		t.Run(trigger, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			for n := range processes {
+				c.deploy(fmt.Sprint("p", n), "start: startEvent; "+trigger+"\nstart -> end")
+			}
+			cmd := c.command("r", "k1", request)
+			require.True(t, c.submit(cmd).Provisional)
+			started := len(c.allInstances())
+
+			c.reportDisk(true)
+			for range 3 {
+				c.now += second
+				c.settle()
+				require.True(t, c.submit(cmd).Provisional)
+			}
+			require.Len(t, c.allInstances(), started)
+
+			c.reportDisk(false)
+			c.now += second
+			c.settle()
+			require.Len(t, c.allInstances(), processes)
+			require.Equal(t, api.Code_OK, c.insist(cmd).Code)
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+func TestAnEvaluationThatWouldStoreTooMuchStartsNothing(t *testing.T) {
+	c := newBoundedCluster(t)
+	for p := range 5 {
+		var sketch strings.Builder
+		for n := range 250 {
+			fmt.Fprintf(&sketch, "s%d: startEvent; when =n < %[1]d\ns%[1]d -> end\n", n)
+		}
+		c.deploy(fmt.Sprint("p", p), sketch.String())
+	}
+	evaluation := func(n int) *record.Command {
+		return c.command(fmt.Sprint(n), "k1", evaluateConditions(fmt.Appendf(nil, `{"n":%d,"v":%q}`, n, strings.Repeat("x", nearlyMaximal))))
+	}
+	for range 2 {
+		require.Equal(t, api.Code_TOO_LARGE, c.insist(evaluation(0)).Code)
+	}
+	require.Empty(t, c.allInstances())
+	require.Len(t, c.insist(evaluation(248)).Started.Instances, 5, "only the conditions that hold count")
+	c.mustLeaveNothing()
+}
+
+func TestANearlyFullDiskRefusesAMessageThatWouldOnlyBeBuffered(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "wait: receiveTask; message item k1\nstart -> wait -> end")
+	waiter := c.must("r", "k1", start("p", "", nil))
+	earlier := c.must("earlier", "", publish("item", "k2", hour, nil))
+	c.settle()
+
+	c.reportDisk(true)
+	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("m", "", publish("item", "k3", hour, nil))).Code)
+	require.Equal(t, 1, c.rowCounts()["message"])
+	require.Equal(t, earlier, c.must("earlier", "", publish("item", "k2", hour, nil)))
+	c.must("awaited", "", publish("item", "k1", hour, nil))
+	c.settle()
+	require.Equal(t, api.State_COMPLETED, c.describe(waiter).Summary.State)
+
+	c.reportDisk(false)
+	c.must("m", "", publish("item", "k3", hour, nil))
+}
+
+func TestANearlyFullDiskRefusesVariablesWithoutEndForOneInstance(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "pack: serviceTask; job pack\nstart -> pack -> end")
+	key := c.must("r", "k1", start("p", "", nil))
+	c.reportDisk(true)
+	accepted := 0
+	for n := range 100 {
+		if c.submit(c.command(fmt.Sprint(n), "", set(key, padded(fmt.Sprint("v", n%2), 10_000+n)))).Code == api.Code_OK {
+			accepted++
+		}
+	}
+	require.InDelta(t, stopGrowth/10_000, accepted, 1)
+	c.must("0", "", set(key, padded("v0", 10_000)))
+	c.must("cancel", "", cancel(key))
+}

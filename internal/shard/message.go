@@ -165,6 +165,9 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 	if op.NeedsReceiver && !mb.hasReceiver(b, cmd.Definitions) {
 		return noReceiver
 	}
+	if mb.meta.DiskNearlyFull && !mb.hasReceiver(b, cmd.Definitions) {
+		return refuseForDisk("and no instance waits for this message")
+	}
 	if consumer := b.congestedConsumer(); consumer != nil {
 		mb.noteRefusal(b)
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
@@ -396,7 +399,7 @@ func (mb *mailboxTable) startInstances(b *mailbox, consumer *record.Consumer) {
 		if buffered == nil {
 			return
 		}
-		if !first && mb.meter.Exhausted() {
+		if !first && !mb.mayStartMore() {
 			mb.putOffStarts(b, buffered.Message)
 			return
 		}

@@ -39,6 +39,9 @@ func (ir *instanceRequests) apply(cmd *record.Command) Result {
 	if cmd.Deleted {
 		return deleted(cmd)
 	}
+	if ir.instances.disk.refuses(key, req) {
+		return refuseForDisk("and this instance's journal has been growing quickly")
+	}
 
 	if !ir.fanouts.catchUp(i) {
 		return putOff

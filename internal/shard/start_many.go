@@ -10,6 +10,7 @@ import (
 // The starts that do not fit an entry's budget are recorded in the mailbox's or the broadcast's row,
 // and a sweep that is due at once goes on with them. So they happen even if the client gives up. The
 // request is answered only when all have happened, and each repeat of it goes on with them too.
+// While the disk is nearly full, the remaining starts wait.
 
 // advanceConsumers advances all consumers of a mailbox, as far as the meter allows. message is any
 // message of the mailbox, by which a sweep can find it again.
@@ -39,11 +40,26 @@ func (mb *mailboxTable) continueMessageStarts(message uint64) bool {
 		return true
 	}
 	b := mb.loadFor(message, msg)
-	if b.StartsDue {
-		mb.advanceConsumers(b, message)
-		mb.save(b)
-	}
+	mb.continueStarts(b, message)
 	return !b.StartsDue
+}
+
+// continueStarts goes on with the starts that a mailbox has put off, if any. While the disk is nearly full it
+// advances only the processes that have a subscription, because their live instances must go on.
+func (mb *mailboxTable) continueStarts(b *mailbox, message uint64) {
+	switch {
+	case !b.StartsDue:
+		return
+	case !mb.meta.DiskNearlyFull:
+		mb.advanceConsumers(b, message)
+	default:
+		for _, consumer := range b.Consumers {
+			if consumer.First != nil && !mb.meter.Exhausted() {
+				mb.advance(b, consumer)
+			}
+		}
+	}
+	mb.save(b)
 }
 
 // startBySignal starts instances on the shard of the signal's name, and returns the broadcast's row.
@@ -56,7 +72,7 @@ func (sd *signalDirectory) startBySignal(key uint64, op *record.BroadcastRequest
 	b.StartsDue = false
 	b.Unstarted = definitions
 	b.StartVariables = op.Variables
-	b = sd.continueSignalStarts(key, b)
+	b = sd.runSignalStarts(key, b)
 	if len(b.Unstarted) > 0 {
 		sd.sweeps.soon(sweepSignalStarts, rows.NumberValue(key))
 	}
@@ -66,11 +82,19 @@ func (sd *signalDirectory) startBySignal(key uint64, op *record.BroadcastRequest
 // continueSignalStarts starts as many of a broadcast's unstarted processes as the meter allows,
 // and returns its row as that is afterwards. b may be nil.
 func (sd *signalDirectory) continueSignalStarts(key uint64, b *record.Broadcast) *record.Broadcast {
-	if len(b.GetUnstarted()) == 0 {
+	if len(b.GetUnstarted()) == 0 || sd.meta.DiskNearlyFull {
+		return b
+	}
+	return sd.runSignalStarts(key, b)
+}
+
+// runSignalStarts is like continueSignalStarts, but writes the row even if it can start nothing.
+func (sd *signalDirectory) runSignalStarts(key uint64, b *record.Broadcast) *record.Broadcast {
+	if len(b.Unstarted) == 0 {
 		return b
 	}
 	cause := process.Cause{Time: sd.meta.Now, RequestID: b.RequestId}
-	for len(b.Unstarted) > 0 && !sd.meter.Exhausted() {
+	for len(b.Unstarted) > 0 && sd.mayStartMore() {
 		definition := b.Unstarted[0]
 		i := sd.instances.blank(sd.starts.anySlot(), sd.models.process(definition))
 		sd.barriers.whileIgnoringThrows(b.Thrown, func() {

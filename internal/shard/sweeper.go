@@ -71,15 +71,18 @@ func (sp *sweeper) sweep(kind byte, argument []byte) (deleted int) {
 	case sweepBroadcast:
 		again = !sp.directory.forgetBroadcast(rows.Number(argument))
 	case sweepMessageStarts:
-		sp.mailboxes.continueMessageStarts(rows.Number(argument))
+		// Starts that the meter puts off schedule their own sweep.
+		if !sp.mailboxes.continueMessageStarts(rows.Number(argument)) && sp.meta.DiskNearlyFull {
+			sp.startMoreLater(kind, argument)
+		}
 	case sweepSignalStarts:
 		signal := rows.Number(argument)
 		if left := sp.directory.continueSignalStarts(signal, sp.directory.broadcastRow(signal)).GetUnstarted(); len(left) > 0 {
-			sp.sweeps.soon(kind, argument)
+			sp.startMoreLater(kind, argument)
 		}
 	case sweepConditionalStarts:
 		if !sp.conditionals.resume(argument) {
-			sp.sweeps.soon(kind, argument)
+			sp.startMoreLater(kind, argument)
 		}
 	case sweepSeenSignal:
 		sp.fanouts.forgetSeen(rows.Number(argument), argument[8:])
@@ -113,6 +116,15 @@ func (sp *sweeper) sweep(kind byte, argument []byte) (deleted int) {
 		sp.sweeps.at(sp.meta.Now+second, kind, argument)
 	}
 	return deleted
+}
+
+// startMoreLater schedules the rest of some starts: at once, unless they are waiting for room on the disk.
+func (sp *sweeper) startMoreLater(kind byte, argument []byte) {
+	if sp.meta.DiskNearlyFull {
+		sp.sweeps.at(sp.meta.Now, kind, argument)
+	} else {
+		sp.sweeps.soon(kind, argument)
+	}
 }
 
 // forgetJournal deletes an ended instance. Its request ids stay for what is left

@@ -95,6 +95,10 @@ func (c *checkpointer) write(frozen *store.Checkpoint, at store.Position) {
 	a := c.applier
 	a.host.checkpoints.post(func() {
 		if err := frozen.Write(); err != nil {
+			a.host.measureRoom()
+			if a.NearlyFull() {
+				a.host.Loop.Post(func() { a.host.Log.LimitSpare(0) })
+			}
 			a.After(retryDiskAfter, func() {
 				a.replica.logger.Error("cannot write a checkpoint; trying again", "error", err)
 				c.write(frozen, at)

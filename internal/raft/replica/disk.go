@@ -12,6 +12,8 @@ const (
 	// The disk is nearly full when less than reserveBytes, and less than one reserveShare-th of it, would
 	// be free if the stores wrote all that they hold in memory.
 	reserveBytes, reserveShare = 1 << 30, 10
+	// measureAfterBytes is how much may be logged before the free space is looked at again.
+	measureAfterBytes = 1 << 20
 	// idleAfter is how long after its last write the log counts as idle.
 	idleAfter = 400 * time.Millisecond
 )
@@ -29,11 +31,15 @@ type diskWatch struct {
 	LogWrites
 	writeBegan time.Duration
 	recent     recentSyncs
-	// nearlyFull is shared with the other loops.
-	nearlyFull atomic.Bool
+	// nearlyFull is shared with the other loops. So is critical, which says that half of the reserve is gone too.
+	nearlyFull, critical atomic.Bool
+	// unmeasured is what has been logged since the sync loop last looked at the free space for that reason.
+	unmeasured int64
+	// logWithRoom is the size of the log when the disk last had room, or when the host started.
+	logWithRoom int64
 	// room is the bytes that were free beyond the reserve at the last look, and unwritten the bytes of the
 	// rows that await a checkpoint. Any loop may change them.
-	room, unwritten atomic.Int64
+	room, reserve, unwritten atomic.Int64
 }
 
 func (d *diskWatch) wrote(took time.Duration) {
@@ -44,6 +50,7 @@ func (d *diskWatch) wrote(took time.Duration) {
 
 func (h *Host) watchFreeSpace() {
 	h.disk.room.Store(math.MaxInt64)
+	h.disk.logWithRoom = h.Log.Bytes()
 	h.syncLoop.Post(h.measureRoom)
 	loop.Every(h.syncLoop, time.Second, h.measureRoom)
 }
@@ -52,7 +59,9 @@ func (h *Host) watchFreeSpace() {
 func (h *Host) measureRoom() {
 	room := int64(math.MaxInt64)
 	if usage, err := h.Store.FS.GetDiskUsage(h.Dir); err == nil {
-		room = int64(usage.AvailBytes) - int64(min(reserveBytes, usage.TotalBytes/reserveShare))
+		reserve := int64(min(reserveBytes, usage.TotalBytes/reserveShare))
+		h.disk.reserve.Store(reserve)
+		room = int64(usage.AvailBytes) - reserve
 	}
 	h.disk.room.Store(room)
 	h.disk.addUnwritten(0)
@@ -60,7 +69,29 @@ func (h *Host) measureRoom() {
 
 // addUnwritten counts rows that are on their way to the disk, or with a negative number no longer are.
 func (d *diskWatch) addUnwritten(bytes int) {
-	d.nearlyFull.Store(d.unwritten.Add(int64(bytes)) > d.room.Load())
+	unwritten, room := d.unwritten.Add(int64(bytes)), d.room.Load()
+	d.nearlyFull.Store(unwritten > room)
+	d.critical.Store(unwritten-d.reserve.Load()/2 > room)
+}
+
+// logged runs on the sync loop. The log can use up the whole reserve in less than the second between two looks.
+func (h *Host) logged(bytes int64) {
+	if h.disk.unmeasured += bytes; h.disk.unmeasured >= measureAfterBytes {
+		h.disk.unmeasured = 0
+		h.measureRoom()
+	}
+}
+
+// limitSpareLog keeps the log's released entries from taking more of a nearly full disk. Those that it has
+// already are the last reserve, which is given up only when a checkpoint fails. Given up sooner, their space
+// would go to whatever has filled the disk.
+func (h *Host) limitSpareLog() {
+	if h.disk.nearlyFull.Load() {
+		h.Log.LimitSpare(h.disk.logWithRoom)
+	} else {
+		h.Log.RestoreSpare()
+		h.disk.logWithRoom = h.Log.Bytes()
+	}
 }
 
 // SyncTime returns how long a write to the log usually takes now: the median of the last few, each with its fsync.

@@ -98,7 +98,7 @@ func (rn *raftNode) admit(call *wire.Call, reply Reply) {
 	switch {
 	case r.vitals.backedUp && len(call.Body) > largeWrite:
 		refuse(reply, flow.DiskBehind)
-	case isStart && r.host.disk.nearlyFull.Load():
+	case isStart && r.host.disk.nearlyFull.Load(), len(call.Body) > largeWrite && r.host.disk.critical.Load():
 		refuse(reply, "its disk is nearly full")
 	default:
 		var ticket flow.Ticket

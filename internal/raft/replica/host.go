@@ -288,6 +288,7 @@ func (h *Host) tick() {
 		r.comparer.tick()
 	}
 	h.disk.recent.endTick()
+	h.limitSpareLog()
 	h.ledWork.tick()
 	h.scrubber.beginPassIfDue()
 	h.wake()
@@ -346,6 +347,7 @@ func (h *Host) write(batch *wal.Batch) {
 		return
 	}
 	took := h.Runtime.Now() - began
+	h.logged(batch.Bytes())
 	h.Loop.Post(func() {
 		h.Log.Finish(batch)
 		h.disk.wrote(took)

@@ -75,6 +75,9 @@ func (b *Batch) Write() error {
 	return nil
 }
 
+// Bytes returns what a batch that has been written has added to the log.
+func (b *Batch) Bytes() int64 { return b.end - b.start }
+
 func (b *Batch) store() error {
 	data := b.encode(b.log.buffer[:0])
 	if cap(data) <= keptBufferBytes {

@@ -59,6 +59,8 @@ type Log struct {
 	damaged    bool
 	intact     bool
 	rolledBack bool
+	// forgone is how much less than SpareBytes the log keeps for now.
+	forgone int64
 
 	groups   []*Group   // by id
 	segments []*segment // oldest first; batches go to the last
@@ -201,8 +203,19 @@ func (l *Log) dropReleased() []*segment {
 	return dropped
 }
 
+func (l *Log) spareBytes() int64 { return l.options.SpareBytes - l.forgone }
+
+// LimitSpare lowers the size up to which released entries are kept, until RestoreSpare is called. It never raises it.
+func (l *Log) LimitSpare(bytes int64) {
+	l.forgone = max(l.forgone, l.options.SpareBytes-bytes)
+	l.pending = l.pending || l.canDropOldest()
+}
+
+// RestoreSpare goes back to keeping SpareBytes.
+func (l *Log) RestoreSpare() { l.forgone = 0 }
+
 func (l *Log) canDropOldest() bool {
-	return len(l.segments) > 1 && (l.Bytes() > l.options.SpareBytes || l.HasDamagedSegment()) &&
+	return len(l.segments) > 1 && (l.Bytes() > l.spareBytes() || l.HasDamagedSegment()) &&
 		!slices.ContainsFunc(l.groups, func(g *Group) bool { return g.needsBefore(l.segments[1].start) })
 }
 
@@ -210,7 +223,7 @@ func (l *Log) canDropOldest() bool {
 // released.
 func (l *Log) excessEnd() int64 {
 	for i, s := range l.segments {
-		if l.end-s.start <= l.options.SpareBytes && !l.mustDelete(s) || i == len(l.segments)-1 {
+		if l.end-s.start <= l.spareBytes() && !l.mustDelete(s) || i == len(l.segments)-1 {
 			return s.start
 		}
 	}

@@ -228,3 +228,24 @@ func TestRealFilesWithConcurrentWriter(t *testing.T) {
 	require.Less(t, len(held), 50)
 	require.NoError(t, l.Close())
 }
+
+func TestTheSpareEntriesCanBeGivenUpForRoom(t *testing.T) {
+	r := newRig(t)
+	r.grow(1, 140)
+	r.Group(1).Release(140)
+	r.grow(2, 1)
+	r.Group(2).Release(1)
+	usual := r.Bytes()
+
+	r.LimitSpare(0)
+	r.LimitSpare(usual)
+	require.True(t, r.Pending(), "an idle log would keep its space")
+	r.grow(2, 1)
+	require.Less(t, r.Bytes(), usual/2)
+
+	r.RestoreSpare()
+	r.grow(2, 140)
+	r.Group(2).Release(142)
+	r.grow(1, 1)
+	require.Greater(t, r.Bytes(), usual/2)
+}

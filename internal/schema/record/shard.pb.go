@@ -4003,7 +4003,11 @@ type ConditionalEvaluation struct {
 	Variables   []byte                 `protobuf:"bytes,6,opt,name=variables,proto3" json:"variables,omitempty"`
 	Started     []*api.StartedInstance `protobuf:"bytes,7,rep,name=started,proto3" json:"started,omitempty"`
 	// How many of those are known to be past their acknowledgement barriers.
-	Unblocked     uint32 `protobuf:"varint,8,opt,name=unblocked,proto3" json:"unblocked,omitempty"`
+	Unblocked uint32 `protobuf:"varint,8,opt,name=unblocked,proto3" json:"unblocked,omitempty"`
+	// The start events whose conditions hold, and which have yet to start an instance.
+	Holding []*HoldingStart `protobuf:"bytes,9,rep,name=holding,proto3" json:"holding,omitempty"`
+	// It would have stored too much, and has started nothing.
+	TooLarge      bool `protobuf:"varint,10,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4094,6 +4098,73 @@ func (x *ConditionalEvaluation) GetUnblocked() uint32 {
 	return 0
 }
 
+func (x *ConditionalEvaluation) GetHolding() []*HoldingStart {
+	if x != nil {
+		return x.Holding
+	}
+	return nil
+}
+
+func (x *ConditionalEvaluation) GetTooLarge() bool {
+	if x != nil {
+		return x.TooLarge
+	}
+	return false
+}
+
+// HoldingStart is a conditional start event, by the index of its element.
+type HoldingStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Definition    uint64                 `protobuf:"varint,1,opt,name=definition,proto3" json:"definition,omitempty"`
+	Element       uint32                 `protobuf:"varint,2,opt,name=element,proto3" json:"element,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldingStart) Reset() {
+	*x = HoldingStart{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldingStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldingStart) ProtoMessage() {}
+
+func (x *HoldingStart) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldingStart.ProtoReflect.Descriptor instead.
+func (*HoldingStart) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *HoldingStart) GetDefinition() uint64 {
+	if x != nil {
+		return x.Definition
+	}
+	return 0
+}
+
+func (x *HoldingStart) GetElement() uint32 {
+	if x != nil {
+		return x.Element
+	}
+	return 0
+}
+
 // Mailbox is where the messages and the waits of one name and correlation key
 // meet. It holds its newest message and each process's oldest wait itself, so
 // the usual mailbox, with one of each, is a single row.
@@ -4119,7 +4190,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4131,7 +4202,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4144,7 +4215,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Mailbox) GetStartsDue() bool {
@@ -4216,7 +4287,7 @@ type AwaitedOffer struct {
 
 func (x *AwaitedOffer) Reset() {
 	*x = AwaitedOffer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4299,7 @@ func (x *AwaitedOffer) String() string {
 func (*AwaitedOffer) ProtoMessage() {}
 
 func (x *AwaitedOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4312,7 @@ func (x *AwaitedOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedOffer.ProtoReflect.Descriptor instead.
 func (*AwaitedOffer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AwaitedOffer) GetInstance() uint64 {
@@ -4291,7 +4362,7 @@ type BufferedMessage struct {
 
 func (x *BufferedMessage) Reset() {
 	*x = BufferedMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4303,7 +4374,7 @@ func (x *BufferedMessage) String() string {
 func (*BufferedMessage) ProtoMessage() {}
 
 func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4316,7 +4387,7 @@ func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BufferedMessage.ProtoReflect.Descriptor instead.
 func (*BufferedMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BufferedMessage) GetPosition() uint64 {
@@ -4428,7 +4499,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4440,7 +4511,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4453,7 +4524,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Consumer) GetProcessId() string {
@@ -4636,7 +4707,7 @@ type InstanceStays struct {
 
 func (x *InstanceStays) Reset() {
 	*x = InstanceStays{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4648,7 +4719,7 @@ func (x *InstanceStays) String() string {
 func (*InstanceStays) ProtoMessage() {}
 
 func (x *InstanceStays) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4661,7 +4732,7 @@ func (x *InstanceStays) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstanceStays.ProtoReflect.Descriptor instead.
 func (*InstanceStays) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *InstanceStays) GetStays() []*Stay {
@@ -4689,7 +4760,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4701,7 +4772,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4714,7 +4785,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Stay) GetSince() int64 {
@@ -4742,7 +4813,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4754,7 +4825,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4767,7 +4838,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -4805,7 +4876,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4817,7 +4888,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4830,7 +4901,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Message) GetName() string {
@@ -4933,7 +5004,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4945,7 +5016,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4958,7 +5029,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -5054,7 +5125,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5066,7 +5137,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5079,7 +5150,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Broadcast) GetName() string {
@@ -5219,7 +5290,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5231,7 +5302,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5244,7 +5315,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -5294,7 +5365,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5306,7 +5377,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5319,7 +5390,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{53}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Fanout) GetSerial() uint64 {
@@ -5449,7 +5520,7 @@ type BatchPart struct {
 
 func (x *BatchPart) Reset() {
 	*x = BatchPart{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5461,7 +5532,7 @@ func (x *BatchPart) String() string {
 func (*BatchPart) ProtoMessage() {}
 
 func (x *BatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5474,7 +5545,7 @@ func (x *BatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPart.ProtoReflect.Descriptor instead.
 func (*BatchPart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{54}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BatchPart) GetBatch() *api.Batch {
@@ -5538,7 +5609,7 @@ type IncidentCursor struct {
 
 func (x *IncidentCursor) Reset() {
 	*x = IncidentCursor{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5550,7 +5621,7 @@ func (x *IncidentCursor) String() string {
 func (*IncidentCursor) ProtoMessage() {}
 
 func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5563,7 +5634,7 @@ func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentCursor.ProtoReflect.Descriptor instead.
 func (*IncidentCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{55}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *IncidentCursor) GetInstance() uint64 {
@@ -5606,7 +5677,7 @@ type BatchSlice struct {
 
 func (x *BatchSlice) Reset() {
 	*x = BatchSlice{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5618,7 +5689,7 @@ func (x *BatchSlice) String() string {
 func (*BatchSlice) ProtoMessage() {}
 
 func (x *BatchSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5631,7 +5702,7 @@ func (x *BatchSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSlice.ProtoReflect.Descriptor instead.
 func (*BatchSlice) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{56}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BatchSlice) GetBatchKey() uint64 {
@@ -5688,7 +5759,7 @@ type BatchTarget struct {
 
 func (x *BatchTarget) Reset() {
 	*x = BatchTarget{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5700,7 +5771,7 @@ func (x *BatchTarget) String() string {
 func (*BatchTarget) ProtoMessage() {}
 
 func (x *BatchTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5713,7 +5784,7 @@ func (x *BatchTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTarget.ProtoReflect.Descriptor instead.
 func (*BatchTarget) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{57}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *BatchTarget) GetInstance() uint64 {
@@ -6126,7 +6197,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"definition\x18\x04 \x01(\x04R\n" +
 	"definition\x12\x18\n" +
-	"\aearlier\x18\x05 \x01(\x04R\aearlier\"\xa1\x02\n" +
+	"\aearlier\x18\x05 \x01(\x04R\aearlier\"\xfa\x02\n" +
 	"\x15ConditionalEvaluation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
 	"\n" +
@@ -6137,7 +6208,15 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"startsDone\x12\x1c\n" +
 	"\tvariables\x18\x06 \x01(\fR\tvariables\x126\n" +
 	"\astarted\x18\a \x03(\v2\x1c.millrace.v1.StartedInstanceR\astarted\x12\x1c\n" +
-	"\tunblocked\x18\b \x01(\rR\tunblocked\"\xe8\x02\n" +
+	"\tunblocked\x18\b \x01(\rR\tunblocked\x12:\n" +
+	"\aholding\x18\t \x03(\v2 .millrace.record.v1.HoldingStartR\aholding\x12\x1b\n" +
+	"\ttoo_large\x18\n" +
+	" \x01(\bR\btooLarge\"H\n" +
+	"\fHoldingStart\x12\x1e\n" +
+	"\n" +
+	"definition\x18\x01 \x01(\x04R\n" +
+	"definition\x12\x18\n" +
+	"\aelement\x18\x02 \x01(\rR\aelement\"\xe8\x02\n" +
 	"\aMailbox\x12\x1e\n" +
 	"\n" +
 	"starts_due\x18\x8c\x01 \x01(\bR\tstartsDue\x12\x12\n" +
@@ -6322,7 +6401,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),             // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),             // 1: millrace.record.v1.Binding.Kind
@@ -6368,33 +6447,34 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Meta)(nil),                  // 41: millrace.record.v1.Meta
 	(*Answer)(nil),                // 42: millrace.record.v1.Answer
 	(*ConditionalEvaluation)(nil), // 43: millrace.record.v1.ConditionalEvaluation
-	(*Mailbox)(nil),               // 44: millrace.record.v1.Mailbox
-	(*AwaitedOffer)(nil),          // 45: millrace.record.v1.AwaitedOffer
-	(*BufferedMessage)(nil),       // 46: millrace.record.v1.BufferedMessage
-	(*Consumer)(nil),              // 47: millrace.record.v1.Consumer
-	(*InstanceStays)(nil),         // 48: millrace.record.v1.InstanceStays
-	(*Stay)(nil),                  // 49: millrace.record.v1.Stay
-	(*Skip)(nil),                  // 50: millrace.record.v1.Skip
-	(*Message)(nil),               // 51: millrace.record.v1.Message
-	(*Interest)(nil),              // 52: millrace.record.v1.Interest
-	(*Broadcast)(nil),             // 53: millrace.record.v1.Broadcast
-	(*Span)(nil),                  // 54: millrace.record.v1.Span
-	(*Fanout)(nil),                // 55: millrace.record.v1.Fanout
-	(*BatchPart)(nil),             // 56: millrace.record.v1.BatchPart
-	(*IncidentCursor)(nil),        // 57: millrace.record.v1.IncidentCursor
-	(*BatchSlice)(nil),            // 58: millrace.record.v1.BatchSlice
-	(*BatchTarget)(nil),           // 59: millrace.record.v1.BatchTarget
-	(*api.Request)(nil),           // 60: millrace.v1.Request
-	(*api.Batch)(nil),             // 61: millrace.v1.Batch
-	(*api.Definition)(nil),        // 62: millrace.v1.Definition
-	(*api.Requirements)(nil),      // 63: millrace.v1.Requirements
-	(*api.Decision)(nil),          // 64: millrace.v1.Decision
-	(*api.StartedInstance)(nil),   // 65: millrace.v1.StartedInstance
-	(*api.Delivery)(nil),          // 66: millrace.v1.Delivery
-	(*api.Place)(nil),             // 67: millrace.v1.Place
+	(*HoldingStart)(nil),          // 44: millrace.record.v1.HoldingStart
+	(*Mailbox)(nil),               // 45: millrace.record.v1.Mailbox
+	(*AwaitedOffer)(nil),          // 46: millrace.record.v1.AwaitedOffer
+	(*BufferedMessage)(nil),       // 47: millrace.record.v1.BufferedMessage
+	(*Consumer)(nil),              // 48: millrace.record.v1.Consumer
+	(*InstanceStays)(nil),         // 49: millrace.record.v1.InstanceStays
+	(*Stay)(nil),                  // 50: millrace.record.v1.Stay
+	(*Skip)(nil),                  // 51: millrace.record.v1.Skip
+	(*Message)(nil),               // 52: millrace.record.v1.Message
+	(*Interest)(nil),              // 53: millrace.record.v1.Interest
+	(*Broadcast)(nil),             // 54: millrace.record.v1.Broadcast
+	(*Span)(nil),                  // 55: millrace.record.v1.Span
+	(*Fanout)(nil),                // 56: millrace.record.v1.Fanout
+	(*BatchPart)(nil),             // 57: millrace.record.v1.BatchPart
+	(*IncidentCursor)(nil),        // 58: millrace.record.v1.IncidentCursor
+	(*BatchSlice)(nil),            // 59: millrace.record.v1.BatchSlice
+	(*BatchTarget)(nil),           // 60: millrace.record.v1.BatchTarget
+	(*api.Request)(nil),           // 61: millrace.v1.Request
+	(*api.Batch)(nil),             // 62: millrace.v1.Batch
+	(*api.Definition)(nil),        // 63: millrace.v1.Definition
+	(*api.Requirements)(nil),      // 64: millrace.v1.Requirements
+	(*api.Decision)(nil),          // 65: millrace.v1.Decision
+	(*api.StartedInstance)(nil),   // 66: millrace.v1.StartedInstance
+	(*api.Delivery)(nil),          // 67: millrace.v1.Delivery
+	(*api.Place)(nil),             // 68: millrace.v1.Place
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	60, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	61, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	18, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
 	27, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	15, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
@@ -6405,16 +6485,16 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	13, // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	6,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
 	4,  // 10: millrace.record.v1.Command.losses:type_name -> millrace.record.v1.Losses
-	61, // 11: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
-	58, // 12: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
+	62, // 11: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
+	59, // 12: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
 	3,  // 13: millrace.record.v1.Losses.accepted:type_name -> millrace.record.v1.Loss
-	54, // 14: millrace.record.v1.LossRepair.unannounced:type_name -> millrace.record.v1.Span
+	55, // 14: millrace.record.v1.LossRepair.unannounced:type_name -> millrace.record.v1.Span
 	10, // 15: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
 	8,  // 16: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
 	9,  // 17: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
-	62, // 18: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	63, // 19: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	64, // 20: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	63, // 18: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	64, // 19: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	65, // 20: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
 	32, // 21: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
 	33, // 22: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
 	36, // 23: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
@@ -6447,30 +6527,31 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	34, // 50: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
 	17, // 51: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
 	5,  // 52: millrace.record.v1.Meta.losses:type_name -> millrace.record.v1.LossRepair
-	65, // 53: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
-	46, // 54: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
-	47, // 55: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
-	45, // 56: millrace.record.v1.Mailbox.awaited_offers:type_name -> millrace.record.v1.AwaitedOffer
-	31, // 57: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
-	50, // 58: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
-	31, // 59: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	49, // 60: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
-	49, // 61: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.Stay
-	49, // 62: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.Stay
-	49, // 63: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
-	66, // 64: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	54, // 65: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	37, // 66: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	61, // 67: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
-	67, // 68: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
-	57, // 69: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
-	59, // 70: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
-	67, // 71: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	66, // 53: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
+	44, // 54: millrace.record.v1.ConditionalEvaluation.holding:type_name -> millrace.record.v1.HoldingStart
+	47, // 55: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
+	48, // 56: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
+	46, // 57: millrace.record.v1.Mailbox.awaited_offers:type_name -> millrace.record.v1.AwaitedOffer
+	31, // 58: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
+	51, // 59: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	31, // 60: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
+	50, // 61: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
+	50, // 62: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.Stay
+	50, // 63: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.Stay
+	50, // 64: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
+	67, // 65: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	55, // 66: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	37, // 67: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	62, // 68: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	68, // 69: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	58, // 70: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	60, // 71: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	68, // 72: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -6484,7 +6565,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -96,3 +96,29 @@ func TestALoopIsStoppedWhileTheDisksAreNearlyFull(t *testing.T) {
 		require.Empty(t, w.failures)
 	})
 }
+
+func TestLargeWritesAreRefusedOnceHalfOfTheDisksReserveIsGone(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
+			w.open()
+			w.awaitReady()
+			w.deploy(sketched("waiter", "pack: serviceTask; job pack\nstart -> pack -> end"))
+			key := w.startWith("waiter", "{}")
+			set := func(size int) *api.Response {
+				variables := fmt.Appendf(nil, `{"document":%q}`, strings.Repeat("x", size))
+				op := &api.Request_SetVariables{SetVariables: &api.SetVariables{ScopeKey: key, Variables: variables}}
+				_, response := w.exchange(w.anyNode(), &api.Request{RequestId: w.fresh("id"), Op: op})
+				return response
+			}
+			giveRoom := w.refuseStarts()
+			large := set(100_000)
+			w.must(strings.Contains(large.Detail, "its disk is nearly full"), "a large write got %v", large)
+			w.must(set(100).Code == api.Code_OK, "a small write was refused")
+			giveRoom()
+			w.must(set(100_000).Code == api.Code_OK, "a large write was refused although there is room")
+			w.close()
+		})
+		require.Empty(t, w.failures)
+	})
+}
