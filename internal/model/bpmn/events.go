@@ -49,6 +49,9 @@ func (p *parser) event(e *Element, n *node) {
 		}
 	}
 	p.mappings(e, n)
+	if e.Kind == Throw && e.Trigger.Kind == Error && len(e.Outputs) > 0 {
+		p.refuse(n, "an error end event never completes, so its output mappings would never run: put them on the event that catches the error")
+	}
 }
 
 func (p *parser) eventDefinition(event *node) (definition *node) {
@@ -138,6 +141,7 @@ func (p *parser) referredTrigger(referrer *node, tag string) (*node, *Trigger) {
 			trigger.Kind = Signal
 		}
 		p.allowExtensions(n, "subscription")
+		p.checkAttributes(n)
 		p.named[n] = trigger
 	}
 	return n, p.named[n]

@@ -121,6 +121,9 @@ func (p *parser) definitions(root *node, wanted func(process *node) bool) (proce
 			p.identify(n)
 		case tag == "process" && n.flag("isExecutable", false) && wanted(n):
 			executable = append(executable, n)
+			p.checkAttributes(n)
+		case tag == "process":
+			p.checkBoolean(n, "isExecutable")
 		}
 	}
 	if len(executable) == 0 {
