@@ -27,6 +27,7 @@ func (r *Runner) enterAdHoc(t *token) (f *failure) {
 	}
 	r.staged = append(r.staged, write{t, model.Locals}.event())
 	r.scope.mapped.set(model.Locals)
+	r.work += len(model.Locals) / bytesPerWork
 	var created event
 	var initial []*bpmn.Element
 	switch {

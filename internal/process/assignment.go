@@ -60,6 +60,7 @@ func (p *taskParts) text(what string, text bpmn.Text) string {
 
 func (p *taskParts) names(what string, text bpmn.Text) (names []string) {
 	if text.Expression == nil {
+		p.runner.work += len(text.Static) // A name may be as short as its comma.
 		for name := range strings.SplitSeq(text.Static, ",") {
 			name = strings.TrimSpace(name)
 			if name != "" {

@@ -21,6 +21,8 @@ type expressionScope struct {
 	result []byte
 	// inputs is what the latest expression has read.
 	inputs inputs
+	// work is what the element's expressions have cost so far.
+	work int
 }
 
 func (s *expressionScope) reset(t *token) { *s = expressionScope{token: t} }
@@ -54,12 +56,23 @@ func (r *Runner) seededScope() *expressionScope {
 
 func (r *Runner) clock() time.Time { return time.UnixMilli(r.now).UTC() }
 
+// chargeExpression charges for work on the current element's expressions.
+func (r *Runner) chargeExpression(work int) {
+	r.work += work
+	r.scope.work += work
+	r.evaluated += work
+}
+
+// mayEvaluate reports whether there is room for another expression. Other work of the step, such as a wide
+// termination, does not count. The second limit is for a step that cannot pause between its elements.
+func (r *Runner) mayEvaluate() bool { return r.scope.work <= maxWork && r.evaluated <= maxChangeWork }
+
 func (r *Runner) evaluate(expression *feel.Expression) (feel.Value, *failure) {
-	if r.work > maxWork {
+	if !r.mayEvaluate() {
 		return nil, tooMuchWork()
 	}
 	value, steps, err := expression.Eval(r.seededScope(), r.clock())
-	r.work += expressionWork + steps*feelStepWork
+	r.chargeExpression(expressionWork + steps*feelStepWork)
 	if err != nil {
 		return nil, fail(extractValueError, "evaluating %.200q failed: %v%s", expression, err, r.scope.inputs.explain())
 	}
@@ -75,7 +88,7 @@ func (r *Runner) evaluateJSON(expression *feel.Expression) ([]byte, *failure) {
 	if err != nil {
 		return nil, fail(extractValueError, "the result of %.200q cannot be a variable: %v", expression, err)
 	}
-	r.work += len(json) / bytesPerWork
+	r.chargeExpression(len(json) / bytesPerWork)
 	return json, nil
 }
 
@@ -90,6 +103,7 @@ func (r *Runner) evaluateCondition(what string, condition *feel.Expression) (boo
 
 func (r *Runner) evaluateText(text bpmn.Text) (feel.Value, *failure) {
 	if text.Expression == nil {
+		r.work += len(text.Static) / fixedBytesPerWork
 		return text.Static, nil
 	}
 	return r.evaluate(text.Expression)

@@ -2,6 +2,7 @@ package process
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -310,4 +311,48 @@ start -> load -> review`, "")
 		}
 		require.Equal(t, "[null,2,3]", string(h.live.root.lookup("results")), listener)
 	}
+}
+
+func TestWorkThatLeavesNoEventIsCharged(t *testing.T) {
+	fixed := strings.Repeat("x", 900_000)
+	for name, test := range map[string]struct {
+		element   string
+		leastWork int
+	}{
+		"a fixed input that does not fit":    {"e: task; input a " + fixed, len(fixed) / bytesPerWork},
+		"a fixed assignee that does not fit": {"e: userTask; with userTask; with assignmentDefinition assignee " + fixed, len(fixed) / bytesPerWork},
+		"fixed candidates that do not fit":   {"e: userTask; with userTask; with assignmentDefinition candidateUsers " + strings.Repeat("a,", 100_000), 100_000},
+		"a cron that never fires":            {"e: serviceTask; job work\nb: boundaryEvent; on e; cycle 0 0 0 8-31 * " + strings.Repeat("1#1,", 40) + "1#1", 15_000},
+		"a large literal":                    {"e: scriptTask; script n =count([" + strings.Repeat("{},", 20_000) + "1])", 20_000 * feelStepWork},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, _ := started(t, "nap: intermediateCatchEvent; duration PT1S\n"+test.element+"\nstart -> nap -> e", "")
+			h.fill()
+			before := h.runner.Work()
+			h.quickly(end(h.live.waits[0], nil))
+			require.Greater(t, h.runner.Work()-before, test.leastWork)
+		})
+	}
+}
+
+func TestAWideTerminationLeavesRoomForTheNextExpression(t *testing.T) {
+	h, _ := started(t, `
+ship: serviceTask; job ship; each n =for i in 1..10000 return i
+late: boundaryEvent; on ship; duration PT3S; output late =true
+start -> ship -> end`, "")
+	h.hurry(func() {})
+	events := h.quickly(end(h.live.waits[0], nil))
+	require.Zero(t, count(events, "INCIDENT_RAISED"))
+	require.Equal(t, `{"late":true}`, string(h.live.Describe().Variables))
+}
+
+func TestAMovedCycleCountsFromItsNewTime(t *testing.T) {
+	h, _ := started(t, "work: serviceTask; job work\ntick: boundaryEvent; on work; cycle R3/2090-01-01T00:00:00Z/PT1H; non-interrupting\nstart -> work", "")
+	timer := func() *Wait {
+		return h.live.waits[slices.IndexFunc(h.live.waits, func(w *Wait) bool { return w.Kind == TimerWait })]
+	}
+	h.quickly(request((*Runner).MoveTimer, &api.MoveTimer{ElementId: "tick"}))
+	moved := timer().DueAt
+	h.quickly(end(timer(), nil))
+	require.Equal(t, moved+3_600_000, timer().DueAt)
 }

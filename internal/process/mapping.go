@@ -159,6 +159,7 @@ func (r *Runner) mapVariable(m bpmn.Mapping, into *token) (doc []byte, f *failur
 	var value []byte
 	if m.Source.Expression == nil {
 		value = variables.AppendString(nil, []byte(m.Source.Static))
+		r.work += len(value) / fixedBytesPerWork
 	} else {
 		value, f = r.evaluateJSON(m.Source.Expression)
 		if f != nil {
@@ -167,7 +168,7 @@ func (r *Runner) mapVariable(m bpmn.Mapping, into *token) (doc []byte, f *failur
 	}
 	name := m.Target[0]
 	if len(m.Target) > 1 {
-		if r.work > maxWork {
+		if !r.mayEvaluate() {
 			return nil, tooMuchWork()
 		}
 		old := r.scope.mapped.get(name)
@@ -175,7 +176,7 @@ func (r *Runner) mapVariable(m bpmn.Mapping, into *token) (doc []byte, f *failur
 			old = into.lookup(name)
 		}
 		value = variables.SetPath(old, m.Target[1:], value)
-		r.work += len(m.Target) * len(value) / bytesPerWork
+		r.chargeExpression(len(m.Target) * len(value) / bytesPerWork)
 	}
 	return document(name, value)
 }

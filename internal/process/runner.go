@@ -33,6 +33,8 @@ const (
 	feelStepWork   = 10
 	eventWork      = 2
 	bytesPerWork   = 8
+	// fixedBytesPerWork is for a text of the model, which is copied and checked even if it then does not fit.
+	fixedBytesPerWork = 2
 	// tokensPerWork is how many tokens a search passes over for one unit.
 	tokensPerWork = 8
 )
@@ -102,6 +104,8 @@ type Runner struct {
 	conditions conditionChecks
 	// servedFromInbox has the waits for Host.WaitServedFromInbox.
 	servedFromInbox []*Wait
+	// evaluated is the part of the step's work that has gone into expressions.
+	evaluated int
 	// inboxDue is set while a message in the inbox may have a wait to take it.
 	inboxDue bool
 	// inboxNeedsRoom is set while such a wait may exist, but the instance is too full to start its
@@ -137,6 +141,8 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.inst = inst
 	r.now = c.Time
 	r.work = 0
+	r.evaluated = 0
+	r.scope.work = 0
 	r.inboxDue = inst.paused()
 	r.inboxNeedsRoom = inst.overfull()
 	r.step = beginStep(r.step, inst.Key, c)

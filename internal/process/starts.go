@@ -41,6 +41,7 @@ func (r *Runner) StartConditionHolds(start *bpmn.Element, evaluationKey uint64, 
 func (r *Runner) beginWithoutInstance(seed uint64, now int64) {
 	r.earlierWork = r.Work()
 	r.work = 0
+	r.evaluated = 0
 	r.now = now
 	r.inst = &Instance{Key: seed}
 	r.scope.reset(nil)
@@ -71,6 +72,7 @@ func (r *Runner) FirstStart(start *bpmn.Element, deployedAt, since, now int64) (
 		return since, c.String(), ok
 	default:
 		due, ok = c.First(since, now)
+		r.work += c.SearchWork(since, due, ok)
 		return due, c.String(), ok
 	}
 }

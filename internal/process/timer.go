@@ -45,7 +45,9 @@ func (r *Runner) awaitCycle(e *event, trigger *bpmn.Trigger) *failure {
 	if f != nil {
 		return f
 	}
-	if due, ok := c.First(r.now, r.now); ok {
+	due, ok := c.First(r.now, r.now)
+	r.work += c.SearchWork(r.now, due, ok)
+	if ok {
 		e.kind = timerScheduled
 		e.name = c.String()
 		e.dueAt = due
@@ -83,7 +85,9 @@ func (r *Runner) fireCycle(w *Wait) {
 	}
 	r.work += cycleWork
 	c, _ := cycle.Parse(w.Name) // Cycle.String wrote this text, so it parses.
-	if rest, due, ok := c.Next(w.DueAt); ok {
+	rest, due, ok := c.Next(w.DueAt)
+	r.work += c.SearchWork(w.DueAt, due, ok)
+	if ok {
 		r.emit(&event{kind: timerScheduled, element: w.element, subject: ownerID, name: rest.String(), dueAt: due})
 	}
 }

@@ -1,6 +1,9 @@
 package process
 
-import "github.com/millrace-io/millrace/internal/schema/api"
+import (
+	"github.com/millrace-io/millrace/internal/model/cycle"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
 
 // maxMovedTimers bounds the work of one request. An element has many timers inside a multi-instance activity.
 const maxMovedTimers = 1000
@@ -30,9 +33,19 @@ func (r *Runner) MoveTimer(inst *Instance, c Cause, req *api.MoveTimer) ([]byte,
 	r.begin(inst, &c)
 	for _, w := range timers {
 		// A due time in the past would make a cycle catch up on occurrences that never were.
-		moved := event{kind: timerScheduled, element: w.element, subject: w.token.id, name: w.Name, dueAt: max(req.DueAt, c.Time)}
+		moved := event{kind: timerScheduled, element: w.element, subject: w.token.id, name: movedCycle(w.Name), dueAt: max(req.DueAt, c.Time)}
 		r.emit(w.closed())
 		r.emit(&moved)
 	}
 	return r.finish(), nil
+}
+
+// movedCycle returns what remains of a timer's cycle, if it has one, so that its later occurrences count from the new time.
+func movedCycle(rest string) string {
+	if rest == "" {
+		return ""
+	}
+	c, _ := cycle.Parse(rest) // Cycle.String wrote this text, so it parses.
+	c, _ = c.WithoutStart()
+	return c.String()
 }

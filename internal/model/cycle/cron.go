@@ -116,10 +116,15 @@ func (p *cronParser) set(f field, text string) (s set) {
 			if f.most == sunday && first == sunday {
 				first = 0 // SUN-TUE begins the week with it.
 			}
+			if first == 0 && isZero(to) {
+				final = 0
+			}
 		case span != "*" && span != "?":
 			first = p.number(f, span)
 			if !stepped {
 				final = first
+			} else if isZero(span) {
+				first = 0 // As a day of the week, that is the Sunday before the Monday.
 			}
 		}
 		if first > final {
@@ -130,6 +135,11 @@ func (p *cronParser) set(f field, text string) (s set) {
 		}
 	}
 	return s
+}
+
+func isZero(text string) bool {
+	n, err := strconv.Atoi(text)
+	return err == nil && n == 0
 }
 
 // dayRule also reads L (the last day), L-n, nW (the nearest working day) and LW.
@@ -182,26 +192,55 @@ func (p *cronParser) weekdayRule(text string) dayRule {
 // searchedYears is the longest gap between two 29ths of February on one day of the week.
 const searchedYears = 40
 
+// A month has one of four lengths and begins on one of seven days, and nothing else decides which of its days match.
+const monthShapes = 4 * 7
+
 func (c *cron) after(limit int64) (int64, bool) {
 	from := time.UnixMilli(limit).UTC().Truncate(time.Second).Add(time.Second)
-	hour, minute, second := from.Clock()
-	for day := from.Truncate(24 * time.Hour); day.Year() <= min(from.Year()+searchedYears, 9999); hour, minute, second = 0, 0, 0 {
-		if !c.months.has(int(day.Month())) {
-			day = day.AddDate(0, 1, 1-day.Day())
+	var matching [monthShapes]set
+	var known set
+	for month := time.Date(from.Year(), from.Month(), 1, 0, 0, 0, 0, time.UTC); month.Year() <= min(from.Year()+searchedYears, 9999); month = month.AddDate(0, 1, 0) {
+		if !c.months.has(int(month.Month())) {
 			continue
 		}
-		if clock, ok := c.clockFrom(hour, minute, second); ok && c.matches(day) {
-			return day.Add(clock).UnixMilli(), true
+		length, firstWeekday := month.AddDate(0, 1, -1).Day(), (int(month.Weekday())+6)%7
+		shape := (length-28)*7 + firstWeekday
+		if !known.has(shape) {
+			known |= 1 << shape
+			matching[shape] = c.matchingDays(length, firstWeekday)
 		}
-		day = day.Add(24 * time.Hour)
+		if due, ok := c.firstIn(month, matching[shape], from); ok {
+			return due, true
+		}
 	}
 	return 0, false
 }
 
-func (c *cron) matches(day time.Time) bool {
-	d := date{day.Day(), (int(day.Weekday())+6)%7 + 1, day.AddDate(0, 1, -day.Day()).Day()}
-	holds := func(rule dayRule) bool { return rule(d) }
-	return slices.ContainsFunc(c.days, holds) && slices.ContainsFunc(c.weekdays, holds)
+// matchingDays returns the days of a month that match. Its first day is so many days after a Monday.
+func (c *cron) matchingDays(length, firstWeekday int) (days set) {
+	for day := 1; day <= length; day++ {
+		d := date{day, (firstWeekday+day-1)%7 + 1, length}
+		holds := func(rule dayRule) bool { return rule(d) }
+		if slices.ContainsFunc(c.days, holds) && slices.ContainsFunc(c.weekdays, holds) {
+			days |= 1 << day
+		}
+	}
+	return days
+}
+
+// firstIn returns the first time on some days of a month that matches, and is not before from.
+func (c *cron) firstIn(month time.Time, days set, from time.Time) (int64, bool) {
+	for n := days.from(1); n < 64; n = days.from(n + 1) {
+		day := month.Add(time.Duration(n-1) * 24 * time.Hour)
+		passed := max(0, from.Sub(day))
+		if passed >= 24*time.Hour {
+			continue
+		}
+		if clock, ok := c.clockFrom(day.Add(passed).Clock()); ok {
+			return day.Add(clock).UnixMilli(), true
+		}
+	}
+	return 0, false
 }
 
 // clockFrom returns the first time of day that matches and is not before the one given.

@@ -113,8 +113,11 @@ func (c Cycle) BeginsBefore(at int64) bool {
 }
 
 // WithoutStart returns an interval that counts from its first occurrence, whenever that is. ok is false if
-// it has no occurrence.
+// it has no occurrence. A cron expression stays as it is.
 func (c Cycle) WithoutStart() (_ Cycle, ok bool) {
+	if c.cron != nil {
+		return c, true
+	}
 	c.start = nil
 	c.text = c.text[strings.LastIndexByte(c.text, '/'):]
 	return c, c.repetitions != 0
@@ -128,6 +131,19 @@ func (c Cycle) Next(due int64) (rest Cycle, next int64, ok bool) {
 	}
 	next, ok = c.after(due, due)
 	return c, next, ok
+}
+
+// SearchWork returns what it has cost First or Next to search from a time, given their result. Its unit is roughly 10 ns.
+func (c Cycle) SearchWork(from, due int64, found bool) int {
+	const shortestMonth, monthWork, dayWork = 28 * 24 * 60 * 60 * 1000, 15, 2
+	if c.cron == nil {
+		return 0
+	}
+	months := 12 * (searchedYears + 1)
+	if found {
+		months = min(months, int((due-from)/shortestMonth)+2)
+	}
+	return months*monthWork + min(months, monthShapes)*31*(dayWork+(len(c.cron.days)+len(c.cron.weekdays))/2)
 }
 
 // after returns the first time later than limit. An interval without a start of

@@ -57,3 +57,12 @@ func FuzzTimesRise(f *testing.F) {
 		}
 	})
 }
+
+func TestZeroIsTheSundayThatBeginsTheWeek(t *testing.T) {
+	for days, same := range map[string]string{"0/1": "*", "0/2": "SUN,TUE,THU,SAT", "0-0": "SUN", "0-7": "*", "5-0": "FRI,SAT,SUN"} {
+		got, err := Parse("0 0 9 * * " + days)
+		require.NoError(t, err)
+		want, _ := Parse("0 0 9 * * " + same)
+		require.Equal(t, firings(t, want), firings(t, got), days)
+	}
+}

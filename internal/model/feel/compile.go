@@ -96,7 +96,7 @@ func (c *compiler) compileNode(n node) code {
 }
 
 // repeated compiles a node that may run many times, and charges each run for all its nodes.
-// Other nodes run at most once, so the size of the source bounds them.
+// Other nodes run at most once, and are charged for when the evaluation begins.
 func (c *compiler) repeated(n node) code {
 	nodesBefore := c.nodes
 	readingBefore := c.readingNodes

@@ -32,6 +32,8 @@ type Expression struct {
 	variables int
 	// nodes is the size of the syntax tree.
 	nodes int
+	// reads is the price of running each node once.
+	reads int
 	// names are those of the variables that it may read, in order.
 	names []string
 	// aiCalls has the arguments of each call of fromAi.
@@ -75,7 +77,8 @@ func (f Functions) compile(source string, grammar func(*parser) node) (e *Expres
 	c := compiler{slots: map[string]int{}, outside: f}
 	run := c.compile(parse(source, grammar))
 	names := slices.Sorted(maps.Keys(c.slots))
-	return &Expression{source: source, run: run, variables: len(names), nodes: c.nodes, names: names, aiCalls: c.aiCalls}, nil
+	reads := c.readingNodes + (c.nodes-c.readingNodes)*readsPerStep
+	return &Expression{source: source, run: run, variables: len(names), nodes: c.nodes, reads: reads, names: names, aiCalls: c.aiCalls}, nil
 }
 
 // Eval computes the expression; a nil scope has no variables. As in Camunda, a missing variable
@@ -88,6 +91,7 @@ func (e *Expression) Eval(scope Scope, now time.Time) (result Value, steps int, 
 		m.release()
 	}()
 	defer catchAbort(&err)
+	m.read(e.reads)
 	v := e.run(m, nil)
 	m.measure(v)
 	return v, 0, nil
