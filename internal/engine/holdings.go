@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/model/parsed"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -22,7 +23,7 @@ type holdings struct {
 	backups   *backups
 	counters  *shardhost.Counters
 	shardNode *shardNode
-	models    *shard.ModelCache
+	models    *parsed.Cache
 
 	// held has the groups that this node is a member or an observer of.
 	held []*record.Placement

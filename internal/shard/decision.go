@@ -49,7 +49,7 @@ func (dt *decisionTasks) decide(m *record.Decide, files []uint64) (postponed boo
 	if id := i.Wait(m.Wait).Name; len(files) > 0 {
 		f := dt.models.dmnFile(files[0])
 		fileKey = files[0]
-		key = f.deployed[id].GetKey()
+		key = f.deployed(id).GetKey()
 		decision = f.Decision(id)
 	}
 	since := dt.runner.Work()

@@ -36,7 +36,7 @@ func (k Kept) Explain(record *process.Record) (_ *api.EvaluatedDecision, steps i
 	outcome, err := k.Reevaluate(record, file.Decision(deployed.Id), journal)
 	rows.Check(err)
 	// A decision comes after those that it requires, and is missing if one of them has failed.
-	evaluated := outcome.Explain(func(id string) *api.Decision { return file.deployed[id] }).Decisions
+	evaluated := outcome.Explain(file.deployed).Decisions
 	if at := slices.IndexFunc(evaluated, func(e *api.EvaluatedDecision) bool { return e.Decision.GetId() == deployed.Id }); at >= 0 {
 		return evaluated[at], outcome.Steps
 	}

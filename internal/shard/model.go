@@ -2,11 +2,13 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/dmn"
+	"github.com/millrace-io/millrace/internal/model/parsed"
 	"github.com/millrace-io/millrace/internal/platform/lru"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -70,7 +72,7 @@ func modelRow(key uint64, kind byte) rows.Key { return rows.In(tableModel).Numbe
 
 // A usedModel is what an entry has done with a model. It may have been paid for without being parsed, and the reverse.
 type usedModel struct {
-	parsedModel
+	parsed.Model
 	paid bool
 }
 
@@ -86,8 +88,15 @@ type model struct {
 // A dmnFile is a DMN file that the shard has logged.
 type dmnFile struct {
 	*dmn.Graph
-	// deployed has the versions of its decisions by id.
-	deployed map[string]*api.Decision
+	versions []*api.Decision
+}
+
+// deployed returns the version of one of the file's decisions, or nil.
+func (f *dmnFile) deployed(id string) *api.Decision {
+	if at := slices.IndexFunc(f.versions, func(d *api.Decision) bool { return d.Id == id }); at >= 0 {
+		return f.versions[at]
+	}
+	return nil
 }
 
 // install stores a model, unless the shard has it already.
@@ -128,18 +137,21 @@ func (mt *modelTable) definition(key uint64) *api.Definition { return mt.head(ke
 // process pays for a definition that the shard has logged, and returns it.
 func (mt *modelTable) process(key uint64) *model {
 	mt.pay(key)
-	return &model{mt.parsed(key).process, mt.definition(key)}
+	return &model{mt.load(key).Process, mt.definition(key)}
 }
 
 // dmnFile pays for a DMN file and returns it, or nil if the key is not that of a logged one.
 func (mt *modelTable) dmnFile(key uint64) *dmnFile {
 	mt.pay(key)
-	return mt.parsed(key).dmnFile
+	if graph := mt.load(key).Graph; graph != nil {
+		return &dmnFile{graph, mt.head(key).Decisions}
+	}
+	return nil
 }
 
 // lookUpProcess returns the process of a definition that the shard has logged, or nil. It does not pay,
 // because only the replicas that have to load an instance call it. Whoever uses the instance pays.
-func (mt *modelTable) lookUpProcess(key uint64) *bpmn.Process { return mt.parsed(key).process }
+func (mt *modelTable) lookUpProcess(key uint64) *bpmn.Process { return mt.load(key).Process }
 
 // pay charges the entry for parsing a model, unless that has lately been paid for. Between entries it does nothing.
 func (mt *modelTable) pay(key uint64) {
@@ -167,46 +179,45 @@ func (mt *modelTable) save() {
 	clear(mt.used)
 }
 
-// parsed returns a model from memory, or else parses it. An entry holds on to its models until it ends.
-func (mt *modelTable) parsed(key uint64) parsedModel {
+// load returns a model from memory, or else parses it. An entry holds on to its models until it ends.
+func (mt *modelTable) load(key uint64) parsed.Model {
 	use := mt.used[key]
-	if use.parsedModel != (parsedModel{}) {
-		return use.parsedModel
+	if use.Model != (parsed.Model{}) {
+		return use.Model
 	}
 	head := mt.head(key)
 	if head == nil {
-		return parsedModel{}
+		return parsed.Model{}
 	}
-	var cached bool
-	if use.parsedModel, cached = mt.cached(key, head); !cached {
-		use.parsedModel = mt.Models.add(modelID{key, head.XmlHash}, mt.parse(key, head), int(head.ParseWork/workPerByte))
+	m, ok := mt.cached(key, head)
+	if !ok {
+		m = mt.Models.Add(parsed.ID{Key: key, Hash: head.XmlHash}, mt.parse(key, head), int(head.ParseWork/workPerByte))
 	}
 	if mt.applying {
-		mt.used[key] = use
+		mt.used[key] = usedModel{m, use.paid}
 	}
-	return use.parsedModel
+	return m
 }
 
-func (mt *modelTable) cached(key uint64, head *record.Model) (_ parsedModel, ok bool) {
-	return mt.Models.get(modelID{key, head.XmlHash}, int(head.ParseWork/workPerByte))
+func (mt *modelTable) cached(key uint64, head *record.Model) (_ parsed.Model, ok bool) {
+	return mt.Models.Get(parsed.ID{Key: key, Hash: head.XmlHash}, int(head.ParseWork/workPerByte))
 }
 
-func (mt *modelTable) parse(key uint64, head *record.Model) parsedModel {
+func (mt *modelTable) parse(key uint64, head *record.Model) (m parsed.Model) {
 	mt.parseWork += int(head.ParseWork)
 	source := mt.rows.Unmetered.Get(modelRow(key, modelSource))
+	var err error
 	if d := head.Definition; d != nil {
-		p, err := bpmn.ParseProcess(d.ResourceName, d.ProcessId, source)
-		rows.Check(err)
-		return parsedModel{process: p}
+		m.Process, err = bpmn.ParseProcess(d.ResourceName, d.ProcessId, source)
+	} else {
+		m.Graph, err = dmn.Parse(head.Requirements.ResourceName, source)
 	}
-	graph, err := dmn.Parse(head.Requirements.ResourceName, source)
 	rows.Check(err)
-	f := &dmnFile{graph, map[string]*api.Decision{}}
-	for _, d := range head.Decisions {
-		f.deployed[d.Id] = d
-	}
-	return parsedModel{dmnFile: f}
+	return m
 }
+
+// ForgetModels drops from memory the models for which unwanted reports true.
+func (s *Shard) ForgetModels(unwanted func(key uint64) bool) { s.Models.Forget(unwanted) }
 
 // ParseWork returns what this replica has spent on parsing models, in the meter's units. Only the difference
 // between two readings means anything, and only if no entry was applied between them.
@@ -215,5 +226,5 @@ func (s *Shard) ParseWork() int { return s.models.parseWork }
 // CachedModel is like Model, but returns nil if the process would have to be parsed.
 func (s *Shard) CachedModel(definition uint64) *bpmn.Process {
 	m, _ := s.models.cached(definition, s.models.head(definition))
-	return m.process
+	return m.Process
 }

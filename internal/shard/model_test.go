@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/parsed"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -32,7 +33,7 @@ func TestAForgottenModelGivesItsMemoryBack(t *testing.T) {
 func TestInstancesRunWithRoomForOneModel(t *testing.T) {
 	c := newCluster(t)
 	for _, s := range c.shards {
-		s.Models = NewModelCache(1)
+		s.Models = parsed.NewCache(1)
 	}
 	c.deploy("child", "start -> end")
 	c.deploy("parent", "call: callActivity; with calledElement processId child\nstart -> call -> end")
@@ -43,8 +44,12 @@ func TestInstancesRunWithRoomForOneModel(t *testing.T) {
 	s := c.shards[0]
 	inUse := s.Model(1)
 	s.Model(2)
-	require.Nil(t, s.Models.recent.Get(modelID{1, s.models.head(1).XmlHash}).process)
 	require.Same(t, inUse, s.Model(1), "a model that is still in use was parsed twice")
+
+	s.restart() // The memory of its last instances refers to their models.
+	s.Model(2)
+	runtime.GC()
+	require.Nil(t, s.CachedModel(1), "the cache has kept more than one model")
 }
 
 // deployLarge deploys a process whose model costs about so much to parse.
@@ -54,7 +59,7 @@ func (c *cluster) deployLarge(processID, sketch string, work int) {
 
 // forgetAllModels leaves a replica as it is after a restart, with room for one model.
 func (r *replica) forgetAllModels() {
-	r.Models = NewModelCache(1)
+	r.Models = parsed.NewCache(1)
 	r.restart()
 }
 

@@ -26,6 +26,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/model/parsed"
 	"github.com/millrace-io/millrace/internal/platform/lru"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -55,7 +56,7 @@ type Config struct {
 	// NewJudge prepares a filter. Only batch operations need it, and package view has the meaning of filters.
 	NewJudge func([]*api.Condition) Judge
 	// Models holds parsed models. If it is nil, the shard keeps all of its own. It never changes a result either.
-	Models *ModelCache
+	Models *parsed.Cache
 
 	// treeSampleBits, if set, replaces the constant of that name, so that a test can fill a tree of calls.
 	treeSampleBits int
@@ -149,7 +150,7 @@ func Open(stored *store.Store, config Config) (*Shard, error) {
 		return nil, fmt.Errorf("the shard is in format %d and this build knows only %d: run a newer build", meta.Format, format)
 	}
 	s := &Shard{state: state{Config: config, rows: &rows.Store{Unmetered: stored}}}
-	s.Models = cmp.Or(config.Models, NewModelCache(0))
+	s.Models = cmp.Or(config.Models, parsed.NewCache(0))
 	s.models.heads = lru.New[uint64, *record.Model](headCacheBytes)
 	s.Reload()
 	return s, nil

@@ -50,7 +50,7 @@ func (k Kept) Events(from uint64, limit int) []*api.Event {
 // Decision returns a decision in a DMN file that the shard has logged, and the type of its logic.
 func (s *Shard) Decision(fileKey uint64, id string) (_ *api.Decision, logic string) {
 	file := s.models.dmnFile(fileKey)
-	return file.deployed[id], file.Decision(id).Type()
+	return file.deployed(id), file.Decision(id).Type()
 }
 
 // Model returns the process of a definition that the shard has logged.

@@ -207,7 +207,8 @@ func (r *readScheduler) count(req *api.Count, reply replica.Reply) {
 			return costOfWaiting, false
 		}
 		counts := r.view.Count(req, r.env.Now())
-		if read.behind = counts == nil; read.behind {
+		read.behind = counts == nil
+		if read.behind {
 			return costOfWaiting, false
 		}
 		return sendAnswer(reply, &api.Response{Result: &api.Response_Counts{Counts: counts}}), true

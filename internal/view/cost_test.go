@@ -12,6 +12,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/model/parsed"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard"
 )
@@ -119,7 +120,7 @@ func (f *fixture) startOnManyVersions(versions int) (oneModel int) {
 		f.start(10+n, "", "")
 		f.cancel(f.start(10+n, "", ""))
 	}
-	f.shard.Models = shard.NewModelCache(1)
+	f.shard.Models = parsed.NewCache(1)
 	return bpmn.ByteWork * len(xml)
 }
 

@@ -56,7 +56,8 @@ func (p *parser) checkAttributes(n *node) {
 			continue
 		}
 		if oneOf(child.Name.Local, "conditionExpression", "completionCondition", "condition") {
-			if conditions++; conditions == 2 {
+			conditions++
+			if conditions == 2 {
 				p.refuse(child, "an element can have only one condition: join them with and")
 			}
 		}

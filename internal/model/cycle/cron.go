@@ -203,7 +203,8 @@ func (c *cron) after(limit int64) (int64, bool) {
 		if !c.months.has(int(month.Month())) {
 			continue
 		}
-		length, firstWeekday := month.AddDate(0, 1, -1).Day(), (int(month.Weekday())+6)%7
+		length := month.AddDate(0, 1, -1).Day()
+		firstWeekday := (int(month.Weekday()) + 6) % 7
 		shape := (length-28)*7 + firstWeekday
 		if !known.has(shape) {
 			known |= 1 << shape

@@ -69,14 +69,16 @@ func (h *Host) measureRoom() {
 
 // addUnwritten counts rows that are on their way to the disk, or with a negative number no longer are.
 func (d *diskWatch) addUnwritten(bytes int) {
-	unwritten, room := d.unwritten.Add(int64(bytes)), d.room.Load()
+	unwritten := d.unwritten.Add(int64(bytes))
+	room := d.room.Load()
 	d.nearlyFull.Store(unwritten > room)
 	d.critical.Store(unwritten-d.reserve.Load()/2 > room)
 }
 
 // logged runs on the sync loop. The log can use up the whole reserve in less than the second between two looks.
 func (h *Host) logged(bytes int64) {
-	if h.disk.unmeasured += bytes; h.disk.unmeasured >= measureAfterBytes {
+	h.disk.unmeasured += bytes
+	if h.disk.unmeasured >= measureAfterBytes {
 		h.disk.unmeasured = 0
 		h.measureRoom()
 	}
