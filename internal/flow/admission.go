@@ -113,6 +113,8 @@ func (a *admission) observe(usage Usage, now time.Duration) {
 	switch {
 	case usage.Throttled:
 		a.suspend(usage.Process, Throttled, now)
+	case usage.CycleLag > MaxLateness:
+		a.suspend(usage.Process, TimersLate, now)
 	case usage.Pause > maxPause:
 		a.suspend(usage.Process, OverShare, now)
 	}

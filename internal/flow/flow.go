@@ -96,6 +96,8 @@ type Usage struct {
 	TimersFired int
 	// TimersAdded is the timers that were set, less those that fired or were cancelled.
 	TimersAdded int
+	// CycleLag is the furthest that a cycle was still behind after it had fired.
+	CycleLag time.Duration
 	// Throttled says that an instance was slowed, because the signals that it throws are not taken in time.
 	Throttled bool
 	// Pause is the longest that an instance waited for its next step, after it had used up the budget of one.

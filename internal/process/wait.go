@@ -81,6 +81,9 @@ func (w *Wait) ProcessID() string {
 // Resumes reports whether the wait is the timer after which a step that was cut short goes on.
 func (w *Wait) Resumes() bool { return w.element.Kind == bpmn.Root }
 
+// Repeats reports whether the wait is an occurrence of a cycle.
+func (w *Wait) Repeats() bool { return w.Kind == TimerWait && w.Name != "" }
+
 // isBackOff reports whether the wait is the timer after which a failed job is offered again.
 func (w *Wait) isBackOff() bool {
 	return w.Kind == TimerWait && w.element == w.token.element && w.token.job.key != 0

@@ -70,6 +70,7 @@ const (
 	annexDeferredPath  = 'd' // holder, version → variables; see deferred_paths.go
 	annexPathHolder    = 'f' // scope, element → holder
 	annexGrowth        = 'g' // → its bucket; see diskGuard
+	annexOverdue       = 'l' // rank, due time, wait; see overdueTimers
 	annexSnapshot      = 's' // → its core
 	annexPage          = 'p' // a process.PageKey; see pageRows
 	annexAlias         = 'x' // block of keys

@@ -62,7 +62,8 @@ func (s *Shard) connectParts() {
 	}
 	s.schedules = scheduleTable{state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts, timers: &s.timers}
 	s.timers = timerQueue{
-		state: &s.state, instances: &s.instances, schedules: &s.schedules, fanouts: &s.fanouts,
+		overdue: overdueTimers{state: &s.state},
+		state:   &s.state, instances: &s.instances, schedules: &s.schedules, fanouts: &s.fanouts,
 	}
 	s.jobs = jobQueues{state: &s.state}
 	s.decisions = decisionTasks{state: &s.state, models: &s.models, instances: &s.instances, outbox: &s.outbox}

@@ -178,7 +178,7 @@ func (sf *signalFanouts) runBatch(limit int) {
 // takes all that it is owed at once, so the later ones often have nothing left to do but to end.
 func (sf *signalFanouts) runTurn(name string, limit, since int) (used int) {
 	for queue := sf.open().ofName(name); len(queue) > 0 && used < limit && !sf.sliceSpent(since); queue = sf.open().ofName(name) {
-		used += max(1, sf.run(queue[0], limit-used, since))
+		used += max(1, sf.run(queue[0], min(limit-used, max(firstDraw, used)), since))
 	}
 	sf.open().sendToBack(name, sf.nextSerial(), sf.microseconds())
 	return used

@@ -33,6 +33,7 @@ type timerQueue struct {
 	schedules *scheduleTable
 	fanouts   *signalFanouts
 	floors    timerFloors
+	overdue   overdueTimers
 }
 
 // Never is the due time when nothing is due.
@@ -41,7 +42,8 @@ const Never = math.MaxInt64
 // timerKey sorts a process's timers by due time, and then by the age of their instances, which is the order that
 // those have on disk. A date in the past counts as due when it was set, so that no timer appears far
 // behind the ones already fired. A cycle that catches up after an outage therefore joins the end of
-// the queue for each of its repetitions. So does a timer that fell due while its instance was suspended.
+// the queue again and again. So does a timer that fell due while its instance was suspended.
+// overdueTimers keeps the timers of one instance in their order all the same.
 func timerKey(table rows.Key, inst *process.Instance, w *process.Wait) rows.Key {
 	return table.Number(inst.FirstDefinition()).Time(queuedFor(inst, w)).Key(inst.Key).Number(w.ID)
 }
@@ -59,6 +61,7 @@ func (tq *timerQueue) set(inst *process.Instance, w *process.Wait) {
 func (tq *timerQueue) insert(inst *process.Instance, w *process.Wait) {
 	tq.rows.Insert(timerKey(rows.In(tableTimer), inst, w), []byte{})
 	tq.floors.lower(inst.FirstDefinition(), queuedFor(inst, w))
+	tq.overdue.add(inst, w)
 	tq.usageOf(inst.FirstDefinition()).TimersAdded++
 }
 
@@ -70,6 +73,7 @@ func (tq *timerQueue) cancel(inst *process.Instance, w *process.Wait) {
 
 func (tq *timerQueue) remove(inst *process.Instance, w *process.Wait) {
 	tq.rows.Delete(timerKey(rows.In(tableTimer), inst, w))
+	tq.overdue.remove(inst, w)
 	tq.usageOf(inst.FirstDefinition()).TimersAdded--
 }
 
@@ -84,8 +88,12 @@ func (tq *timerQueue) runBatch(batch *record.Work) {
 	switch {
 	case limit == 0:
 	case batch.Process != 0:
-		tq.floors.set(batch.Process, max(tq.floors.get(batch.Process), batch.TimersFrom))
-		tq.fireDue(batch.Process, limit, since, batch.PostponeStarts)
+		for _, process := range append([]uint64{batch.Process}, batch.OtherVersions...) {
+			if limit > 0 && !tq.sliceSpent(since) {
+				tq.floors.set(process, max(tq.floors.get(process), batch.TimersFrom))
+				limit -= tq.fireDue(process, limit, since, batch.PostponeStarts)
+			}
+		}
 	default:
 		// The cached queues may include empty ones, and looking into those would be charged on some replicas only.
 		tq.floors = timerFloors{}
@@ -97,60 +105,66 @@ func (tq *timerQueue) runBatch(batch *record.Work) {
 	}
 }
 
-// fireDue fires up to limit due timers of one process, and returns how many it tried. It skips those of an
-// instance that is in the middle of a long delivery of signals: they stay due until the fan-outs are done with it.
+// firstDraw is how many rows a batch of timers or deliveries reads at first. Each later draw is as large as all
+// before it together. So a small slice is not spent on finding work that it has no room for.
+const firstDraw = 4
+
+// fireDue fires up to limit due timers of one process, and returns how many it tried. Once a timer has to
+// stay due, the batch passes over the others of its instance.
 func (tq *timerQueue) fireDue(process uint64, limit, since int, postponeStarts bool) (tried int) {
-	var skipped []uint64
-	firstLeft := int64(Never)
-	due := tq.findDue(process, limit, nil)
-	for len(due) > 0 {
-		row := due[0]
-		if tq.sliceSpent(since) {
-			firstLeft = min(firstLeft, timerDue(row))
-			break
+	skipped := map[uint64]bool{}
+	from := timersOf(process).Time(tq.floors.get(process))
+	// The floor is lowered again for each timer that is set meanwhile, and for each that is left.
+	tq.floors.set(process, Never)
+	for {
+		due, next := tq.findDue(process, from, min(limit-tried, max(firstDraw, tried)), skipped)
+		for _, row := range due {
+			instance, _ := instanceAndWait(row)
+			if tq.sliceSpent(since) {
+				tq.floors.lower(process, timerDue(row))
+				return tried
+			}
+			if skipped[instance] {
+				continue
+			}
+			tried++
+			if !tq.fire(row, since, postponeStarts) {
+				skipped[instance] = true
+				tq.floors.lower(process, timerDue(row))
+			}
+			tq.instances.cache.release()
 		}
-		fired := tq.fire(row, postponeStarts)
-		tq.instances.cache.release()
-		due = due[1:]
-		tried++
-		if !fired {
-			// The instance may have enough timers to fill the batch, so the batch is drawn again without them.
-			key, _ := instanceAndWait(row)
-			skipped = append(skipped, key)
-			firstLeft = min(firstLeft, timerDue(row))
-			tq.floors.lower(process, timerDue(row))
-			due = tq.findDue(process, limit-tried, skipped)
+		if next > tq.meta.Passed || tried == limit || tq.sliceSpent(since) {
+			tq.floors.lower(process, next)
+			return tried
 		}
+		from = rows.After(due[len(due)-1])
 	}
-	tq.floors.lower(process, firstLeft)
-	return tried
 }
 
-// findDue returns the keys of up to limit due timers of a process, leaving out those of some instances.
-// It raises the queue's floor to the next timer, so the caller must fire them or lower the floor again.
-func (tq *timerQueue) findDue(process uint64, limit int, leftOut []uint64) []rows.Key {
-	var due []rows.Key
-	next := int64(Never)
-	tq.rows.Scan(timersOf(process).Time(tq.floors.get(process)), timersOf(process+1), func(key, _ []byte) bool {
+// findDue returns the keys of up to limit due timers of a process from a key on, leaving out those of
+// some instances. next is the time of the timer after them, or Never.
+func (tq *timerQueue) findDue(process uint64, from rows.Key, limit int, leftOut map[uint64]bool) (due []rows.Key, next int64) {
+	next = Never
+	tq.rows.Scan(from, timersOf(process+1), func(key, _ []byte) bool {
 		if timerDue(key) > tq.meta.Passed || len(due) == limit {
 			next = timerDue(key)
 			return false
 		}
-		if instance, _ := instanceAndWait(key); !slices.Contains(leftOut, instance) {
+		if instance, _ := instanceAndWait(key); !leftOut[instance] {
 			due = append(due, append(rows.Key(nil), key...))
 		}
 		return true
 	})
-	tq.floors.set(process, next)
-	return due
+	return due, next
 }
 
 // NextTimer returns a time before which no timer of a process is due, or Never.
 func (s *Shard) NextTimer(process uint64) int64 { return s.timers.floors.get(process) }
 
 // fire fires the timer of one row. It reports false if the timer has to wait for the signals that its
-// instance is owed.
-func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
+// instance is owed, or for earlier timers of its instance.
+func (tq *timerQueue) fire(row rows.Key, since int, postponeStarts bool) bool {
 	key, waitID := instanceAndWait(row)
 	late := tq.meta.Now - timerDue(row)
 	if isScheduleTimer(key) {
@@ -172,16 +186,7 @@ func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
 	switch w := i.Wait(waitID); {
 	case w == nil: // An earlier timer or a signal has cancelled it.
 	case caughtUp:
-		if w.DueAt > tq.meta.Passed {
-			panic(fmt.Sprintf("shard: timer %d of instance %d is due at %d, and would fire at %d", waitID, key, w.DueAt, tq.meta.Passed))
-		}
-		tq.effects.Tally.fired(late)
-		usage := tq.usageOf(timerProcess(row))
-		usage.TimersFired++
-		if w.Resumes() {
-			usage.Pause = max(usage.Pause, time.Duration(late)*time.Millisecond)
-		}
-		tq.instances.record(i, tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now}, waitID))
+		return tq.fireInOrder(i, waitID, timerDue(row), since)
 	case w.Resumes() && late >= second:
 		// This timer only resumes a step that was paused, and the instance pauses again at once. Left due, it
 		// would make the shard look late and refuse starts.
@@ -191,6 +196,52 @@ func (tq *timerQueue) fire(row rows.Key, postponeStarts bool) bool {
 		return false
 	}
 	return true
+}
+
+// repeatsPerTurn bounds how often one row of a queue lets its instance fire a timer that sets an overdue one, as
+// a cycle does that catches up.
+const repeatsPerTurn = 16
+
+// fireInOrder gives an instance the turn that one of its timers was queued for. It fires that timer and the
+// overdue ones that were due before the turn, earliest first. It reports false if it has not got as far as that timer.
+func (tq *timerQueue) fireInOrder(i *instance, waitID uint64, turn int64, since int) bool {
+	enough := tq.overdue.added + repeatsPerTurn
+	for w := tq.overdue.first(i, waitID, turn); w != nil; w = tq.overdue.first(i, waitID, turn) {
+		if w.ID == waitID {
+			waitID = 0
+		}
+		tq.fireWait(i, w)
+		if tq.overdue.added >= enough || tq.sliceSpent(since) {
+			return waitID == 0 || i.Wait(waitID) == nil
+		}
+	}
+	return true
+}
+
+func (tq *timerQueue) fireWait(i *instance, w *process.Wait) {
+	if w.DueAt > tq.meta.Passed {
+		panic(fmt.Sprintf("shard: timer %d of instance %d is due at %d, and would fire at %d", w.ID, i.Key, w.DueAt, tq.meta.Passed))
+	}
+	late := tq.meta.Now - owedSince(i.Instance, w)
+	tq.effects.Tally.fired(late)
+	usage := tq.usageOf(i.FirstDefinition())
+	usage.TimersFired++
+	if w.Resumes() {
+		usage.Pause = max(usage.Pause, time.Duration(late)*time.Millisecond)
+	}
+	tq.overdue.firing = w.DueAt
+	step := tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now}, w.ID)
+	tq.overdue.firing = 0
+	tq.instances.record(i, step)
+}
+
+// owedSince returns the time from which a timer counts as late. An occurrence of a cycle is owed from its
+// due time, even if the one before it fired later than that.
+func owedSince(inst *process.Instance, w *process.Wait) int64 {
+	if w.Repeats() {
+		return max(w.DueAt, inst.ResumedAt())
+	}
+	return queuedFor(inst, w)
 }
 
 // takeDue returns the keys of up to limit due rows of a table that is ordered by time, and raises

@@ -139,10 +139,19 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	l.versionWaiters.committed()
 	l.outbox.send(effects.Envelopes)
 	l.endWaiters.committed()
-	l.env.ReportLateness(time.Duration(max(0, at.Earliest-l.shard.FirstTimer())) * time.Millisecond)
+	l.env.ReportLateness(l.lateness(at, effects))
 	l.startEvents.poll()
 	l.timers.poll()
 	l.readAhead.pollFanouts()
+}
+
+// lateness returns how far the shard's timers are behind after a commit.
+func (l *leaderState) lateness(at replica.Stamp, effects *shard.Effects) time.Duration {
+	behind := time.Duration(max(0, at.Earliest-l.shard.FirstTimer())) * time.Millisecond
+	for _, usage := range effects.Usage {
+		behind = max(behind, usage.CycleLag)
+	}
+	return behind
 }
 
 // replyTo turns the result of a command into the reply for the router.

@@ -1142,6 +1142,9 @@ type Work struct {
 	Slice int64 `protobuf:"varint,7,opt,name=slice,proto3" json:"slice,omitempty"`
 	// If set, the work that the shard's deliveries can expect to get in a millisecond, as its leader has measured it.
 	DeliverySpeed int64 `protobuf:"varint,8,opt,name=delivery_speed,json=deliverySpeed,proto3" json:"delivery_speed,omitempty"`
+	// The queues of other versions of the same process, which follow if that of `process` leaves room.
+	// timers_from holds for them too.
+	OtherVersions []uint64 `protobuf:"varint,9,rep,packed,name=other_versions,json=otherVersions,proto3" json:"other_versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1230,6 +1233,13 @@ func (x *Work) GetDeliverySpeed() int64 {
 		return x.DeliverySpeed
 	}
 	return 0
+}
+
+func (x *Work) GetOtherVersions() []uint64 {
+	if x != nil {
+		return x.OtherVersions
+	}
+	return nil
 }
 
 // Model is a definition, or a DMN file's decisions, with the source.
@@ -3710,8 +3720,10 @@ type Meta struct {
 	SignalsRefusedUntil int64 `protobuf:"varint,160,opt,name=signals_refused_until,json=signalsRefusedUntil,proto3" json:"signals_refused_until,omitempty"`
 	// The latest Work.delivery_speed.
 	DeliverySpeed int64 `protobuf:"varint,161,opt,name=delivery_speed,json=deliverySpeed,proto3" json:"delivery_speed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// No overdue timer is queued for a later time than this; see overdueTimers.
+	OverdueThrough int64 `protobuf:"varint,187,opt,name=overdue_through,json=overdueThrough,proto3" json:"overdue_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
@@ -3908,6 +3920,13 @@ func (x *Meta) GetSignalsRefusedUntil() int64 {
 func (x *Meta) GetDeliverySpeed() int64 {
 	if x != nil {
 		return x.DeliverySpeed
+	}
+	return 0
+}
+
+func (x *Meta) GetOverdueThrough() int64 {
+	if x != nil {
+		return x.OverdueThrough
 	}
 	return 0
 }
@@ -5893,7 +5912,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"\xf7\x01\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"\x9e\x02\n" +
 	"\x04Work\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x1e\n" +
 	"\n" +
@@ -5905,7 +5924,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\vtimers_from\x18\x06 \x01(\x03R\n" +
 	"timersFrom\x12\x14\n" +
 	"\x05slice\x18\a \x01(\x03R\x05slice\x12%\n" +
-	"\x0edelivery_speed\x18\b \x01(\x03R\rdeliverySpeed\"\x82\x02\n" +
+	"\x0edelivery_speed\x18\b \x01(\x03R\rdeliverySpeed\x12%\n" +
+	"\x0eother_versions\x18\t \x03(\x04R\rotherVersions\"\x82\x02\n" +
 	"\x05Model\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -6157,7 +6177,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12\x12\n" +
-	"\x04cost\x18\a \x01(\x03R\x04cost\"\x98\a\n" +
+	"\x04cost\x18\a \x01(\x03R\x04cost\"\xc2\a\n" +
 	"\x04Meta\x12\x1c\n" +
 	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x129\n" +
 	"\x18process_settings_version\x18\xaa\x01 \x01(\x04R\x16processSettingsVersion\x12\x16\n" +
@@ -6187,7 +6207,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"parse_work\x18\xbe\x01 \x01(\x04R\tparseWork\x123\n" +
 	"\x15signals_refused_until\x18\xa0\x01 \x01(\x03R\x13signalsRefusedUntil\x12&\n" +
-	"\x0edelivery_speed\x18\xa1\x01 \x01(\x03R\rdeliverySpeedJ\x04\b\n" +
+	"\x0edelivery_speed\x18\xa1\x01 \x01(\x03R\rdeliverySpeed\x12(\n" +
+	"\x0foverdue_through\x18\xbb\x01 \x01(\x03R\x0eoverdueThroughJ\x04\b\n" +
 	"\x10\v\"\x95\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +

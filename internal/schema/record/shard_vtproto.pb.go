@@ -1033,6 +1033,26 @@ func (m *Work) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OtherVersions) > 0 {
+		var pksize2 int
+		for _, num := range m.OtherVersions {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.OtherVersions {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.DeliverySpeed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliverySpeed))
 		i--
@@ -3293,6 +3313,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.OverdueThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverdueThrough))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.ProcessSettingsVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProcessSettingsVersion))
 		i--
@@ -5523,6 +5550,13 @@ func (m *Work) SizeVT() (n int) {
 	if m.DeliverySpeed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliverySpeed))
 	}
+	if len(m.OtherVersions) > 0 {
+		l = 0
+		for _, e := range m.OtherVersions {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6463,6 +6497,9 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.ProcessSettingsVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProcessSettingsVersion))
+	}
+	if m.OverdueThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverdueThrough))
 	}
 	if m.ParseWork != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ParseWork))
@@ -9702,6 +9739,82 @@ func (m *Work) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 9:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.OtherVersions = append(m.OtherVersions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.OtherVersions) == 0 {
+					m.OtherVersions = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.OtherVersions = append(m.OtherVersions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherVersions", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -15773,6 +15886,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProcessSettingsVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 187:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverdueThrough", wireType)
+			}
+			m.OverdueThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverdueThrough |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
