@@ -136,6 +136,13 @@ func (n *shardNode) Model(definition uint64) *record.Model {
 	return n.catalog.Model(definition)
 }
 
+func (n *shardNode) ProcessID(definition uint64) string {
+	if d := n.catalog.Map().Definition(definition); d != nil {
+		return d.Definition.GetProcessId()
+	}
+	return ""
+}
+
 func (n *shardNode) Supply(shard uint64, jobType string, available bool) {
 	n.loop.Post(func() { n.dispatcher.Supply(shard, jobType, available) })
 }

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -74,7 +75,7 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 	depth := burstTicks * a.currentLevel(speed)
 	// The level takes a few ticks to fall, and a queue that is long already must not grow meanwhile.
 	congested := delay > saturatedAfter || a.level > 0 && delay > congestedDelay
-	accounts := []*account{a.account(ticket.Flow.Source, now)}
+	accounts := []*account{a.account(cmp.Or(ticket.Process, ticket.Flow.Source), now)}
 	for _, process := range ticket.AlsoStarts {
 		accounts = append(accounts, a.account(process, now))
 	}

@@ -56,7 +56,7 @@ func (c Class) weight() Work {
 
 func (c Class) refusable() bool { return c == Live || c == Start }
 
-// An ID names a flow. For Start, and for the timers of Due, the source is a process definition.
+// An ID names a flow. For Start the source is a process definition, and for the timers of Due it is a process.
 type ID struct {
 	Class  Class
 	Source uint64
@@ -75,6 +75,8 @@ type Ticket struct {
 	// Subject, if set, is the key that the command addresses. While a command with the same subject is queued,
 	// this one joins its flow instead of Flow. So a caller may classify by knowledge that comes and goes.
 	Subject uint64
+	// Process, if set, is whose account a command of the class Start is charged to, in place of the flow's source.
+	Process uint64
 	// AlsoStarts has the other processes that a command of the class Start may start. Each must admit it.
 	AlsoStarts []uint64
 	// Cost is the command's cost if the sender knows it. Otherwise it is zero, and the cost is estimated.

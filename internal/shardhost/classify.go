@@ -111,7 +111,23 @@ func (h *Host) Classify(command []byte) flow.Ticket {
 	if source := h.sources.lookUp(ticket.Subject); source != 0 {
 		ticket.Flow.Source = uint64(source)
 	}
+	if ticket.Flow.Class == flow.Start {
+		// The flow stays the definition's, because it must not change between two attempts at one start.
+		ticket.Process = h.processOf(ticket.Flow.Source)
+		for i, definition := range ticket.AlsoStarts {
+			ticket.AlsoStarts[i] = h.processOf(definition)
+		}
+	}
 	return ticket
+}
+
+// processOf returns the number by which package flow knows a definition's process, so that all versions of
+// a process have one share between them. It is safe on any loop.
+func (h *Host) processOf(definition uint64) uint64 {
+	if id := h.Node.ProcessID(definition); id != "" {
+		return xxhash.Sum64String(id)
+	}
+	return definition
 }
 
 // cachedSources is far more than the jobs that are with workers at one time.

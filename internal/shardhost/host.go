@@ -43,6 +43,8 @@ type Node interface {
 	// Model returns a definition that StartEvents or Schedules has named, or nil while the node cannot
 	// read it.
 	Model(definition uint64) *record.Model
+	// ProcessID returns the id of a definition's process, or nothing if the node does not know it yet.
+	ProcessID(definition uint64) string
 	// Supply says whether a shard that this node leads has jobs of a type to hand out.
 	Supply(shard uint64, jobType string, available bool)
 }
@@ -163,11 +165,13 @@ func (h *Host) apply(cmd *record.Command) shard.Result {
 	case h.leader == nil:
 	case cmd.Work != nil:
 		h.leader.timers.applied(cmd.Work, result.Cost)
+	case cmd.Schedules != nil:
+		h.leader.schedules.applied(cmd.Schedules)
 	case cmd.Request.GetStart() != nil && result.Process != 0:
-		h.sources.note(result.Key, result.Process)
+		h.sources.note(result.Key, h.processOf(result.Process))
 	case cmd.Request != nil && result.Process != 0:
 		if key, _ := cmd.Request.Target(); key != 0 {
-			h.sources.note(key, result.Process)
+			h.sources.note(key, h.processOf(result.Process))
 		}
 	}
 	return result
@@ -179,7 +183,11 @@ func (h *Host) Costs() ([]flow.Work, []flow.Usage) {
 	for i, result := range h.results {
 		costs[i] = flow.Work(result.Cost.Work)
 	}
-	return costs, slices.Clone(h.usage)
+	usage := slices.Clone(h.usage)
+	for i := range usage {
+		usage[i].Process = h.processOf(usage[i].Process)
+	}
+	return costs, usage
 }
 
 // Query implements replica.StateMachine. The replica calls it on the leader only.

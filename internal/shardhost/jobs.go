@@ -170,7 +170,7 @@ func (j *jobLeaser) activate(ask *api.ActivateJobs, q *jobQueue) (found []*api.J
 		if job == nil {
 			continue
 		}
-		j.sources.note(place.Key, job.Definition.Key^xxhash.Sum64String(ask.Type))
+		j.sources.note(place.Key, j.processOf(job.Definition.Key)^xxhash.Sum64String(ask.Type))
 		job.Worker = ask.Worker
 		job.Deadline = deadline
 		found = append(found, job)

@@ -22,13 +22,12 @@ type leaderState struct {
 	*Host
 	ended bool
 
-	// schedulesVersion is a version of the catalog whose timer start events the shard has all logged.
-	schedulesVersion uint64
 	// proposingLosses says that news of accepted losses is on its way into the log.
 	proposingLosses bool
 
 	barriers       ackBarriers
 	timers         *timerScheduler
+	schedules      *scheduleSync
 	outbox         *outboxSender
 	jobs           *jobLeaser
 	versionWaiters *versionWaiters
@@ -44,6 +43,7 @@ type leaderState struct {
 
 func newLeaderState(s *Host) *leaderState {
 	l := &leaderState{Host: s, barriers: ackBarriers{held: map[uint64][]heldReply{}}}
+	l.schedules = &scheduleSync{leader: l}
 	l.timers = newTimerScheduler(l)
 	l.outbox = newOutboxSender(l)
 	l.jobs = newJobLeaser(l)
@@ -99,6 +99,7 @@ func (l *leaderState) tick() {
 	l.disk.poll()
 	l.pollLosses()
 	l.startEvents.poll()
+	l.timers.writes.expire(now)
 	l.timers.poll()
 	l.readAhead.poll()
 	l.outbox.tick()

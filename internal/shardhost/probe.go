@@ -29,7 +29,7 @@ func (h *Host) Probe(done func(Pending)) {
 		for _, q := range h.shard.TimerQueues() {
 			nextTimer = min(nextTimer, q.Next)
 		}
-		busy := !applied || h.shard.Backlog().Delivering || nextTimer <= h.shard.Time() || h.hasEnvelopes() || h.leader.newSchedules() != nil
+		busy := !applied || h.shard.Backlog().Delivering || nextTimer <= h.shard.Time() || h.hasEnvelopes() || h.leader.schedules.behind()
 		done(Pending{Busy: busy, NextTimer: nextTimer, JobTypes: h.shard.JobTypes()})
 	})
 }

@@ -45,13 +45,21 @@ type rig struct {
 	bursts   int
 	reads    int
 	supplied map[string]bool
+
+	backedUp bool
+	// models and schedules are the catalog, and tickets has those of all proposals.
+	models    map[uint64]*record.Model
+	schedules []*record.Schedule
+	tickets   []flow.Ticket
+	// alarms counts the timers that the host has set on its loop.
+	alarms int
 }
 
 func newRig(t *testing.T) *rig {
 	rows, err := store.Open("shard", store.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, rows.Close()) })
-	r := &rig{t: t, clock: new(looptest.Manual), rows: rows, latency: roundTrip, supplied: map[string]bool{}}
+	r := &rig{t: t, clock: new(looptest.Manual), rows: rows, latency: roundTrip, supplied: map[string]bool{}, models: map[uint64]*record.Model{}}
 	r.host, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Counters: new(Counters)})
 	require.NoError(t, err)
 	r.host.Lead()
@@ -93,7 +101,8 @@ func (r *rig) work(span time.Duration) (jobs int) {
 
 func (r *rig) timersLeft() bool { return r.host.shard.FirstTimer() != shard.Never }
 
-func (r *rig) Propose(_ flow.Ticket, command []byte, reply replica.Reply) {
+func (r *rig) Propose(ticket flow.Ticket, command []byte, reply replica.Reply) {
+	r.tickets = append(r.tickets, ticket)
 	if r.commands == nil {
 		r.clock.After(r.latency, r.commit)
 	}
@@ -118,14 +127,21 @@ func (r *rig) ReadAhead(keys [][]byte, done func()) bool {
 	return true
 }
 
-func (r *rig) Loop() loop.Loop            { return r.clock }
+func (r *rig) Post(f func()) { r.clock.Post(f) }
+
+func (r *rig) After(d time.Duration, f func()) {
+	r.alarms++
+	r.clock.After(d, f)
+}
+
+func (r *rig) Loop() loop.Loop            { return r }
 func (r *rig) Store() *store.Store        { return r.rows }
 func (r *rig) Now() int64                 { return r.clock.Wall().UnixMilli() }
 func (r *rig) Pace() flow.Pace            { return r.pace }
 func (r *rig) Crowded() bool              { return r.crowded }
 func (r *rig) ReportBurst()               { r.bursts++ }
 func (*rig) ClusterVersion() uint32       { return record.ClusterVersion }
-func (*rig) BackedUp() bool               { return false }
+func (r *rig) BackedUp() bool             { return r.backedUp }
 func (*rig) NearlyFull() bool             { return false }
 func (*rig) ReportLateness(time.Duration) {}
 func (*rig) CountReplies(int, int)        {}
@@ -136,12 +152,24 @@ func (r *rig) Deliver(uint32, *record.Binding, []byte, func(*record.Receipt, Out
 	r.t.Error("a shard that has every slot has sent an envelope")
 }
 
-func (*rig) Schedules(keys.Range, uint64) ([]*record.Schedule, uint64) { return nil, 0 }
+func (r *rig) Schedules(_ keys.Range, known uint64) (schedules []*record.Schedule, version uint64) {
+	version = uint64(len(r.schedules))
+	if version != known {
+		for _, s := range r.schedules {
+			schedules = append(schedules, &record.Schedule{ProcessId: s.ProcessId, Definition: s.Definition, LatestSince: s.LatestSince, CatalogVersion: version})
+		}
+	}
+	return schedules, version
+}
 
 func (*rig) StartEvents(keys.Range, uint64) *record.StartEvents { return nil }
 
 func (*rig) Losses() *record.Losses { return nil }
 
-func (*rig) Model(uint64) *record.Model { return nil }
+func (r *rig) Model(definition uint64) *record.Model { return r.models[definition] }
+
+func (r *rig) ProcessID(definition uint64) string {
+	return r.models[definition].GetDefinition().GetProcessId()
+}
 
 func (r *rig) Supply(_ uint64, jobType string, available bool) { r.supplied[jobType] = available }

@@ -1,31 +1,109 @@
 package shardhost
 
-import "github.com/millrace-io/millrace/internal/schema/record"
+import (
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
 
 // These bound the schedules in one command.
 const maxSchedules, maxScheduleBytes = 256, 1 << 20
 
-// newSchedules returns the timer start events in the node's catalog that the shard has not logged yet.
+// scheduleFlow is apart from flow.Own, because its commands are large.
+var scheduleFlow = flow.ID{Class: flow.Due, Source: math.MaxUint64 - 1}
+
+// A scheduleSync logs the timer start events in the node's catalog that the shard has not logged yet.
 // Nobody sends them to a shard: each leader looks for its own.
-func (l *leaderState) newSchedules() (changed []*record.Schedule) {
-	all, version := l.Node.Schedules(l.shard.Slots, l.schedulesVersion)
+//
+// All other work goes on meanwhile. Only the timer start events of the processes that are being changed
+// wait, so that none starts a version that this node knows to be replaced.
+type scheduleSync struct {
+	leader *leaderState
+	// outdated has the schedules that the shard lacks as of a version of the catalog, by process id. queue has
+	// them in the order in which they are to be logged, and may still have some that have been.
+	version  uint64
+	outdated map[string]*record.Schedule
+	queue    []*record.Schedule
+	// busy says that a command is on its way.
+	busy bool
+}
+
+// changes reports whether a process's timer start events are about to change.
+func (s *scheduleSync) changes(processID string) bool { return s.outdated[processID] != nil }
+
+// behind reports whether the shard lacks any schedule.
+func (s *scheduleSync) behind() bool {
+	s.refresh()
+	return len(s.outdated) > 0
+}
+
+// refresh looks through the schedules if the catalog has changed.
+func (s *scheduleSync) refresh() {
+	all, version := s.leader.Node.Schedules(s.leader.shard.Slots, s.version)
+	if version == s.version {
+		return
+	}
+	s.version = version
+	s.queue = slices.DeleteFunc(all, func(schedule *record.Schedule) bool { return !s.leader.shard.Outdates(schedule) })
+	s.outdated = map[string]*record.Schedule{}
+	for _, schedule := range s.queue {
+		s.outdated[schedule.ProcessId] = schedule
+	}
+}
+
+// poll proposes the next schedules, unless some are on their way.
+func (s *scheduleSync) poll() {
+	if !s.behind() || s.busy {
+		return
+	}
+	next := s.next()
+	if len(next) == 0 {
+		return
+	}
+	s.busy = true
+	s.leader.proposeAs(flow.Ticket{Flow: scheduleFlow}, &record.Command{Schedules: next}, func(applied bool) {
+		s.busy = false
+		if applied {
+			s.leader.timers.alarm.Within(0)
+		}
+	})
+}
+
+// next returns the schedules for one command, with their models. It passes over one whose file the node cannot read.
+func (s *scheduleSync) next() (schedules []*record.Schedule) {
+	s.queue = slices.DeleteFunc(s.queue, func(schedule *record.Schedule) bool { return !s.changes(schedule.ProcessId) })
 	size := 0
-	complete := true
-	for _, schedule := range all {
-		if len(changed) < maxSchedules && size < maxScheduleBytes && l.shard.Outdates(schedule) {
-			if schedule.Definition != 0 {
-				schedule.Model = l.Node.Model(schedule.Definition)
-				if schedule.Model == nil {
-					complete = false
-					continue
-				}
+	for _, schedule := range s.queue {
+		if len(schedules) == maxSchedules || size >= maxScheduleBytes {
+			break
+		}
+		schedule = proto.CloneOf(schedule)
+		if schedule.Definition != 0 {
+			schedule.Model = s.leader.Node.Model(schedule.Definition)
+			if schedule.Model == nil {
+				continue
 			}
-			changed = append(changed, schedule)
-			size += schedule.SizeVT()
+		}
+		schedules = append(schedules, schedule)
+		size += schedule.SizeVT()
+	}
+	return schedules
+}
+
+// applied is told of a command's schedules, of which the shard may have had room for only some.
+func (s *scheduleSync) applied(schedules []*record.Schedule) {
+	for _, logged := range schedules {
+		if logged.CatalogVersion != s.version {
+			// The catalog has changed meanwhile, and was compared with the shard as it was before this command.
+			s.version = 0
+			return
+		}
+		if wanted := s.outdated[logged.ProcessId]; wanted != nil && !s.leader.shard.Outdates(wanted) {
+			delete(s.outdated, logged.ProcessId)
 		}
 	}
-	if changed == nil && complete {
-		l.schedulesVersion = version
-	}
-	return changed
 }

@@ -1,9 +1,12 @@
 package shardhost
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
 )
@@ -25,18 +28,17 @@ var sweepFlow = flow.ID{Class: flow.Background}
 // The leader proposes a Work command (a batch), which only says how much may be done. Each replica that
 // applies it fires the timers that are due by the entry's timestamp.
 //
-// Each process's timers are a flow of their own. This type only keeps batches on their way for every
-// flow that has work. Package flow decides when each is logged.
+// Each process's timers are one flow, however many versions it has. This type only keeps batches on their way
+// for every flow that has work. Package flow decides when each is logged.
 type timerScheduler struct {
 	*leaderState
 	// busy has the flows with batches on their way.
 	busy map[flow.ID]*batches
-	// rescheduling says that a change of timer start events is on its way.
-	rescheduling bool
-	// alarm is the time for which a wake-up is set, in Unix milliseconds, or shard.Never.
-	alarm int64
-	// restUntil is back-pressure from the disk: nothing is proposed before it.
-	restUntil time.Duration
+	// drained has the flows whose last batch has been answered since the last poll.
+	drained []flow.ID
+	// alarm is for the next poll that neither a commit nor a tick will bring about.
+	alarm  *loop.Alarm
+	writes writeThrottle
 	// bursts counts the busy flows that are working off a burst.
 	bursts int
 }
@@ -55,97 +57,154 @@ type batches struct {
 }
 
 func newTimerScheduler(l *leaderState) *timerScheduler {
-	return &timerScheduler{leaderState: l, busy: map[flow.ID]*batches{}, alarm: shard.Never}
+	t := &timerScheduler{leaderState: l, busy: map[flow.ID]*batches{}, writes: writeThrottle{heavy: map[flow.ID]*heavyFlow{}}}
+	t.alarm = loop.NewAlarm(l.Runtime, l.loop, func() {
+		if !l.ended {
+			t.poll()
+		}
+	})
+	return t
 }
 
-// poll proposes batches for the work that is due, and sets an alarm for the rest.
+// dueWork is a flow that has work, and wants more batches.
+type dueWork struct {
+	flow flow.ID
+	// queues has the timer queues that are due, if it is a flow of timers.
+	queues []shard.TimerQueue
+}
+
+// poll proposes batches for the work that is due, and sets the alarm for the rest.
 func (t *timerScheduler) poll() {
-	if t.rescheduling || t.Runtime.Now() < t.restUntil {
-		return
-	}
-	// Changes of timer start events go first, so that no timer starts a version that this node knows to be
-	// replaced.
-	if schedules := t.newSchedules(); schedules != nil {
-		t.rescheduling = true
-		t.propose(&record.Command{Schedules: schedules}, func(bool) { t.rescheduling = false })
-		return
-	}
+	t.schedules.poll()
 	now := t.env.Now()
-	pace := t.env.Pace()
+	due, next := t.findDue(now)
+	slices.SortStableFunc(due, func(a, b dueWork) int { return cmp.Compare(t.writes.lastTurn(a.flow), t.writes.lastTurn(b.flow)) })
+	for _, work := range due {
+		t.topUp(work, now)
+	}
+	for _, id := range t.drained {
+		if state := t.busy[id]; state != nil && state.inFlight == 0 {
+			t.caughtUp(state)
+			delete(t.busy, id)
+		}
+	}
+	t.drained = t.drained[:0]
+	// For anything later, the next tick is soon enough.
+	if next != shard.Never && next-now <= tick.Milliseconds() {
+		t.alarm.Within(time.Duration(next-now) * time.Millisecond)
+	}
+}
+
+// findDue also returns when the first work is due that is not due yet.
+func (t *timerScheduler) findDue(now int64) (due []dueWork, next int64) {
+	next = shard.Never
+	places := map[flow.ID]int{}
 	for _, q := range t.shard.TimerQueues() {
 		if q.Next > now {
-			t.setAlarm(q.Next, now)
+			next = min(next, q.Next)
 			continue
 		}
-		ticket := flow.Ticket{Flow: flow.ID{Class: flow.Due, Source: q.Process}, Late: now-q.Next > flow.MaxLateness.Milliseconds()}
-		t.topUp(ticket, &record.Work{
-			Timers: timersPerBatch, Process: q.Process, TimersFrom: min(q.Next, t.shard.Passed()), PostponeStarts: t.env.NearlyFull(),
-			Slice: int64(pace.Slice), DeliverySpeed: int64(pace.Deliveries),
-		})
+		id := t.timerFlow(q.Process)
+		if state := t.busy[id]; state != nil && !state.wantsMore() {
+			continue
+		}
+		at, found := places[id]
+		if !found {
+			at = len(due)
+			places[id] = at
+			due = append(due, dueWork{flow: id})
+		}
+		due[at].queues = append(due[at].queues, q)
 	}
 	backlog := t.shard.Backlog()
-	// A signal with large variables can fill memory faster than checkpoints empty it. A tick will look again.
-	if backlog.Delivering && !t.env.BackedUp() {
-		t.topUp(flow.Ticket{Flow: flow.Deliveries}, &record.Work{Deliveries: deliveriesPerBatch, Slice: int64(pace.Slice), DeliverySpeed: int64(pace.Deliveries)})
+	if backlog.Delivering {
+		due = append(due, dueWork{flow: flow.Deliveries})
 	}
 	if backlog.NextSweep <= now {
-		t.topUp(flow.Ticket{Flow: sweepFlow}, &record.Work{Sweeps: sweepsPerBatch})
+		due = append(due, dueWork{flow: sweepFlow})
 	} else {
-		t.setAlarm(backlog.NextSweep, now)
+		next = min(next, backlog.NextSweep)
 	}
+	return due, next
 }
 
-// topUp keeps one batch on its way for a flow, or several if it has a backlog.
-func (t *timerScheduler) topUp(ticket flow.Ticket, batch *record.Work) {
-	state := t.busy[ticket.Flow]
+func (t *timerScheduler) timerFlow(definition uint64) flow.ID {
+	return flow.ID{Class: flow.Due, Source: t.processOf(definition)}
+}
+
+// batchFor returns the command that does some of a flow's work.
+func (t *timerScheduler) batchFor(work dueWork, now int64) (flow.Ticket, *record.Work) {
+	ticket := flow.Ticket{Flow: work.flow}
+	if work.flow == sweepFlow {
+		return ticket, &record.Work{Sweeps: sweepsPerBatch}
+	}
+	pace := t.env.Pace()
+	batch := &record.Work{Slice: int64(pace.Slice), DeliverySpeed: int64(pace.Deliveries)}
+	if work.flow == flow.Deliveries {
+		batch.Deliveries = deliveriesPerBatch
+		return ticket, batch
+	}
+	slices.SortStableFunc(work.queues, func(a, b shard.TimerQueue) int { return cmp.Compare(a.Next, b.Next) })
+	oldest := work.queues[0]
+	ticket.Late = now-oldest.Next > flow.MaxLateness.Milliseconds()
+	batch.Timers = timersPerBatch
+	batch.Process = oldest.Process
+	batch.TimersFrom = min(oldest.Next, t.shard.Passed())
+	batch.PostponeStarts = t.env.NearlyFull() || t.schedules.changes(t.Node.ProcessID(oldest.Process))
+	for _, q := range work.queues[1:min(len(work.queues), timersPerBatch)] {
+		batch.OtherVersions = append(batch.OtherVersions, q.Process)
+	}
+	return ticket, batch
+}
+
+// wantsMore keeps one batch on its way for a flow, or several if it has a backlog.
+func (b *batches) wantsMore() bool { return b.inFlight < min(1+b.behind*2, backlogBatches) }
+
+// topUp proposes as many batches as a flow wants and may have.
+func (t *timerScheduler) topUp(work dueWork, now int64) {
+	state := t.busy[work.flow]
 	if state == nil {
 		state = new(batches)
-		t.busy[ticket.Flow] = state
 	}
-	wanted := min(1+state.behind*2, backlogBatches)
+	ticket, batch := t.batchFor(work, now)
 	if state.behind > 0 {
 		// The last batch may have been cheap by chance, and the next ones may each take a whole slice.
 		ticket.Cost = max(state.cost, flow.Work(batch.Slice))
 	}
-	for state.inFlight < wanted {
+	for state.wantsMore() {
+		release, ok := t.writes.admit(work.flow, t.env.BackedUp(), t.Runtime.Now())
+		if !ok {
+			return // A tick will look again.
+		}
+		t.busy[work.flow] = state
 		state.inFlight++
 		t.proposeAs(ticket, &record.Command{Work: batch}, func(applied bool) {
+			release()
 			state.inFlight--
-			if applied {
-				t.poll()
-			}
 			if state.inFlight == 0 {
-				t.caughtUp(state)
-				delete(t.busy, ticket.Flow)
+				t.drained = append(t.drained, work.flow)
 			}
-		})
-	}
-}
-
-// setAlarm calls poll at the due time. It does nothing if a later tick can still set the alarm.
-func (t *timerScheduler) setAlarm(due, now int64) {
-	if due < t.alarm && due-now <= tick.Milliseconds() {
-		t.alarm = due
-		t.after(time.Duration(due-now)*time.Millisecond, func() {
-			t.alarm = shard.Never
-			t.poll()
+			if applied {
+				t.alarm.Within(0) // The replies of one entry share a poll.
+			}
 		})
 	}
 }
 
 // applied notes what a batch has cost, and whether it has left work behind.
 func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
-	if cost.Written >= shard.Budget.Written/burstAfter && t.env.BackedUp() {
-		// Batches like this one would fill the memory faster than checkpoints empty it.
-		t.restUntil = t.Runtime.Now() + tick
-	}
-	id := flowOf(batch)
+	id := t.flowOf(batch)
+	t.writes.observe(id, cost, t.Runtime.Now())
 	left := t.shard.Backlog().NextSweep < t.shard.Passed()
 	var lateness int64
 	switch {
 	case batch.Timers > 0:
 		// An instance that has paused is due again at once, so it is not late and no reason to hurry.
-		lateness = t.shard.Passed() - min(t.shard.NextTimer(batch.Process), t.shard.Passed())
+		next := min(t.shard.NextTimer(batch.Process), t.shard.Passed())
+		for _, version := range batch.OtherVersions {
+			next = min(next, t.shard.NextTimer(version))
+		}
+		lateness = t.shard.Passed() - next
 		left = lateness > 0
 	case batch.Deliveries > 0:
 		left = t.shard.Backlog().Delivering
@@ -164,10 +223,10 @@ func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
 	}
 }
 
-func flowOf(batch *record.Work) flow.ID {
+func (t *timerScheduler) flowOf(batch *record.Work) flow.ID {
 	switch {
 	case batch.Timers > 0:
-		return flow.ID{Class: flow.Due, Source: batch.Process}
+		return t.timerFlow(batch.Process)
 	case batch.Deliveries > 0:
 		return flow.Deliveries
 	default:
@@ -198,6 +257,6 @@ func (t *timerScheduler) caughtUp(state *batches) {
 
 // isOfBurst reports whether a batch belongs to a flow that is working off a burst.
 func (t *timerScheduler) isOfBurst(batch *record.Work) bool {
-	state := t.busy[flowOf(batch)]
+	state := t.busy[t.flowOf(batch)]
 	return state != nil && state.burst
 }

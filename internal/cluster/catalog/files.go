@@ -56,6 +56,9 @@ func digestOf(source *record.Source) []byte {
 type fileCache struct {
 	mu    sync.Mutex
 	files *lru.Cache[File, *cachedFile]
+	// last is the change that was read last, whose other files are likely to be asked for next.
+	last        *record.Change
+	lastVersion uint64
 }
 
 type cachedFile struct {
@@ -71,11 +74,14 @@ func (c *LocalCache) load(file File) (*cachedFile, error) {
 	if cached := c.recent.files.Get(file); cached != nil {
 		return cached, nil
 	}
-	change, err := c.Change(file.version)
-	if err != nil {
-		return nil, err
+	if c.recent.lastVersion != file.version {
+		change, err := c.Change(file.version)
+		if err != nil {
+			return nil, err
+		}
+		c.recent.last, c.recent.lastVersion = change, file.version
 	}
-	source := change.Sources[file.source]
+	source := c.recent.last.Sources[file.source]
 	cached := &cachedFile{content: source.Xml}
 	bytes := len(source.Xml)
 	if source.Requirements != nil {
@@ -92,6 +98,7 @@ func (c *LocalCache) forget(key uint64) {
 	defer c.recent.mu.Unlock()
 	if _, file := c.Map().model(key); file.version != 0 {
 		c.recent.files.Delete(file)
+		c.recent.last, c.recent.lastVersion = nil, 0
 	}
 }
 

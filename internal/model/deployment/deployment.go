@@ -18,7 +18,7 @@ import (
 const maxDefined = 1000
 
 // maxStartableBytes bounds what a deployment makes a shard log. A shard may store nearly the whole
-// file for each process that a message or a signal can start.
+// file for each process that a message, a signal or a timer can start.
 const maxStartableBytes = 64 << 20
 
 // Parse returns a source for each file, without keys and versions. A name that ends
@@ -45,7 +45,7 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 		p.problems = append(p.problems, fmt.Errorf("a deployment may define %d processes, decisions and forms, and this one has %d: deploy them in parts", maxDefined, n))
 	}
 	if p.startableBytes > maxStartableBytes {
-		p.problems = append(p.problems, fmt.Errorf("each process with a message or signal start event counts with its whole file, which comes to %d MiB here "+
+		p.problems = append(p.problems, fmt.Errorf("each process with a message, signal or timer start event counts with its whole file, which comes to %d MiB here "+
 			"and may be at most %d: put these processes into smaller files", p.startableBytes>>20, maxStartableBytes>>20))
 	}
 	return sources, errors.Join(p.problems...)
@@ -120,7 +120,7 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			deployed.Definition.StartForm = &api.StartForm{Id: form.ID.Static, Binding: int32(form.Type), VersionTag: form.Tag}
 		}
 		source.Processes = append(source.Processes, deployed)
-		if len(process.MessageStarts) > 0 || len(process.SignalStarts) > 0 {
+		if len(process.MessageStarts) > 0 || len(process.SignalStarts) > 0 || len(process.TimerStarts) > 0 {
 			p.startableBytes += len(r.Content)
 		}
 		for _, e := range process.Elements {

@@ -71,6 +71,17 @@ func TestALargeFileMayHoldOnlySoManyStartableProcesses(t *testing.T) {
 	require.ErrorContains(t, deploy(70), "put these processes into smaller files")
 }
 
+func TestALargeFileMayHoldOnlySoManyProcessesWithTimerStartEvents(t *testing.T) {
+	var xml strings.Builder
+	fmt.Fprintf(&xml, `<definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL"><!--%s-->`, strings.Repeat(" ", 1<<20))
+	for i := range 70 {
+		fmt.Fprintf(&xml, `<process id="p%d" isExecutable="true"><startEvent id="e%[1]d">
+			<timerEventDefinition><timeCycle>R/P1D</timeCycle></timerEventDefinition></startEvent></process>`, i)
+	}
+	_, err := Parse([]*api.Resource{file("large.bpmn", []byte(xml.String()+"</definitions>"))})
+	require.ErrorContains(t, err, "put these processes into smaller files")
+}
+
 func TestWhatIsBoundToTheDeploymentMustBeInIt(t *testing.T) {
 	parent := file("parent.bpmn", bpmntest.Sketch("parent", "call: callActivity; call shipment bindingType deployment\nstart -> call"))
 	_, err := Parse([]*api.Resource{parent, file("shipment.bpmn", models.Shipment)})

@@ -110,7 +110,9 @@ type Host struct {
 	// logWasReplaced says, until the first Arrangement, that the log is not the one that this node last wrote.
 	logWasReplaced bool
 
-	batches         batchTimer
+	batches batchTimer
+	// commitWait wakes the host when the first entry that a leader holds back may be applied.
+	commitWait      *loop.Alarm
 	readyPosted     bool
 	handleReadyFunc func()
 	// writing says that the sync loop has a batch of the log. afterBatch is what to do once that is
@@ -137,6 +139,7 @@ func NewHost(config Config) (*Host, error) {
 	h.load.runtime = config.Runtime
 	h.batches.host = h
 	h.handleReadyFunc = h.handleReady
+	h.commitWait = loop.NewAlarm(h.Runtime, h.Loop, h.wake)
 	h.scrubber = newScrubber(h)
 	h.logWasReplaced = h.Log.RolledBack() || h.Log.Damaged()
 	h.markRolledBack()

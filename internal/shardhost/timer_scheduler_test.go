@@ -1,0 +1,180 @@
+package shardhost
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+// define adds a version of a process to the catalog, and returns its key.
+func (r *rig) define(processID, sketch string) uint64 {
+	key := uint64(100 + len(r.models))
+	r.models[key] = &record.Model{Definition: &api.Definition{Key: key, ProcessId: processID}, Xml: bpmntest.Sketch(processID, sketch)}
+	return key
+}
+
+// deploy also has the shard log the version.
+func (r *rig) deploy(processID, sketch string) uint64 {
+	key := r.define(processID, sketch)
+	r.log(&record.Command{Model: r.models[key]})
+	return key
+}
+
+// deployTimed adds a version with a timer start event, and some padding.
+func (r *rig) deployTimed(processID, timer string, padding int) uint64 {
+	key := r.define(processID, "start: startEvent; "+timer+"\nstart -> end")
+	r.models[key].Xml = append(r.models[key].Xml, strings.Repeat(" ", padding)...)
+	r.schedules = append(r.schedules, &record.Schedule{ProcessId: processID, Definition: key, LatestSince: r.Now()})
+	return key
+}
+
+func (r *rig) start(definition uint64, instances int) {
+	for range instances {
+		r.requests++
+		start := &api.Request{RequestId: fmt.Sprint(r.requests), Op: &api.Request_Start{Start: &api.Start{Variables: []byte("{}")}}}
+		r.log(&record.Command{Request: start, Fingerprint: 1, Definitions: []uint64{definition}})
+	}
+}
+
+// overdue returns how long a definition's first timer has been due.
+func (r *rig) overdue(definition uint64) time.Duration {
+	return time.Duration(r.Now()-min(r.Now(), r.host.shard.NextTimer(definition))) * time.Millisecond
+}
+
+const nap = "nap: intermediateCatchEvent; duration PT2S\nstart -> nap -> end"
+
+func TestAlarmsDoNotMultiply(t *testing.T) {
+	const processes, starts = 40, 1200
+	r := newRig(t)
+	r.latency = time.Millisecond
+	var definitions []uint64
+	for n := range processes {
+		definitions = append(definitions, r.deploy(fmt.Sprint("p", n), nap))
+	}
+	for n := range starts {
+		r.start(definitions[(starts-n)*7%processes], 1)
+		r.clock.Advance(3 * time.Millisecond)
+		require.Less(t, r.alarms, 4*starts)
+	}
+	r.clock.Advance(3 * time.Second)
+	require.False(t, r.timersLeft())
+	require.Less(t, r.alarms, 4*starts)
+}
+
+func TestTimersGoOnWhileSchedulesAreLogged(t *testing.T) {
+	r := newRig(t)
+	ticker := r.deployTimed("ticker", "cycle R/PT1S", 0)
+	sleeper := r.deploy("sleeper", nap)
+	r.start(sleeper, 1)
+	r.clock.Advance(time.Second / 2)
+	r.latency = 100 * time.Millisecond
+	firstTurn := r.host.shard.NextTimer(ticker)
+	var last uint64
+	for n := range 30 {
+		last = r.deployTimed(fmt.Sprint("p", n), "cycle R/P1D", maxScheduleBytes)
+	}
+	r.clock.Advance(2 * time.Second)
+	require.Equal(t, int64(shard.Never), r.host.shard.NextTimer(last), "the test needs schedules that are still to be logged")
+	require.Equal(t, int64(shard.Never), r.host.shard.NextTimer(sleeper))
+	require.Equal(t, firstTurn+2000, r.host.shard.NextTimer(ticker), "another process's start was postponed")
+	r.clock.Advance(2 * time.Second)
+	require.NotEqual(t, int64(shard.Never), r.host.shard.NextTimer(last))
+}
+
+func TestAVersionThatIsKnownToBeReplacedIsNotStartedByItsTimer(t *testing.T) {
+	r := newRig(t)
+	r.deployTimed("ticker", "cycle R/PT1S", 0)
+	r.clock.Advance(time.Second / 2)
+	r.schedules[0].ProcessId, r.schedules[0].Definition = "gone", 0
+	r.latency = 100 * time.Millisecond
+	for n := range 20 {
+		r.deployTimed(fmt.Sprint("p", n), "cycle R/P1D", maxScheduleBytes)
+	}
+	r.deployTimed("ticker", "cycle R/P1D", 0)
+	before := r.host.shard.LastChange()
+	r.clock.Advance(4 * time.Second)
+	require.False(t, r.host.leader.schedules.behind())
+	require.Equal(t, before, r.host.shard.LastChange())
+}
+
+// largeWrites is a process that writes 256 KB after its timer.
+const largeWrites = `
+nap: intermediateCatchEvent; duration PT2S
+fill: scriptTask; script text =string join(for a in 1..128 return "%s")
+start -> nap -> fill -> end`
+
+func TestOnlyTheProcessesThatWriteMuchWaitForTheDisk(t *testing.T) {
+	r := newRig(t)
+	for range 10 {
+		heavy := r.deploy("heavy", fmt.Sprintf(largeWrites, strings.Repeat("x", 2048)))
+		r.start(heavy, 60)
+	}
+	listener := r.deploy("listener", "wait: intermediateCatchEvent; signal go\nstart -> wait -> end")
+	r.start(listener, 2000)
+	light := r.deploy("light", nap)
+	r.clock.Advance(time.Second / 10)
+	r.backedUp = true
+	for range 100 {
+		r.start(light, 1)
+		r.clock.Advance(time.Second / 20)
+		require.LessOrEqual(t, r.overdue(light), 2*roundTrip)
+	}
+	require.Less(t, r.rows.DirtyBytes(), 32<<20, "of the 150 MB that are due")
+
+	r.log(&record.Command{Request: &api.Request{RequestId: "s", Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: "go", Variables: []byte("{}")}}}, Fingerprint: 1})
+	r.clock.Advance(roundTrip)
+	require.True(t, r.host.shard.Backlog().Delivering)
+	r.clock.Advance(time.Second / 2)
+	require.False(t, r.host.shard.Backlog().Delivering)
+
+	r.backedUp = false
+	r.clock.Advance(3 * time.Second)
+	require.False(t, r.timersLeft())
+}
+
+func TestHeavyFlowsTakeTurnsWithinOneBound(t *testing.T) {
+	const flows, weight = 100, 8 << 20
+	w := writeThrottle{heavy: map[flow.ID]*heavyFlow{}}
+	for n := range uint64(flows) {
+		w.observe(flow.ID{Source: n}, shard.Cost{Work: weight, Written: weight}, 0)
+	}
+	admitted := 0
+	for n := range uint64(flows) {
+		if _, ok := w.admit(flow.ID{Source: n}, false, 0); ok {
+			admitted++
+			require.Greater(t, w.lastTurn(flow.ID{Source: n}), w.lastTurn(flow.ID{Source: flows - 1}))
+		}
+	}
+	require.Equal(t, maxHeavyInFlight/weight, admitted)
+}
+
+func TestTheVersionsOfAProcessHaveOneShare(t *testing.T) {
+	r := newRig(t)
+	var versions []uint64
+	for range 600 {
+		versions = append(versions, r.deploy("p", nap))
+		r.start(versions[len(versions)-1], 2)
+	}
+	r.clock.Advance(time.Second)
+	r.tickets = nil
+	r.clock.Advance(time.Second + 5*roundTrip)
+	require.False(t, r.timersLeft())
+	due := slices.DeleteFunc(r.tickets, func(ticket flow.Ticket) bool { return ticket.Flow.Class != flow.Due })
+	require.Len(t, slices.CompactFunc(due, func(a, b flow.Ticket) bool { return a.Flow == b.Flow }), 1)
+
+	account := func(definition uint64) uint64 {
+		return r.host.Classify(encoded(&record.Command{Definitions: []uint64{definition}})).Process
+	}
+	require.Equal(t, due[0].Flow.Source, account(versions[0]))
+	require.Equal(t, due[0].Flow.Source, account(versions[1]))
+}
