@@ -125,3 +125,17 @@ func TestABackupOrARestoreThatCannotWorkSaysWhy(t *testing.T) {
 	lacking.Flags = []string{"--restore", filepath.Join(backups, decode[rest.Backup](t, c.endpoint(1).run("backup", "--json")).Name)}
 	require.Contains(t, c.refusesToRun(lacking), "did not begin from backup")
 }
+
+// The nodes agree on a time that is seven hours behind the machine's, so the machine's clock is the wrong one.
+func TestTheScheduleOfBackupsGoesByTheAgreedTime(t *testing.T) {
+	t.Parallel()
+	backups := t.TempDir()
+	clock := filepath.Join(t.TempDir(), "clock")
+	require.NoError(t, os.WriteFile(clock, []byte("-7h"), 0o600))
+	d := found(t, 3, "--backup-dir", backups, "--backup-every", "6h", "--test-clock-file", clock).endpoint(0)
+	await(t, "the first backup is whole", func() bool { return d.series()["millrace_backup_timestamp_seconds"] > 0 })
+	time.Sleep(5 * time.Second) // The schedule is looked at every two seconds.
+	taken, err := os.ReadDir(backups)
+	require.NoError(t, err)
+	require.Len(t, taken, 1)
+}

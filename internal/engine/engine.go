@@ -84,6 +84,8 @@ type Config struct {
 	NeedsOrder bool
 	// Isolated says that Network leads nowhere, as in a sandbox. The node then founds its cluster at once.
 	Isolated bool
+	// ClocksAreMoved, if set, reports whether the wall clocks are moved on purpose, as in a sandbox.
+	ClocksAreMoved func() bool
 
 	DedupWindow, Retention time.Duration
 	// ReplaceAfter is how long a node may be silent before its replicas are made again elsewhere. Zero is for ever.
@@ -348,6 +350,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Cluster: m.Cluster, Self: e.self, Boot: e.rand.Uint64(),
 		Address: func(node uint64) string { return e.catalog.Map().Member(node).GetPeerAddress() },
 		Overlay: func() mesh.Overlay { return e.catalog.Map().Overlay }, DirectPeers: e.Sizes.DirectPeers,
+		ClocksAreMoved: e.ClocksAreMoved,
 	})
 	e.host, err = replica.NewHost(replica.Config{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Rand: e.rand, Logger: e.Logger, Fatal: e.Fatal,
@@ -405,8 +408,8 @@ func (e *Engine) makeParts() {
 	e.surveyor.reports = map[uint64]*wire.Report{}
 	e.surveyor.askedAt = map[uint64]time.Duration{}
 	e.frontend = &frontend{
-		logger: e.Logger,
-		core:   &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,
+		logger: e.Logger, host: e.host,
+		core: &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,
 		localReads:  newLocalReads(e.runtime, e.background),
 		broadcaster: &broadcaster{core: &e.core, calls: calls, fallback: fallbackSender{core: &e.core, shards: map[uint64]*nameShard{}}},
 	}

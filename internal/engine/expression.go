@@ -2,6 +2,7 @@ package engine
 
 import (
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -22,7 +23,21 @@ func (f *frontend) evaluateExpression(op *api.EvaluateExpression, done func(*api
 		finish(tooManyRequests(false))
 		return
 	}
-	f.localReads.run(firstDecisionFlow, bytes, func() *api.Response { return f.expressionResult(op) }, finish)
+	f.withTime(finish, func(now time.Time) {
+		f.localReads.run(firstDecisionFlow, bytes, func() *api.Response { return f.expressionResult(op, now) }, finish)
+	})
+}
+
+// withTime calls evaluate with the time by a quorum of clocks, because the node's own may be wrong. If the node
+// has never known that time, it refuses the request.
+func (f *frontend) withTime(done func(*api.Response), evaluate func(now time.Time)) {
+	f.loop.Post(func() {
+		if now, known := f.host.Time(); known {
+			evaluate(time.UnixMilli(now))
+		} else {
+			done(refuseForNow(false, api.Code_UNAVAILABLE, "this node has not yet found a quorum of clocks that agree"))
+		}
+	})
 }
 
 // maxMissingVariables bounds the names in one result.
@@ -43,7 +58,7 @@ func (s *notingScope) Variable(name string) ([]byte, bool) {
 	return value, ok
 }
 
-func (f *frontend) expressionResult(op *api.EvaluateExpression) *api.Response {
+func (f *frontend) expressionResult(op *api.EvaluateExpression, now time.Time) *api.Response {
 	answer := func(result *api.ExpressionResult) *api.Response {
 		return &api.Response{Result: &api.Response_ExpressionResult{ExpressionResult: result}}
 	}
@@ -56,7 +71,7 @@ func (f *frontend) expressionResult(op *api.EvaluateExpression) *api.Response {
 		return api.Failure(api.Code_INVALID_ARGUMENT, "the expression is not valid FEEL: %v", err)
 	}
 	scope := &notingScope{requestScope: requestScope{variables.IndexOf(op.Variables), feel.Seed{xxhash.Sum64String(f.idPrefix), f.lastID.Add(1)}}}
-	value, _, err := expression.Eval(scope, f.runtime.Wall())
+	value, _, err := expression.Eval(scope, now)
 	if err != nil {
 		return api.Failure(api.Code_INVALID_ARGUMENT, "the evaluation failed: %v", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/dispatch"
+	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -38,6 +39,7 @@ type frontend struct {
 	surveyor    *surveyor
 	backups     *backups
 	localReads  *localReads
+	host        *replica.Host
 	logger      *slog.Logger
 
 	// A request without an id gets this prefix and the next number.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -79,9 +80,11 @@ func (f *frontend) evaluateDecision(op *api.EvaluateDecision, done func(*api.Res
 			}
 			return m.BoundResource(&record.Binding{Kind: record.Binding_DECISION, Id: op.DecisionId})
 		},
-		answer: func(r *catalog.Resource) *api.Response { return f.evaluate(r, op.Variables) },
 	}
-	f.withResource(l, len(op.Variables), done)
+	f.withTime(done, func(now time.Time) {
+		l.answer = func(r *catalog.Resource) *api.Response { return f.evaluate(r, op.Variables, now) }
+		f.withResource(l, len(op.Variables), done)
+	})
 }
 
 // A requestScope is the variables of a request to evaluate a decision.
@@ -93,7 +96,7 @@ type requestScope struct {
 // Seed implements feel.Seeded.
 func (s requestScope) Seed() feel.Seed { return s.seed }
 
-func (f *frontend) evaluate(r *catalog.Resource, doc []byte) *api.Response {
+func (f *frontend) evaluate(r *catalog.Resource, doc []byte, now time.Time) *api.Response {
 	parse, err := f.catalog.Graph(r)
 	if err != nil {
 		return unreadableFile(err)
@@ -103,7 +106,7 @@ func (f *frontend) evaluate(r *catalog.Resource, doc []byte) *api.Response {
 		return api.Failure(api.Code_INVALID_STATE, "this node cannot read a file that another accepted, so upgrade it: %v", err)
 	}
 	scope := requestScope{variables.IndexOf(doc), feel.Seed{xxhash.Sum64String(f.idPrefix), f.lastID.Add(1)}}
-	evaluation := graph.Decision(r.Decision.Id).Evaluate(scope, f.runtime.Wall()).Explain(func(id string) *api.Decision {
+	evaluation := graph.Decision(r.Decision.Id).Evaluate(scope, now).Explain(func(id string) *api.Decision {
 		return r.Decisions[slices.IndexFunc(r.Decisions, func(d *api.Decision) bool { return d.Id == id })]
 	})
 	evaluation.Decision = r.Decision

@@ -63,7 +63,7 @@ func (k *backupKeeper) run(ctx context.Context) {
 func (k *backupKeeper) check(ctx context.Context, m *catalog.Map) {
 	// A backup that is running is never superseded, or one that takes longer than the interval would never end.
 	running := m.LastBackup > m.LastWholeBackup && m.LastBackup != k.failed
-	if !running && !k.due(m) || !k.leadsCatalog(ctx, m) {
+	if !running && !k.due(m, k.now(ctx)) || !k.leadsCatalog(ctx, m) {
 		return
 	}
 	if running {
@@ -74,12 +74,26 @@ func (k *backupKeeper) check(ctx context.Context, m *catalog.Map) {
 	k.ask(ctx, "begin a scheduled backup", func(done func(*api.Response)) { k.engine.Submit(ctx, begin, done) })
 }
 
-func (k *backupKeeper) due(m *catalog.Map) bool {
+// now returns the time by a quorum of clocks, which the catalog's times go by too. While that is unknown, it
+// returns the zero time, at which nothing is due.
+func (k *backupKeeper) now(ctx context.Context) time.Time {
+	now, _ := await(ctx, func(done func(time.Time, error)) {
+		k.engine.Time(func(now time.Time, known bool) {
+			if !known {
+				now = time.Time{}
+			}
+			done(now, nil)
+		})
+	})
+	return now
+}
+
+func (k *backupKeeper) due(m *catalog.Map, now time.Time) bool {
 	wait := k.every
 	if m.LastBackup == k.failed {
 		wait = min(wait, retryBackupAfter)
 	}
-	return k.every > 0 && time.Since(time.UnixMilli(m.BackupTime(m.LastBackup))) >= wait
+	return k.every > 0 && now.Sub(time.UnixMilli(m.BackupTime(m.LastBackup))) >= wait
 }
 
 func (k *backupKeeper) leadsCatalog(ctx context.Context, m *catalog.Map) bool {

@@ -156,6 +156,7 @@ func (s scrape) replica(r replica.Status, viewLag uint64) {
 	s.gauge("replica_delay_seconds", "How long the oldest unapplied entry has waited.", r.Delay.Seconds())
 	s.gauge("replica_view_lag_changes", "Commits that this replica's view has yet to take in.", float64(viewLag))
 	s.gauge("replica_timer_lateness_seconds", "How far a leader's timers are behind.", oneIf(r.Leading)*r.Lateness.Seconds())
+	s.gauge("replica_time_ahead_seconds", "How far the time in the log is ahead of the clocks, if that is over 5 s.", r.TimeAhead.Seconds())
 	s.gauge("replica_disk_bytes", "Size of the replica's store.", float64(r.Store.DiskBytes))
 	s.gauge("replica_compaction_debt_bytes", "Bytes that compaction has yet to rewrite.", float64(r.Store.CompactionDebt))
 	s.gauge("replica_l0_sublevels", "Checkpoints that compaction has yet to merge.", float64(r.Store.L0Sublevels))

@@ -14,7 +14,7 @@ import (
 
 // A leader whose rows are cold logs slices of 3,000 to 10,000 units. A timer or a delivery must not then cost
 // many times what it does in a large slice, or due work loses its share just when it is late.
-func TestASmallSliceDoesNotMakeDueWorkDearer(t *testing.T) {
+func TestDueWorkCostsLittleMoreInASmallSlice(t *testing.T) {
 	for _, wait := range []string{"duration PT1S", "signal s1"} {
 		costOfEach := func(t *testing.T, slice int64) int {
 			c := newDayLongCluster(t)

@@ -34,7 +34,7 @@ func (h *Host) Probe(done func(Pending)) {
 	})
 }
 
-// Time returns the latest timestamp in the shard's log.
+// Time implements replica.Timed. It returns the latest timestamp in the shard's log.
 func (h *Host) Time() int64 { return h.shard.Time() }
 
 func (h *Host) hasEnvelopes() (found bool) {

@@ -16,6 +16,7 @@
 package catalog
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"sort"
@@ -207,6 +208,19 @@ func (m *Map) Neighbours(self uint64) []uint64 {
 		neighbours = append(neighbours, m.ring[(at+n-step)%n])
 	}
 	return neighbours
+}
+
+// Before yields the other nodes on the ring, going backwards from a node.
+func (m *Map) Before(self uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		at, _ := slices.BinarySearch(m.ring, self)
+		n := len(m.ring)
+		for step := 1; step <= n; step++ {
+			if node := m.ring[(at+n-step)%n]; node != self && !yield(node) {
+				return
+			}
+		}
+	}
 }
 
 // goneBefore returns the members that the ring skips between a node and its nearest neighbour.

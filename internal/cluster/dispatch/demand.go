@@ -23,6 +23,8 @@ const (
 	gossipEvery = 300 * time.Millisecond
 	// repeatsPerTick is how many repeated hints a node with workers is to get in a tick.
 	repeatsPerTick = 16
+	// triedPerSilent is how many more nodes are sent demand for each that has not answered; see audience.
+	triedPerSilent = 3
 )
 
 // A nodeDemand says that a node has idle workers, and is valid until some time.
@@ -76,9 +78,33 @@ func (d *Dispatcher) sendGossip() {
 	d.gossip.pending = d.gossip.pending[:0]
 	d.gossip.sentAt = now
 	d.gossip.urgent = false
-	for _, node := range d.Map().Neighbours(d.Self) {
+	for _, node := range d.audience() {
 		d.Mesh.Send(node, mesh.Demand, mesh.Batched, demand)
 	}
+}
+
+// audience returns the nodes that this one gossips to. Those are its neighbours, and the nodes before it on the
+// ring as far as the first that answers. So the living nodes always form a ring, however many in a row are dead.
+//
+// A node is found out only after it has been sent something. So the more are known to be silent, the more of
+// those beyond them are tried at once.
+func (d *Dispatcher) audience() []uint64 {
+	nodes := d.Map().Neighbours(d.Self)
+	silent, untried := 0, 0
+	for node := range d.Map().Before(d.Self) {
+		if !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+		if d.Mesh.Suspect(node) {
+			silent++
+			continue
+		}
+		untried++
+		if untried > triedPerSilent*silent || d.Mesh.EverHeard(node) && d.Mesh.Silence(node) < renewEvery {
+			break
+		}
+	}
+	return nodes
 }
 
 func (d *Dispatcher) receiveDemand(_ uint64, demand *wire.Demand) {

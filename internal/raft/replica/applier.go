@@ -57,9 +57,11 @@ type applier struct {
 	knownOverrides []override
 	// digesting says that a span is being hashed for a comparison.
 	digesting bool
+	// loggedOffset is how far the time is at least ahead of the monotonic clock, by the log; see Now.
+	loggedOffset int64
 
 	// These are shared with the control loop.
-	clockOffset     atomic.Int64
+	agreed          agreedClock
 	lateness        atomic.Int64
 	pace            atomic.Pointer[flow.Pace]
 	writeSetEntries atomic.Uint64
@@ -83,7 +85,6 @@ func newApplier(r *Replica) *applier {
 	a.recorder = writeSetRecorder{applier: a}
 	a.backup = backupWriter{applier: a}
 	a.scheduler = applyScheduler{load: &r.host.load}
-	a.clockOffset.Store(r.host.Runtime.Wall().UnixMilli() - r.host.Runtime.Now().Milliseconds())
 	a.adoptOverrides()
 	return a
 }
@@ -93,8 +94,6 @@ func (a *applier) Store() *store.Store            { return a.store }
 func (a *applier) ReportLateness(d time.Duration) { a.lateness.Store(int64(d)) }
 
 func (a *applier) CountReplies(replies, chained int) { a.host.Mesh.CountReplies(replies, chained) }
-
-func (a *applier) Now() int64 { return a.host.Runtime.Now().Milliseconds() + a.clockOffset.Load() }
 
 func (a *applier) BackedUp() bool {
 	return a.store.DirtyBytes() > backedUpFactor*int(a.host.checkpointBytes.Load())
@@ -320,7 +319,7 @@ func releasesLeases(call *wire.Call) bool {
 // maintain runs once in each maintainEvery.
 func (a *applier) maintain() {
 	a.store.Idle()
-	now := vitals{a.store.Health(), a.BackedUp()}
+	now := vitals{Health: a.store.Health(), backedUp: a.BackedUp(), time: a.loggedTime()}
 	if now.Err != nil {
 		a.fail(now.Err)
 		return

@@ -31,6 +31,8 @@ type vitals struct {
 	store.Health
 	// backedUp says that checkpoints are not keeping up.
 	backedUp bool
+	// time is the latest in the log, or zero.
+	time int64
 }
 
 // flowControl belongs to the control loop. It measures how long entries wait to be applied by

@@ -105,6 +105,7 @@ type Host struct {
 	checkpointBytes atomic.Int64
 	load            nodeLoad
 	ledWork         workMeter
+	agreed          agreedClock
 	// resigned says that the node is about to stop.
 	resigned bool
 	// logWasReplaced says, until the first Arrangement, that the log is not the one that this node last wrote.
@@ -244,7 +245,9 @@ type Status struct {
 	Delay time.Duration
 	// Lateness is how far behind a leader's own work is, as its state machine last reported.
 	Lateness time.Duration
-	Applied  uint64
+	// TimeAhead is how far the time in the log has run ahead of the clocks, if that holds timers up for too long.
+	TimeAhead time.Duration
+	Applied   uint64
 	// WriteSetEntries counts the entries for which it took the leader's rows, since it was opened.
 	WriteSetEntries uint64
 	// Halted says that it applies nothing because of a panic, and Panics counts those since the node started.
@@ -266,7 +269,8 @@ func (h *Host) Status() []Status {
 		}
 		s := Status{Group: r.ID, Trouble: r.readinessProblem(), Store: r.vitals.Health, Lateness: time.Duration(r.applier.lateness.Load())}
 		s.WriteSetEntries = r.applier.writeSetEntries.Load()
-		s.Trouble = cmp.Or(r.comparer.whyNotReady(), s.Trouble, h.scrubber.whyNotReady(r))
+		s.Trouble = cmp.Or(r.comparer.whyNotReady(), s.Trouble, h.scrubber.whyNotReady(r), r.whyTimeIsWrong())
+		s.TimeAhead = r.timeAhead
 		s.Comparisons = r.comparer.Comparisons
 		s.Halted = r.breaker.stopped()
 		s.Panics = r.breaker.total

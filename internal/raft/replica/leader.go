@@ -133,7 +133,7 @@ func (rn *raftNode) propose(entry []byte) bool {
 // of it, pass while the entry is replicated. If it is committed sooner, applyAfterCommitWait holds it back.
 func (rn *raftNode) awaitClockUncertainty() (Stamp, bool) {
 	l := &rn.leadership
-	now, ok := rn.readClock()
+	now, ok := rn.replica.readClock()
 	if !ok || !l.proposals.ready() {
 		return now, false
 	}
@@ -177,15 +177,6 @@ func (rn *raftNode) applyAfterCommitWait() {
 	}
 }
 
-// readClock returns the bounds of the time, if a quorum of clocks agrees. It also sets the state machine's clock.
-func (rn *raftNode) readClock() (Stamp, bool) {
-	earliest, latest, ok := rn.host.Mesh.Time(rn.replica.Replicas)
-	if ok {
-		rn.replica.applier.clockOffset.Store(earliest - rn.host.Runtime.Now().Milliseconds())
-	}
-	return Stamp{earliest, latest}, ok
-}
-
 func (rn *raftNode) tickLeader() {
 	rn.updateReplicated()
 	rn.sendWriteSets(nil)
@@ -193,7 +184,7 @@ func (rn *raftNode) tickLeader() {
 	if rn.serving {
 		rn.tickControlEntries()
 	}
-	if _, ok := rn.readClock(); ok {
+	if _, ok := rn.replica.readClock(); ok {
 		rn.leadership.ticksWithoutTime = 0
 	} else {
 		rn.leadership.ticksWithoutTime++

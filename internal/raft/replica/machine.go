@@ -46,7 +46,7 @@ type Env interface {
 	Propose(ticket flow.Ticket, command []byte, reply Reply)
 	// ClusterVersion is the latest that the group has switched to; see record.ClusterVersion.
 	ClusterVersion() uint32
-	// Now estimates the Earliest of a Stamp taken now. It is valid only on a leader.
+	// Now estimates the Earliest of a Stamp taken now. It may be behind while no quorum of clocks has agreed.
 	Now() int64
 	// Pace says how a leader is to size its own work. It is zero until that is known.
 	Pace() flow.Pace

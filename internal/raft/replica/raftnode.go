@@ -238,7 +238,7 @@ func (rn *raftNode) apply(m *raftpb.Message) {
 			rn.serving = true
 			rn.leadership.firstIndex = entry.GetIndex()
 			e.lead = true
-			rn.readClock()
+			rn.replica.readClock()
 		}
 		rn.backlog.add(e, rn.host.Runtime.Now())
 	}

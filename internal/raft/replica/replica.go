@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/handoff"
@@ -59,6 +60,8 @@ type Replica struct {
 	// These deal with entries that cause a panic.
 	breaker   breaker
 	overrides overrides
+	// timeAhead is how far the time in the log has run ahead of the agreed time, if that is over maxTimeAhead.
+	timeAhead time.Duration
 }
 
 // A session is the part of a Replica that each reopening forgets.
@@ -109,6 +112,7 @@ func (r *Replica) tick() {
 		return
 	}
 	r.tickBreaker()
+	r.tickClock()
 	if r.node != nil {
 		r.node.tick()
 		r.sender.tick()

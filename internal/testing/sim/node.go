@@ -92,10 +92,11 @@ func (n *node) boot() {
 		Runtime: p, Network: p, OnWork: p.work, Logger: w.logger.With("at", n.address),
 		Fatal: func(err error) { w.failf("%s stopped: %v", n, err) },
 		FS:    p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, TrustDisks: w.trustDisks,
-		Self:    &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Cores: w.cores, ClusterVersion: record.ClusterVersion},
+		Self:    &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Zone: w.zones[n.address], Cores: w.cores, ClusterVersion: record.ClusterVersion},
 		Backups: backup.OnDisk(w.archive, backupDir), Restore: w.restorePlace(),
 		Join: n.join, Expect: n.expect, NeedsOrder: !w.onLoopback,
 		DedupWindow: dedupWindow, Retention: retention, ReplaceAfter: w.replaceAfter, FenceAfter: w.fenceAfter, Sizes: w.sizes, Strict: true,
+		ClocksAreMoved: func() bool { return w.clockShift != 0 },
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
 	var err error

@@ -29,7 +29,9 @@ type plan struct {
 	// reshapes says that shards will split and move.
 	reshapes     bool
 	replaceAfter time.Duration
-	fenceAfter   time.Duration
+	// zones has the nodes' zones by their addresses, if they have any.
+	zones      map[string]string
+	fenceAfter time.Duration
 
 	// archive is the disk for backups, and restore the one there that the cluster begins from.
 	archive vfs.FS

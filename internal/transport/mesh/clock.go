@@ -14,6 +14,8 @@ const (
 	maxDisagreement = 750 * time.Millisecond
 	// Clocks are assumed to drift apart by at most one part in driftDivisor.
 	driftDivisor = 2000
+	// A clock that jumps ahead by more than maxStep is on probation for as long as the jump was, up to maxProbation.
+	maxStep, maxProbation = 2 * time.Second, time.Minute
 )
 
 // clockBounds holds a lower and an upper bound on a peer's wall clock.
@@ -38,6 +40,10 @@ type clockBounds struct {
 	// readAt.
 	at, readAt time.Duration
 	known      bool
+	// since is when the clock was first read, or last seen to have jumped.
+	since time.Duration
+	// trusted is the furthest ahead that the clock has lately been without probation, as an offset like high.
+	trusted, probationEnds time.Duration
 }
 
 // sample records that the peer's clock showed wall at some moment between from and to on our
@@ -48,12 +54,42 @@ type clockBounds struct {
 func (c *clockBounds) sample(wall, from, to time.Duration) {
 	low := wall - to
 	high := wall - min(from, to)
-	if oldLow, oldHigh := c.offsets(to); c.known && oldLow <= high && low <= oldHigh {
+	switch oldLow, oldHigh := c.offsets(to); {
+	case !c.known:
+		c.since = to
+		c.trusted = high
+	case oldLow <= high && low <= oldHigh:
 		low = max(low, oldLow)
 		high = min(high, oldHigh)
+	default:
+		c.jump(oldHigh, low, to)
 	}
-	*c = clockBounds{low: low, high: high, at: to, readAt: max(c.readAt, min(from, to)), known: true}
+	c.low, c.high = low, high
+	c.at = to
+	c.readAt = max(c.readAt, min(from, to))
+	c.known = true
 }
+
+// jump records that the clock has gone from one offset to another. One that returns from a short lapse
+// into the past is not put on probation for that.
+func (c *clockBounds) jump(from, to, now time.Duration) {
+	switch {
+	case c.onProbation(now):
+	case now-c.since >= maxProbation:
+		c.trusted = from
+	default:
+		c.trusted = max(c.trusted, from)
+	}
+	c.since = now
+	switch ahead := to - c.trusted; {
+	case ahead <= maxStep:
+		c.probationEnds = 0
+	case !c.onProbation(now) || to-from > maxStep:
+		c.probationEnds = now + min(ahead, maxProbation)
+	}
+}
+
+func (c *clockBounds) onProbation(now time.Duration) bool { return now < c.probationEnds }
 
 // offsets returns the bounds, widened by the drift that is possible since they were computed.
 func (c *clockBounds) offsets(now time.Duration) (low, high time.Duration) {
@@ -61,35 +97,102 @@ func (c *clockBounds) offsets(now time.Duration) (low, high time.Duration) {
 	return c.low - drift, c.high + drift
 }
 
+// sampleClock is sample for a node's clock, which warns when that is put on probation.
+func (m *Mesh) sampleClock(node uint64, c *clockBounds, wall, from, to time.Duration) {
+	before := c.onProbation(to)
+	c.sample(wall, from, to)
+	if !before && c.onProbation(to) && !m.clocksAreMoved() {
+		m.Logger.Warn("a clock has jumped ahead, and counts again once that has lasted or another clock confirms it",
+			"node", node, "by", (c.low - c.trusted).Round(time.Second), "wait", (c.probationEnds - to).Round(time.Second))
+	}
+}
+
+// readOwnClock is given a moment just before the call.
+func (m *Mesh) readOwnClock(before time.Duration) time.Duration {
+	wall := time.Duration(m.Runtime.Wall().UnixNano())
+	m.sampleClock(m.Self, &m.clock, wall, before, m.Runtime.Now())
+	return wall
+}
+
+func (m *Mesh) clocksAreMoved() bool { return m.ClocksAreMoved != nil && m.ClocksAreMoved() }
+
+// A reading has bounds on what a clock shows now, if it has not jumped since it was read.
+type reading struct {
+	low, high time.Duration
+	clock     *clockBounds
+}
+
 // Time returns bounds on the current time by the clocks of some nodes, in Unix milliseconds. A
 // majority of those clocks have reached earliest, and a majority have not passed latest, so one
 // wrong clock in three cannot move either. It returns false unless a majority of the clocks have
 // been read recently and agree.
+//
+// A shard's time never goes back, so there are two more rules against a time that is ahead:
+//
+//   - The readings must have held at one moment. A clock that has just jumped does not count together with a
+//     reading from before that, which may be of a clock that was wrong then, or whose node has died.
+//   - A clock that is not on probation must bear the time out. So if all clocks jump ahead, or a lone one
+//     does, there is no time until the jump has lasted. Going on from the old time instead would set
+//     timers too early if the jump was a correction.
 func (m *Mesh) Time(nodes []uint64) (earliest, latest int64, ok bool) {
-	now := m.Runtime.Now()
-	lows := make([]time.Duration, 0, 5)
-	highs := make([]time.Duration, 0, 5)
+	var room, chosen [5]reading
+	readings, now := m.readClocks(nodes, room[:0])
+	majority := len(nodes)/2 + 1
+	low, high, ok := m.combine(appendIf(chosen[:0], readings, steady), majority, now)
+	if !ok {
+		low, high, ok = m.combine(appendIf(chosen[:0], readings, current), majority, now)
+	}
+	return low.Milliseconds(), (high + time.Millisecond - 1).Milliseconds(), ok
+}
+
+// readClocks appends the readings that are recent and sharp enough, and returns the moment for which they hold.
+func (m *Mesh) readClocks(nodes []uint64, readings []reading) (_ []reading, now time.Duration) {
+	now = m.Runtime.Now()
 	for _, id := range nodes {
 		if id == m.Self {
-			wall := time.Duration(m.Runtime.Wall().UnixNano())
-			lows = append(lows, wall)
-			highs = append(highs, wall)
+			wall := m.readOwnClock(now)
+			readings = append(readings, reading{wall, wall, &m.clock})
 		} else if p := m.peers[id]; p != nil && p.clock.known && now-p.clock.readAt < maxReadingAge {
 			if low, high := p.clock.offsets(now); high-low < maxUncertainty {
-				lows = append(lows, now+low)
-				highs = append(highs, now+high)
+				readings = append(readings, reading{now + low, now + high, &p.clock})
 			}
 		}
 	}
-	majority := len(nodes)/2 + 1
-	read := len(lows)
+	return readings, now
+}
+
+// steady says that a clock has not jumped since another was read, and current that it was read since another jumped.
+func steady(c, other *clockBounds) bool  { return c.since <= other.readAt }
+func current(c, other *clockBounds) bool { return other.since <= c.readAt }
+
+// appendIf appends the readings whose clocks pass a test against all the others.
+func appendIf(chosen, readings []reading, test func(c, other *clockBounds) bool) []reading {
+	for _, r := range readings {
+		if !slices.ContainsFunc(readings, func(other reading) bool { return other.clock != r.clock && !test(r.clock, other.clock) }) {
+			chosen = append(chosen, r)
+		}
+	}
+	return chosen
+}
+
+// combine returns the bounds that a majority of the clocks support, if they agree.
+func (m *Mesh) combine(readings []reading, majority int, now time.Duration) (earliest, latest time.Duration, ok bool) {
+	read := len(readings)
 	if read < majority {
 		return 0, 0, false
 	}
+	lows := make([]time.Duration, 0, 5)
+	highs := make([]time.Duration, 0, 5)
+	for _, r := range readings {
+		lows = append(lows, r.low)
+		highs = append(highs, r.high)
+	}
 	slices.Sort(lows)
 	slices.Sort(highs)
-	if lows[majority-1]-highs[read-majority] > maxDisagreement {
+	earliest, latest = lows[read-majority], highs[majority-1]
+	bearsOut := func(r reading) bool { return !r.clock.onProbation(now) && earliest-r.high <= maxStep }
+	if lows[majority-1]-highs[read-majority] > maxDisagreement || !slices.ContainsFunc(readings, bearsOut) && !m.clocksAreMoved() {
 		return 0, 0, false
 	}
-	return lows[read-majority].Milliseconds(), (highs[majority-1] + time.Millisecond - 1).Milliseconds(), true
+	return earliest, latest, true
 }

@@ -105,3 +105,73 @@ func TestALateFrameDoesNotRenewAnOldReading(t *testing.T) {
 	_, _, ok := node.Time([]uint64{1, 3})
 	require.False(t, ok)
 }
+
+// requireNotAhead checks that node 1 has either no time or none that is ahead, at each tick for a while.
+func requireNotAhead(t *testing.T, r *rig, nodes []uint64, span time.Duration) {
+	t.Helper()
+	for range span / tick {
+		if earliest, _, ok := r.nodes[1].Time(nodes); ok {
+			require.LessOrEqual(t, earliest, r.Wall().UnixMilli())
+		}
+		r.chat(tick)
+	}
+}
+
+func TestADeadNodesLastReadingDoesNotConfirmAJump(t *testing.T) {
+	for _, skew := range []time.Duration{200 * time.Millisecond, time.Second, 720 * time.Hour} {
+		for _, jumper := range []uint64{1, 2} {
+			r := newRig(time.Millisecond)
+			r.nodes[3].skew = skew
+			r.chat(time.Second)
+			requireTrue(t, r)
+			r.nodes[3].mute = true
+			r.chat(2 * tick)
+			r.nodes[jumper].skew = skew
+			requireNotAhead(t, r, everyone, 3*time.Second)
+			r.nodes[jumper].skew = 0
+			r.chat(3 * tick)
+			requireTrue(t, r)
+		}
+	}
+}
+
+func TestAJumpOfAllClocksIsBelievedOnlyOnceItHasLasted(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, nodes := range [][]uint64{{1}, everyone} {
+		r := newRig(time.Millisecond)
+		step := func(skew time.Duration) {
+			for _, id := range nodes {
+				r.nodes[id].skew = skew
+			}
+		}
+		ahead := func() time.Duration {
+			earliest, _, ok := r.nodes[1].Time(nodes)
+			require.True(t, ok)
+			return time.UnixMilli(earliest).Sub(r.Wall()).Round(time.Second)
+		}
+		requireNotAhead(t, r, nodes, time.Second)
+		for _, lapse := range []time.Duration{year, -year} {
+			step(lapse)
+			requireNotAhead(t, r, nodes, maxProbation/2)
+			step(0)
+			requireNotAhead(t, r, nodes, 4*tick)
+			require.Zero(t, ahead())
+		}
+		step(year)
+		requireNotAhead(t, r, nodes, maxProbation-time.Second)
+		r.chat(2 * time.Second)
+		require.Equal(t, year, ahead())
+	}
+}
+
+func TestAClockThatIsPutRightCountsAtOnceBesideOneThatWasRight(t *testing.T) {
+	for _, wrong := range []uint64{1, 2} {
+		r := newRig(time.Millisecond)
+		r.nodes[3].mute = true
+		r.nodes[wrong].skew = -time.Hour
+		requireNotAhead(t, r, everyone, 2*maxProbation)
+		r.nodes[wrong].skew = 0
+		requireNotAhead(t, r, everyone, 4*tick)
+		requireTrue(t, r)
+	}
+}

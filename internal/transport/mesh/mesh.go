@@ -59,6 +59,8 @@ type Config struct {
 	Overlay func() Overlay
 	// DirectPeers is how many active peers a node writes to directly. With more, it uses the overlay.
 	DirectPeers int
+	// ClocksAreMoved, if set, reports whether the wall clocks are moved on purpose, so that a jump is believed at once.
+	ClocksAreMoved func() bool
 }
 
 // A Mesh is one node's end of the mesh. It must be used only on Config.Loop.
@@ -81,6 +83,8 @@ type Mesh struct {
 	backup        uint64
 	lag           time.Duration
 	startedAt     time.Duration
+	// clock follows this node's own wall clock, in order to notice its jumps.
+	clock clockBounds
 }
 
 // New returns a mesh that ticks on config.Loop.
@@ -309,6 +313,7 @@ func (m *Mesh) activate(p *peer) {
 // tick sends pings, Piggyback messages, and acknowledgements that no other frame has carried.
 func (m *Mesh) tick() {
 	now := m.Runtime.Now()
+	m.readOwnClock(now)
 	m.reviewLag(now)
 	for _, p := range m.active {
 		m.reviewState(p, now)
