@@ -142,7 +142,7 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	l.endWaiters.committed()
 	l.env.ReportLateness(l.lateness(at, effects))
 	l.startEvents.poll()
-	l.timers.poll()
+	l.timers.committed()
 	l.readAhead.pollFanouts()
 }
 

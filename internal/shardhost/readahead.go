@@ -14,6 +14,8 @@ const (
 	maxPendingReads = 64
 	// readAheadNames bounds the signal names for which a poll looks for subscribers.
 	readAheadNames = 4
+	// readAheadQueues bounds the queues of timers that a poll looks into. Any more take turns.
+	readAheadQueues = 256
 )
 
 // A readAhead has the instances that timers and signals are about to move read from the disk beforehand.
@@ -27,6 +29,8 @@ type readAhead struct {
 	// timers has a cursor for each process with timers that are near, and fanouts one for each fan-out.
 	timers, fanouts map[uint64][]byte
 	pending         int
+	// lastQueue is where the last poll stopped, or zero if it looked into all the rest.
+	lastQueue uint64
 }
 
 // poll runs at each tick, and when there is room for more reads.
@@ -35,13 +39,23 @@ func (r *readAhead) poll() {
 	s := r.leader.shard
 	horizon := r.leader.env.Now() + readAheadBy.Milliseconds()
 	cursors := map[uint64][]byte{}
+	after := r.lastQueue
+	r.lastQueue = 0
+	scans := 0
 	for _, q := range s.TimerQueues() {
 		if q.Next >= horizon {
+			continue
+		}
+		cursors[q.Process] = r.timers[q.Process]
+		if q.Process <= after || scans == readAheadQueues {
 			continue
 		}
 		instances, next := s.UpcomingTimers(q.Process, r.timers[q.Process], horizon, r.room())
 		cursors[q.Process] = next
 		r.read(instances)
+		if scans++; scans == readAheadQueues {
+			r.lastQueue = q.Process
+		}
 	}
 	r.timers = cursors
 }

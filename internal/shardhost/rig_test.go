@@ -53,6 +53,8 @@ type rig struct {
 	tickets   []flow.Ticket
 	// alarms counts the timers that the host has set on its loop.
 	alarms int
+	// lookUps counts the calls of ProcessID.
+	lookUps int
 }
 
 func newRig(t *testing.T) *rig {
@@ -169,6 +171,7 @@ func (*rig) Losses() *record.Losses { return nil }
 func (r *rig) Model(definition uint64) *record.Model { return r.models[definition] }
 
 func (r *rig) ProcessID(definition uint64) string {
+	r.lookUps++
 	return r.models[definition].GetDefinition().GetProcessId()
 }
 

@@ -18,6 +18,9 @@ const (
 	backlogBatches = 24
 	// A backlog is no burst until so many batches in a row have left work behind. Fewer follow any hiccup.
 	burstAfter = 4
+	// A poll looks at every queue of timers. With more than fewQueues, commits therefore prompt one only after
+	// pausePerQueue for each, which keeps polling to a small share of the loop.
+	fewQueues, pausePerQueue = 256, 4 * time.Microsecond
 )
 
 var sweepFlow = flow.ID{Class: flow.Background}
@@ -73,6 +76,20 @@ type dueWork struct {
 	queues []shard.TimerQueue
 }
 
+// committed is called after each commit, which may have made work due.
+func (t *timerScheduler) committed() {
+	if pause := t.pause(); pause > 0 {
+		t.alarm.Within(pause)
+	} else {
+		t.poll()
+	}
+}
+
+// pause returns how long a poll that is called for should wait.
+func (t *timerScheduler) pause() time.Duration {
+	return time.Duration(max(0, len(t.shard.TimerQueues())-fewQueues)) * pausePerQueue
+}
+
 // poll proposes batches for the work that is due, and sets the alarm for the rest.
 func (t *timerScheduler) poll() {
 	t.schedules.poll()
@@ -91,7 +108,7 @@ func (t *timerScheduler) poll() {
 	t.drained = t.drained[:0]
 	// For anything later, the next tick is soon enough.
 	if next != shard.Never && next-now <= tick.Milliseconds() {
-		t.alarm.Within(time.Duration(next-now) * time.Millisecond)
+		t.alarm.Within(max(time.Duration(next-now)*time.Millisecond, t.pause()))
 	}
 }
 
@@ -185,7 +202,7 @@ func (t *timerScheduler) topUp(work dueWork, now int64) {
 				t.drained = append(t.drained, work.flow)
 			}
 			if applied {
-				t.alarm.Within(0) // The replies of one entry share a poll.
+				t.alarm.Within(t.pause()) // The replies of one entry share a poll.
 			}
 		})
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -177,4 +178,25 @@ func TestTheVersionsOfAProcessHaveOneShare(t *testing.T) {
 	}
 	require.Equal(t, due[0].Flow.Source, account(versions[0]))
 	require.Equal(t, due[0].Flow.Source, account(versions[1]))
+}
+
+// Each look at a queue that is due asks for its process.
+func TestManyQueuesAreNotAllLookedAtAfterEveryCommit(t *testing.T) {
+	const processes, commits = 4000, 200
+	r := newRig(t)
+	for n := range processes {
+		r.start(r.deploy(fmt.Sprint("p", n), nap), 1)
+		if n%100 == 0 {
+			r.clock.Advance(roundTrip)
+		}
+	}
+	r.clock.Advance(roundTrip)
+	r.latency = time.Minute
+	r.clock.Advance(3 * time.Second)
+	r.lookUps = 0
+	for range commits {
+		r.host.Apply(replica.Stamp{Earliest: r.Now(), Latest: r.Now()}, nil, nil)
+		r.clock.Advance(time.Millisecond)
+	}
+	require.Less(t, r.lookUps, processes*commits/10)
 }
