@@ -103,7 +103,17 @@ func (r *run) advance(from, to []byte) {
 func (r *run) arrive(start, found, to []byte, sought bool) {
 	hidden := 0
 	for r.key, r.seekPending = found, false; r.key != nil && len(r.above) > 0 && hides(r.above, r.key); hidden++ {
-		r.key = r.next()
+		// A gap that is known already may hold the dead rows of thousands of other queues.
+		switch end := r.gaps.endOf(r.key); {
+		case end == nil:
+			r.key = r.next()
+		case end[0] != r.key[0]: // It reaches the end of the table.
+			r.key = nil
+			sought = true
+		default:
+			r.key = r.seek(end)
+			sought = true
+		}
 	}
 	if r.gaps != nil && (hidden+r.tombstones() >= gapWorthKeeping || sought) {
 		r.gaps.add(start, r.key)

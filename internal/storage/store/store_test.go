@@ -90,6 +90,27 @@ func TestQueueScansCrossDeadRowsOnce(t *testing.T) {
 	})
 }
 
+// Thousands of short queues share a table, and are emptied in any order.
+func TestScansOfManyQueuesDoNotCrossEachOthersDeadRowsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const queues = 1000
+		s := open(t, vfs.NewMem())
+		for i := range queues {
+			s.Insert(numbered(queue, i), make([]byte, 1000))
+		}
+		checkpoint(t, s)
+		synctest.Wait()
+		before := blocksRead(s)
+		for i := queues - 1; i >= 0; i-- {
+			found := 0
+			s.Scan(numbered(queue, i), numbered(queue, i+1), func(_, _ []byte) bool { found++; return true })
+			require.Equal(t, 1, found)
+			s.Delete(numbered(queue, i))
+		}
+		require.Less(t, blocksRead(s)-before, int64(10*queues))
+	})
+}
+
 func TestAppendedRowsAreNotRewritten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, vfs.NewMem())
