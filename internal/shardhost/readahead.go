@@ -53,7 +53,8 @@ func (r *readAhead) poll() {
 		instances, next := s.UpcomingTimers(q.Process, r.timers[q.Process], horizon, r.room())
 		cursors[q.Process] = next
 		r.read(instances)
-		if scans++; scans == readAheadQueues {
+		scans++
+		if scans == readAheadQueues {
 			r.lastQueue = q.Process
 		}
 	}

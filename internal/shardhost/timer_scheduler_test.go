@@ -96,7 +96,8 @@ func TestAVersionThatIsKnownToBeReplacedIsNotStartedByItsTimer(t *testing.T) {
 	r := newRig(t)
 	r.deployTimed("ticker", "cycle R/PT1S", 0)
 	r.clock.Advance(time.Second / 2)
-	r.schedules[0].ProcessId, r.schedules[0].Definition = "gone", 0
+	r.schedules[0].ProcessId = "gone"
+	r.schedules[0].Definition = 0
 	r.latency = 100 * time.Millisecond
 	for n := range 20 {
 		r.deployTimed(fmt.Sprint("p", n), "cycle R/P1D", maxScheduleBytes)

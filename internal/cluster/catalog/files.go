@@ -79,7 +79,8 @@ func (c *LocalCache) load(file File) (*cachedFile, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.recent.last, c.recent.lastVersion = change, file.version
+		c.recent.last = change
+		c.recent.lastVersion = file.version
 	}
 	source := c.recent.last.Sources[file.source]
 	cached := &cachedFile{content: source.Xml}
@@ -98,7 +99,8 @@ func (c *LocalCache) forget(key uint64) {
 	defer c.recent.mu.Unlock()
 	if _, file := c.Map().model(key); file.version != 0 {
 		c.recent.files.Delete(file)
-		c.recent.last, c.recent.lastVersion = nil, 0
+		c.recent.last = nil
+		c.recent.lastVersion = 0
 	}
 }
 

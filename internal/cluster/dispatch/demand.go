@@ -90,7 +90,8 @@ func (d *Dispatcher) sendGossip() {
 // those beyond them are tried at once.
 func (d *Dispatcher) audience() []uint64 {
 	nodes := d.Map().Neighbours(d.Self)
-	silent, untried := 0, 0
+	silent := 0
+	untried := 0
 	for node := range d.Map().Before(d.Self) {
 		if !slices.Contains(nodes, node) {
 			nodes = append(nodes, node)

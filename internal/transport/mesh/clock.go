@@ -64,7 +64,8 @@ func (c *clockBounds) sample(wall, from, to time.Duration) {
 	default:
 		c.jump(oldHigh, low, to)
 	}
-	c.low, c.high = low, high
+	c.low = low
+	c.high = high
 	c.at = to
 	c.readAt = max(c.readAt, min(from, to))
 	c.known = true
@@ -189,7 +190,8 @@ func (m *Mesh) combine(readings []reading, majority int, now time.Duration) (ear
 	}
 	slices.Sort(lows)
 	slices.Sort(highs)
-	earliest, latest = lows[read-majority], highs[majority-1]
+	earliest = lows[read-majority]
+	latest = highs[majority-1]
 	bearsOut := func(r reading) bool { return !r.clock.onProbation(now) && earliest-r.high <= maxStep }
 	if lows[majority-1]-highs[read-majority] > maxDisagreement || !slices.ContainsFunc(readings, bearsOut) && !m.clocksAreMoved() {
 		return 0, 0, false

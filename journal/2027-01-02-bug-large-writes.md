@@ -1,0 +1,11 @@
+# One process's large writes stopped other processes' timers and signals, and exhausted memory
+
+**How it showed.** Nine hundred instances on 20 versions each wrote 2 MB after a timer. Other processes' signals took 30 s, their timers were 18 s late, and a node used 3.2 GB.
+
+**Cause.** While the store was backed up, all deliveries and new batches waited. The 24 batches that each version of the culprit had queued went on.
+
+**Fix.** A `writeThrottle` learns which flows write much. They take turns, with 16 MiB on the way between them, and share 4 MiB a second while the store is backed up. No other flow waits. All versions of a process are one flow.
+
+**Test.** `TestOnlyTheProcessesThatWriteMuchWaitForTheDisk` in `internal/shardhost/timer_scheduler_test.go` fails without the fix. In the reproduction, the bystander's timers are now 0.5 s late, signals take 0.6 s, and memory peaks at 1.8 GB.
+
+**Cost.** A flow's first batches are not held back, since nothing is known of them yet. All deliveries are still one flow, so a signal whose own subscribers write much slows other wide signals while the store is backed up.

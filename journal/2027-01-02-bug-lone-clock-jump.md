@@ -1,0 +1,13 @@
+# One second of a wrong clock stopped a one-node cluster's timers for a year
+
+**How it showed.** After the clock had been a year ahead for a second, no new timer fired, retention had deleted instances, and nothing said why. Three nodes whose clocks all jumped did the same.
+
+**Cause.** A jump of any size was believed at once, and a shard's time never goes back.
+
+**Fix.** A clock that jumps ahead by over 2 s is on probation for as long as the jump, and at most a minute. A time counts only if a clock that is not on probation bears it out, so the shard takes no writes meanwhile. Going on by the monotonic clock would set timers too early whenever the jump was a correction. The sandbox, and the simulation's leaps, are exempt. A replica whose log is over 5 s ahead of the clocks says so in `/readyz`, the log and a metric.
+
+**Still open.** A wrong time that lasts for over a minute, or that a node starts with, is still believed, and is then only reported. No node can tell it from a correction or from a long outage. Its name is lasting-clock-jump, and `TestALoneNodeThatBootedWithItsClockAhead` is expected to fail.
+
+**Test.** `TestAJumpOfAllClocksIsBelievedOnlyOnceItHasLasted` in `internal/transport/mesh/clock_test.go` and `TestAShortJumpOfAllClocksDoesNotStopTimers` in `internal/testing/sim/clocks_test.go` fail without the fix. Both reproductions hold.
+
+**Cost.** If all of a shard's clocks are rightly stepped ahead, as when a laptop wakes, it takes no writes and fires no timers for up to a minute.

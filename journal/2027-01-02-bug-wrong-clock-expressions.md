@@ -1,0 +1,11 @@
+# Expressions and decisions that a client evaluated used one node's own clock
+
+**How it showed.** `today()` gave another date through a node whose clock was a day ahead.
+
+**Cause.** They were evaluated with the node's wall clock.
+
+**Fix.** They use the time that the clocks of one of the node's groups agree on, or run on from the last such time. A node that has never had a replica has only its own clock.
+
+**Test.** `TestExpressionsGoByTheAgreedTime` in `internal/testing/sim/clocks_test.go` fails without the fix. In the reproduction, all three nodes give the same date.
+
+**Cost.** A node refuses an evaluation with 503 until its clock has once been part of a quorum that agrees, or it has seen one.
