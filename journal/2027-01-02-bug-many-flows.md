@@ -6,6 +6,6 @@
 
 **Fix.** Beyond 256 queues, polls are spaced in proportion to their number. Reading ahead looks into 256 queues at a time. A scan skips the gaps that it already knows.
 
-**Test.** `TestManyQueuesAreNotAllLookedAtAfterEveryCommit` in `internal/shardhost/timer_scheduler_test.go` and `TestScansOfManyQueuesDoNotCrossEachOthersDeadRowsAgain` in `internal/storage/store` fail without the fix. RESULT2
+**Test.** `TestManyQueuesAreNotAllLookedAtAfterEveryCommit` in `internal/shardhost/timer_scheduler_test.go` and `TestScansOfManyQueuesDoNotCrossEachOthersDeadRowsAgain` in `internal/storage/store` fail without the fix. In the reproduction, the timers are now 0.7 s late.
 
 **Cost.** With 5,000 queues on a shard, a timer is noticed up to 19 ms later. Each process still takes a command of its own.

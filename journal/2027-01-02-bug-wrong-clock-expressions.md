@@ -8,4 +8,4 @@
 
 **Test.** `TestExpressionsGoByTheAgreedTime` in `internal/testing/sim/clocks_test.go` fails without the fix. In the reproduction, all three nodes give the same date.
 
-**Cost.** A node refuses an evaluation with 503 until its clock has once been part of a quorum that agrees, or it has seen one.
+**Cost.** A node refuses an evaluation with 503 until it has once seen a quorum of clocks agree.

@@ -170,7 +170,8 @@ func (j *jobLeaser) activate(ask *api.ActivateJobs, q *jobQueue) (found []*api.J
 		if job == nil {
 			continue
 		}
-		j.sources.note(place.Key, j.processOf(job.Definition.Key)^xxhash.Sum64String(ask.Type))
+		// The factor keeps a job type that is named after its process from cancelling out.
+		j.sources.note(place.Key, 3*j.processOf(job.Definition.Key)^xxhash.Sum64String(ask.Type))
 		job.Worker = ask.Worker
 		job.Deadline = deadline
 		found = append(found, job)
