@@ -25,6 +25,9 @@ import (
 // transfers the lead. The preferred replica, which is the first member, asks for the lead once it
 // has been healthy for a while.
 //
+// Over a slow link, each step of an election is given the time of a round trip in addition. On a quick
+// network that is less than a tick, and changes nothing.
+//
 // Ticks stop while the process does. So a node that wakes from a pause reads its messages before it
 // gives up on its leader.
 const (
@@ -51,6 +54,8 @@ type election struct {
 	silence, campaignAt int
 	// attempts counts its turns to campaign since then, and attemptedAt is the silence at the latest.
 	attempts, attemptedAt int
+	// roundTrip is how many ticks the latest vote for this replica took to fetch, as the mesh has measured it.
+	roundTrip int
 	// fit says that it was fit to lead at the last tick.
 	fit bool
 	// healthyTicks counts the ticks for which it has been a fit follower that keeps up.
@@ -88,6 +93,14 @@ func (e *election) onDeposed(votedForOther bool) {
 // onBallot puts off a campaign that would disturb an election that is under way.
 func (e *election) onBallot() { e.campaignAt = max(e.campaignAt, e.silence+ballotTicks) }
 
+// onSupported gives a candidate the time to fetch the vote of a supporter that is so many ticks away, there and back.
+func (e *election) onSupported(roundTrip int) {
+	e.roundTrip = roundTrip
+	if roundTrip > 0 {
+		e.campaignAt = max(e.campaignAt, e.silence+roundTrip+ballotTicks)
+	}
+}
+
 // onAttempt schedules the next turn to campaign, with a back-off and some ticks of jitter.
 func (e *election) onAttempt(jitter int) {
 	e.attempts++
@@ -95,9 +108,19 @@ func (e *election) onAttempt(jitter int) {
 	e.campaignAt = e.silence + 1 + min(e.attempts, 8) + jitter
 }
 
-// goesBefore reports whether the replica has just had its turn to campaign, and has an earlier place than a rival.
-func (e *election) goesBefore(rivalPlace int) bool {
-	return e.attempts > 0 && e.silence-e.attemptedAt <= 1 && e.place < rivalPlace
+// goesBefore reports whether the replica has had its turn to campaign too lately for a rival's answer to have come,
+// and has an earlier place than that rival.
+func (e *election) goesBefore(rivalPlace, roundTrip int) bool {
+	return e.attempts > 0 && e.silence-e.attemptedAt <= 1+roundTrip && e.place < rivalPlace
+}
+
+// ticksRaft reports whether a leader's Raft is to be ticked, so many ticks after its election.
+//
+// Raft deposes a leader that has heard from no quorum within quorumTicks. Answers come steadily over any link,
+// but the first takes a round trip. So Raft's time passes more slowly until then, if the link is that slow.
+func (e *election) ticksRaft(sinceElected int) bool {
+	firstAnswer := e.roundTrip + ballotTicks
+	return sinceElected > firstAnswer || sinceElected%(1+firstAnswer/quorumTicks) == 0
 }
 
 // tickLeader reports whether the leader is to look for a replica to transfer the lead to.
@@ -190,7 +213,9 @@ func (rn *raftNode) tickFollower() {
 	if !quickEnough && rn.leader != 0 && rn.election.preferred() {
 		rn.host.keepSyncTimeFresh()
 	}
-	if rn.election.tickReclaim(loanIsOver && rn.replica.whyNotReady() == "" && quickEnough) {
+	// Raft gives a transfer up after quorumTicks. Over a slower link, it would only depose the leader again and again.
+	nearEnough := rn.ticksTo(rn.leader)+ballotTicks < quorumTicks
+	if rn.election.tickReclaim(loanIsOver && rn.replica.whyNotReady() == "" && quickEnough && nearEnough) {
 		rn.raft.TransferLeader(rn.host.Self)
 	}
 }
@@ -331,7 +356,19 @@ func (rn *raftNode) winsTieWith(preVote *raftpb.Message) bool {
 	last := rn.replica.last()
 	return preVote.GetIndex() == last.Index && preVote.GetLogTerm() == last.Term &&
 		rn.raft.BasicStatus().RaftState == raft.StatePreCandidate &&
-		rn.election.goesBefore(slices.Index(rn.replica.Replicas, preVote.GetFrom()))
+		rn.election.goesBefore(slices.Index(rn.replica.Replicas, preVote.GetFrom()), rn.ticksTo(preVote.GetFrom()))
+}
+
+// awaits reports whether the replica is campaigning, and is at the step that an answer belongs to.
+func (rn *raftNode) awaits(answer raftpb.MessageType) bool {
+	state := rn.raft.BasicStatus().RaftState
+	return answer == raftpb.MsgPreVoteResp && state == raft.StatePreCandidate || answer == raftpb.MsgVoteResp && state == raft.StateCandidate
+}
+
+// ticksTo returns the round trip to a peer in whole ticks, or zero if that is not known.
+func (rn *raftNode) ticksTo(peer uint64) int {
+	roundTrip, _ := rn.host.Mesh.RoundTrip(peer)
+	return int(roundTrip / tick)
 }
 
 // admitRaft records what a message says about its sender, and reports whether Raft should see it.
@@ -377,8 +414,13 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 			return false
 		}
 		return rn.replica.recovery.MayVoteFor(recovery.Position{Index: m.GetIndex(), Term: m.GetLogTerm()})
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		if !m.GetReject() && rn.awaits(m.GetType()) {
+			rn.election.onSupported(rn.ticksTo(from))
+		}
 	case raftpb.MsgTimeoutNow:
 		rn.election.onBallot()
+		rn.election.onSupported(rn.ticksTo(from))
 		return rn.mayLead()
 	}
 	return true

@@ -22,6 +22,8 @@ type leadership struct {
 	// keptWriteSets has those that each follower could not be sent yet.
 	keptWriteSets map[uint64]*writeSetQueue
 
+	// ticks counts those since the election.
+	ticks int
 	// firstIndex is the term's first entry, or zero until that is committed.
 	firstIndex uint64
 
@@ -180,7 +182,10 @@ func (rn *raftNode) applyAfterCommitWait() {
 func (rn *raftNode) tickLeader() {
 	rn.updateReplicated()
 	rn.sendWriteSets(nil)
-	rn.raft.Tick()
+	rn.leadership.ticks++
+	if rn.election.ticksRaft(rn.leadership.ticks) {
+		rn.raft.Tick()
+	}
 	if rn.serving {
 		rn.tickControlEntries()
 	}
