@@ -54,7 +54,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.StringVar(&c.Zone, "zone", "", "the node's zone, so that no single zone holds a quorum of a shard's replicas")
 	f.DurationVar(&c.DedupWindow, "dedup-window", 24*time.Hour, "how long request ids are remembered")
 	f.DurationVar(&c.Retention, "retention", 7*24*time.Hour, "how long ended instances are kept")
-	f.DurationVar(&c.FenceAfter, "fence-after", time.Minute, "how long a replica may be silent before the other two of its shard fence it off, so that either can reboot without it; 0 means never")
+	f.DurationVar(&c.FenceAfter, "fence-after", 0, "how long a replica may be silent before the other two of its shard fence it off, so that either can reboot without it; it then counts again only once both have been up; 0 means never")
 	f.DurationVar(&c.ReplaceAfter, "replace-after", 5*time.Minute, "how long a node may be silent before its replicas are rebuilt on other nodes; 0 means never")
 	f.IntVar(&c.Cores, "cores", 0, "how many cores the node is to use, which decides its share of the shards (default: all that it may run on, up to its container's limit and one for each 512MiB of --memory)")
 	f.Var(&c.Memory, "memory", "the node's memory budget, such as 2GiB, apart from the page cache (default: half of its share of the machine's or container's memory, at most 2GiB a core)")

@@ -1,0 +1,11 @@
+# With the default flags, a fence kept two sound replicas from serving
+
+**How it showed.** C was stopped for over a minute. A died, and C was started again on its own disk. The shards waited for A.
+
+**Cause.** Only its holder can release a fence, and [no design among three machines avoids that](2027-01-01-disk-recovery.md#a-reboot-beside-a-dead-replica).
+
+**Fix.** Fences are off unless an operator sets `--fence-after`. The contract allows the wait that a fence avoids, and not the one that it causes.
+
+**Test.** `TestFencesAreOffByDefault` in `cmd/millrace/fence_test.go` fails without the fix. The reproduction with default flags now fires its timers on time. The one that sets `--fence-after 3s` still waits, as that flag now says.
+
+**Cost.** With the default flags, a replica that reboots or loses its disk now [waits](2027-01-02-bug-reboot-beside-dead.md) for a dead third one, however long that has been dead.
