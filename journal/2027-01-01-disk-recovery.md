@@ -1,7 +1,8 @@
 # Disk recovery as one state machine, and recovery beside a dead replica
 
 Date: 2027-01-01
-Status: current. It supersedes the implementation in [lost-disks](lost-disks.md), and keeps its idea.
+Status: current. It supersedes the implementation in [lost-disks](lost-disks.md), and keeps its idea. The rules for [two bad disks](2027-01-02-bug-two-bad-disks-forget.md) have since
+become stricter than "What cannot be done" says, and [fences are off by default](2027-01-02-bug-fence-blocks-majority.md).
 
 ## The problem
 
@@ -53,7 +54,7 @@ Ten thousand runs and the aimed episodes of `verify` then found more:
 Two seeds that failed at `b1abed0` looked alike, and had different causes:
 
 - **A replica that only waited made its former disk an older copy** (seed 11 of `TestFamiliesWithMoves`). The wiped node forked a successor from its parent, which reset the successor's log and gave it a term.
-  The mark took that for a promise, although the replica was Blocked and had told nobody. Writes now count only while the replica may take part in Raft. That is safe, because it first moves to a new term, and that write does count.
+  The mark took that for a promise, although the replica was Blocked and had told nobody. Writes now count only while the replica may take part in Raft. That is safe, because its first vote or entry afterwards does count.
   `TestAReplicaThatOnlyWaitedDoesNotOutdateItsFormerDisk` reaches the same reset through a lost log.
 - **The fault spoiled a sound disk** (seed 1000000024 of `TestFamilies`). The second node's older copy happened to equal its disk, so it went on, voted and stored an entry. After a blackout the fault took its wait for answers
   for a loss, and put back a disk that was by then out of date, while the first node was still catching up. Two replicas had then really forgotten something, and they cannot know that they never formed a quorum, so waiting was right.

@@ -109,6 +109,8 @@ func acceptLoss(ctx context.Context, r *remote, shard uint64) error {
 	}
 	return r.report(accepted, func(w io.Writer) {
 		fmt.Fprintf(w, "This node's replica of shard %d no longer waits. Do the same on each other node that waits.\n", shard)
-		fmt.Fprintf(w, "Empty the data folders of nodes %v before starting them again.\n", accepted.WipeBeforeRestart)
+		if len(accepted.WipeBeforeRestart) > 0 {
+			fmt.Fprintf(w, "Empty the data folders of nodes %v before starting them again.\n", accepted.WipeBeforeRestart)
+		}
 	})
 }

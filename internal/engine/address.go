@@ -16,13 +16,16 @@ func folderName(m *catalog.Map, node uint64) string {
 // warnIfAddressChanged explains why a node with a member's data is not that member.
 func (e *Engine) warnIfAddressChanged() {
 	m := e.catalog.Map()
-	if m.Version() == 0 || m.MemberAt(e.Self.PeerAddress) != nil {
+	if m.Version() == 0 {
 		return
 	}
 	names, _ := e.FS.List(e.Dir) // Without them there is only no warning.
+	if self := m.MemberAt(e.Self.PeerAddress); self != nil && slices.Contains(names, folderName(m, self.Id)) {
+		return
+	}
 	for _, member := range m.Members {
 		if slices.Contains(names, folderName(m, member.Id)) {
-			e.Logger.Error("this data folder belongs to a node with another peer address, so this one can only join as a new and empty node; "+
+			e.Logger.Error("this data folder belongs to a node with another peer address, so this one starts with nothing; "+
 				"to be that node again, give its address as --advertise", "its address", member.PeerAddress, "this address", e.Self.PeerAddress)
 		}
 	}

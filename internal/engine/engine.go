@@ -213,6 +213,9 @@ func Start(config Config) (*Engine, error) {
 	if err := e.loadLoneRun(); err != nil {
 		return nil, err
 	}
+	if err := e.loadFirstDisk(); err != nil {
+		return nil, err
+	}
 	e.warnIfAddressChanged()
 	dataOf, err := e.clustersOnDisk()
 	if err != nil {
@@ -338,7 +341,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	}
 	e.log, err = wal.Open(wal.Options{
 		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.MarkFS.PathJoin(e.MarkDir, name),
-		Nonce: e.rand.Uint64(), SegmentBytes: e.Sizes.LogSegment, SpareBytes: e.Sizes.LogSpare, Logger: e.Logger,
+		OnlyCopy: len(m.Members) == 1, Nonce: e.rand.Uint64(), SegmentBytes: e.Sizes.LogSegment, SpareBytes: e.Sizes.LogSpare, Logger: e.Logger,
 	})
 	if err != nil {
 		return err
@@ -385,6 +388,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	mesh.Handle(e.mesh, mesh.Report, e.surveyor.receiveReport)
 
 	e.holdings.arrange()
+	e.spendFirstDisk()
 	e.catalog.Watch(e.holdings.arrange)
 	e.catalog.Watch(func() {
 		if e.member.Load() {

@@ -85,6 +85,7 @@ func (h *holdings) holds(p *record.Placement) bool { return slices.Contains(p.Re
 // describeGroup tells the replica host how to open one group.
 func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes int) replica.GroupConfig {
 	g := replica.GroupConfig{ID: p.Id, Replicas: p.Replicas, Origin: h.origin.describe(m, p)}
+	g.Origin.FirstDisk = h.onFirstDisk(m)
 	origin := m.Origin(p.Id)
 	if move := m.MoveOf(p.Id); move != nil {
 		g.Move = replica.Move{ID: catalog.MoveID(move), Nodes: catalog.NodesOf(move.To...)}

@@ -82,7 +82,7 @@ func (l *losses) accept(group uint64, done func(silent []uint64, err error)) {
 			return
 		}
 		_, _ = l.host.AcceptLoss(group) // It fails only if the wait has ended meanwhile.
-		done(replicas[at].Wait.Nodes, nil)
+		done(replicas[at].Wait.GivenUp(), nil)
 	})
 }
 

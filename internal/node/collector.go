@@ -51,7 +51,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.counter("log_syncs_total", "Writes to the Raft log, each with its fsync.", float64(h.Syncs))
 	s.counter("log_sync_seconds_total", "Time spent writing and syncing the Raft log.", h.SyncTime.Seconds())
 	s.counter("scrubbed_bytes_total", "Bytes of stores and of the Raft log whose checksums were verified in the background.", float64(h.ScrubbedBytes))
-	s.counter("damaged_files_total", "Damaged files that were found by a scrub.", float64(h.DamagedFiles))
+	s.counter("damaged_files_total", "Damaged files that were found, by a scrub, by a read or at start-up.", float64(h.DamagedFiles))
 	if usage, err := vfs.Default.GetDiskUsage(c.data); err == nil {
 		s.gauge("disk_free_bytes", "Room left on the disk of --data.", float64(usage.AvailBytes))
 		s.gauge("disk_size_bytes", "Size of the disk of --data.", float64(usage.TotalBytes))

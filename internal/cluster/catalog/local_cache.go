@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -254,9 +255,14 @@ func (c *LocalCache) sparePath(version uint64) string {
 	return c.fs.PathJoin(c.dir, fmt.Sprintf("spare-%08d", version))
 }
 
-// read returns nil for a change that is missing or damaged.
+// read returns nil for a change that is missing or damaged. One file that the disk cannot read counts as damaged.
+// If the spare cannot be read either, the fault is the whole disk's and may pass, so that is an error.
 func (c *LocalCache) read(version uint64) (*record.Change, error) {
 	change, err := c.readFile(c.path(version))
+	if errors.Is(err, syscall.EIO) {
+		c.logger.Warn("a file of the catalog cannot be read; fetching it again", "error", err)
+		err = nil
+	}
 	if change == nil && err == nil {
 		return c.readFile(c.sparePath(version))
 	}

@@ -60,6 +60,7 @@ func (m *Map) Listing(self *record.Member) *record.Member {
 	listing.Id = known.GetId()
 	listing.Cell = known.GetCell()
 	listing.Draining = known.GetDraining()
+	listing.FirstDisk = known.GetFirstDisk()
 	listing.Gone = false
 	if known == nil {
 		listing.Id = uint64(len(m.Members) + 1)

@@ -32,6 +32,7 @@ func newSearch() *search {
 
 func (s *search) visit(w world) error {
 	w.renumber()
+	w.noteOverlap()
 	if s.sabotage != nil {
 		s.sabotage(&w)
 	}
@@ -62,7 +63,7 @@ func (s *search) visit(w world) error {
 	return nil
 }
 
-// checkProgress demands that a group with at most one bad disk recovers unaided.
+// checkProgress demands that a group recovers unaided from one bad disk alone, and from any reboots alone.
 func (s *search) checkProgress(w world) error {
 	healed, err := w.heal(0, 1, 2)
 	switch {
@@ -70,8 +71,8 @@ func (s *search) checkProgress(w world) error {
 		return fmt.Errorf("once the faults end: %w", err)
 	case healed:
 		return nil
-	case !w.twoBad:
-		return errors.New("the group waits, though only one disk was bad at a time")
+	case !w.mayWait:
+		return errors.New("the group waits, though no disk was bad beside another or beside a reboot")
 	}
 	s.blocked++
 	return nil
@@ -89,6 +90,7 @@ func founded(left budget) world {
 			for j := range replicas {
 				if i != j {
 					w.probe(i, j, Recover, Quiet, false)
+					w.linked(i, j)
 				}
 			}
 		}
@@ -104,6 +106,13 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 		"two leaders":   founded(budget{elections: 2, badDisks: 1, copies: 1}),
 		"late answers":  founded(budget{elections: 1, badDisks: 2, delays: 1}),
 		"fences":        founded(budget{elections: 1, badDisks: 1, copies: 1, delays: 1, fences: 1}),
+
+		"a restart while founding":     newWorld(budget{restarts: 1, badDisks: 1}),
+		"three blank disks":            founded(budget{elections: 1, badDisks: 3}),
+		"a damaged tail beside a wipe": founded(budget{elections: 1, badDisks: 1, tears: 1}),
+		"a former machine":             founded(budget{elections: 2, spares: 1}),
+		"a former machine and a wipe":  founded(budget{elections: 1, badDisks: 1, spares: 1}),
+		"a blackout":                   founded(budget{restarts: 3}),
 	}
 	if *deep {
 		searches = map[string]world{
@@ -151,6 +160,23 @@ func TestTheSearchCatchesABrokenRule(t *testing.T) {
 				p.testified = true
 			}
 		})},
+		"blank disks pass for a new group": {founded(budget{elections: 1, badDisks: 3}), eachPeer(func(m *Machine, _ *peer) {
+			if m.durable.Disk == Blank {
+				m.durable.Disk = Fresh
+			}
+		})},
+		"a rebooted replica is a witness": {founded(budget{elections: 1, badDisks: 1, tears: 1}), eachPeer(func(m *Machine, p *peer) {
+			if p.disk == Founded && !p.testified {
+				p.testified = true
+				p.testimony = p.last
+			}
+		})},
+		"a lost replica is a witness for a rebooted one": {founded(budget{elections: 1, badDisks: 1, tears: 1}), eachPeer(func(m *Machine, p *peer) {
+			p.testified = p.testified || p.disk == Lost && m.durable.Disk == Founded
+		})},
+		"incarnations are forgotten": {founded(budget{elections: 2, spares: 1}), eachPeer(func(m *Machine, _ *peer) {
+			m.durable.Peers = [maxPeers]Incarnation{}
+		})},
 		"a fence is lifted without its holder": {founded(budget{elections: 1, badDisks: 1, fences: 1}), eachPeer(func(m *Machine, _ *peer) {
 			if m.phase == Verified {
 				m.durable.Fenced = 0
@@ -175,6 +201,7 @@ func TestAFenceLetsAReplicaRecoverWithOnePeer(t *testing.T) {
 		if fenced {
 			require.True(t, w.probe(0, 1, RequestFence, Absent, false))
 		}
+		w.loseMark(1)
 		w.start(1, false)
 		healed, err = w.heal(0, 1)
 		require.NoError(t, err)
@@ -183,15 +210,44 @@ func TestAFenceLetsAReplicaRecoverWithOnePeer(t *testing.T) {
 }
 
 func TestAnOldAnswerIsNoCauseForAlarm(t *testing.T) {
-	m := New(Config{Peers: []uint64{2, 3}, Durable: Durable{Disk: Founded}})
+	m := New(Config{Peers: []uint64{2, 3}, Durable: Durable{Disk: Founded, Own: 1}, Mark: 1})
 	answer := func(from, index uint64, disk Disk) {
 		end := Position{Index: index, Term: 1}
-		m.OnReport(from, Report{Purpose: Recover, Disk: disk, Log: Log{Term: 1, Last: end, Committed: end}}, Log{Term: 1})
+		m.OnReport(from, Report{Purpose: Recover, Disk: disk, Witness: disk == Founded, Yours: 1, Log: Log{Term: 1, Last: end, Committed: end}}, Log{Term: 1})
 	}
 	answer(2, 5, Founded)
 	answer(3, 1, Founded)
 	answer(2, 4, Founded)
-	require.Equal(t, Wait{AwaitsAnswers, []uint64{2, 3}}, m.Wait())
+	require.Equal(t, Wait{AwaitsAnswers, []uint64{2, 3}}, m.Wait(Log{}))
 	answer(2, 0, Lost)
-	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait())
+	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait(Log{}))
+}
+
+// Two replicas reboot on older copies at once. The third knows of a committed entry that both lack.
+func TestTwoOlderCopiesWaitIfTheThirdReplicaExposesThem(t *testing.T) {
+	w := founded(budget{})
+	commit := func(followers ...int) {
+		won, err := w.elect(2, 0)
+		require.True(t, won && err == nil)
+		for _, follower := range followers {
+			copied, err := w.replicate(2, follower)
+			require.True(t, copied && err == nil)
+		}
+	}
+	commit(0, 1)
+	older := w.nodes
+	commit(0, 1)
+	for i := range 2 {
+		w.nodes[i].disk = older[i].disk
+		w.loseMark(i)
+		w.start(i, false)
+	}
+	for i := range 2 {
+		w.probe(i, 2, Recover, Quiet, false)
+		w.probe(i, 1-i, Recover, Quiet, false)
+	}
+	healed, err := w.heal(0, 1, 2)
+	require.NoError(t, err)
+	require.False(t, healed)
+	require.Equal(t, Wait{NoWitness, []uint64{2}}, w.nodes[0].machine.Wait(w.nodes[0].describeLog()))
 }

@@ -74,9 +74,9 @@ func (m *Machine) FenceProbes(contacts Contacts) []Probe {
 		}
 		switch {
 		case m.Fences(third) && m.releasing:
-			probes = append(probes, Probe{To: p.id, Purpose: ReleaseFence, Nonce: m.nonce + m.releases})
+			probes = append(probes, Probe{To: p.id, Purpose: ReleaseFence, Nonce: m.nonce + m.releases, Own: m.durable.Own})
 		case m.phase == Verified && !p.promise.held && (m.Fences(third) || contacts(third) == Absent):
-			probes = append(probes, Probe{To: p.id, Purpose: RequestFence, Nonce: m.nonce + p.promise.challenge})
+			probes = append(probes, Probe{To: p.id, Purpose: RequestFence, Nonce: m.nonce + p.promise.challenge, Own: m.durable.Own})
 		}
 	}
 	return probes

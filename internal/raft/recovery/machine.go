@@ -26,23 +26,25 @@
 //	 3. The longest of their logs is its floor. It votes for no log that ends before the floor.
 //	 4. When its own log has reached the floor, it is Verified.
 //
-// A peer's answer is a testimony only if that peer knows of no loss of its own. A replica that
-// knows of a loss needs testimonies from enough peers to meet every quorum, or else it is Blocked
-// until a disk is put back or an operator accepts the loss. Every answer is judged together
-// with all the earlier ones, because a peer can lose its disk after it has answered.
+// Only a witness knows how much it has acknowledged: a replica that is Verified, or has its floor. A
+// replica that knows of a loss takes testimony from witnesses alone. One that has rebooted takes it
+// from witnesses, and from others that have rebooted and know of no loss. A replica needs testimony
+// from all its peers, or else it is Blocked until a disk is put back or an operator accepts the loss.
+// Every answer is judged together with all the earlier ones, because a peer can lose its disk after it
+// has answered.
 //
 // The floor may end in entries that were never committed, and that vanish with a peer's disk. So
-// a replica keeps probing while there is no leader, and a later answer may lower the floor. It
-// never does so below an entry that anyone has reported as committed, and a replica that knows
-// of a loss lets only a Verified peer lower it.
+// a replica keeps probing while there is no leader, and a later testimony may lower the floor. It
+// never does so below an entry that anyone has reported as committed.
 //
-// fence.go explains how a replica recovers while one of its peers has long been absent.
+// fence.go explains how a replica recovers while one of its peers has long been absent, and
+// incarnation.go how it learns that its node has run on another machine.
 //
 // # What cannot be done
 //
-// A copy that is restored during a reboot looks like a plain reboot to everyone. That is safe
-// while it is the only bad disk. Together with a second bad disk it can lose a write, because
-// the same answers could come from a group with one bad disk, which must go on unaided.
+// A copy that is restored during a reboot looks like a plain reboot, and replicas that have all lost
+// power must go on unaided. So two copies that are restored at once can lose a write, unless the
+// third replica knows of something that both lack.
 package recovery
 
 import "fmt"
@@ -57,6 +59,8 @@ type Config struct {
 	Durable Durable
 	// Trusted says that the disk is known not to be an older copy, by the mark or by the operator's word.
 	Trusted bool
+	// Mark is the id of the high-water mark, which differs between machines and after a reboot. It is not zero.
+	Mark uint32
 	// Nonce must differ at each start.
 	Nonce uint64
 }
@@ -64,11 +68,14 @@ type Config struct {
 // A Machine is the recovery of one replica.
 //
 // After each call that changes it, the caller must store Durable and any term from TakeTerm.
-// Both must be on disk before the caller sends a Report or lets Raft speak.
+// Both must be on disk before the caller sends a Probe or a Report, or lets Raft speak.
 type Machine struct {
 	phase   Phase
 	durable Durable
 	nonce   uint64
+	mark    uint32
+	// proven says that the disk is known to hold all that the replica has ever acknowledged.
+	proven bool
 
 	peers     [maxPeers]peer
 	peerCount int
@@ -94,6 +101,9 @@ type peer struct {
 	answered bool
 	disk     Disk
 	last     Position
+	witness  bool
+	// knows is the latest incarnation of this replica that the peer has stored.
+	knows Incarnation
 
 	// testimony is the end of a log that held every committed entry which both this peer
 	// and this replica acknowledged. It is valid if testified is set.
@@ -103,7 +113,11 @@ type peer struct {
 	// has also vouched for all that this one could tell.
 	fenced, excused bool
 
-	promise promise
+	// waived says that the other peer has accepted the loss of whatever this one may have forgotten.
+	waived bool
+
+	promise  promise
+	question question
 }
 
 // New returns the machine of a replica that has just started. The caller then calls Advance.
@@ -111,11 +125,12 @@ func New(config Config) Machine {
 	if len(config.Peers) > maxPeers {
 		panic(fmt.Sprintf("recovery: a group has %d replicas, and at most %d are supported", len(config.Peers)+1, maxPeers+1))
 	}
-	m := Machine{durable: config.Durable, nonce: config.Nonce, peerCount: len(config.Peers)}
+	m := Machine{durable: config.Durable, nonce: config.Nonce, mark: config.Mark, peerCount: len(config.Peers)}
 	for i, id := range config.Peers {
 		m.peers[i].id = id
 	}
-	if config.Trusted && config.Durable.Disk == Founded {
+	m.proven = config.Trusted && (m.durable.Disk == Founding || m.durable.Disk == Founded)
+	if m.proven && m.durable.Own != 0 {
 		m.phase = Verified
 	}
 	return m
@@ -123,6 +138,10 @@ func New(config Config) Machine {
 
 // Phase says what the replica may do.
 func (m *Machine) Phase() Phase { return m.phase }
+
+// Proven reports whether the disk is known to hold all that the replica has ever acknowledged. That is
+// so once it is Verified, and while it is founding its group. The high-water mark is to record it.
+func (m *Machine) Proven() bool { return m.proven }
 
 // Durable returns what the caller must store.
 func (m *Machine) Durable() Durable { return m.durable }
@@ -148,6 +167,9 @@ func (m *Machine) MayVoteFor(last Position) bool {
 
 // Floor returns how far a log must reach to hold all that the replica may have acknowledged.
 func (m *Machine) Floor() Position {
+	if m.proven {
+		return Position{}
+	}
 	floor := m.committed
 	for _, p := range m.allPeers() {
 		floor = later(floor, p.testimony)
@@ -158,7 +180,8 @@ func (m *Machine) Floor() Position {
 // OnLogLoss starts the recovery again, for a log that has turned out to lack entries. The
 // caller must have stopped Raft, and must give a new nonce.
 func (m *Machine) OnLogLoss(nonce uint64) {
-	fresh := Machine{durable: Durable{Disk: Lost, Fenced: m.durable.Fenced}, nonce: nonce, peerCount: m.peerCount}
+	fresh := Machine{durable: m.durable, nonce: nonce, mark: m.mark, peerCount: m.peerCount}
+	fresh.durable.Disk = Lost
 	for i, p := range m.allPeers() {
 		fresh.peers[i].id = p.id
 	}
@@ -172,24 +195,29 @@ func (m *Machine) Probes(hasLeader bool) []Probe {
 	}
 	var probes []Probe
 	for _, p := range m.allPeers() {
-		probes = append(probes, Probe{To: p.id, Purpose: Recover, Nonce: m.nonce})
+		probes = append(probes, Probe{To: p.id, Purpose: Recover, Nonce: m.nonce, Own: m.durable.Own})
 	}
 	return probes
 }
 
 // OnProbe returns the answer to a peer's probe. The caller must sync its log, including any
 // entries that Raft has sent and not yet stored, and then send the answer with Report.WithLog.
-func (m *Machine) OnProbe(from uint64, purpose Purpose, nonce uint64, log Log, contacts Contacts) Report {
+func (m *Machine) OnProbe(from uint64, probe Probe, log Log, contacts Contacts) Report {
 	p := m.peer(from)
-	report := Report{Purpose: purpose, Nonce: nonce, Log: log, Disk: m.durable.Disk, Verified: m.phase == Verified}
+	current := m.Admits(from, probe.Own)
+	at := m.indexOf(from)
+	report := Report{
+		Purpose: probe.Purpose, Nonce: probe.Nonce, Log: log, Disk: m.durable.Disk, Witness: m.proven || m.MayRun(), Floor: m.Floor(),
+		Own: m.durable.Own, Yours: m.durable.Peers[at], Third: m.durable.Peers[1-at],
+	}
 	report.Log.Committed = later(log.Committed, m.committed)
-	switch purpose {
-	case Observe:
-	case Recover:
+	switch {
+	case probe.Purpose == Recover:
+		report.Waives = p.question.ask(probe.Nonce)
 		p.promise.vouch(&report)
-	case RequestFence:
+	case probe.Purpose == RequestFence && current:
 		report.Fences = m.grantFence(p, contacts)
-	case ReleaseFence:
+	case probe.Purpose == ReleaseFence && current:
 		p.promise.drop()
 	}
 	return report
@@ -197,7 +225,19 @@ func (m *Machine) OnProbe(from uint64, purpose Purpose, nonce uint64, log Log, c
 
 // OnReport takes a peer's answer. log is the replica's own.
 func (m *Machine) OnReport(from uint64, report Report, log Log) {
+	if m.Superseded(report) {
+		if m.MayRun() {
+			panic(fmt.Sprintf("recovery: incarnation %#x goes on running, although node %d knows of %#x", m.durable.Own, from, report.Yours))
+		}
+		m.OnLogLoss(m.nonce)
+	}
 	p := m.peer(from)
+	if m.peerCount == maxPeers {
+		m.Admits(m.third(from).id, report.Third)
+	}
+	if !m.Admits(from, report.Own) && (report.Disk == Founded || report.Witness) {
+		return // The peer has yet to learn that it is on a disk which it had left behind.
+	}
 	switch report.Purpose {
 	case Observe:
 	case Recover:
@@ -216,24 +256,36 @@ func (m *Machine) record(p *peer, report Report) {
 	p.answered = true
 	p.disk = report.Disk
 	p.last = report.Log.Last
+	p.witness = report.Witness
+	p.knows = report.Yours
 	m.highestTerm = max(m.highestTerm, report.Log.Term)
 	if !m.lossAccepted {
 		m.committed = later(m.committed, report.Log.Committed)
 	}
-	if m.durable.Disk == Blank && report.Disk >= Founded {
+	if m.durable.Disk < Founding && report.Disk >= Founded {
 		m.durable.Disk = Lost
+	}
+	if report.Waives && m.peerCount == maxPeers {
+		m.third(p.id).waived = true
 	}
 	m.recordFence(p, report)
 
-	// A replica that knows of no loss of its own takes a peer's for the only one, and so needs nothing from that peer.
-	lenient := m.durable.Disk != Lost || m.lossAccepted
+	if testimony, valid := m.testimonyIn(p, report); valid && (!p.testified || testimony.Before(p.testimony)) {
+		p.testified = true
+		p.testimony = testimony
+	}
+}
+
+// testimonyIn returns what an answer proves about the entries that the peer and this replica both acknowledged.
+func (m *Machine) testimonyIn(p *peer, report Report) (testimony Position, valid bool) {
+	noLossKnown := m.durable.Disk != Lost && report.Disk == Founded
 	switch {
 	case report.Disk < Founded:
-	case !p.testified && (report.Disk == Founded || lenient):
-		p.testified = true
-		p.testimony = report.Log.Last
-	case report.Log.Last.Before(p.testimony) && (report.Verified || lenient):
-		p.testimony = report.Log.Last
+		return Position{}, false
+	case noLossKnown || m.proven || m.lossAccepted || p.waived:
+		return report.Log.Last, true
+	default:
+		return later(report.Log.Last, report.Floor), report.Witness
 	}
 }
 
@@ -242,7 +294,11 @@ func (m *Machine) record(p *peer, report Report) {
 func (m *Machine) Advance(log Log) {
 	if m.phase == Polling || m.phase == Blocked {
 		m.advanceFounding()
-		m.enter(m.judge())
+		next := m.judge(log)
+		if next == CatchingUp && !m.claimIncarnation() {
+			next = Polling
+		}
+		m.enter(next)
 		if m.phase == CatchingUp {
 			m.conclude(log)
 		}
@@ -250,13 +306,18 @@ func (m *Machine) Advance(log Log) {
 	if m.phase == CatchingUp && !log.Last.Before(m.Floor()) {
 		m.enter(Verified)
 		m.durable.Disk = Founded
+		m.proven = true
 		m.forgetAnswers()
 	}
 }
 
 func (m *Machine) advanceFounding() {
-	if m.durable.Disk == Blank && m.allPeersReached(Blank) {
-		m.durable.Disk = Founding
+	if m.durable.Disk < Founding && m.allPeersReached(Blank) {
+		m.proven = m.durable.Disk == Fresh || len(m.peersWhere(func(p peer) bool { return p.disk > Blank })) > 0
+		m.durable.Disk = Lost
+		if m.proven {
+			m.durable.Disk = Founding
+		}
 	}
 	if m.durable.Disk == Founding && m.allPeersReached(Founding) {
 		m.durable.Disk = Founded
@@ -273,23 +334,35 @@ func (m *Machine) allPeersReached(disk Disk) bool {
 }
 
 // judge says whether the answers so far let the replica run.
-func (m *Machine) judge() Phase {
+func (m *Machine) judge(log Log) Phase {
 	switch {
 	case m.lossAccepted:
 		return CatchingUp
 	case m.durable.Disk < Founded || len(m.unheardPeers()) > 0:
 		return Polling
-	case m.durable.Disk == Lost && 1+len(m.peersWithoutTestimony()) >= m.quorum():
+	case m.durable.Disk == Lost && m.peerCount == 0, len(m.peersWithoutTestimony()) > 0, len(m.peersJustAsShort(log)) > 0:
 		return Blocked
 	default:
 		return CatchingUp
 	}
 }
 
+// peersJustAsShort returns the peers that are no witnesses and lack a committed entry which this replica lacks too.
+// A quorum had that entry, so one of the two disks has forgotten something, and perhaps both have.
+//
+// The first state of a successor or of a restored group counts as committed, however few replicas have it. So a
+// log that is still empty proves nothing.
+func (m *Machine) peersJustAsShort(log Log) []uint64 {
+	if m.proven || log.Last.Index == 0 || !log.Last.Before(m.committed) {
+		return nil
+	}
+	return m.peersWhere(func(p peer) bool { return !p.excused && !p.waived && !p.witness && p.last.Before(m.committed) })
+}
+
 // conclude ends the replica's silence.
 func (m *Machine) conclude(log Log) {
-	// In a group that has never had a term, nobody has voted.
-	if term := max(m.highestTerm, log.Term); term > 0 {
+	// In a group that has never had a term, nobody has voted. Nor has a replica that is only founding it.
+	if term := max(m.highestTerm, log.Term); term > 0 && !m.proven {
 		m.newTerm = term + 1
 	}
 	m.settleFence()
@@ -300,7 +373,7 @@ func (m *Machine) forgetAnswers() {
 	m.committed = Position{}
 	m.lossAccepted = false
 	for i := range m.allPeers() {
-		m.peers[i] = peer{id: m.peers[i].id, promise: m.peers[i].promise}
+		m.peers[i] = peer{id: m.peers[i].id, promise: m.peers[i].promise, question: m.peers[i].question}
 	}
 }
 
@@ -322,8 +395,6 @@ func (m *Machine) peersWithoutTestimony() []uint64 {
 	return m.peersWhere(func(p peer) bool { return !p.excused && !p.testified })
 }
 
-func (m *Machine) quorum() int { return (m.peerCount+1)/2 + 1 }
-
 func (m *Machine) allPeers() []peer { return m.peers[:m.peerCount] }
 
 func (m *Machine) peersWhere(test func(peer) bool) []uint64 {
@@ -336,10 +407,12 @@ func (m *Machine) peersWhere(test func(peer) bool) []uint64 {
 	return ids
 }
 
-func (m *Machine) peer(id uint64) *peer {
-	for i, p := range m.allPeers() {
-		if p.id == id {
-			return &m.peers[i]
+func (m *Machine) peer(id uint64) *peer { return &m.peers[m.indexOf(id)] }
+
+func (m *Machine) indexOf(id uint64) int {
+	for i := range m.peerCount {
+		if m.peers[i].id == id {
+			return i
 		}
 	}
 	panic(fmt.Sprintf("recovery: node %d is not among the peers %+v", id, m.allPeers()))

@@ -47,10 +47,25 @@ type modelNode struct {
 	disk    modelDisk
 	machine Machine
 	leading bool
-	// bad says that the disk has lost something and the replica has not been verified since.
-	// unnoticed says that the replica was not told.
-	bad, unnoticed bool
+	// mark is the id of its high-water mark.
+	mark uint32
+	// harm is what the disk has suffered, and rebooted says that the mark was lost, since the replica was last verified.
+	harm     harm
+	rebooted bool
 }
+
+// A harm is a way in which a disk loses something.
+type harm uint8
+
+const (
+	unharmed harm = iota
+	wiped
+	// exposed is an older copy that the mark shows to be one, and unnoticed one that comes with a reboot.
+	exposed
+	unnoticed
+	// leftBehind is the disk of a former machine, which its mark there still matches.
+	leftBehind
+)
 
 // A delayedReport has been sent and has not yet arrived.
 type delayedReport struct {
@@ -60,7 +75,7 @@ type delayedReport struct {
 
 // A budget bounds a search by counting the steps of each kind that are left.
 type budget struct {
-	elections, restarts, badDisks, copies, delays, fences int8
+	elections, restarts, badDisks, copies, delays, fences, spares, tears int8
 }
 
 type world struct {
@@ -72,10 +87,14 @@ type world struct {
 	// oldCopy is a backup of the disk of node copyOf.
 	oldCopy modelDisk
 	copyOf  int8
-	delayed delayedReport
-	left    budget
-	// twoBad says that two disks have been bad at once, so that the group may wait for an operator.
-	twoBad bool
+	// formerMark, unless it is zero, says that oldCopy is on the node's former machine, and formerProven is what that mark says.
+	formerMark   uint32
+	formerProven bool
+	delayed      delayedReport
+	left         budget
+	// mayWait says that a disk has been bad while another was bad too, or had not been verified since
+	// a reboot. The group may then wait for an operator.
+	mayWait bool
 }
 
 func nodeID(i int) uint64 { return uint64(i + 1) }
@@ -84,6 +103,8 @@ func newWorld(left budget) world {
 	w := world{copyOf: noNode, left: left}
 	w.delayed.from = noNode
 	for i := range w.nodes {
+		w.nodes[i].mark = 1
+		w.nodes[i].disk.durable.Disk = Fresh
 		w.start(i, false)
 	}
 	return w
@@ -98,7 +119,7 @@ func (w *world) start(i int, trusted bool) {
 		}
 	}
 	n.leading = false
-	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: trusted})
+	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: trusted, Mark: n.mark})
 	// This stands for the new nonce, which no answer to an earlier run matches.
 	if int(w.delayed.to) == i {
 		w.delayed = delayedReport{from: noNode}
@@ -122,9 +143,27 @@ func (n *modelNode) save() {
 		n.disk.term = uint8(term)
 		n.disk.voted = true
 	}
-	if n.machine.Phase() == Verified {
-		n.bad = false
-		n.unnoticed = false
+	if n.harm == leftBehind && n.disk.durable.Disk == Lost {
+		n.harm = exposed
+	}
+	if n.machine.Phase() == Verified && n.harm != leftBehind {
+		n.harm = unharmed
+		n.rebooted = false
+	}
+}
+
+// loseMark gives a node a mark that it has never had.
+func (w *world) loseMark(i int) {
+	w.nodes[i].mark = max(w.nodes[i].mark, w.formerMark) + 1
+	w.nodes[i].rebooted = true
+}
+
+// noteOverlap sets mayWait.
+func (w *world) noteOverlap() {
+	for i, n := range w.nodes {
+		for j, other := range w.nodes {
+			w.mayWait = w.mayWait || i != j && n.harm != unharmed && (other.harm != unharmed || other.rebooted)
+		}
 	}
 }
 
@@ -134,7 +173,7 @@ func always(contact Contact) Contacts { return func(uint64) Contact { return con
 func (w *world) ask(i int, probe Probe, contact Contact, delay bool) {
 	j := int(probe.To - 1)
 	peer := &w.nodes[j]
-	report := peer.machine.OnProbe(nodeID(i), probe.Purpose, probe.Nonce, peer.describeLog(), always(contact))
+	report := peer.machine.OnProbe(nodeID(i), probe, peer.describeLog(), always(contact))
 	peer.save()
 	if delay {
 		w.delayed = delayedReport{int8(j), int8(i), report}
@@ -145,6 +184,11 @@ func (w *world) ask(i int, probe Probe, contact Contact, delay bool) {
 
 func (w *world) deliver(from, to int, report Report) {
 	n := &w.nodes[to]
+	if n.machine.MayRun() && n.machine.Superseded(report) {
+		n.disk.durable.Disk = Lost
+		w.start(to, false)
+		return
+	}
 	n.machine.OnReport(nodeID(from), report, n.describeLog())
 	n.save()
 }
@@ -152,7 +196,22 @@ func (w *world) deliver(from, to int, report Report) {
 func (w *world) linked(i, j int) bool {
 	a := &w.nodes[i].machine
 	b := &w.nodes[j].machine
-	return a.MayRun() && b.MayRun() && !a.Fences(nodeID(j)) && !b.Fences(nodeID(i))
+	linked := a.MayRun() && b.MayRun() && !a.Fences(nodeID(j)) && !b.Fences(nodeID(i)) &&
+		a.Admits(nodeID(j), b.durable.Own) && b.Admits(nodeID(i), a.durable.Own)
+	w.nodes[i].save()
+	w.nodes[j].save()
+	return linked
+}
+
+// rebuff has node j answer a Raft message from node i, if that comes from an earlier incarnation.
+func (w *world) rebuff(i, j int) bool {
+	sender := &w.nodes[i].machine
+	receiver := w.nodes[j].machine
+	if !sender.MayRun() || receiver.Admits(nodeID(i), sender.durable.Own) {
+		return false
+	}
+	w.ask(i, Probe{To: nodeID(j)}, Quiet, false)
+	return true
 }
 
 // elect has a candidate win a term with one other vote, and append an entry. It reports whether that was possible.
@@ -214,25 +273,21 @@ func (w *world) replicate(i, j int) (bool, error) {
 	return true, nil
 }
 
-// spoil gives a node another disk. It reports false if nothing is promised for the result:
-// for three bad disks, or for two of which one goes unnoticed.
-func (w *world) spoil(i int, disk modelDisk, noticed bool) bool {
+// spoil gives a node another disk. It reports false if nothing is promised for the result: for two bad
+// disks that both go unnoticed, or for three of which any is not simply empty.
+func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 	n := &w.nodes[i]
-	for j, other := range w.nodes {
-		if j != i && other.bad {
-			if !noticed || other.unnoticed || w.nodes[replicas-i-j].bad {
-				return false
-			}
-			w.twoBad = true
-		}
+	a := w.nodes[(i+1)%replicas].harm
+	b := w.nodes[(i+2)%replicas].harm
+	if how == unnoticed && (a == unnoticed || b == unnoticed) || min(a, b) != unharmed && max(a, b, how) != wiped {
+		return false
 	}
 	n.disk = disk
-	n.bad = true
-	n.unnoticed = !noticed
-	if noticed {
+	n.harm = how
+	if how == exposed {
 		n.disk.durable = disk.durable.RolledBack()
 	}
-	w.start(i, false)
+	w.start(i, how == leftBehind && w.formerProven)
 	return true
 }
 
@@ -275,21 +330,58 @@ func faultSteps(i int) []step {
 	}
 	restart := func(keepsMark bool) func(*world) bool {
 		return func(w *world) bool {
-			w.start(i, keepsMark && w.nodes[i].machine.Phase() == Verified)
+			if !keepsMark {
+				w.loseMark(i)
+			}
+			w.start(i, keepsMark && w.nodes[i].machine.Proven())
 			return spend(&w.left.restarts)
 		}
 	}
-	rollBack := func(noticed bool) func(*world) bool {
+	rollBack := func(how harm) func(*world) bool {
 		return func(w *world) bool {
-			return int(w.copyOf) == i && spend(&w.left.badDisks) && w.spoil(i, w.oldCopy, noticed)
+			if how == unnoticed {
+				w.loseMark(i)
+			}
+			return int(w.copyOf) == i && w.formerMark == 0 && spend(&w.left.badDisks) && w.spoil(i, w.oldCopy, how)
 		}
 	}
 	return []step{
 		fault("restarts", restart(true)),
 		fault("reboots", restart(false)),
-		fault("is wiped", func(w *world) bool { return spend(&w.left.badDisks) && w.spoil(i, modelDisk{}, true) }),
-		fault("restarts from the copy", rollBack(true)),
-		fault("reboots from the copy", rollBack(false)),
+		fault("is wiped", func(w *world) bool { return spend(&w.left.badDisks) && w.spoil(i, modelDisk{}, wiped) }),
+		fault("restarts from the copy", rollBack(exposed)),
+		fault("reboots from the copy", rollBack(unnoticed)),
+		fault("reboots without the end of its log", func(w *world) bool {
+			disk := w.nodes[i].disk
+			if disk.log.length == 0 || !spend(&w.left.tears) {
+				return false
+			}
+			disk.log.length--
+			disk.log.terms[disk.log.length] = 0
+			disk.commit = min(disk.commit, disk.log.length)
+			w.loseMark(i)
+			return w.spoil(i, disk, unnoticed)
+		}),
+		fault("moves to a spare machine", func(w *world) bool {
+			n := &w.nodes[i]
+			if i != 0 || n.harm != unharmed || !spend(&w.left.spares) {
+				return false
+			}
+			w.oldCopy = n.disk
+			w.copyOf = int8(i)
+			w.formerMark = n.mark
+			w.formerProven = n.machine.Proven()
+			w.loseMark(i)
+			return w.spoil(i, modelDisk{}, wiped)
+		}),
+		fault("returns to its former machine", func(w *world) bool {
+			if int(w.copyOf) != i || w.formerMark == 0 {
+				return false
+			}
+			w.copyOf = noNode
+			w.nodes[i].mark = w.formerMark
+			return w.spoil(i, w.oldCopy, leftBehind)
+		}),
 		fault("is copied", func(w *world) bool {
 			w.oldCopy = w.nodes[i].disk
 			w.copyOf = int8(i)
@@ -309,6 +401,7 @@ func pairSteps(i, j int) []step {
 			return w.elect(i, j)
 		}},
 		{name("replicates to"), func(w *world) (bool, error) { return w.replicate(i, j) }},
+		{name("is rebuffed by"), func(w *world) (bool, error) { return w.rebuff(i, j), nil }},
 	}
 	for _, delay := range []bool{false, true} {
 		probe := func(what string, purpose Purpose, contact Contact) step {
@@ -349,6 +442,7 @@ func (w *world) renumber() {
 		m.releases = 0
 		for p := range m.peers {
 			m.peers[p].promise.challenge = 0
+			m.peers[p].question = question{} // This matters only to an operator's order, which the model lacks.
 		}
 	}
 }
@@ -359,10 +453,11 @@ func (w world) heal(up ...int) (bool, error) {
 	if len(up) < replicas {
 		contact = Quiet
 	}
-	for range 6 {
+	for range 8 {
 		for _, i := range up {
 			for _, j := range up {
 				if i != j {
+					w.rebuff(i, j)
 					w.probe(i, j, Recover, contact, false)
 					w.probe(i, j, ReleaseFence, contact, false)
 				}

@@ -12,6 +12,8 @@ const (
 	AwaitsAnswers
 	// TooManyLost says that this replica and some peers have all lost their disks.
 	TooManyLost
+	// NoWitness says that one disk has lost something, and that another cannot be told from an older copy.
+	NoWitness
 	// EntriesMissing says that no replica now has entries that one was known to have.
 	EntriesMissing
 	// AwaitsRelease says that a peer has returned, and the holder of the fence against it does not answer.
@@ -25,16 +27,27 @@ type Wait struct {
 }
 
 // Wait explains the replica's state to an operator. It speaks of a group that has no leader.
-func (m *Machine) Wait() Wait {
+func (m *Machine) Wait(log Log) Wait {
+	lost := m.peersWhere(func(p peer) bool { return !p.excused && !p.testified && p.disk == Lost })
+	silent := m.peersWhere(func(p peer) bool { return !p.excused && !p.answered })
 	switch {
 	case m.phase == Polling && m.durable.Disk < Founded:
-		return Wait{AwaitsFounding, m.peersWhere(func(p peer) bool { return !p.answered || p.disk < m.durable.Disk })}
+		return Wait{AwaitsFounding, m.peersWhere(func(p peer) bool { return !p.answered || p.disk < Founding && m.durable.Disk == Founding })}
 	case m.phase == Polling && len(m.peersWhere(func(p peer) bool { return p.answered && p.disk == Founding })) > 0:
 		return Wait{AwaitsFounding, m.unheardPeers()}
-	case m.phase == Polling:
+	case m.phase == Polling && len(silent) > 0:
+		// A peer that only has to answer again is not worth naming beside one that never has.
+		return Wait{AwaitsAnswers, silent}
+	case m.phase == Polling && len(m.unheardPeers()) > 0:
 		return Wait{AwaitsAnswers, m.unheardPeers()}
+	case m.phase == Polling:
+		return Wait{AwaitsAnswers, m.uninformedPeers()}
+	case m.phase == Blocked && m.durable.Disk == Lost && (len(lost) > 0 || m.peerCount == 0):
+		return Wait{TooManyLost, lost}
+	case m.phase == Blocked && len(m.peersWithoutTestimony()) > 0:
+		return Wait{NoWitness, m.peersWithoutTestimony()}
 	case m.phase == Blocked:
-		return Wait{TooManyLost, m.peersWithoutTestimony()}
+		return Wait{NoWitness, m.peersJustAsShort(log)}
 	case m.phase == CatchingUp && len(m.peersWhere(func(p peer) bool { return !p.last.Before(m.Floor()) })) == 0:
 		return m.waitForEntries()
 	case m.releasing:
@@ -67,6 +80,20 @@ func (m *Machine) AcceptLoss(log Log) {
 	m.committed = Position{}
 	for i, p := range m.allPeers() {
 		m.peers[i].testimony = p.last
+		m.peers[i].question.waived = p.question.asked
 	}
 	m.Advance(log)
+}
+
+// A question is a peer's latest Recover probe. If the peer was asking already when an operator had this replica
+// accept a loss, then it has acknowledged nothing since, and so the order covers its doubts too.
+type question struct {
+	asked, waived bool
+	nonce         uint64
+}
+
+// ask notes a probe, and reports whether an operator's order covers it.
+func (q *question) ask(nonce uint64) (waived bool) {
+	*q = question{asked: true, waived: q.waived && q.nonce == nonce, nonce: nonce}
+	return q.waived
 }

@@ -31,16 +31,19 @@ type Log struct {
 
 // Disk is what a replica has recorded about the history of its own disk.
 //
-// An empty disk belongs either to a new group or to a replica that was wiped. To tell these
-// apart, a new group goes from Blank through Founding to Founded in lockstep. A replica takes
-// each step only when all its peers have taken the one before, and votes only when all are
-// Founded. So a Blank replica that meets a Founded one must have been wiped.
+// An empty disk belongs either to a new group or to a replica that was wiped. A group counts as new only
+// if some replica has proof of that, and so is Fresh. It then goes through Founding to Founded in
+// lockstep. A replica takes each step only when all its peers have taken the one before, and votes only
+// when all are Founded. So a replica that meets a Founded one before it is Founding must have been wiped,
+// and so must replicas that are all Blank.
 type Disk uint8
 
 const (
 	// Blank is the state of a disk that has no record of the group.
 	Blank Disk = iota
-	// Founding says that no peer was Founded when this disk was Blank.
+	// Fresh is the state of a blank disk whose node has proof that the group is new.
+	Fresh
+	// Founding says that the group was new, and no peer was Founded, when this disk was empty.
 	Founding
 	// Founded says that the replica is a member, and knows of no loss.
 	Founded
@@ -49,7 +52,7 @@ const (
 )
 
 func (d Disk) String() string {
-	return [...]string{"blank", "founding", "founded", "lost"}[d]
+	return [...]string{"blank", "fresh", "founding", "founded", "lost"}[d]
 }
 
 // Durable is the part of a Machine that is stored in the Raft log, beside the term and the vote.
@@ -57,16 +60,23 @@ type Durable struct {
 	Disk Disk
 	// Fenced is the peer with which this replica has promised not to form a quorum, or zero.
 	Fenced uint64
+	// Own is the replica's incarnation. It is zero until the replica has seen its group founded.
+	Own Incarnation
+	// Peers has the latest incarnation that it knows of each peer, in the order of Config.Peers.
+	Peers [maxPeers]Incarnation
 }
 
-// Encode packs the state into one word. The zero word is the state of a blank disk.
-func (d Durable) Encode() uint64 { return d.Fenced<<8 | uint64(d.Disk) }
+// Encode packs the state into words. Those of a blank disk are zero.
+func (d Durable) Encode() [4]uint64 {
+	return [...]uint64{d.Fenced<<8 | uint64(d.Disk), uint64(d.Own), uint64(d.Peers[0]), uint64(d.Peers[1])}
+}
 
 // Decode reverses Encode.
-func Decode(word uint64) Durable {
-	d := Durable{Disk: Disk(word & 0xFF), Fenced: word >> 8}
+func Decode(words [4]uint64) Durable {
+	d := Durable{Disk: Disk(words[0] & 0xFF), Fenced: words[0] >> 8, Own: Incarnation(words[1])}
+	d.Peers = [...]Incarnation{Incarnation(words[2]), Incarnation(words[3])}
 	if d.Disk > Lost {
-		panic(fmt.Sprintf("recovery: the stored state %#x names no known state of a disk", word))
+		panic(fmt.Sprintf("recovery: the stored state %#x names no known state of a disk", words))
 	}
 	return d
 }
@@ -77,7 +87,8 @@ func (d Durable) RolledBack() Durable {
 		// The peers can tell whether the group has been founded since the copy was made.
 		return Durable{}
 	}
-	return Durable{Disk: Lost, Fenced: d.Fenced}
+	d.Disk = Lost
+	return d
 }
 
 // A Phase says what a replica may do in its group.
@@ -86,8 +97,8 @@ type Phase uint8
 const (
 	// Polling is the phase of a replica that lacks answers from its peers. It takes no part in Raft.
 	Polling Phase = iota
-	// Blocked is the phase of a replica whose peers have answered, but cannot make up for its loss
-	// because they have lost their disks too. It takes no part in Raft.
+	// Blocked is the phase of a replica whose peers have answered, but cannot vouch for what it may have
+	// forgotten, because their own disks are lost or in doubt. It takes no part in Raft.
 	Blocked
 	// CatchingUp is the phase of a replica that knows how long a log must be to hold all that
 	// it ever acknowledged, and whose own is shorter. It follows a leader and votes for
@@ -120,6 +131,8 @@ type Probe struct {
 	To      uint64
 	Purpose Purpose
 	Nonce   uint64
+	// Own is the sender's incarnation.
+	Own Incarnation
 }
 
 // A Report is the answer to a probe.
@@ -127,9 +140,17 @@ type Report struct {
 	Purpose Purpose
 	Nonce   uint64
 
-	Log      Log
-	Disk     Disk
-	Verified bool
+	Log  Log
+	Disk Disk
+	// Witness says that the sender knows how much it has ever acknowledged. That is no more than
+	// its log holds, or than Floor.
+	Witness bool
+	Floor   Position
+	// Own is the sender's incarnation. Yours and Third are the latest that it knows of the receiver
+	// and of the third replica.
+	Own, Yours, Third Incarnation
+	// Waives says that an operator has had the sender accept a loss while the receiver was waiting too.
+	Waives bool
 	// Fences says that the sender promises not to form a quorum with the third replica.
 	Fences bool
 	// HoldsFence says that the sender relies on such a promise from the receiver.

@@ -161,6 +161,8 @@ func (a *applier) open(prepareFiles func() error) {
 		a.store, err = store.Open(a.replica.dir, a.host.Store)
 	}
 	switch {
+	case errors.Is(err, store.ErrCorrupt) && store.Unreadable(err):
+		a.After(retryDiskAfter, func() { a.fail(err) }) // The next store may be just as unreadable.
 	case errors.Is(err, store.ErrCorrupt):
 		a.fail(err)
 	case errors.Is(err, store.ErrFormat):

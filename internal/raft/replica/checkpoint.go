@@ -77,7 +77,8 @@ func (c *checkpointer) beginUrgently() {
 
 func (c *checkpointer) begin() {
 	a := c.applier
-	if c.writing || a.decision.Sealed || a.applied == a.store.Durable() && a.store.DirtyBytes() == 0 {
+	// A store that has applied nothing stays without files of rows, by which store.Discard knows it.
+	if c.writing || a.decision.Sealed || a.applied.Index == 0 || a.applied == a.store.Durable() && a.store.DirtyBytes() == 0 {
 		return
 	}
 	if a.applyingIndex != 0 {

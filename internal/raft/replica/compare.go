@@ -275,7 +275,7 @@ func (c *comparer) judge() {
 		c.dispute(span, "a quorum disagrees with this replica")
 		c.Outvoted++
 		c.Agreement = Agreeing // The dispute was about rows that are now discarded.
-		r.recover(fmt.Errorf("%w: at entry %d, a quorum had other rows from %x to %x", store.ErrCorrupt, c.own.Index, span.From, span.To))
+		r.rebuild(fmt.Errorf("%w: at entry %d, a quorum had other rows from %x to %x", store.ErrCorrupt, c.own.Index, span.From, span.To))
 	}
 }
 

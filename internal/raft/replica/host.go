@@ -180,7 +180,7 @@ func NewHost(config Config) (*Host, error) {
 
 // sharedWith returns a group that both this node and another hold, or nil.
 func (h *Host) sharedWith(node, id uint64) *Replica {
-	if r := h.byID[id]; r != nil && slices.Contains(r.Replicas, node) {
+	if r := h.byID[id]; r != nil && node != h.Self && slices.Contains(r.Replicas, node) {
 		return r
 	}
 	return nil
@@ -239,6 +239,8 @@ type Status struct {
 	Leading     bool
 	// Trouble says why the replica is not ready, or is empty; see readiness.go.
 	Trouble string
+	// Verified says that it is known to have forgotten nothing.
+	Verified bool
 	// Wait is set if it cannot go on until other nodes answer or an operator steps in.
 	Wait Wait
 	// Delay is how long its oldest unapplied entry has waited.
@@ -275,6 +277,7 @@ func (h *Host) Status() []Status {
 		s.Halted = r.breaker.stopped()
 		s.Panics = r.breaker.total
 		s.Scrubbed = r.scrub.verified
+		s.Verified = r.verified()
 		s.Wait = r.wait()
 		if rn := r.node; rn != nil {
 			s.Term = rn.term
@@ -291,7 +294,7 @@ func (h *Host) Status() []Status {
 func (h *Host) tick() {
 	for _, r := range h.replicas {
 		r.tick()
-		r.readiness.observe(h.Runtime.Now(), r.log.Verified(), r.whyNotReady() == "")
+		r.readiness.observe(h.Runtime.Now(), r.verified(), r.whyNotReady() == "")
 		r.comparer.tick()
 	}
 	h.disk.recent.endTick()
@@ -368,6 +371,9 @@ func (h *Host) write(batch *wal.Batch) {
 		h.wake()
 	})
 }
+
+// AfterSync runs f once the log has recorded the replicas that have been arranged so far.
+func (h *Host) AfterSync(f func()) { h.afterSync(f) }
 
 // afterSync runs f once all that has been given to the log so far is durable.
 func (h *Host) afterSync(f func()) {

@@ -201,8 +201,14 @@ func (r *Replica) recover(cause error) {
 		r.open(nil)
 		return
 	}
+	r.host.scrubber.DamagedFiles++
+	r.rebuild(cause)
+}
+
+// rebuild reopens the replica on an empty store. The old one is kept aside; see salvage.go.
+func (r *Replica) rebuild(cause error) {
 	r.logger.Error("this replica's store is damaged; rebuilding it", "error", cause)
-	r.open(func() error { return store.Discard(r.dir, r.host.Store) })
+	r.open(func() error { return store.Discard(r.dir, r.host.Store, cause) })
 }
 
 // install reopens the replica on the rows of a snapshot, a fork or a backup.

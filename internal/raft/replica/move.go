@@ -115,7 +115,7 @@ func (m *mover) reportStage() {
 func (m *mover) local(now time.Duration) handoff.Local {
 	r := m.replica
 	successors := r.host.successors(r.Move.ID)
-	notFounded := func(successor *Replica) bool { return successor.node == nil || !successor.log.Verified() }
+	notFounded := func(successor *Replica) bool { return successor.node == nil || !successor.verified() }
 	opened := r.lifecycle.logReconciled()
 	local := handoff.Local{
 		CanReceive:   len(successors) > 0 && !slices.ContainsFunc(successors, notFounded),

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/raft/recovery"
 	"github.com/millrace-io/millrace/internal/raft/wal"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
@@ -257,7 +258,7 @@ func priorityOf(m *raftpb.Message, withEntries bool) mesh.Priority {
 }
 
 // send puts a header before a Raft message: the group, the sender's commit index (which Raft does not
-// show a follower that lags), how much of the log every replica has, and the sender's condition and traits.
+// show a follower that lags), how much of the log every replica has, and the sender's incarnation, condition and traits.
 func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	if rn.replica.recovery.Fences(m.GetTo()) {
 		return
@@ -268,6 +269,7 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	rn.host.Mesh.SendBytes(m.GetTo(), mesh.Raft, priority, func(frame []byte) []byte {
 		frame = binary.AppendUvarint(binary.AppendUvarint(frame, rn.replica.ID), rn.committed)
 		frame = binary.AppendUvarint(frame, rn.replica.replicated)
+		frame = binary.AppendUvarint(frame, uint64(rn.replica.recovery.Durable().Own))
 		own := rn.condition()
 		frame = binary.AppendUvarint(frame, uint64(own.syncTime/time.Millisecond))
 		frame = binary.AppendUvarint(frame, uint64(own.lag/time.Microsecond))
@@ -281,8 +283,8 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 
 func (h *Host) receiveRaft(from uint64, whole []byte) {
 	payload := whole
-	var id, committed, replicated, syncMillis, lagMicros, reachMillis, work uint64
-	for _, field := range [...]*uint64{&id, &committed, &replicated, &syncMillis, &lagMicros, &reachMillis, &work} {
+	var id, committed, replicated, incarnation, syncMillis, lagMicros, reachMillis, work uint64
+	for _, field := range [...]*uint64{&id, &committed, &replicated, &incarnation, &syncMillis, &lagMicros, &reachMillis, &work} {
 		value, n := binary.Uvarint(payload)
 		if n <= 0 || n == len(payload) {
 			return
@@ -291,8 +293,11 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 		payload = payload[n:]
 	}
 	r := h.sharedWith(from, id)
+	if r == nil || !r.admitsIncarnation(from, recovery.Incarnation(incarnation)) {
+		return
+	}
 	msg := new(raftpb.Message)
-	if r == nil || r.bufferRaftMessage(from, whole) || r.node == nil || proto.Unmarshal(payload[1:], msg) != nil || msg.GetFrom() != from {
+	if r.bufferRaftMessage(from, whole) || r.node == nil || proto.Unmarshal(payload[1:], msg) != nil || msg.GetFrom() != from {
 		return
 	}
 	rn := r.node

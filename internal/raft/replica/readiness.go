@@ -53,7 +53,7 @@ func (r *Replica) readinessProblem() string {
 	}
 	// A new leader's first entry is part of the election.
 	electing := r.node != nil && (r.node.leader == 0 || r.node.leading && !r.node.serving)
-	if r.log.Verified() && !r.logOnly && !r.breaker.stopped() && r.readiness.excuses(r.host.Runtime.Now(), electing) {
+	if r.verified() && !r.logOnly && !r.breaker.stopped() && r.readiness.excuses(r.host.Runtime.Now(), electing) {
 		return ""
 	}
 	return r.whyNotReady()

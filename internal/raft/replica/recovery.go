@@ -34,11 +34,11 @@ func (h *Host) markRolledBack() {
 func (r *Replica) newRecovery() recovery.Machine {
 	h := r.host
 	durable := recovery.Decode(r.log.Recovery())
-	if len(r.Replicas) == 1 && h.logWasReplaced && durable.Disk == recovery.Blank {
-		// No peer can tell an only replica that its group was founded long ago.
-		durable.Disk = recovery.Lost
+	if durable.Disk == recovery.Blank && r.Origin.mayBeNew() && !h.logWasReplaced && !r.isObserver() {
+		durable.Disk = recovery.Fresh
+		r.log.SetRecovery(durable.Encode())
 	}
-	config := recovery.Config{Durable: durable, Trusted: r.log.Verified() || h.TrustDisks, Nonce: h.Rand.Uint64()}
+	config := recovery.Config{Durable: durable, Trusted: r.log.Verified() || h.TrustDisks, Mark: h.Log.MarkID(), Nonce: h.Rand.Uint64()}
 	if !r.isObserver() {
 		config.Peers = r.others()
 	}
@@ -46,6 +46,9 @@ func (r *Replica) newRecovery() recovery.Machine {
 	r.log.SetAbstaining(!m.MayRun())
 	return m
 }
+
+// verified reports whether the replica is an ordinary member, and its log has recorded that.
+func (r *Replica) verified() bool { return r.log.Verified() && r.recovery.Phase() == recovery.Verified }
 
 // recoveryLog describes the durable log to the machine.
 func (r *Replica) recoveryLog() recovery.Log {
@@ -100,7 +103,10 @@ func (r *Replica) saveRecovery() {
 		r.logger.Warn("changing the replica that is fenced off for its long absence", "from", before.Fenced, "to", after.Fenced)
 	}
 	r.log.SetRecovery(after.Encode())
-	r.log.SetVerified(m.Phase() == recovery.Verified)
+	if r.node != nil && before.Peers != after.Peers || after.Fenced != 0 && before.Fenced != after.Fenced {
+		r.log.Promise()
+	}
+	r.log.SetVerified(m.Proven())
 	r.log.SetAbstaining(!m.MayRun())
 	if term := m.TakeTerm(); term != 0 {
 		r.log.SkipToTerm(term, h.Self)
@@ -128,6 +134,22 @@ func (r *Replica) onLogFoundShort() {
 	r.logger.Error("this replica's log lacks entries that it acknowledged; asking the others")
 	r.open(nil)
 	r.loseLog()
+}
+
+// admitsIncarnation reports whether a Raft message may be acted on. If not, it tells the sender why.
+func (r *Replica) admitsIncarnation(from uint64, sender recovery.Incarnation) bool {
+	if !r.lifecycle.logReconciled() || r.isObserver() {
+		return true // Raft is not running, and a message that is kept for later comes here again.
+	}
+	before := r.recovery.Durable()
+	if !r.recovery.Admits(from, sender) {
+		r.answerProbe(from, &wire.Probe{})
+		return false
+	}
+	if r.recovery.Durable() != before {
+		r.saveRecovery()
+	}
+	return true
 }
 
 // ForkMessage is logged by a replica whose leader contradicts an entry that it has applied.
@@ -189,9 +211,13 @@ func (r *Replica) contact(peer uint64) recovery.Contact {
 	}
 }
 
+// sendProbes waits for the log first, so that no peer knows of a later incarnation than this disk does.
 func (r *Replica) sendProbes(probes []recovery.Probe) {
 	for _, p := range probes {
-		r.host.Mesh.Send(p.To, mesh.Probe, mesh.Immediate, &wire.Probe{Group: r.ID, Purpose: wire.Probe_Purpose(p.Purpose), Nonce: p.Nonce})
+		r.afterDurable(func() {
+			probe := &wire.Probe{Group: r.ID, Purpose: wire.Probe_Purpose(p.Purpose), Nonce: p.Nonce, Incarnation: uint64(p.Own)}
+			r.host.Mesh.Send(p.To, mesh.Probe, mesh.Immediate, probe)
+		})
 	}
 }
 
@@ -205,11 +231,18 @@ func (r *Replica) receiveProbe(from uint64, probe *wire.Probe) {
 	}
 	r.onPeerStored(from, probe.Stored)
 	r.noteRows(from, probe.Stored > 0)
+	report := decodeReport(probe)
+	if r.recovery.MayRun() && r.recovery.Superseded(report) {
+		r.logger.Error("this replica has run on another disk since it was last on this one; asking the others")
+		r.open(nil)
+		r.loseLog()
+		return
+	}
 	before := r.recovery.Durable()
-	r.recovery.OnReport(from, decodeReport(probe), r.recoveryLog())
+	r.recovery.OnReport(from, report, r.recoveryLog())
 	r.saveRecovery()
-	if r.recovery.Durable().Disk != before.Disk {
-		// Founding takes three exchanges, which need not be a tick apart.
+	if after := r.recovery.Durable(); after.Disk != before.Disk || after.Own != before.Own {
+		// Founding takes three exchanges and a recovery two, which need not be a tick apart.
 		r.sendProbes(r.recovery.Probes(true))
 	}
 }
@@ -220,7 +253,8 @@ func (r *Replica) answerProbe(to uint64, probe *wire.Probe) {
 	if r.node != nil {
 		r.node.drain()
 	}
-	report := r.recovery.OnProbe(to, recovery.Purpose(probe.Purpose), probe.Nonce, r.recoveryLog(), r.contact)
+	question := recovery.Probe{Purpose: recovery.Purpose(probe.Purpose), Nonce: probe.Nonce, Own: recovery.Incarnation(probe.Incarnation)}
+	report := r.recovery.OnProbe(to, question, r.recoveryLog(), r.contact)
 	r.saveRecovery()
 	r.afterDurable(func() {
 		answer := encodeReport(report.WithLog(r.recoveryLog()))
@@ -235,7 +269,9 @@ func encodeReport(report recovery.Report) *wire.Probe {
 		Answer: true, Purpose: wire.Probe_Purpose(report.Purpose), Nonce: report.Nonce,
 		Term: report.Log.Term, LastTerm: report.Log.Last.Term, LastIndex: report.Log.Last.Index,
 		CommittedTerm: report.Log.Committed.Term, CommittedIndex: report.Log.Committed.Index,
-		Disk: uint32(report.Disk), Verified: report.Verified, Fences: report.Fences, HoldsFence: report.HoldsFence, Vouches: report.Vouches,
+		Disk: uint32(report.Disk), Fences: report.Fences, HoldsFence: report.HoldsFence, Vouches: report.Vouches,
+		Witness: report.Witness, FloorTerm: report.Floor.Term, FloorIndex: report.Floor.Index, Waives: report.Waives,
+		Incarnation: uint64(report.Own), YourIncarnation: uint64(report.Yours), ThirdIncarnation: uint64(report.Third),
 	}
 }
 
@@ -247,7 +283,9 @@ func decodeReport(p *wire.Probe) recovery.Report {
 			Last:      recovery.Position{Index: p.LastIndex, Term: p.LastTerm},
 			Committed: recovery.Position{Index: p.CommittedIndex, Term: p.CommittedTerm},
 		},
-		Disk: recovery.Disk(p.Disk), Verified: p.Verified, Fences: p.Fences, HoldsFence: p.HoldsFence, Vouches: p.Vouches,
+		Disk: recovery.Disk(p.Disk), Fences: p.Fences, HoldsFence: p.HoldsFence, Vouches: p.Vouches,
+		Witness: p.Witness, Floor: recovery.Position{Index: p.FloorIndex, Term: p.FloorTerm}, Waives: p.Waives,
+		Own: recovery.Incarnation(p.Incarnation), Yours: recovery.Incarnation(p.YourIncarnation), Third: recovery.Incarnation(p.ThirdIncarnation),
 	}
 }
 
@@ -256,18 +294,30 @@ type Wait struct {
 	// Reason completes a sentence about the replica. It is empty if the replica does not wait.
 	Reason string
 	Nodes  []uint64
-	// Lost says that the replica knows that it has lost writes.
-	Lost bool
+	// AtHand says that those nodes have answered, and that their disks may well be sound.
+	AtHand bool
+	// Lost says that the replica knows that it has lost writes, and Answered that all the others have answered it.
+	Lost, Answered bool
 	// Last is the end of its log, and Needed how far it knows that a log must reach.
 	Last, Needed store.Position
+}
+
+// GivenUp returns the nodes that must not return with their disks once an operator has ended the wait.
+func (w Wait) GivenUp() []uint64 {
+	if w.AtHand {
+		return []uint64{}
+	}
+	return w.Nodes
 }
 
 func (r *Replica) wait() Wait {
 	if !r.lifecycle.logReconciled() || r.isObserver() || r.node != nil && r.node.leader != 0 && !r.stranded() {
 		return Wait{}
 	}
-	state := r.recovery.Wait()
+	state := r.recovery.Wait(r.recoveryLog())
 	w := Wait{Nodes: state.Peers, Lost: r.recovery.Durable().Disk == recovery.Lost, Last: r.last(), Needed: store.Position(r.recovery.Floor())}
+	w.AtHand = state.Cause == recovery.NoWitness
+	w.Answered = w.AtHand || state.Cause == recovery.TooManyLost || state.Cause == recovery.EntriesMissing
 	switch {
 	case r.stranded():
 		w.Nodes = r.others()
@@ -282,6 +332,10 @@ func (r *Replica) wait() Wait {
 		w.Reason = "has lost its data and has no other replica; it waits for its disk or for millrace recover"
 	case state.Cause == recovery.TooManyLost:
 		w.Reason = fmt.Sprintf("has lost its data, and so have nodes %v, so writes that were acknowledged may be gone; it waits for their disks or for millrace recover", w.Nodes)
+	case state.Cause == recovery.NoWitness && w.Lost:
+		w.Reason = fmt.Sprintf("has lost its data, and nodes %v have rebooted and cannot prove that their disks hold what it acknowledged; it waits for its disk or for millrace recover", w.Nodes)
+	case state.Cause == recovery.NoWitness && len(w.Nodes) > 0:
+		w.Reason = fmt.Sprintf("cannot prove that its disk holds all that it acknowledged, and nodes %v cannot vouch for it; it waits for their disks or for millrace recover", w.Nodes)
 	case state.Cause == recovery.EntriesMissing:
 		w.Reason = fmt.Sprintf("knows of log entries up to %d that no replica has now, so writes that were acknowledged may be gone; it waits for the disks of nodes %v or for millrace recover", w.Needed.Index, w.Nodes)
 	case len(r.awaitedMembers) > 0 && !r.recovery.MayRun():
@@ -302,7 +356,7 @@ func (r *Replica) wait() Wait {
 // Verified reports whether this node trusts its replica of a group that has not ended.
 func (h *Host) Verified(id uint64) bool {
 	r := h.byID[id]
-	return r != nil && r.log.Verified() && !r.decision.Sealed
+	return r != nil && r.verified() && !r.decision.Sealed
 }
 
 // AcceptLoss lets a replica that waits go on with what the replicas at hand hold. Writes that
@@ -313,7 +367,7 @@ func (h *Host) AcceptLoss(id uint64) ([]uint64, error) {
 	if r == nil || r.wait().Reason == "" {
 		return nil, errors.New("this node has no replica of that shard that waits for others")
 	}
-	awaited := r.wait().Nodes
+	awaited := r.wait().GivenUp()
 	if r.stranded() {
 		r.logger.Warn("an operator accepted the loss of all that came after this replica's store", "index", r.durable.Index)
 		r.open(nil)

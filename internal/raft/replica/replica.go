@@ -80,6 +80,7 @@ type session struct {
 	// classifier is the state machine, if that is one.
 	classifier Classifier
 	vitals     vitals
+	salvage    salvage
 }
 
 // afterDurable runs f once the log is durable, unless the replica has been reopened or removed by then.
@@ -126,6 +127,7 @@ func (r *Replica) tick() {
 		r.observer.tick()
 	}
 	r.tickRecovery()
+	r.tickSalvage()
 	r.restorer.tick()
 	r.tickSuccessor()
 	r.mover.tick()
@@ -160,7 +162,7 @@ func (r *Replica) whyNotReady() string {
 		return "has no leader"
 	case r.fetcher.active():
 		return "is fetching a snapshot"
-	case !r.log.Verified() || !r.node.flow.current():
+	case !r.verified() || !r.node.flow.current():
 		return "catching up"
 	default:
 		return ""

@@ -52,7 +52,7 @@ type scrubber struct {
 	Scrubbed
 }
 
-// Scrubbed counts the scrubber's work since the node started.
+// Scrubbed counts the scrubber's work since the node started, and the damaged files that it or any other read has found.
 type Scrubbed struct{ ScrubbedBytes, DamagedFiles uint64 }
 
 // Scrubbed returns the counts.
@@ -61,7 +61,11 @@ func (h *Host) Scrubbed() Scrubbed { return h.scrubber.Scrubbed }
 func newScrubber(h *Host) *scrubber {
 	// Opening the log has just verified it.
 	log := scrubSchedule{verified: true, due: h.Runtime.Now() + h.ScrubEvery}
-	return &scrubber{host: h, log: log}
+	s := &scrubber{host: h, log: log}
+	if h.Log.Damaged() {
+		s.DamagedFiles++
+	}
+	return s
 }
 
 func (s *scrubber) startingUp() bool { return s.host.Runtime.Now() < startupScrubLimit }
@@ -144,7 +148,6 @@ func (s *scrubber) endStore(a *applier, err error) {
 	switch {
 	case !r.lifecycle.accepts(a.generation) || errors.Is(err, store.ErrClosed):
 	case errors.Is(err, store.ErrCorrupt):
-		s.DamagedFiles++
 		r.recover(err)
 	default:
 		r.logger.Warn("cannot verify this replica's files", "error", err)

@@ -20,12 +20,17 @@ type Origin struct {
 	Pending bool
 	// Fresh says that no earlier run of this node can have heard of the move.
 	Fresh bool
+	// FirstDisk says that the cluster was founded with this node's disk, and that the node has not used that yet.
+	FirstDisk bool
 	// Restored says that the state is a part of a backup. OpenPart is nil if this node lacks that.
 	Restored bool
 	OpenPart func() (*backup.Reader, error)
 }
 
 func (o Origin) hasInitialState() bool { return o.Move != 0 || o.Restored }
+
+// mayBeNew reports whether a blank replica may take its group for a new one. Otherwise the group may have had writes.
+func (o Origin) mayBeNew() bool { return o.Pending || o.Move == 0 && o.FirstDisk }
 
 // uninitialized reports whether the replica still lacks the state that its group begins with. A
 // log-only replica does not count: its log continues from a later snapshot, so a fork would be no use.
@@ -43,7 +48,7 @@ func (r *Replica) dormant() bool {
 		return false
 	}
 	// Until it has heard from its peers, a restarted successor cannot tell whether it has taken over.
-	informed := r.log.Verified() || r.readiness.founding
+	informed := r.verified() || r.readiness.founding
 	sealedParent := func(parent *Replica) bool { return parent.decision.Sealed && parent.decision.Move == r.Origin.Move }
 	takingOver := r.birth.Forking() || r.birth.HeardFromPeers() || r.recovery.Floor().Index > 0 || slices.ContainsFunc(r.host.replicas, sealedParent)
 	return informed && !takingOver

@@ -16,7 +16,7 @@ type Group struct {
 	id  uint64
 
 	hard     hardState
-	recovery uint64
+	recovery Recovery
 	// base is the entry before the first one held. slots[i] locates entry base.index+1+i.
 	base  entryID
 	slots []slot
@@ -35,6 +35,9 @@ type Group struct {
 	staged staged
 }
 
+// Recovery is the state of the caller's disk recovery. The log only stores it.
+type Recovery = [4]uint64
+
 type hardState struct{ term, vote, commit uint64 }
 
 type entryID struct{ index, term uint64 }
@@ -52,10 +55,11 @@ type staged struct {
 	// skippedTo is the term given to SkipToTerm, or zero.
 	skippedTo uint64
 	hard      hardState
-	recovery  uint64
+	recovery  Recovery
 	verified  bool
 
 	hardChanged bool
+	promises    bool
 	reset       *entryID
 	entries     []*raftpb.Entry
 	// carried says that the entries are old ones, which are only being written again.
@@ -197,27 +201,29 @@ func (g *Group) Reset(index, term uint64) {
 	g.log.pending = true
 }
 
-// Blank stages the removal of everything: the entries, the term, the vote, the recovery word and
+// Blank stages the removal of everything: the entries, the term, the vote, the recovery state and
 // the verification.
 func (g *Group) Blank() {
 	g.Reset(0, 0)
 	g.SetHardState(0, 0, 0)
-	g.SetRecovery(0)
+	g.SetRecovery(Recovery{})
 	g.SetVerified(false)
 }
 
 // Recovery returns what SetRecovery last staged, durable or not, or zero in a blank log.
-func (g *Group) Recovery() uint64 { return g.staged.recovery }
+func (g *Group) Recovery() Recovery { return g.staged.recovery }
 
-// SetRecovery stages a word of the caller's recovery state, which is stored together with the hard
-// state.
-func (g *Group) SetRecovery(word uint64) {
-	if word != g.staged.recovery {
-		g.staged.recovery = word
+// SetRecovery stages the caller's recovery state, which is stored together with the hard state.
+func (g *Group) SetRecovery(state Recovery) {
+	if state != g.staged.recovery {
+		g.staged.recovery = state
 		g.staged.hardChanged = true
 		g.log.pending = true
 	}
 }
+
+// Promise says that a peer will rely on the staged recovery state, as it does on a vote.
+func (g *Group) Promise() { g.staged.promises = true }
 
 // Replacing reports whether a change that is not yet durable removes entries that readers still see.
 func (g *Group) Replacing() bool {
@@ -301,7 +307,7 @@ func (g *Group) takeChange() *change {
 	c := &change{group: g.id, hard: s.hard, recovery: s.recovery, after: g.idAt(g.last()), entries: s.entries}
 	votes := (s.hard.term != g.hard.term || s.hard.vote != g.hard.vote) && (s.skippedTo == 0 || s.hard.term != s.skippedTo)
 	advances := len(s.entries) > 0 && !s.carried || s.reset != nil || votes
-	c.promises = advances && !g.abstaining
+	c.promises = advances && !g.abstaining || s.promises
 	floor := g.base.index
 	if s.reset != nil {
 		c.reset = true

@@ -37,12 +37,16 @@ const (
 // Options say where a log lives and how much it keeps.
 type Options struct {
 	FS vfs.FS
-	// Dir is the log's own folder. A damaged log is moved to Dir + ".damaged".
+	// Dir is the log's own folder. A damaged log is moved to Dir + ".damaged", in place of the one before.
+	// A log that the disk cannot read may be sound, so it gets a folder of its own.
 	Dir string
 	// MarkFS and MarkPath place the high-water mark, which must not be copied or
 	// restored together with Dir.
 	MarkFS   vfs.FS
 	MarkPath string
+	// OnlyCopy says that no other node has these groups. Open then fails if the disk cannot read the log,
+	// because that may pass.
+	OnlyCopy bool
 	// Nonce must be drawn at random for each Open.
 	Nonce uint64
 	// SegmentBytes is the size at which a new file is begun; 16 MiB by default.
@@ -97,6 +101,9 @@ func (l *Log) Intact() bool { return l.intact }
 // RolledBack reports whether the mark showed, at Open, that this log is not the one
 // that was last open here: it is an older copy, or has lost its end.
 func (l *Log) RolledBack() bool { return l.rolledBack }
+
+// MarkID identifies the high-water mark. It changes whenever the mark is lost, and is never zero.
+func (l *Log) MarkID() uint32 { return l.mark.id }
 
 // Group returns a group's log, which is blank if the id is new.
 func (l *Log) Group(id uint64) *Group {

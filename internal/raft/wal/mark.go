@@ -15,11 +15,11 @@ import (
 // The mark's file has the following layout, followed by whatever is left of a longer mark. The last
 // byte of the magic is the version.
 //
-//	mark       magic:8 chain:8 groups count:8 displaced... sum:8
-//	displaced  chain:8 groups
+//	mark       magic:8 id:8 chain:8 groups count:8 displaced... sum:8
+//	displaced  chain:8 groups groups
 //	groups     count:8 group:8...
 const (
-	markMagic = "millmrk2"
+	markMagic = "millmrk3"
 	// The mark remembers up to maxDisplaced displaced logs. It forgets one once more than
 	// maxMovedOn groups have moved on without it.
 	maxDisplaced, maxMovedOn = 4, 256
@@ -37,7 +37,8 @@ const (
 //  1. After each batch is durable, and before anybody is told of it, the mark is overwritten.
 //  2. Open compares the mark with the end of the log. If they match, the groups that it lists are
 //     verified, and may vote at once.
-//  3. If they differ, the log was rolled back or replaced. No group is verified.
+//  3. If they differ, the log was rolled back or replaced. No group is verified, unless the log is a
+//     displaced one.
 //  4. If there is no mark, as after a reboot, nothing is known, and no group is verified either.
 //
 // The mark is never synced. Losing it is safe, since unverified replicas check with their peers
@@ -47,6 +48,9 @@ type mark struct {
 	fs     vfs.FS
 	path   string
 	logger *slog.Logger
+
+	// id is drawn when the mark is created, and is not zero.
+	id uint32
 
 	file   vfs.File
 	buffer []byte
@@ -60,14 +64,30 @@ type mark struct {
 // A displacedLog is one that was in use here until its disk was emptied or replaced. If an
 // operator puts that disk back, it is an older copy only for the groups that have moved on since.
 type displacedLog struct {
-	chain   uint64
-	movedOn []uint64
+	// chain is where the log ended, or unknownLog.
+	chain uint64
+	// verified has the groups that were verified then.
+	verified, movedOn []uint64
 }
 
+// unknownLog stands for whichever log was in use before the mark was created beside one without entries. That is
+// how a machine starts if it has rebooted and has failed to mount its disk.
+const unknownLog = 0
+
 // displace records that the log which ended at a chain value is no longer the one in use.
-func (m *mark) displace(chain uint64) {
-	m.displaced = append(m.displaced, displacedLog{chain: chain})
+func (m *mark) displace(chain uint64, verified []uint64) {
+	m.displaced = append(m.displaced, displacedLog{chain: chain, verified: verified})
 	m.displaced = m.displaced[max(0, len(m.displaced)-maxDisplaced):]
+}
+
+// findDisplaced returns the displaced log that ended at one of two chain values, or else the unknown one, or nil.
+func (m *mark) findDisplaced(chain, previous uint64) *displacedLog {
+	for i, d := range slices.Backward(m.displaced) {
+		if d.chain == chain || d.chain == previous || d.chain == unknownLog {
+			return &m.displaced[i]
+		}
+	}
+	return nil
 }
 
 // recordMovedOn records that a group has promised something which no displaced log holds.
@@ -91,7 +111,7 @@ func (m *mark) read() (chain uint64, verified []uint64) {
 	if err != nil {
 		return 0, nil
 	}
-	chain, verified, m.displaced = decodeMark(data)
+	m.id, chain, verified, m.displaced = decodeMark(data)
 	m.exists = chain != 0
 	return chain, verified
 }
@@ -123,19 +143,20 @@ func (r *wordReader) groups() (groups []uint64) {
 	return groups
 }
 
-func decodeMark(data []byte) (chain uint64, verified []uint64, displaced []displacedLog) {
+func decodeMark(data []byte) (id uint32, chain uint64, verified []uint64, displaced []displacedLog) {
 	body, ok := bytes.CutPrefix(data, []byte(markMagic))
 	r := wordReader{rest: body, short: !ok}
+	id = uint32(r.word())
 	chain = r.word()
 	verified = r.groups()
 	for left := r.word(); left > 0 && !r.short; left-- {
-		displaced = append(displaced, displacedLog{r.word(), r.groups()})
+		displaced = append(displaced, displacedLog{r.word(), r.groups(), r.groups()})
 	}
 	sum := xxhash.Sum64(data[:len(data)-len(r.rest)])
 	if r.word() != sum || r.short {
-		return 0, nil, nil
+		return 0, 0, nil, nil
 	}
-	return chain, verified, displaced
+	return id, chain, verified, displaced
 }
 
 // write replaces the mark. If it cannot, it removes the mark and keeps none from then on. It fails
@@ -144,11 +165,11 @@ func (m *mark) write(chain uint64, verified []uint64) error {
 	if m.abandoned {
 		return nil
 	}
-	m.buffer = appendWords(append(m.buffer[:0], markMagic...), chain)
+	m.buffer = appendWords(append(m.buffer[:0], markMagic...), uint64(m.id), chain)
 	m.buffer = appendGroups(m.buffer, verified)
 	m.buffer = appendWords(m.buffer, uint64(len(m.displaced)))
 	for _, d := range m.displaced {
-		m.buffer = appendGroups(appendWords(m.buffer, d.chain), d.movedOn)
+		m.buffer = appendGroups(appendGroups(appendWords(m.buffer, d.chain), d.verified), d.movedOn)
 	}
 	m.buffer = appendWords(m.buffer, xxhash.Sum64(m.buffer))
 	if err := m.overwrite(m.buffer); err != nil {

@@ -22,7 +22,11 @@ func Open(o Options) (*Log, error) {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 
 	l, err := open(o)
-	if errors.Is(err, errDamaged) {
+	switch {
+	case !errors.Is(err, errDamaged):
+	case o.OnlyCopy && errors.Is(err, syscall.EIO):
+		err = fmt.Errorf("%w; no other node has a copy, so start this one again once its disk works, or move the folder away to give the log up", err)
+	default:
 		l, err = startOver(o, err)
 	}
 	if err != nil {
@@ -52,6 +56,9 @@ func open(o Options) (*Log, error) {
 
 func startOver(o Options, damage error) (*Log, error) {
 	aside := o.FS.PathJoin(o.Dir) + ".damaged"
+	if errors.Is(damage, syscall.EIO) {
+		aside = fmt.Sprintf("%s.unreadable-%016x", o.FS.PathJoin(o.Dir), o.Nonce)
+	}
 	o.Logger.Error("the Raft log is damaged; starting blank", "moved_to", aside, "error", damage)
 	if err := o.FS.RemoveAll(aside); err != nil {
 		return nil, err
@@ -71,11 +78,17 @@ func startOver(o Options, damage error) (*Log, error) {
 // such a batch.
 func (l *Log) checkMark(previous uint64) error {
 	chain, verified := l.mark.read()
+	if l.mark.id == 0 {
+		l.mark.id = max(1, uint32(hashWords(l.options.Nonce)))
+		if !slices.ContainsFunc(l.groups, func(g *Group) bool { return g.last() > 0 }) {
+			l.mark.displace(unknownLog, nil)
+		}
+	}
 	l.intact = chain != 0 && (chain == l.chain || chain == previous)
 	l.rolledBack = chain != 0 && !l.intact
 	if l.rolledBack {
 		l.findRolledBack(previous)
-		l.mark.displace(chain)
+		l.mark.displace(chain, verified)
 		// The old mark stays until the first batch, in which the caller records the rollback.
 		return nil
 	}
@@ -86,11 +99,12 @@ func (l *Log) checkMark(previous uint64) error {
 }
 
 // findRolledBack flags the groups of which this log may lack something, given that it is not the
-// last one used here.
+// last one used here. The others are as verified as they were when it was displaced.
 func (l *Log) findRolledBack(previous uint64) {
-	at := slices.IndexFunc(l.mark.displaced, func(d displacedLog) bool { return d.chain == l.chain || d.chain == previous })
+	displaced := l.mark.findDisplaced(l.chain, previous)
 	for _, g := range l.groups {
-		g.rolledBack = at < 0 || slices.Contains(l.mark.displaced[at].movedOn, g.id)
+		g.rolledBack = displaced == nil || slices.Contains(displaced.movedOn, g.id)
+		g.verified = !g.rolledBack && slices.Contains(displaced.verified, g.id)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 // anywhere else damage. Either way the mark no longer verifies the log.
 func TestEveryBadByteIsNoticed(t *testing.T) {
 	r := newRig(t)
-	r.settings.SegmentBytes = 450
+	r.settings.SegmentBytes = 522 // Three batches fit.
 	r.restart()
 	r.Group(1).SetVerified(true)
 	var lastBatch int64
@@ -110,7 +110,12 @@ func TestDamagedLogIsSetAside(t *testing.T) {
 			}
 			folders, err := r.disk.List("data/node")
 			require.NoError(t, err)
-			require.ElementsMatch(t, []string{"raft", "raft.damaged"}, folders)
+			if r.onDisk == nil {
+				require.ElementsMatch(t, []string{"raft", "raft.damaged"}, folders)
+			} else {
+				// A log that was only unreadable may be sound, so the second does not take the place of the first.
+				require.ElementsMatch(t, []string{"raft", "raft.unreadable-0000000000000002", "raft.unreadable-0000000000000003"}, folders)
+			}
 
 			r.grow(1, 1)
 			r.restore(r.backup())
@@ -184,4 +189,20 @@ func FuzzSegment(f *testing.F) {
 		r.restart()
 		require.Equal(t, last, r.Group(1).last())
 	})
+}
+
+func TestTheOnlyCopyOfALogOutlastsAReadError(t *testing.T) {
+	r := verifiedRig(t)
+	r.settings.OnlyCopy = true
+	r.onDisk = func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	}
+	require.ErrorContains(t, r.tryRestart(), "no other node has a copy")
+	r.onDisk = nil
+	r.restart()
+	require.True(t, r.Group(1).Verified())
+	require.Len(t, allEntries(t, r.Group(1)), 3)
 }

@@ -346,6 +346,8 @@ type Member struct {
 	// Identifies the latest run in which the node trusted its disk with no other replica to
 	// confirm it. It is a random id, or zero; see catalog/split_brain.go.
 	LoneRun uint64 `protobuf:"fixed64,90,opt,name=lone_run,json=loneRun,proto3" json:"lone_run,omitempty"`
+	// For a founder, the random id of the blank disk with which it founded the cluster; see engine/first_disk.go.
+	FirstDisk uint64 `protobuf:"fixed64,95,opt,name=first_disk,json=firstDisk,proto3" json:"first_disk,omitempty"`
 	// The values of the flags that should be the same on every node, such as "--retention=168h0m0s".
 	SharedFlags []string `protobuf:"bytes,170,rep,name=shared_flags,json=sharedFlags,proto3" json:"shared_flags,omitempty"`
 	// The remaining fields are set by the catalog, not by the node. Nodes of one cell replicate
@@ -448,6 +450,13 @@ func (x *Member) GetClusterVersion() uint32 {
 func (x *Member) GetLoneRun() uint64 {
 	if x != nil {
 		return x.LoneRun
+	}
+	return 0
+}
+
+func (x *Member) GetFirstDisk() uint64 {
+	if x != nil {
+		return x.FirstDisk
 	}
 	return 0
 }
@@ -1271,7 +1280,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"\xf1\x02\n" +
+	"generation\"\x90\x03\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12!\n" +
@@ -1281,7 +1290,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05cores\x18\a \x01(\rR\x05cores\x12'\n" +
 	"\x0fcluster_version\x18P \x01(\rR\x0eclusterVersion\x12\x19\n" +
-	"\blone_run\x18Z \x01(\x06R\aloneRun\x12\"\n" +
+	"\blone_run\x18Z \x01(\x06R\aloneRun\x12\x1d\n" +
+	"\n" +
+	"first_disk\x18_ \x01(\x06R\tfirstDisk\x12\"\n" +
 	"\fshared_flags\x18\xaa\x01 \x03(\tR\vsharedFlags\x12\x12\n" +
 	"\x04cell\x18\b \x01(\rR\x04cell\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x12\n" +

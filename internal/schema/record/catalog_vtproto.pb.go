@@ -419,6 +419,14 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xd2
 		}
 	}
+	if m.FirstDisk != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstDisk))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf9
+	}
 	if m.LoneRun != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LoneRun))
@@ -1488,6 +1496,9 @@ func (m *Member) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	if m.LoneRun != 0 {
+		n += 10
+	}
+	if m.FirstDisk != 0 {
 		n += 10
 	}
 	if len(m.SharedFlags) > 0 {
@@ -3073,6 +3084,16 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LoneRun = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 95:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstDisk", wireType)
+			}
+			m.FirstDisk = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstDisk = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 170:
 			if wireType != 2 {

@@ -708,12 +708,19 @@ type Probe struct {
 	// recovery.Report explains the rest.
 	CommittedTerm  uint64 `protobuf:"varint,10,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
 	CommittedIndex uint64 `protobuf:"varint,11,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
-	Verified       bool   `protobuf:"varint,12,opt,name=verified,proto3" json:"verified,omitempty"`
+	Witness        bool   `protobuf:"varint,12,opt,name=witness,proto3" json:"witness,omitempty"`
 	Fences         bool   `protobuf:"varint,13,opt,name=fences,proto3" json:"fences,omitempty"`
 	HoldsFence     bool   `protobuf:"varint,14,opt,name=holds_fence,json=holdsFence,proto3" json:"holds_fence,omitempty"`
 	Vouches        bool   `protobuf:"varint,15,opt,name=vouches,proto3" json:"vouches,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	FloorTerm      uint64 `protobuf:"varint,16,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
+	FloorIndex     uint64 `protobuf:"varint,17,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	Waives         bool   `protobuf:"varint,18,opt,name=waives,proto3" json:"waives,omitempty"`
+	// These are values of recovery.Incarnation. A question has only the first, which is its sender's.
+	Incarnation      uint64 `protobuf:"varint,19,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	YourIncarnation  uint64 `protobuf:"varint,20,opt,name=your_incarnation,json=yourIncarnation,proto3" json:"your_incarnation,omitempty"`
+	ThirdIncarnation uint64 `protobuf:"varint,21,opt,name=third_incarnation,json=thirdIncarnation,proto3" json:"third_incarnation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -823,9 +830,9 @@ func (x *Probe) GetCommittedIndex() uint64 {
 	return 0
 }
 
-func (x *Probe) GetVerified() bool {
+func (x *Probe) GetWitness() bool {
 	if x != nil {
-		return x.Verified
+		return x.Witness
 	}
 	return false
 }
@@ -849,6 +856,48 @@ func (x *Probe) GetVouches() bool {
 		return x.Vouches
 	}
 	return false
+}
+
+func (x *Probe) GetFloorTerm() uint64 {
+	if x != nil {
+		return x.FloorTerm
+	}
+	return 0
+}
+
+func (x *Probe) GetFloorIndex() uint64 {
+	if x != nil {
+		return x.FloorIndex
+	}
+	return 0
+}
+
+func (x *Probe) GetWaives() bool {
+	if x != nil {
+		return x.Waives
+	}
+	return false
+}
+
+func (x *Probe) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Probe) GetYourIncarnation() uint64 {
+	if x != nil {
+		return x.YourIncarnation
+	}
+	return 0
+}
+
+func (x *Probe) GetThirdIncarnation() uint64 {
+	if x != nil {
+		return x.ThirdIncarnation
+	}
+	return 0
 }
 
 // Chunk asks for one piece of a snapshot, or carries it.
@@ -1886,7 +1935,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x05apply\x18\x03 \x01(\rR\x05apply\"X\n" +
 	"\x05Lease\x125\n" +
 	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x18\n" +
-	"\arelease\x18\x02 \x03(\x04R\arelease\"\x8c\x04\n" +
+	"\arelease\x18\x02 \x03(\x04R\arelease\"\xdc\x05\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
@@ -1900,12 +1949,20 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\apurpose\x18\t \x01(\x0e2\x1f.millrace.wire.v1.Probe.PurposeR\apurpose\x12%\n" +
 	"\x0ecommitted_term\x18\n" +
 	" \x01(\x04R\rcommittedTerm\x12'\n" +
-	"\x0fcommitted_index\x18\v \x01(\x04R\x0ecommittedIndex\x12\x1a\n" +
-	"\bverified\x18\f \x01(\bR\bverified\x12\x16\n" +
+	"\x0fcommitted_index\x18\v \x01(\x04R\x0ecommittedIndex\x12\x18\n" +
+	"\awitness\x18\f \x01(\bR\awitness\x12\x16\n" +
 	"\x06fences\x18\r \x01(\bR\x06fences\x12\x1f\n" +
 	"\vholds_fence\x18\x0e \x01(\bR\n" +
 	"holdsFence\x12\x18\n" +
-	"\avouches\x18\x0f \x01(\bR\avouches\"I\n" +
+	"\avouches\x18\x0f \x01(\bR\avouches\x12\x1d\n" +
+	"\n" +
+	"floor_term\x18\x10 \x01(\x04R\tfloorTerm\x12\x1f\n" +
+	"\vfloor_index\x18\x11 \x01(\x04R\n" +
+	"floorIndex\x12\x16\n" +
+	"\x06waives\x18\x12 \x01(\bR\x06waives\x12 \n" +
+	"\vincarnation\x18\x13 \x01(\x04R\vincarnation\x12)\n" +
+	"\x10your_incarnation\x18\x14 \x01(\x04R\x0fyourIncarnation\x12+\n" +
+	"\x11third_incarnation\x18\x15 \x01(\x04R\x10thirdIncarnation\"I\n" +
 	"\aPurpose\x12\v\n" +
 	"\aOBSERVE\x10\x00\x12\v\n" +
 	"\aRECOVER\x10\x01\x12\x11\n" +

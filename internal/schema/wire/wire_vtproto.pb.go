@@ -369,6 +369,53 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ThirdIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThirdIncarnation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.YourIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.YourIncarnation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.Incarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Waives {
+		i--
+		if m.Waives {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.FloorIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FloorIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.FloorTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FloorTerm))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Vouches {
 		i--
 		if m.Vouches {
@@ -399,9 +446,9 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
-	if m.Verified {
+	if m.Witness {
 		i--
-		if m.Verified {
+		if m.Witness {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1520,7 +1567,7 @@ func (m *Probe) SizeVT() (n int) {
 	if m.CommittedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedIndex))
 	}
-	if m.Verified {
+	if m.Witness {
 		n += 2
 	}
 	if m.Fences {
@@ -1531,6 +1578,24 @@ func (m *Probe) SizeVT() (n int) {
 	}
 	if m.Vouches {
 		n += 2
+	}
+	if m.FloorTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FloorTerm))
+	}
+	if m.FloorIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FloorIndex))
+	}
+	if m.Waives {
+		n += 3
+	}
+	if m.Incarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
+	}
+	if m.YourIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.YourIncarnation))
+	}
+	if m.ThirdIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ThirdIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2980,7 +3045,7 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Verified", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2997,7 +3062,7 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Verified = bool(v != 0)
+			m.Witness = bool(v != 0)
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fences", wireType)
@@ -3058,6 +3123,121 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Vouches = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FloorTerm", wireType)
+			}
+			m.FloorTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FloorTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FloorIndex", wireType)
+			}
+			m.FloorIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FloorIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waives", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Waives = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YourIncarnation", wireType)
+			}
+			m.YourIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.YourIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThirdIncarnation", wireType)
+			}
+			m.ThirdIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ThirdIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,9 +16,10 @@ import (
 
 // The directories that may lie beside a store's.
 const (
-	importSuffix   = ".import"   // a snapshot being received
-	replacedSuffix = ".replaced" // the old store, while an import takes its place
-	damagedSuffix  = ".damaged"  // the last store discarded, kept for a post-mortem
+	importSuffix     = ".import"     // a snapshot being received
+	replacedSuffix   = ".replaced"   // the old store, while an import takes its place
+	damagedSuffix    = ".damaged"    // the last store discarded, kept for a post-mortem
+	unreadableSuffix = ".unreadable" // the same, if its disk gave an error that may pass
 )
 
 const (
@@ -43,11 +44,14 @@ func checkFormat(files vfs.FS, dir string) (exists bool, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, clearHalfCreated(files, dir)
 	}
-	if err != nil {
-		return false, err
+	var text []byte
+	if err == nil {
+		text, err = io.ReadAll(file)
+		err = errors.Join(err, file.Close())
 	}
-	text, err := io.ReadAll(file)
-	err = errors.Join(err, file.Close())
+	if Unreadable(err) {
+		return false, corrupt(err)
+	}
 	if err != nil {
 		return false, err
 	}
@@ -122,20 +126,6 @@ func recoverInstall(files vfs.FS, dir string) error {
 	}
 	if err != nil {
 		return fmt.Errorf("prepare store %s: %w", dir, err)
-	}
-	return nil
-}
-
-// Discard moves the closed store in dir aside, in place of the one discarded
-// before it, so that Open starts blank.
-func Discard(dir string, opts Options) error {
-	files := opts.withDefaults().FS
-	err := recoverInstall(files, dir)
-	if err == nil {
-		err = moveAside(files, dir, damagedSuffix)
-	}
-	if err != nil {
-		return fmt.Errorf("discard store %s: %w", dir, err)
 	}
 	return nil
 }

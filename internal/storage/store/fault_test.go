@@ -119,7 +119,7 @@ func TestCrashLeavesAWholeCheckpoint(t *testing.T) {
 func TestCrashDuringDiscardLeavesAllOrNothing(t *testing.T) {
 	old := generation("old", 5, 1)
 	fs := storeWith(t, old)
-	clones := crashesDuring(fs, func(fs vfs.FS) { require.NoError(t, Discard(testDir, Options{FS: fs})) })
+	clones := crashesDuring(fs, func(fs vfs.FS) { require.NoError(t, Discard(testDir, Options{FS: fs}, ErrCorrupt)) })
 	var index uint64
 	for _, fs := range clones {
 		index = requireWhole(t, fs, rows{}, old)
@@ -127,8 +127,23 @@ func TestCrashDuringDiscardLeavesAllOrNothing(t *testing.T) {
 	require.Zero(t, index)
 
 	require.NoError(t, open(t, fs).Close())
-	require.NoError(t, Discard(testDir, Options{FS: fs}))
+	require.NoError(t, Discard(testDir, Options{FS: fs}, ErrCorrupt))
 	require.Equal(t, []string{"shard.damaged"}, names(t, fs, "data", ""))
+}
+
+func TestAnEmptyStoreDoesNotDisplaceADiscardedOne(t *testing.T) {
+	old := generation("old", 5, 1)
+	fs := storeWith(t, old)
+	opts := Options{FS: fs}
+	require.NoError(t, Discard(testDir, opts, syscall.EIO))
+	for _, cause := range []error{syscall.EIO, ErrCorrupt} {
+		require.NoError(t, open(t, fs).Close())
+		require.NoError(t, Discard(testDir, opts, cause))
+	}
+	_, sound := ExamineUnreadable(testDir, opts, func() {})
+	require.True(t, sound)
+	require.NoError(t, PutBackUnreadable(testDir, opts))
+	require.NotZero(t, requireWhole(t, fs, rows{}, old))
 }
 
 // fullDisk fails every write but removals from the given one on, until freed.
@@ -284,7 +299,7 @@ func TestDamageIsNeverAWrongAnswer(t *testing.T) {
 		if err != nil {
 			atOpen++
 			require.ErrorIs(t, err, ErrCorrupt, what)
-			require.NoError(t, Discard(testDir, Options{FS: fs}))
+			require.NoError(t, Discard(testDir, Options{FS: fs}, ErrCorrupt))
 			require.Zero(t, requireWhole(t, fs, states...))
 			return
 		}

@@ -78,9 +78,21 @@ func TestAForgetfulNodeAndAStaleOneAreNoQuorum(t *testing.T) {
 				health, _ := w.nodes[1].health()
 				w.must(strings.Contains(health.Trouble, "waits to hear from nodes [1]"), "B does not say why it waits: %q", health.Trouble)
 				restartA()
+				if s.stop == record.Reboot && !s.trustDisks {
+					// A has rebooted beside a bad disk, so only an operator can say that it has forgotten nothing.
+					w.vouchFor(w.nodes[0], w.nodes[2])
+				}
 				w.mustKeep(starts)
 			})
 		})
+	}
+}
+
+// vouchFor is an operator who knows that the disks of some nodes are sound.
+func (w *world) vouchFor(sound ...*node) {
+	w.sleep(3 * time.Second)
+	for _, n := range sound {
+		n.vouchForDisk()
 	}
 }
 
@@ -232,17 +244,8 @@ func TestATrustedDiskThatTheLeaderBeliesRecovers(t *testing.T) {
 	})
 }
 
-// nodeDir returns the folder that has the log and the stores.
-func (n *inode) nodeDir() string {
-	for name := range n.find(dataDir).entries {
-		if strings.Contains(name, "-node-") {
-			return dataDir + "/" + name
-		}
-	}
-	return ""
-}
-
-// The two that reboot must not wait for ever to reach the end of a log that is gone.
+// The two that reboot cannot tell whether they had the end of a log that is gone. Once an operator has said
+// that they had not, they must not wait for ever to reach it.
 func TestAnUncommittedTailMayVanishWithItsDisk(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "wipe", func(t *testing.T, seed uint64) {
@@ -259,6 +262,7 @@ func TestAnUncommittedTailMayVanishWithItsDisk(t *testing.T) {
 			restart := w.stop(record.Wipe, leader)
 			leader.disk.replace(dataDir, nil)
 			restart()
+			w.vouchFor(followers...)
 			w.awaitReady()
 			w.mustKeep(starts)
 		})

@@ -36,6 +36,8 @@ var faults = []fault{
 	{3, func(w *world) { w.spoilDisk(record.Rollback) }},
 	{3, func(w *world) { w.spoilDisk(record.Corrupt) }},
 	{3, (*world).spoilTwoDisks},
+	{3, (*world).visitSpareMachine},
+	{3, (*world).swapFolders},
 }
 
 // faultDuration draws the length of a fault: very short, about an election, or longer than all
@@ -106,6 +108,7 @@ func (n *node) losePower() {
 	}
 	n.disk.losePower("", n.world.rand.Uint64())
 	n.disk.replace(markDir, marks)
+	n.rebooted = n.rebooted || marks == nil
 }
 
 // blackout cuts the power of all the machines in one instant.
@@ -271,11 +274,10 @@ func (w *world) spoilDisk(kind record.Kind) {
 }
 
 func (w *world) returnWith(kind record.Kind, n *node, backup *inode) {
-	if n.diskFaulty || backup == nil || kind == record.Rollback && w.trustDisks || slices.ContainsFunc(w.groupPeers(n), func(other *node) bool { return other.unsound }) {
+	if backup == nil || kind == record.Rollback && w.trustDisks || !w.maySpoil(n) {
 		return
 	}
-	n.diskFaulty = true
-	n.unsound = true
+	n.spoil()
 	n.kill()
 	if w.chance(0.5) {
 		n.losePower()
@@ -292,6 +294,70 @@ func (w *world) returnWith(kind record.Kind, n *node, backup *inode) {
 	}
 	w.keepDown(kind, note, n, w.faultDuration())
 	n.diskFaulty = false
+}
+
+// maySpoil reports whether a bad disk on a node would be the only one under each of its shards.
+func (w *world) maySpoil(n *node) bool {
+	return !n.diskFaulty && !slices.ContainsFunc(w.groupPeers(n), func(other *node) bool { return other.unsound })
+}
+
+// visitSpareMachine runs a node on another machine for a while. Its former machine is not rebooted, and so
+// still has the marks that match its disk.
+func (w *world) visitSpareMachine() {
+	n := w.anyNode()
+	// A node that has founded its cluster alone has a script of its own.
+	if w.size < 3 || !w.maySpoil(n) {
+		return
+	}
+	n.spoil()
+	n.kill()
+	former := n.disk
+	n.disk = newDir()
+	w.keepDown(record.Wipe, "on a spare machine", n, w.faultDuration())
+	w.sleep(w.faultDuration())
+	n.kill()
+	n.disk = former
+	w.keepDown(record.Rollback, "on its former machine", n, w.faultDuration())
+	w.sleep(time.Second)
+	n.diskFaulty = false
+}
+
+// spoil notes that a fault is about to give the node a bad disk.
+func (n *node) spoil() {
+	n.diskFaulty = true
+	n.unsound = true
+	n.hasDiskBack = false
+	if !n.spoiled {
+		n.spoiled = true
+		n.world.spawn(n.attendUntilSound)
+	}
+}
+
+// attendUntilSound is the operator of a cluster in which one disk is bad. A shard needs one only if another of its
+// replicas has rebooted meanwhile. The operator then vouches for that replica, and nothing may be lost by it.
+func (n *node) attendUntilSound() {
+	w := n.world
+	for ; n.spoiled; w.sleep(time.Second) {
+		for _, other := range w.nodes {
+			if other.rebooted && (!other.spoiled || other.hasDiskBack) {
+				other.vouchForDisk()
+			}
+		}
+	}
+}
+
+// vouchForDisk ends the waits of the replicas that have heard from all their peers.
+func (n *node) vouchForDisk() {
+	p := n.process
+	health, _ := n.health()
+	if p != n.process || slices.ContainsFunc(n.world.nodes, func(other *node) bool { return other.awaitsDisk }) {
+		return
+	}
+	for _, r := range health.Replicas {
+		if r.Wait.Answered {
+			p.engine.AcceptLoss(r.Group, func([]uint64, error) {})
+		}
+	}
 }
 
 func (n *inode) corruptData(seed uint64) string {
@@ -336,7 +402,11 @@ func (n *node) watchRecovery() {
 		n.orderFounding()
 		if p := n.process; n.unsound && !n.diskFaulty && n.ready() && p == n.process {
 			n.unsound = n.corrupted
+			n.spoiled = n.corrupted
 			joined()
+		}
+		if p := n.process; n.rebooted && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.spoiled }) && n.ready() && p == n.process {
+			n.rebooted = false
 		}
 	}
 }

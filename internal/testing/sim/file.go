@@ -4,6 +4,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,6 +31,9 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	f.volume.use(f.name)
 	f.volume.mu.Lock()
 	defer f.volume.mu.Unlock()
+	if fails := f.volume.unreadable; fails != nil && fails(f.name, f.inode) {
+		return 0, &fs.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
+	}
 	n := copy(p, f.inode.data[min(int(offset), len(f.inode.data)):])
 	if n < len(p) {
 		return n, io.EOF

@@ -44,6 +44,8 @@ type node struct {
 	// crawl is how long a sync takes on a slow disk.
 	slowSync, slowUntil time.Duration
 	space               space
+	// unreadable is what the volume of its next process begins with.
+	unreadable func(name string, file *inode) bool
 	// lag delays all its frames in both directions, as on a machine that is short of processor time.
 	lag time.Duration
 	// slowApply, if set, is how long each function on an apply loop takes.
@@ -51,7 +53,12 @@ type node struct {
 	// diskFaulty says that a fault of the disk is in force, and unsound that the disk may
 	// lack something that it once held. corrupted says that a file has been damaged.
 	diskFaulty, unsound, corrupted bool
+	// spoiled says that a fault has given it a bad disk, and rebooted that it has lost its marks, since it was last ready.
+	spoiled, rebooted bool
+	// awaitsDisk says that its disk is one of several bad ones, and is going to be put back. hasDiskBack says that it has been.
+	awaitsDisk, hasDiskBack bool
 	// keepsMark spares the log's mark when the power is lost, so that the node can notice an older disk.
+	// That is for the one loss which the contract excepts: two older copies that both come with a reboot.
 	keepsMark bool
 }
 
@@ -85,7 +92,8 @@ func (n *node) boot() {
 	w.note("starting", n)
 	// A clock that has not moved since it began is beyond any real machine.
 	p := &process{world: w, node: n, started: w.now - time.Millisecond}
-	p.files = &volume{root: n.disk, space: &n.space, before: p.useDisk, onUse: p.forbidDiskOnControlLoop, skipsSyncs: w.skipLogSyncs}
+	p.files = &volume{root: n.disk, space: &n.space, before: p.useDisk, onUse: p.forbidDiskOnControlLoop}
+	p.files.unreadable = n.unreadable
 	n.process = p
 	n.disk = nil
 	config := engine.Config{

@@ -146,7 +146,7 @@ func TestALossThatIsAcceptedWithoutTheCatalogIsRecordedLater(t *testing.T) {
 func TestTheCatalogGetsBackFromTheCachesWhatItHasLost(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
-		mustRecover(t, plainPlan(seed, 6), func(w *world) {
+		mustRecover(t, reliablePlan(seed, 6), func(w *world) {
 			keepers := w.groups()[0].nodes
 			via := w.others(keepers...)[0]
 			var lost *record.Call
@@ -240,7 +240,7 @@ func TestAnOperatorCanReviveGroupsThatHaveMovedAndLostEveryCopy(t *testing.T) {
 				w.settle(settleLimit)
 				lost := w.startWaiters()
 				for i, n := range w.nodes {
-					restart := w.stop(record.Kill, n)
+					restart := w.stop(record.Wipe, n)
 					n.disk.find(n.disk.nodeDir()).replace("groups", nil)
 					n.disk.find(n.disk.nodeDir()).replace("log", nil)
 					if i < returning {

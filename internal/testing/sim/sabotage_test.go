@@ -14,6 +14,10 @@ import (
 func TestTheChecksCatchAcknowledgingBeforeTheSync(t *testing.T) {
 	t.Parallel()
 	script := func(w *world) {
+		// The logs are founded first. Replicas that have lost even that notice it, and wait.
+		for _, n := range w.nodes {
+			n.process.files.skipsSyncs = w.skipLogSyncs
+		}
 		w.startWaiters()
 		w.blackout()
 	}
@@ -22,6 +26,7 @@ func TestTheChecksCatchAcknowledgingBeforeTheSync(t *testing.T) {
 		// A checkpoint would save what the log does not.
 		p.sizes.CheckpointEvery = time.Hour
 		p.sizes.LogSpare = 1 << 20
+		p.sizes.LogSegment = 1 << 20 // The loss of the start of a new segment would be noticed too.
 		mustHold(t, p, script)
 		p.skipLogSyncs = true
 		v := play(t, p, script)

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"encoding/binary"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -12,8 +14,8 @@ import (
 // spoilTwoDisks gives two replicas of one shard bad disks, in quick succession. The shard may
 // then wait, until the second disk is put back as an operator would. It must never forget.
 //
-// Both losses are of a kind that a node can notice. A copy that is restored during a reboot is not;
-// package recovery says why nothing can make up for that beside a second bad disk.
+// A copy that is restored during a reboot goes unnoticed, and so does damage at the end of the log. Package
+// recovery says why nothing can make up for two such disks. So the marks are kept unless one disk is wiped.
 func (w *world) spoilTwoDisks() {
 	first := w.anyNode()
 	groupPeers := w.groupPeers(first)
@@ -22,65 +24,140 @@ func (w *world) spoilTwoDisks() {
 		return
 	}
 	second := oneOf(w.rand, groupPeers...)
-	if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.unsound || n.diskFaulty || n.outages > 0 }) {
+	if w.anyDiskInTrouble() {
 		return
 	}
 	pair := []*node{first, second}
+	kinds := []record.Kind{oneOf(w.rand, badDisks...), oneOf(w.rand, badDisks...)}
 	var older []*inode
 	for _, n := range pair {
-		n.diskFaulty = true
-		n.unsound = true
-		n.keepsMark = true
+		n.spoil()
+		n.keepsMark = !slices.Contains(kinds, record.Wipe)
 		older = append(older, n.backUp())
 	}
+	second.awaitsDisk = true
 	// The third replica falls behind, so that the other two have the only copies of something.
 	if w.chance(0.7) {
 		w.block(record.Partition, pair, w.others(pair...), w.faultDuration())
 	} else {
 		w.sleep(w.faultDuration())
 	}
-	w.loseNoticeably(first, older[0])
+	w.loseDisk(first, kinds[0], older[0])
 	w.sleep(w.between(0, oneOf(w.rand, 200*time.Millisecond, time.Second, 3*time.Second)))
-	sound := w.loseNoticeably(second, older[1])
+	sound := w.loseDisk(second, kinds[1], older[1])
 
 	if !w.eventually(10*time.Second, func() bool { return first.ready() && second.ready() }) {
-		// If the second node has recovered and gone on, then its former disk is an older copy by now. Putting
-		// that back while the first is still empty would lose two disks for good, and the shard must then wait.
-		w.eventually(time.Minute, func() bool { return second.awaitsRecovery() || first.isStranded() || first.ready() })
+		// For the shards in which the second node has gone on, its former disk is an older copy by now. Putting
+		// that back while the first still lacks one of those would lose two disks for good.
+		w.eventually(time.Minute, first.hasCaughtUpOrWaits)
 		w.putBack(second, sound)
+		second.hasDiskBack = true
 	}
+	second.awaitsDisk = false
 	for _, n := range pair {
 		n.diskFaulty = false
 		n.keepsMark = false
 	}
 }
 
-// awaitsRecovery reports whether a running node has no replicas yet, or has one that has lost its data and waits.
-// A replica that only waits for answers after a reboot may have gone on since its disk was changed.
-func (n *node) awaitsRecovery() bool {
-	health, ok := n.health()
-	waits := func(r replica.Status) bool { return r.Wait.Reason != "" && r.Wait.Lost }
-	return ok && (len(health.Replicas) == 0 || slices.ContainsFunc(health.Replicas, waits))
+var badDisks = []record.Kind{record.Wipe, record.Wipe, record.Rollback, record.Rollback, record.Tear}
+
+func (w *world) anyDiskInTrouble() bool {
+	return slices.ContainsFunc(w.nodes, func(n *node) bool { return n.unsound || n.diskFaulty || n.outages > 0 })
 }
 
-// isStranded reports whether a running node has a replica that waits because it has only the end
-// of the log. The rest is on the disk that was taken away.
-func (n *node) isStranded() bool {
-	health, _ := n.health()
-	return slices.ContainsFunc(health.Replicas, func(r replica.Status) bool { return strings.Contains(r.Wait.Reason, "only the end of the log") })
-}
-
-// loseNoticeably restarts a node with an empty or an older disk, and returns the one that it had.
-func (w *world) loseNoticeably(n *node, older *inode) (sound *inode) {
-	n.kill()
-	sound = n.backUp()
-	kind := oneOf(w.rand, record.Wipe, record.Rollback)
-	if kind == record.Wipe {
-		older = nil
+// swapFolders reboots the three nodes of a cluster, each on its neighbour's data folder. All replicas are then blank,
+// and must wait until the folders are put right.
+func (w *world) swapFolders() {
+	if len(w.nodes) != 3 || w.reshapes || w.anyDiskInTrouble() {
+		return
 	}
-	n.disk.replace(dataDir, older)
+	defer w.logFault(record.Reboot, "folders swapped", w.nodes, nil)()
+	for _, n := range w.nodes {
+		n.diskFaulty = true
+	}
+	w.rotateFolders(1, true)
+	w.sleep(w.faultDuration())
+	w.rotateFolders(2, w.chance(0.5))
+	for _, n := range w.nodes {
+		n.diskFaulty = false
+	}
+}
+
+// rotateFolders restarts each node on the data folder of the node that comes so many places after it.
+func (w *world) rotateFolders(places int, reboot bool) {
+	var folders []*inode
+	for _, n := range w.nodes {
+		n.kill()
+		if reboot {
+			n.losePower()
+		}
+		folders = append(folders, n.backUp())
+	}
+	for i, n := range w.nodes {
+		n.disk.replace(dataDir, folders[(i+places)%len(folders)])
+	}
+	for _, n := range w.nodes {
+		n.revive()
+	}
+}
+
+// hasCaughtUpOrWaits reports whether a running node has no replicas yet, or only some that are verified or need an operator.
+func (n *node) hasCaughtUpOrWaits() bool {
+	health, ok := n.health()
+	return ok && !slices.ContainsFunc(health.Replicas, func(r replica.Status) bool {
+		return !r.Verified && !r.Wait.Answered && !isStranded(r)
+	})
+}
+
+// isStranded reports whether a replica waits because it has only the end of the log. The rest is on the
+// disk that was taken away.
+func isStranded(r replica.Status) bool {
+	return strings.Contains(r.Wait.Reason, "only the end of the log")
+}
+
+// loseDisk restarts or reboots a node with an empty, an older or a torn disk, and returns the one that it had.
+func (w *world) loseDisk(n *node, kind record.Kind, older *inode) (sound *inode) {
+	n.kill()
+	if w.chance(0.5) {
+		n.losePower()
+	}
+	sound = n.backUp()
+	switch kind {
+	case record.Wipe:
+		n.disk.replace(dataDir, nil)
+	case record.Rollback:
+		n.disk.replace(dataDir, older)
+	default:
+		n.disk.damageEndOfLog()
+	}
 	w.keepDown(kind, "one of two", n, w.between(0, 500*time.Millisecond))
 	return sound
+}
+
+// nodeDir returns the folder that has the log and the stores.
+func (n *inode) nodeDir() string {
+	for _, name := range slices.Sorted(maps.Keys(n.find(dataDir).entries)) {
+		if strings.Contains(name, "-node-") {
+			return dataDir + "/" + name
+		}
+	}
+	return ""
+}
+
+// damageEndOfLog flips a bit in the last record of the Raft log, which then looks like a torn write.
+func (n *inode) damageEndOfLog() {
+	const segmentHeader, recordHeader, recordMagic = 24, 48, "\xf7rec"
+	log := n.find(n.nodeDir() + "/log")
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(log.entries)), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	segment := log.entries[names[len(names)-1]]
+	last := segmentHeader
+	for at := last; at+recordHeader <= len(segment.data) && string(segment.data[at:at+4]) == recordMagic; {
+		last = at
+		at += recordHeader + int(binary.LittleEndian.Uint32(segment.data[at+4:]))
+	}
+	segment.write(last+recordHeader-1, []byte{segment.data[last+recordHeader-1] ^ 1})
+	segment.sync()
 }
 
 // putBack restarts a node with the disk that it had lost.

@@ -28,6 +28,8 @@ type volume struct {
 	// onUse, if set, is called ahead of each change and each read.
 	onUse func(name string)
 	trap  *trap
+	// unreadable, if set, says whether reading a file gives an input/output error.
+	unreadable func(name string, file *inode) bool
 	// skipsSyncs breaks the Raft log on purpose.
 	skipsSyncs bool
 }

@@ -1,0 +1,290 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// mustNotDeny demands that no acknowledged start is said not to exist.
+func (w *world) mustNotDeny(via *node, starts []*record.Call) {
+	all(w, starts, func(c *record.Call) {
+		read, _ := w.readJournal(via, c.Key, 1)
+		w.must(read.OK() || !read.Conclusive(), "acknowledged instance %d answers %s", c.Key, read.Exchange)
+	})
+}
+
+// C is stale, A is wiped, and B reboots on a disk that lacks the last writes and looks sound.
+func TestAWipedReplicaTakesNoTestimonyFromARebootedOne(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(disk, older *inode){
+		"older-copy":   func(disk, older *inode) { disk.replace(dataDir, older) },
+		"damaged-tail": func(disk, _ *inode) { disk.damageEndOfLog() },
+	} {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			mustHold(t, reliablePlan(seed, 3), func(w *world) {
+				a := w.nodes[0]
+				b := w.nodes[1]
+				w.startWaiters()
+				restartC := w.stop(record.Kill, w.nodes[2])
+				older := b.backUp()
+				starts := w.startWaiters()
+				restartA := w.stop(record.Wipe, a)
+				restartB := w.stop(record.Reboot, b)
+				sound := a.backUp()
+				a.disk.replace(dataDir, nil)
+				harm(b.disk, older)
+				endWait := w.logFault(record.SlowDisk, "two bad disks", []*node{a, b}, nil)
+				restartA()
+				restartB()
+				restartC()
+				w.sleep(5 * time.Second)
+				w.mustNotDeny(a, starts)
+				w.mustSay(a, "has lost its data, and")
+				w.mustSay(b, "it waits for their disks or for millrace recover")
+				w.putBack(a, sound)
+				endWait()
+				w.awaitReady()
+				w.mustKeep(starts)
+			})
+		})
+	}
+}
+
+// A is still fetching what it has lost when B reboots. A knows how much that is, which is all that B needs to hear.
+func TestAReplicaThatIsCatchingUpIsAWitness(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 3), func(w *world) {
+			a := w.nodes[0]
+			starts := w.startWaiters()
+			restartA := w.stop(record.Wipe, a)
+			a.disk.replace(dataDir, nil)
+			restartA()
+			for slices.ContainsFunc(w.groups(), func(g group) bool { return a.replica(g.id).Term == 0 }) {
+				w.sleep(100 * time.Microsecond)
+			}
+			w.stop(record.Reboot, w.nodes[1])()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+// The only disk that is bad is C's, and B's machine happens to reboot at the same time.
+func TestOneLostDiskBesideARebootNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	var ready bool
+	w := simulate(t, plainPlan(1, 3), logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		w.startWaiters()
+		restartB := w.stop(record.Reboot, w.nodes[1])
+		restartC := w.stop(record.Wipe, w.nodes[2])
+		w.nodes[2].disk.replace(dataDir, nil)
+		restartB()
+		restartC()
+		ready = w.eventually(time.Minute, w.nodes[2].ready)
+	})
+	require.Empty(t, w.failures)
+	knownissue.Expect(t, "lost-disk-beside-reboot", func(t testing.TB) {
+		require.True(t, ready, "the shards wait, although only one disk is bad")
+	})
+}
+
+// Two sound replicas are up, but one has rebooted since the third died.
+func TestARebootedReplicaCountsBesideADeadOne(t *testing.T) {
+	t.Parallel()
+	var ready bool
+	w := simulate(t, plainPlan(1, 3), logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		w.startWaiters()
+		w.stop(record.Kill, w.nodes[2])
+		w.sleep(3 * time.Second)
+		w.stop(record.Reboot, w.nodes[1])()
+		ready = w.eventually(10*time.Second, w.nodes[1].ready)
+	})
+	require.Empty(t, w.failures)
+	knownissue.Expect(t, "reboot-beside-dead", func(t testing.TB) {
+		require.True(t, ready, "the shards wait, although a majority of sound replicas is up")
+	})
+}
+
+// No rebooted replica can tell its disk from an older copy, but the third knows of entries that both copies lack.
+func TestTwoOlderCopiesWaitIfTheThirdReplicaHasSeenMore(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 3), func(w *world) {
+			a := w.nodes[0]
+			b := w.nodes[1]
+			c := w.nodes[2]
+			w.startWaiters()
+			olderA := a.backUp()
+			olderB := b.backUp()
+			w.startWaiters()
+			w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised}))
+			w.sleep(time.Second)
+			heal := w.sever([]*node{c}, []*node{a, b})
+			endWait := w.logFault(record.SlowDisk, "two older copies", w.nodes, nil)
+			starts := w.startWaiters()
+			restartA := w.stop(record.Reboot, a)
+			restartB := w.stop(record.Reboot, b)
+			sound := a.backUp()
+			a.disk.replace(dataDir, olderA)
+			b.disk.replace(dataDir, olderB)
+			heal()
+			restartA()
+			restartB()
+			w.sleep(5 * time.Second)
+			w.mustNotDeny(c, starts)
+			a.losePowerAndPutBack(sound)
+			endWait()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+func (n *node) losePowerAndPutBack(sound *inode) {
+	restart := n.world.stop(record.Reboot, n)
+	n.disk.replace(dataDir, sound)
+	restart()
+}
+
+// B runs on a spare machine, and acknowledges writes with A. It then returns to the disk and the marks that it had before.
+func TestANodeThatReturnsToItsFormerMachineDoesNotVote(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 3), func(w *world) {
+			a := w.nodes[0]
+			b := w.nodes[1]
+			c := w.nodes[2]
+			w.startWaiters()
+			restartB := w.stop(record.Wipe, b)
+			former := b.disk
+			b.disk = newDir()
+			restartB()
+			w.awaitReady()
+
+			restartC := w.stop(record.Kill, c)
+			starts := w.startWaiters()
+			w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised}))
+			restartA := w.stop(record.Kill, a)
+			restartB = w.stop(record.Rollback, b)
+			b.disk = former
+			restartB()
+			restartC()
+			w.sleep(5 * time.Second)
+			w.mustNotAnswer(b, starts)
+			w.mustSay(b, "waits to hear from nodes [1]")
+			restartA()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+func TestAShardWhoseThreeDisksAreBlankWaits(t *testing.T) {
+	t.Parallel()
+	for _, stop := range []record.Kind{record.Kill, record.Reboot} {
+		eachSeed(t, string(stop), func(t *testing.T, seed uint64) {
+			mustHold(t, plainPlan(seed, 6), func(w *world) {
+				starts := w.startWaiters()
+				groups := w.groups()
+				// The seeds of --join are left alone, so that the wiped nodes find their cluster again.
+				cell := groups[slices.IndexFunc(groups[1:], func(g group) bool { return !slices.Contains(g.nodes, w.nodes[0]) })+1].nodes
+				endWait := w.logFault(record.SlowDisk, "three blank disks", w.nodes, nil)
+				sound := w.exchangeDisks(stop, cell, make([]*inode, len(cell)))
+				w.sleep(5 * time.Second)
+				w.mustNotDeny(w.nodes[0], starts)
+				w.mustSay(cell[0], "has lost its data, and so have nodes")
+				w.exchangeDisks(record.Kill, cell, sound)
+				w.awaitReady()
+				endWait()
+				w.mustKeep(starts)
+			})
+		})
+	}
+}
+
+// exchangeDisks restarts some nodes at once on other data folders, and returns those that they had.
+func (w *world) exchangeDisks(stop record.Kind, nodes []*node, folders []*inode) (former []*inode) {
+	var restarts []func()
+	for i, n := range nodes {
+		restarts = append(restarts, w.stop(stop, n))
+		former = append(former, n.backUp())
+		n.disk.replace(dataDir, folders[i])
+	}
+	for _, restart := range restarts {
+		restart()
+	}
+	return former
+}
+
+func TestNodesOnEachOthersFoldersWait(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 3), func(w *world) {
+			starts := w.startWaiters()
+			end := w.logFault(record.Reboot, "folders swapped", w.nodes, nil)
+			w.rotateFolders(1, true)
+			w.sleep(5 * time.Second)
+			w.mustNotAnswer(w.nodes[0], starts)
+			w.mustSay(w.nodes[0], "has lost its data, and so have nodes")
+			w.rotateFolders(2, false)
+			end()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+// The id with which the disk founded the cluster must not outlast its first use.
+func TestAnOnlyReplicaThatRebootsWithoutItsFilesWaits(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "1-node", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 1), func(w *world) {
+			n := w.nodes[0]
+			starts := w.startWaiters()
+			restart := w.stop(record.Reboot, n)
+			sound := n.backUp()
+			n.disk.find(n.disk.nodeDir()).replace("log", nil)
+			n.disk.find(n.disk.nodeDir()).replace("groups", nil)
+			endWait := w.logFault(record.SlowDisk, "no files", w.nodes, nil)
+			restart()
+			w.mustSay(n, "has lost its data and has no other replica")
+			w.putBack(n, sound)
+			endWait()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+// Two machines reboot and fail to mount their volumes.
+func TestDisksThatArePutBackAfterARebootAreAccepted(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 3), func(w *world) {
+			starts := w.startWaiters()
+			pair := w.nodes[:2]
+			endWait := w.logFault(record.SlowDisk, "not mounted", pair, nil)
+			sound := w.exchangeDisks(record.Reboot, pair, make([]*inode, len(pair)))
+			for _, n := range pair {
+				w.mustSay(n, "has lost its data, and so have nodes")
+			}
+			for i, n := range pair {
+				w.putBack(n, sound[i])
+				w.sleep(3 * time.Second)
+			}
+			endWait()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}

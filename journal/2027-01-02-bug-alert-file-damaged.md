@@ -1,0 +1,11 @@
+# Damage that was found at start-up was not counted
+
+**How it showed.** A node started on a damaged log or manifest and repaired it, while `millrace_damaged_files_total` stayed 0.
+
+**Cause.** Only the scrub counted.
+
+**Fix.** A store is counted wherever its damage is found, and a log when it is opened as damaged.
+
+**Test.** `TestDamageThatIsFoundAtStartUpIsCounted` in `internal/testing/sim/read_errors_test.go` fails without the fix. The reproduction now sees the count.
+
+**Cost.** None.

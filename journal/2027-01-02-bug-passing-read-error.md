@@ -1,0 +1,13 @@
+# A read error that passed made a node give up the only copy of a shard
+
+**How it showed.** Reads failed for 10 s on a cluster of one, and no byte changed. The shard then waited for `millrace recover`, which would have dropped it.
+
+**Cause.** One input/output error counted as damage, a discarded store was never looked at again, and the next discard deleted it. A log that could not be read at start-up was treated alike.
+
+**Fix.** Such a store is kept as `ID.unreadable`. While the replica lacks its rows it verifies that store from time to time, and puts it back once it is sound (`raft/replica/salvage.go`). An empty store never displaces a discarded one.
+A node that is the whole cluster refuses to start on an unreadable log, and any other node keeps that log in a folder of its own.
+
+**Test.** `TestAReadErrorThatPassesLosesNoStore` in `internal/testing/sim/read_errors_test.go` strikes one node and all three, and fails without the fix. See also `TestAnEmptyStoreDoesNotDisplaceADiscardedOne` and `TestTheOnlyCopyOfALogOutlastsAReadError`.
+The reproduction now serves all its instances again.
+
+**Cost.** A shard without another copy is back up to 15 s after the errors end, plus the time to read its store. A node whose log fails a read still exits, and has to be restarted. If all nodes of a cluster start on unreadable logs, the shards wait until an operator moves those back.

@@ -1,0 +1,11 @@
+# A bad sector under one small file needed an operator
+
+**How it showed.** If a store's `FORMAT` file gave an input/output error, the replica tried to open it for ever. If a file of the catalog's cache did, the node exited at every start.
+
+**Cause.** That error counted as damage in the log and in the other files of a store, but not in these.
+
+**Fix.** It counts here too. The catalog's change is taken from its spare file, or fetched again. The store is rebuilt, or [put back](2027-01-02-bug-passing-read-error.md) if the error passes first.
+
+**Test.** `TestANodeWithABadSectorUnderASmallFileRecovers` in `internal/testing/sim/read_errors_test.go` fails without the fix. In the reproduction, the node now recovers.
+
+**Cost.** None.
