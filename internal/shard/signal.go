@@ -139,6 +139,7 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 		b.Delivering = []*record.Span{{Last: keys.Slots - 1}}
 	}
 	b.Shards = uint32(len(b.Delivering))
+	divide(b, sd.Slots.First) // After a split too, this shard must get its own envelope before the starts.
 	sd.sendToSpans(b, &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint, Costly: b.Charged, Thrown: b.Thrown}, keys.Range{Last: keys.Slots - 1})
 	sd.rows.Insert(signalIDKey(op.Name, id), sd.encode(&record.Answer{Key: key, Fingerprint: op.Fingerprint}))
 	sd.saveBroadcast(key, b)
