@@ -115,6 +115,9 @@ func (c *check) op() {
 	case *api.Request_Broadcast:
 		c.required("signal name", op.Broadcast.Name)
 		c.variables(&op.Broadcast.Variables)
+		if api.IsThrownSignalID(c.req.RequestId) {
+			c.invalid("the request id has the form ~KEY.VERSION, which belongs to the signals that instances throw: choose another")
+		}
 	case *api.Request_EvaluateConditions:
 		c.position("process definition key", op.EvaluateConditions.DefinitionKey)
 		c.variables(&op.EvaluateConditions.Variables)

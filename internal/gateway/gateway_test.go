@@ -79,6 +79,16 @@ func TestBadRequestsNeverReachTheEngine(t *testing.T) {
 	requireRefused(t, req, api.Code_INVALID_ARGUMENT, "UTF-8")
 }
 
+func TestAClientCannotTakeTheIDOfAThrownSignal(t *testing.T) {
+	id := api.ThrownSignalID(4115516003230679048, 7)
+	requireRefused(t, parse(t, `request_id: "`+id+`" broadcast {name: "s"}`), api.Code_INVALID_ARGUMENT, "instances throw")
+	requireRefused(t, parse(t, `broadcast {name: "s" variables: '{"millraceRequestId":"`+id+`"}'}`), api.Code_INVALID_ARGUMENT, "instances throw")
+	for _, text := range []string{`request_id: "~1.2.3" broadcast {name: "s"}`, `request_id: "` + id + `" publish {name: "m"}`} {
+		_, passed := submit(t, parse(t, text))
+		require.NotNil(t, passed, text)
+	}
+}
+
 func TestRequestsArriveInNormalForm(t *testing.T) {
 	for text, want := range map[string]string{
 		`start {process_id: "p" version: -1 variables: " { } "}`:                       `start {process_id: "p"}`,

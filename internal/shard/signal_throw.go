@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"fmt"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/process"
@@ -19,7 +18,7 @@ const maxThrown = 128
 // Broadcast implements process.Host, for a signal throw event. The event's place in its journal
 // serves as the signal's request id, by which the name's shard recognizes a repeat.
 func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte) {
-	signal := &record.Signal{Name: name, RequestId: fmt.Sprintf("~%d.%d", inst.Key, inst.Version), Fingerprint: variables.Fingerprint(doc) | 1}
+	signal := &record.Signal{Name: name, RequestId: api.ThrownSignalID(inst.Key, inst.Version), Fingerprint: variables.Fingerprint(doc) | 1}
 	m := ph.fallback.broadcastRequest(signal, bytes.Clone(doc))
 	m.BroadcastRequest.Thrower = inst.Key
 	if !ph.barriers.ignoreThrows {
