@@ -110,6 +110,9 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 	definitions := cmd.GetDefinitions()
 	if first := rows.Load[record.Answer](sd.rows, signalIDKey(op.Name, id)); first != nil {
 		b := sd.broadcastRow(first.Key)
+		if cmd.GetRequest() != nil && sd.isPartlyDelivered(b, first.Fingerprint == op.Fingerprint) {
+			return partlyDelivered(id)
+		}
 		if first.Fingerprint != op.Fingerprint {
 			return idTakenResult(first.Key, b)
 		}

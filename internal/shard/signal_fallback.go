@@ -33,7 +33,8 @@ import (
 //     that has delivered it already adopts the key and reports its count.
 //
 // A shard accepts one content for an id, the first that it gets. If the name's shard has given the id
-// to another content, the shard declines that one, and it is never acknowledged.
+// to another content, the shard declines that one, and it is never acknowledged. The calls that delivered
+// either content stay unknown, and their repeats are refused.
 type fallbackBroadcasts struct {
 	*state
 	signalWaits *signalWaits
@@ -153,6 +154,21 @@ func contestedResult(key uint64, b *record.Broadcast) (result Result) {
 	}
 	result.Key = key
 	return result
+}
+
+// settledAfter is longer than a node goes on repeating one call.
+const settledAfter = 8 * second
+
+// isPartlyDelivered reports whether the repeats of a contested signal can be given a final answer. That is a refusal, and so
+// must not reach the call that stored the signal.
+func (sd *signalDirectory) isPartlyDelivered(b *record.Broadcast, fingerprintMatches bool) bool {
+	return b.Contested && len(b.Delivering) == 0 && (b.Delivered > 0 || !fingerprintMatches) && sd.meta.Passed > b.At+settledAfter
+}
+
+func partlyDelivered(requestID string) Result {
+	return refuse(api.Code_INVALID_STATE,
+		"request id %q was used with two contents while this signal's shard was down, so an earlier attempt may have reached some instances and not others: "+
+			"look at their journals before you send it with a new id", requestID)
 }
 
 // idTakenResult answers a broadcast whose request id belongs to another signal. A fallback broadcast

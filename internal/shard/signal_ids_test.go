@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
@@ -38,5 +39,28 @@ func TestASignalPassesOverTheInstanceThatItStartsOnASplitShard(t *testing.T) {
 			require.Equal(t, 1, c.countEvents(c.home(signal).directory.broadcastRow(signal).Started[0], "SIGNAL_RECEIVED"))
 			require.True(t, c.signalStatus(signal).Complete)
 		})
+	}
+}
+
+// One shard has had one content by a fallback broadcast, and another gets the second from the name's shard.
+func TestTheRepeatsOfASignalIDWithTwoContentsGetAFinalAnswer(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "closed: intermediateCatchEvent; signal s2\nstart -> closed -> closed")
+	instances := []uint64{c.must("r", "k1", start("p", "", nil)), c.must("r", "k3", start("p", "", nil))}
+	c.settle()
+	calais := c.command("one id", "", broadcast("s2", []byte(`{"port":"Calais"}`)))
+	dover := c.command("one id", "", broadcast("s2", []byte(`{"port":"Dover"}`)))
+	c.commit(c.shards[0], fallback(calais, c.shards[0]))
+	c.submit(dover)
+	c.settle()
+	c.now += 7 * second
+	require.Equal(t, api.Code_UNKNOWN, c.submit(dover).Code, "this may still be the call that stored it")
+
+	c.now += 2 * second
+	require.Equal(t, api.Code_INVALID_STATE, c.submit(calais).Code)
+	require.Equal(t, api.Code_INVALID_STATE, c.submit(dover).Code)
+	c.settle()
+	for _, instance := range instances {
+		require.Equal(t, 1, c.countEvents(instance, "SIGNAL_RECEIVED"))
 	}
 }
