@@ -55,10 +55,14 @@ func (f *frontend) thenAwait(ctx context.Context, await *api.Await, done func(*a
 		}
 		rest := &api.Await{Timeout: (until - f.runtime.Now()).Milliseconds(), FetchVariables: await.FetchVariables}
 		f.getInstance(ctx, &api.GetInstance{InstanceKey: started.Key, Await: rest}, func(response *api.Response) {
+			if response.Code == api.Code_NOT_FOUND {
+				done(started) // The instance has ended and been deleted, and its variables with it.
+				return
+			}
 			switch response.GetInstance().GetSummary().GetState() {
 			case api.State_COMPLETED:
 			case api.State_TERMINATED:
-				response = api.Failure(api.Code_UNKNOWN, "instance %d was started, and was cancelled before it had a result", started.Key)
+				response = api.CancelledWithoutResult(started.Key)
 			default:
 				response = api.Failure(api.Code_UNKNOWN,
 					"instance %d was started, and has no result yet: repeat this with the same request id to wait longer", started.Key)

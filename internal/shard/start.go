@@ -141,6 +141,10 @@ func (st *startTable) repeatStart(cmd *record.Command, first *record.Answer) Res
 	if first.Fingerprint != cmd.Fingerprint {
 		return reused(cmd.Request.RequestId)
 	}
+	if first.Terminated && cmd.Request.GetStart().GetAwait() != nil {
+		answer := api.CancelledWithoutResult(first.Key)
+		return Result{Code: answer.Code, Detail: answer.Detail, Key: first.Key}
+	}
 	return Result{Key: first.Key, Definition: st.models.definition(first.Definition), Barrier: first.Key}
 }
 
@@ -182,6 +186,25 @@ func (st *startTable) startRow(i *instance) rows.Key {
 	return startKey(slot, startEarlier, i.ModelAt(1).ID, i.BusinessID).Text(requestID)
 }
 
+// noteTerminated marks the row that startRow named, for the repeats of a start that come when its journal is gone.
+func (st *startTable) noteTerminated(instance uint64, row rows.Key) {
+	if row[startKindAt] == startEarlier && st.rows.Get(row) == nil {
+		_, row = businessKeys(row)
+	}
+	if answer := rows.Load[record.Answer](st.rows, row); answer.GetKey() == instance {
+		answer.Terminated = true
+		st.rows.Put(row, st.encode(answer))
+	}
+}
+
+// businessKeys takes the key of an earlier start. It returns the prefix of all those of its business id, and the key of the latest.
+func businessKeys(own rows.Key) (earlier, latest rows.Key) {
+	earlier = bytes.Clone(own[:rows.SkipText(own, rows.SkipText(own, startKindAt+1))])
+	latest = bytes.Clone(earlier)
+	latest[startKindAt] = startByBusinessID
+	return earlier, latest
+}
+
 // forgetStart deletes the row that startRow named.
 func (st *startTable) forgetStart(instance uint64, row rows.Key) {
 	if row[startKindAt] == startEarlier {
@@ -193,9 +216,7 @@ func (st *startTable) forgetStart(instance uint64, row rows.Key) {
 
 // forgetBusinessStart deletes a start that has a business id. own is the key that it has while it is not the latest.
 func (st *startTable) forgetBusinessStart(instance uint64, own rows.Key) {
-	earlier := rows.Key(bytes.Clone(own[:rows.SkipText(own, rows.SkipText(own, startKindAt+1))]))
-	latestKey := rows.Key(bytes.Clone(earlier))
-	latestKey[startKindAt] = startByBusinessID
+	earlier, latestKey := businessKeys(own)
 	latest := rows.Load[record.Answer](st.rows, latestKey)
 	switch {
 	case latest.GetKey() == instance && latest.Earlier == 0:

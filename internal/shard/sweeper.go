@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -146,6 +147,9 @@ func (sp *sweeper) deleteJournal(i *instance, idsEnd int64) {
 	if idsEnd <= sp.meta.Passed {
 		sp.sweep(sweepIDs, ids)
 	} else {
+		if i.State == api.State_TERMINATED {
+			sp.starts.noteTerminated(key, ids[8:])
+		}
 		sp.instances.fileReceipts(key, i.tail())
 		sp.sweeps.at(idsEnd, sweepIDs, ids)
 		if i.head.chunked > 0 {

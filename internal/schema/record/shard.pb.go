@@ -3940,7 +3940,9 @@ type Answer struct {
 	RequestId  string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Definition uint64 `protobuf:"varint,4,opt,name=definition,proto3" json:"definition,omitempty"`
 	// In the row of a business id: how many of its other starts have rows of their own.
-	Earlier       uint64 `protobuf:"varint,5,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier uint64 `protobuf:"varint,5,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	// The instance was terminated, and its journal has been deleted.
+	Terminated    bool `protobuf:"varint,6,opt,name=terminated,proto3" json:"terminated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4008,6 +4010,13 @@ func (x *Answer) GetEarlier() uint64 {
 		return x.Earlier
 	}
 	return 0
+}
+
+func (x *Answer) GetTerminated() bool {
+	if x != nil {
+		return x.Terminated
+	}
+	return false
 }
 
 // ConditionalEvaluation is a request to evaluate conditional start events, and how far it has come.
@@ -6209,7 +6218,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x15signals_refused_until\x18\xa0\x01 \x01(\x03R\x13signalsRefusedUntil\x12&\n" +
 	"\x0edelivery_speed\x18\xa1\x01 \x01(\x03R\rdeliverySpeed\x12(\n" +
 	"\x0foverdue_through\x18\xbb\x01 \x01(\x03R\x0eoverdueThroughJ\x04\b\n" +
-	"\x10\v\"\x95\x01\n" +
+	"\x10\v\"\xb5\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1d\n" +
@@ -6218,7 +6227,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"definition\x18\x04 \x01(\x04R\n" +
 	"definition\x12\x18\n" +
-	"\aearlier\x18\x05 \x01(\x04R\aearlier\"\xfa\x02\n" +
+	"\aearlier\x18\x05 \x01(\x04R\aearlier\x12\x1e\n" +
+	"\n" +
+	"terminated\x18\x06 \x01(\bR\n" +
+	"terminated\"\xfa\x02\n" +
 	"\x15ConditionalEvaluation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
 	"\n" +

@@ -282,6 +282,33 @@ func TestAStartAwaitsItsResultThroughAFailover(t *testing.T) {
 	})
 }
 
+func TestTheRepeatOfAnAwaitedStartKeepsItsOutcomeOnceTheInstanceIsErased(t *testing.T) {
+	t.Parallel()
+	w := simulate(t, reliablePlan(*firstSeed, 3), logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		w.deploy(sketched("quick", "start -> end"), sketched("slow", "work: serviceTask; job work\nstart -> work"))
+		for _, businessID := range []string{"", "order"} {
+			for n, process := range []string{"quick", "slow"} {
+				want := []api.Code{api.Code_OK, api.Code_UNKNOWN}[n]
+				start := func() *api.Response {
+					op := &api.Start{ProcessId: process, BusinessId: businessID, Await: &api.Await{Timeout: 1000}}
+					_, response := w.exchange(w.nodes[0], &api.Request{RequestId: "one", Op: &api.Request_Start{Start: op}})
+					return response
+				}
+				key := start().Key
+				w.cancelInstance(key)
+				first := start()
+				erased := w.command(&api.Request{Op: &api.Request_Erase{Erase: &api.Erase{InstanceKey: key}}})
+				w.must(first.Code == want && erased.Code == api.Code_OK, "a start got %v, and its erasure %v", first, erased)
+				repeat := start()
+				w.must(repeat.Code == want && repeat.Key == key && repeat.Detail == first.Detail, "a start got %v, and its repeat %v", first, repeat)
+			}
+		}
+	})
+	require.Empty(t, w.failures)
+}
+
 func TestAMessageWithoutAKeyMeetsAWaitForTheEmptyKey(t *testing.T) {
 	t.Parallel()
 	w := simulate(t, reliablePlan(*firstSeed, 3), logs(), func(w *world) {
