@@ -122,7 +122,7 @@ func (r *sliceRun) takeTurn(target *record.BatchTarget) bool {
 		if i.State == api.State_ACTIVE {
 			panic(fmt.Sprintf("shard: batch operation %d would erase instance %d, which is active at version %d", r.part.Batch.Key, i.Key, i.Version))
 		}
-		r.eraser.erase(i, i.EndedAt+r.meta.Settings.DedupWindow)
+		r.eraser.erase(i, i.EndedAt+r.idLife())
 		r.part.Batch.Completed++
 	}
 	return true

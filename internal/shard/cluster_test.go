@@ -117,7 +117,7 @@ var tableNames = map[byte]string{
 	tableMessage: "message", tableInstance: "instance", tableChange: "change", tableSweep: "sweep", tableAnnex: "annex",
 	tableBuffered: "buffered", tableMessageSubscription: "message-subscription", tableDirectory: "directory", tableFanout: "fan-out",
 	tableSignalSubscription: "subscription", tableTimer: "timer", tableJob: "job", tableOutbox: "outbox",
-	tablePastSignals: "past", tableFanoutBarrier: "fan-out-barrier", tableCall: "call", tableLastTaken: "last-taken", tableStays: "stays",
+	tablePastSignals: "past", tableFanoutBarrier: "fan-out-barrier", tableCall: "call", tableLastTaken: "last-taken", tableStays: "stays", tableKeptID: "kept-id",
 }
 
 // A cluster is some shards, a clock, and no outbox sender: envelopes move when a test moves them.

@@ -25,7 +25,7 @@ import (
 //     full. A sweep goes on with the rest, so that happens even if the client gives up. Each repeat of the
 //     request goes on with it too.
 //  3. The request is answered when none is left, and the signal waits of the new instances are open.
-//  4. Another sweep deletes the row after the dedup window.
+//  4. Another sweep deletes the row after the dedup window, once none of its instances is kept.
 type conditionalStarts struct {
 	*state
 	models    *modelTable
@@ -78,7 +78,7 @@ func (cs *conditionalStarts) advance(row rows.Key, e *record.ConditionalEvaluati
 	}
 	if isDone(e) {
 		e.Variables = nil
-		cs.sweeps.at(cs.meta.Now+cs.meta.Settings.DedupWindow, sweepEvaluation, row)
+		cs.sweeps.at(cs.meta.Now+cs.idLife(), sweepEvaluation, row)
 	}
 	cs.rows.Put(row, cs.encode(e))
 	return isDone(e)
@@ -118,6 +118,18 @@ func (cs *conditionalStarts) startNext(e *record.ConditionalEvaluation) {
 func (cs *conditionalStarts) resume(row rows.Key) (done bool) {
 	e := rows.Load[record.ConditionalEvaluation](cs.rows, row)
 	return isDone(e) || !cs.meta.DiskNearlyFull && cs.advance(row, e)
+}
+
+// forget deletes an evaluation's row, or looks again later if one of its instances is kept.
+func (cs *conditionalStarts) forget(row rows.Key) {
+	defer cs.instances.cache.release()
+	for _, started := range rows.Load[record.ConditionalEvaluation](cs.rows, row).GetStarted() {
+		if until := cs.instances.keptUntil(started.Key); until != 0 {
+			cs.sweeps.at(max(until, cs.meta.Passed), sweepEvaluation, row)
+			return
+		}
+	}
+	cs.rows.Delete(row)
 }
 
 // answer returns the reply to an evaluation as it stands now.

@@ -39,7 +39,7 @@ func (e *eraser) apply(cmd *record.Command) Result {
 		return refuse(api.Code_INVALID_STATE, "instance %d is active: cancel it, and then erase it", key)
 	}
 	e.rows.Put(receiptKey(key, key, id), rows.NumberValue(cmd.Fingerprint))
-	e.erase(i, e.meta.Now+e.meta.Settings.DedupWindow)
+	e.erase(i, e.meta.Now+e.idLife())
 	return Result{}
 }
 

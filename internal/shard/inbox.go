@@ -11,6 +11,7 @@ import (
 type inbox struct {
 	*state
 	instances    *instanceTable
+	keptIDs      *keptIDs
 	decisions    *decisionTasks
 	calls        *callTable
 	mailboxes    *mailboxTable
@@ -39,6 +40,8 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 		result.Barrier = ib.barrierAfter(m, m.Offer.Subscription.Instance, func() { ib.messageWaits.onOffer(m) })
 	case m.StartedInstanceEnded != nil:
 		result = ib.mailboxes.onStartedInstanceEnded(m)
+	case m.InstanceQuery != nil:
+		result.Receipt = &record.Receipt{KeptUntil: ib.instances.keptUntil(m.InstanceQuery.Instance)}
 	case m.Interest != nil:
 		result.Receipt = ib.directory.onInterestUpdate(m.Interest)
 	case m.Signal != nil && m.Signal.Key == 0:
@@ -128,6 +131,8 @@ func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	case m.BroadcastRequest != nil:
 		ib.fallback.onRequestConfirmed(m.BroadcastRequest, receipt.GetSignal())
 		ib.directory.confirmThrow(m)
+	case m.InstanceQuery != nil:
+		ib.keptIDs.onQueryConfirmed(m.InstanceQuery, receipt.GetKeptUntil())
 	case m.Interest != nil:
 		ib.signalWaits.onInterestConfirmed(m.Interest, receipt.GetPast())
 	case m.Signal != nil:

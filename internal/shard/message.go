@@ -41,6 +41,7 @@ type mailboxTable struct {
 	*state
 	models      *modelTable
 	instances   *instanceTable
+	keptIDs     *keptIDs
 	starts      *startTable
 	startEvents *startEventTable
 	outbox      *outbox
@@ -159,6 +160,9 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		}
 		return mb.publishAgain(cmd, b, first)
 	}
+	if result, known := mb.keptAnswer(cmd, op); known {
+		return result
+	}
 	if op.CorrelationKey == "" && !cmd.Referred && mb.refer(cmd, op, b) {
 		return Result{Receipt: &record.Receipt{Referred: true}}
 	}
@@ -190,10 +194,17 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Variables,
 		PublishedAt: mb.meta.Now, ExpiresAt: mb.meta.Now + op.TimeToLive, Position: b.Last + 1, Starts: cmd.Definitions, Referred: cmd.Referred,
 	}
+	msg.NeedsReceiver = op.NeedsReceiver
 	mb.rows.Insert(rows.In(tableMessage).Key(key), mb.encode(msg))
 	mb.sweeps.at(msg.ExpiresAt+mb.meta.Settings.DedupWindow, sweepMessage, rows.NumberValue(key))
 	mb.enqueue(b, &record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id}, msg, op.TimeToLive)
 	return mb.publicationResult(cmd, b, key)
+}
+
+// keptAnswer returns the reply to the repeat of a message that has been deleted, and reports whether its id is still known.
+func (mb *mailboxTable) keptAnswer(cmd *record.Command, op *api.Publish) (_ Result, known bool) {
+	id := cmd.Request.RequestId
+	return mb.keptIDs.answer(keptMessageKey(cmd.Slot, op.Name, op.CorrelationKey, id), id, cmd.Fingerprint)
 }
 
 var noReceiver = refuse(api.Code_NOT_FOUND, "no instance waits for a message of this name and correlation key, and it can start none: publish it to have it kept")
@@ -210,7 +221,7 @@ func (mb *mailboxTable) withdraw(b *mailbox, key uint64) bool {
 func (mb *mailboxTable) wouldStart(cmd *record.Command, op *api.Publish) bool {
 	mb.pool.used = 0
 	b := mb.load(cmd.Slot, op.Name, op.CorrelationKey, "")
-	if mb.bufferedWithID(b, cmd.Request.RequestId) != nil {
+	if _, known := mb.keptAnswer(cmd, op); known || mb.bufferedWithID(b, cmd.Request.RequestId) != nil {
 		return false
 	}
 	return slices.ContainsFunc(mb.startEvents.lookUp(false, op.Name), func(definition uint64) bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -269,7 +270,7 @@ func (b *mailbox) offerer(msg *record.Message) *record.Consumer {
 	return nil
 }
 
-// forgetMessage deletes a message and its id. It reports false if the message may yet be taken, and
+// forgetMessage deletes a message. It reports false if the message may yet be taken, and
 // the sweep is to be tried again soon.
 func (mb *mailboxTable) forgetMessage(key uint64) bool {
 	msg := mb.message(key)
@@ -284,11 +285,12 @@ func (mb *mailboxTable) forgetMessage(key uint64) bool {
 	return mb.deleteUnlessOffered(b, key, msg)
 }
 
-// deleteUnlessOffered deletes a message and its id, and reports false instead if it may be on its way to a wait or a start.
+// deleteUnlessOffered deletes a message, and reports false instead if it may be on its way to a wait or a start.
 func (mb *mailboxTable) deleteUnlessOffered(b *mailbox, key uint64, msg *record.Message) bool {
 	if b.offering(msg) || b.StartsDue {
 		return false
 	}
+	mb.keepID(b, key, msg)
 	if msg.FirstPosition != 0 || b.Newest.GetMessage() != key {
 		mb.rows.Delete(messageIDKey(b, msg.MessageId))
 	}
@@ -300,4 +302,20 @@ func (mb *mailboxTable) deleteUnlessOffered(b *mailbox, key uint64, msg *record.
 	mb.rows.Delete(rows.In(tableMessage).Key(key))
 	mb.save(b)
 	return true
+}
+
+// keepID leaves the id of a message that is being deleted to keptIDs. One that nobody has taken can safely be published again.
+func (mb *mailboxTable) keepID(b *mailbox, key uint64, msg *record.Message) {
+	if len(msg.Deliveries) == 0 {
+		return
+	}
+	id := &record.KeptID{Key: key, Fingerprint: mb.bufferedWithID(b, msg.MessageId).GetFingerprint()}
+	for _, d := range msg.Deliveries {
+		id.Instances = append(id.Instances, d.InstanceKey)
+	}
+	if msg.NeedsReceiver {
+		id.HasStatus = true
+		mb.rows.Put(keptStatusKey(key), mb.encode(mb.status(key, msg, mb.meta.Now)))
+	}
+	mb.keptIDs.keep(keptMessageKey(keys.Slot(key), msg.Name, msg.CorrelationKey, msg.MessageId), id, msg.ExpiresAt)
 }

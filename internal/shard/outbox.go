@@ -69,6 +69,8 @@ func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
 		return key.Kind('i').Slot(m.Interest.FirstSlot).Text(m.Interest.Name)
 	case m.Signal != nil:
 		return key.Kind('s').Number(m.Signal.Key)
+	case m.InstanceQuery != nil:
+		return append(key.Kind('q'), m.InstanceQuery.Row...)
 	case m.Decide != nil:
 		return key.Kind('d').Number(m.Decide.Instance).Number(m.Decide.Wait)
 	case m.Call != nil:

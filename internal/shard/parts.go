@@ -12,6 +12,7 @@ type parts struct {
 	starts       startTable
 	startEvents  startEventTable
 	conditionals conditionalStarts
+	keptIDs      keptIDs
 	schedules    scheduleTable
 	timers       timerQueue
 	jobs         jobQueues
@@ -60,6 +61,7 @@ func (s *Shard) connectParts() {
 		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
 		outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
 	}
+	s.keptIDs = keptIDs{state: &s.state, outbox: &s.outbox, sweeps: &s.sweeps}
 	s.schedules = scheduleTable{state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts, timers: &s.timers}
 	s.timers = timerQueue{
 		overdue: overdueTimers{state: &s.state},
@@ -73,7 +75,7 @@ func (s *Shard) connectParts() {
 	}
 	s.trees = cancelledTrees{state: &s.state, sweeps: &s.sweeps}
 	s.mailboxes = mailboxTable{
-		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
+		state: &s.state, keptIDs: &s.keptIDs, models: &s.models, instances: &s.instances, starts: &s.starts,
 		startEvents: &s.startEvents, outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
 	}
 	s.messageWaits = messageWaits{
@@ -81,7 +83,7 @@ func (s *Shard) connectParts() {
 		barriers: &s.barriers,
 	}
 	s.directory = signalDirectory{
-		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
+		state: &s.state, keptIDs: &s.keptIDs, models: &s.models, instances: &s.instances, starts: &s.starts,
 		fanouts: &s.fanouts, outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
 	}
 	s.signalWaits = signalWaits{
@@ -97,14 +99,14 @@ func (s *Shard) connectParts() {
 		barriers: &s.barriers,
 	}
 	s.inbox = inbox{
-		state: &s.state, instances: &s.instances, decisions: &s.decisions, calls: &s.calls,
+		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, decisions: &s.decisions, calls: &s.calls,
 		mailboxes: &s.mailboxes, messageWaits: &s.messageWaits, directory: &s.directory, signalWaits: &s.signalWaits,
 		fanouts: &s.fanouts, fallback: &s.fallback, barriers: &s.barriers,
 	}
 	s.barriers = ackBarriers{state: &s.state, instances: &s.instances, fanouts: &s.fanouts, outbox: &s.outbox}
 	s.sweeps = sweepQueue{state: &s.state}
 	s.sweeper = sweeper{
-		state: &s.state, instances: &s.instances, changes: &s.changes, starts: &s.starts,
+		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, changes: &s.changes, starts: &s.starts,
 		calls: &s.calls, mailboxes: &s.mailboxes, directory: &s.directory, signalWaits: &s.signalWaits,
 		fanouts: &s.fanouts, sweeps: &s.sweeps, splitRepair: &s.splitRepair, lossRepair: &s.lossRepair, batches: &s.batches, conditionals: &s.conditionals,
 	}

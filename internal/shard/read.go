@@ -44,6 +44,8 @@ func (s *Shard) Read(req *api.Request, now int64) *api.Response {
 	case *api.Request_GetMessage:
 		if msg := s.mailboxes.message(op.GetMessage.MessageKey); msg != nil {
 			res.Result = &api.Response_Message{Message: s.mailboxes.status(op.GetMessage.MessageKey, msg, now)}
+		} else if status := rows.Load[api.MessageStatus](s.rows, keptStatusKey(op.GetMessage.MessageKey)); status != nil {
+			res.Result = &api.Response_Message{Message: status}
 		}
 	case *api.Request_GetSignal:
 		if b := s.directory.broadcastRow(op.GetSignal.SignalKey); b != nil {

@@ -36,6 +36,7 @@ type signalDirectory struct {
 	*state
 	models    *modelTable
 	instances *instanceTable
+	keptIDs   *keptIDs
 	starts    *startTable
 	fanouts   *signalFanouts
 	outbox    *outbox
@@ -123,6 +124,9 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 		}
 		return sd.broadcastResult(first.Key, b)
 	}
+	if result, known := sd.keptIDs.answer(keptSignalKey(slot, op.Name, id), id, op.Fingerprint); known {
+		return result
+	}
 
 	directory := sd.overlapping(&record.InterestUpdate{Name: op.Name, LastSlot: keys.Slots - 1})
 	// Some shard is delivering a fallback broadcast already, so it can no longer be refused.
@@ -189,11 +193,15 @@ func (sd *signalDirectory) saveBroadcast(key uint64, b *record.Broadcast) {
 	sd.rows.Put(rows.In(tableBroadcast).Key(key), sd.encode(b))
 }
 
-// forgetBroadcast deletes a signal and its id, unless it has processes left to start.
+// forgetBroadcast deletes a signal and leaves its id to keptIDs, unless it has processes left to start.
 func (sd *signalDirectory) forgetBroadcast(key uint64) bool {
 	b := sd.broadcastRow(key)
 	if len(b.Unstarted) > 0 {
 		return false
+	}
+	if !b.Contested {
+		first := rows.Load[record.Answer](sd.rows, signalIDKey(b.Name, b.RequestId))
+		sd.keptIDs.keep(keptSignalKey(keys.Slot(key), b.Name, b.RequestId), &record.KeptID{Key: key, Fingerprint: first.GetFingerprint(), Instances: b.Started}, b.At)
 	}
 	sd.rows.Delete(signalIDKey(b.Name, b.RequestId))
 	sd.rows.Delete(rows.In(tableBroadcast).Key(key))

@@ -33,6 +33,7 @@ var tableOwners = map[byte]owner{
 	tableCall:       leadingSlot,
 	tableSchedule:   leadingSlot,
 	tableEvaluation: leadingSlot,
+	tableKeptID:     leadingSlot,
 	tableTimer:      waitingInstance,
 	tableJob:        func(_ *Config, _, value []byte) uint32 { return keys.Slot(rows.Number(value)) },
 
@@ -81,6 +82,7 @@ var sweepOwners = map[byte]owner{
 	sweepStays:      argumentRow,
 	sweepReferral:   argumentRow,
 	sweepEvaluation: argumentRow,
+	sweepKeptID:     argumentRow,
 	sweepSubscription: func(c *Config, _, argument []byte) uint32 {
 		var update record.SubscriptionUpdate
 		rows.Decode(argument, &update)
@@ -110,6 +112,8 @@ func sender(c *Config, _, value []byte) uint32 {
 		return keys.Slot(m.StartedInstanceEnded.Instance)
 	case m.Signal != nil:
 		return keys.Slot(m.Signal.Key)
+	case m.InstanceQuery != nil:
+		return leadingSlot(c, m.InstanceQuery.Row, nil)
 	case m.Decide != nil:
 		return m.Slot
 	case m.Call != nil:

@@ -39,6 +39,7 @@ const (
 	sweepCall         = 'k' // its row
 	sweepReferral     = 'r' // its row
 	sweepEvaluation   = 'e' // its row
+	sweepKeptID       = 'q' // its row
 
 	sweepMessageStarts = 'M' // a message of the mailbox; see start_many.go
 	sweepSignalStarts  = 'B' // signal

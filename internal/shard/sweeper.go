@@ -14,6 +14,7 @@ import (
 type sweeper struct {
 	*state
 	instances    *instanceTable
+	keptIDs      *keptIDs
 	changes      *changeLog
 	starts       *startTable
 	calls        *callTable
@@ -103,8 +104,12 @@ func (sp *sweeper) sweep(kind byte, argument []byte) (deleted int) {
 		sp.batches.forget(rows.Number(argument))
 	case sweepCall:
 		sp.calls.forgetCall(argument)
-	case sweepCancelledTree, sweepEvaluation:
+	case sweepCancelledTree:
 		sp.rows.Delete(argument)
+	case sweepEvaluation:
+		sp.conditionals.forget(argument)
+	case sweepKeptID:
+		sp.keptIDs.review(argument)
 	case sweepReferral:
 		sp.mailboxes.forgetReferral(argument)
 	case sweepChanges:
@@ -136,7 +141,7 @@ func (sp *sweeper) forgetJournal(key uint64) {
 		sp.rows.Delete(erasedKey(key)) // It has been erased or set aside.
 		return
 	}
-	sp.deleteJournal(i, i.EndedAt+sp.meta.Settings.DedupWindow)
+	sp.deleteJournal(i, i.EndedAt+sp.idLife())
 }
 
 // deleteJournal deletes an ended instance, and keeps its request ids until idsEnd.

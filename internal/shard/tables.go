@@ -25,6 +25,7 @@ const (
 	tableInstance    = 12 // instance
 	tableLastTaken   = 13 // mailbox, process, instance
 	tableStays       = 14 // mailbox, process, instance
+	tableKeptID      = 15 // slot, kind, name, ...
 	tableCall        = 30 // slot, parent, wait
 	tableSchedule    = 31 // slot, process
 	tableEvaluation  = 33 // slot, request id

@@ -1407,11 +1407,12 @@ type Envelope struct {
 	FollowingVariables [][]byte `protobuf:"bytes,12,rep,name=following_variables,json=followingVariables,proto3" json:"following_variables,omitempty"`
 	// Asks the node that sends the envelope to look a resource up in the catalog, and to
 	// put its key, if there is one, in Command.definitions.
-	Binding *Binding     `protobuf:"bytes,30,opt,name=binding,proto3" json:"binding,omitempty"`
-	Call    *Call        `protobuf:"bytes,31,opt,name=call,proto3" json:"call,omitempty"`
-	Child   *ChildUpdate `protobuf:"bytes,32,opt,name=child,proto3" json:"child,omitempty"`
-	Throw   *Throw       `protobuf:"bytes,33,opt,name=throw,proto3" json:"throw,omitempty"`
-	Decide  *Decide      `protobuf:"bytes,20,opt,name=decide,proto3" json:"decide,omitempty"`
+	Binding       *Binding       `protobuf:"bytes,30,opt,name=binding,proto3" json:"binding,omitempty"`
+	Call          *Call          `protobuf:"bytes,31,opt,name=call,proto3" json:"call,omitempty"`
+	Child         *ChildUpdate   `protobuf:"bytes,32,opt,name=child,proto3" json:"child,omitempty"`
+	Throw         *Throw         `protobuf:"bytes,33,opt,name=throw,proto3" json:"throw,omitempty"`
+	Decide        *Decide        `protobuf:"bytes,20,opt,name=decide,proto3" json:"decide,omitempty"`
+	InstanceQuery *InstanceQuery `protobuf:"bytes,110,opt,name=instance_query,json=instanceQuery,proto3" json:"instance_query,omitempty"`
 	// The instance whose barrier stands until this envelope is confirmed. The receiver delays its
 	// reply in turn, until the consequences of the envelope are in place.
 	BarrierInstance uint64 `protobuf:"fixed64,34,opt,name=barrier_instance,json=barrierInstance,proto3" json:"barrier_instance,omitempty"`
@@ -1573,6 +1574,13 @@ func (x *Envelope) GetThrow() *Throw {
 func (x *Envelope) GetDecide() *Decide {
 	if x != nil {
 		return x.Decide
+	}
+	return nil
+}
+
+func (x *Envelope) GetInstanceQuery() *InstanceQuery {
+	if x != nil {
+		return x.InstanceQuery
 	}
 	return nil
 }
@@ -2365,6 +2373,8 @@ type Receipt struct {
 	Declined bool `protobuf:"varint,6,opt,name=declined,proto3" json:"declined,omitempty"`
 	// Answers a signal whose fan-out has not ended yet.
 	Unfinished bool `protobuf:"varint,7,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// Answers an InstanceQuery: when to ask again, or zero if the instance is no longer kept.
+	KeptUntil int64 `protobuf:"varint,110,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
 	// Answers an update of the start events.
 	StartEvents *StartEventsProgress `protobuf:"bytes,60,opt,name=start_events,json=startEvents,proto3" json:"start_events,omitempty"`
 	// From the catalog, with its answer to a deployment or a deletion.
@@ -2474,6 +2484,13 @@ func (x *Receipt) GetUnfinished() bool {
 		return x.Unfinished
 	}
 	return false
+}
+
+func (x *Receipt) GetKeptUntil() int64 {
+	if x != nil {
+		return x.KeptUntil
+	}
+	return 0
 }
 
 func (x *Receipt) GetStartEvents() *StartEventsProgress {
@@ -4193,6 +4210,130 @@ func (x *HoldingStart) GetElement() uint32 {
 	return 0
 }
 
+// KeptID is what is left of a message or a signal that has been deleted.
+type KeptID struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Key         uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	Fingerprint uint64                 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The instances that it started, or that took the message, and that may still be kept.
+	Instances []uint64 `protobuf:"fixed64,3,rep,packed,name=instances,proto3" json:"instances,omitempty"`
+	// The message's status is kept in another row.
+	HasStatus     bool `protobuf:"varint,4,opt,name=has_status,json=hasStatus,proto3" json:"has_status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptID) Reset() {
+	*x = KeptID{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptID) ProtoMessage() {}
+
+func (x *KeptID) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptID.ProtoReflect.Descriptor instead.
+func (*KeptID) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *KeptID) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *KeptID) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *KeptID) GetInstances() []uint64 {
+	if x != nil {
+		return x.Instances
+	}
+	return nil
+}
+
+func (x *KeptID) GetHasStatus() bool {
+	if x != nil {
+		return x.HasStatus
+	}
+	return false
+}
+
+// InstanceQuery asks for how long an instance is kept, on behalf of the KeptID in a row.
+type InstanceQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instance      uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	Row           []byte                 `protobuf:"bytes,2,opt,name=row,proto3" json:"row,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstanceQuery) Reset() {
+	*x = InstanceQuery{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstanceQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstanceQuery) ProtoMessage() {}
+
+func (x *InstanceQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstanceQuery.ProtoReflect.Descriptor instead.
+func (*InstanceQuery) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *InstanceQuery) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *InstanceQuery) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
 // Mailbox is where the messages and the waits of one name and correlation key
 // meet. It holds its newest message and each process's oldest wait itself, so
 // the usual mailbox, with one of each, is a single row.
@@ -4218,7 +4359,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4230,7 +4371,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4243,7 +4384,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Mailbox) GetStartsDue() bool {
@@ -4315,7 +4456,7 @@ type AwaitedOffer struct {
 
 func (x *AwaitedOffer) Reset() {
 	*x = AwaitedOffer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4327,7 +4468,7 @@ func (x *AwaitedOffer) String() string {
 func (*AwaitedOffer) ProtoMessage() {}
 
 func (x *AwaitedOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4340,7 +4481,7 @@ func (x *AwaitedOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedOffer.ProtoReflect.Descriptor instead.
 func (*AwaitedOffer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AwaitedOffer) GetInstance() uint64 {
@@ -4390,7 +4531,7 @@ type BufferedMessage struct {
 
 func (x *BufferedMessage) Reset() {
 	*x = BufferedMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4543,7 @@ func (x *BufferedMessage) String() string {
 func (*BufferedMessage) ProtoMessage() {}
 
 func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4556,7 @@ func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BufferedMessage.ProtoReflect.Descriptor instead.
 func (*BufferedMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BufferedMessage) GetPosition() uint64 {
@@ -4527,7 +4668,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4539,7 +4680,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4552,7 +4693,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Consumer) GetProcessId() string {
@@ -4735,7 +4876,7 @@ type InstanceStays struct {
 
 func (x *InstanceStays) Reset() {
 	*x = InstanceStays{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4747,7 +4888,7 @@ func (x *InstanceStays) String() string {
 func (*InstanceStays) ProtoMessage() {}
 
 func (x *InstanceStays) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4760,7 +4901,7 @@ func (x *InstanceStays) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstanceStays.ProtoReflect.Descriptor instead.
 func (*InstanceStays) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *InstanceStays) GetStays() []*Stay {
@@ -4788,7 +4929,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4800,7 +4941,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4813,7 +4954,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Stay) GetSince() int64 {
@@ -4841,7 +4982,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4853,7 +4994,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4866,7 +5007,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -4898,13 +5039,15 @@ type Message struct {
 	Referred bool `protobuf:"varint,11,opt,name=referred,proto3" json:"referred,omitempty"`
 	// Set once the message has been renewed: its first position.
 	FirstPosition uint64 `protobuf:"varint,12,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	// Its sender is told which instance took it.
+	NeedsReceiver bool `protobuf:"varint,110,opt,name=needs_receiver,json=needsReceiver,proto3" json:"needs_receiver,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4916,7 +5059,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4929,7 +5072,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Message) GetName() string {
@@ -5009,6 +5152,13 @@ func (x *Message) GetFirstPosition() uint64 {
 	return 0
 }
 
+func (x *Message) GetNeedsReceiver() bool {
+	if x != nil {
+		return x.NeedsReceiver
+	}
+	return false
+}
+
 // Interest is a shard's own record of having asked for a signal name.
 type Interest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5032,7 +5182,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5044,7 +5194,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5057,7 +5207,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -5153,7 +5303,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5165,7 +5315,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5178,7 +5328,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Broadcast) GetName() string {
@@ -5318,7 +5468,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5330,7 +5480,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5343,7 +5493,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{53}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -5393,7 +5543,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5405,7 +5555,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5418,7 +5568,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{54}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Fanout) GetSerial() uint64 {
@@ -5548,7 +5698,7 @@ type BatchPart struct {
 
 func (x *BatchPart) Reset() {
 	*x = BatchPart{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5560,7 +5710,7 @@ func (x *BatchPart) String() string {
 func (*BatchPart) ProtoMessage() {}
 
 func (x *BatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5573,7 +5723,7 @@ func (x *BatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPart.ProtoReflect.Descriptor instead.
 func (*BatchPart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{55}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BatchPart) GetBatch() *api.Batch {
@@ -5637,7 +5787,7 @@ type IncidentCursor struct {
 
 func (x *IncidentCursor) Reset() {
 	*x = IncidentCursor{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5649,7 +5799,7 @@ func (x *IncidentCursor) String() string {
 func (*IncidentCursor) ProtoMessage() {}
 
 func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5662,7 +5812,7 @@ func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentCursor.ProtoReflect.Descriptor instead.
 func (*IncidentCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{56}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *IncidentCursor) GetInstance() uint64 {
@@ -5705,7 +5855,7 @@ type BatchSlice struct {
 
 func (x *BatchSlice) Reset() {
 	*x = BatchSlice{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5717,7 +5867,7 @@ func (x *BatchSlice) String() string {
 func (*BatchSlice) ProtoMessage() {}
 
 func (x *BatchSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5730,7 +5880,7 @@ func (x *BatchSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSlice.ProtoReflect.Descriptor instead.
 func (*BatchSlice) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{57}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *BatchSlice) GetBatchKey() uint64 {
@@ -5787,7 +5937,7 @@ type BatchTarget struct {
 
 func (x *BatchTarget) Reset() {
 	*x = BatchTarget{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5799,7 +5949,7 @@ func (x *BatchTarget) String() string {
 func (*BatchTarget) ProtoMessage() {}
 
 func (x *BatchTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5812,7 +5962,7 @@ func (x *BatchTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTarget.ProtoReflect.Descriptor instead.
 func (*BatchTarget) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{58}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *BatchTarget) GetInstance() uint64 {
@@ -5948,7 +6098,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\x8e\b\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\xd8\b\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tlast_slot\x18F \x01(\rR\blastSlot\x12\x16\n" +
@@ -5968,7 +6118,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04call\x18\x1f \x01(\v2\x18.millrace.record.v1.CallR\x04call\x125\n" +
 	"\x05child\x18  \x01(\v2\x1f.millrace.record.v1.ChildUpdateR\x05child\x12/\n" +
 	"\x05throw\x18! \x01(\v2\x19.millrace.record.v1.ThrowR\x05throw\x122\n" +
-	"\x06decide\x18\x14 \x01(\v2\x1a.millrace.record.v1.DecideR\x06decide\x12)\n" +
+	"\x06decide\x18\x14 \x01(\v2\x1a.millrace.record.v1.DecideR\x06decide\x12H\n" +
+	"\x0einstance_query\x18n \x01(\v2!.millrace.record.v1.InstanceQueryR\rinstanceQuery\x12)\n" +
 	"\x10barrier_instance\x18\" \x01(\x06R\x0fbarrierInstance\x12#\n" +
 	"\rbarrier_paths\x18# \x01(\rR\fbarrierPaths\"\xb2\x02\n" +
 	"\aBinding\x124\n" +
@@ -6051,7 +6202,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
 	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x14\n" +
-	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xf9\x04\n" +
+	"\x05plain\x18\x04 \x01(\bR\x05plain\"\x98\x05\n" +
 	"\aReceipt\x123\n" +
 	"\x04past\x18\x01 \x01(\v2\x1f.millrace.record.v1.PastSignalsR\x04past\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x06R\x06signal\x12\x12\n" +
@@ -6063,7 +6214,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18\a \x01(\bR\n" +
-	"unfinished\x12J\n" +
+	"unfinished\x12\x1d\n" +
+	"\n" +
+	"kept_until\x18n \x01(\x03R\tkeptUntil\x12J\n" +
 	"\fstart_events\x18< \x01(\v2'.millrace.record.v1.StartEventsProgressR\vstartEvents\x125\n" +
 	"\arollout\x18= \x01(\v2\x1b.millrace.record.v1.RolloutR\arollout\x12\x1b\n" +
 	"\tchange_id\x18T \x01(\x06R\bchangeId\x12H\n" +
@@ -6249,7 +6402,16 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"definition\x18\x01 \x01(\x04R\n" +
 	"definition\x12\x18\n" +
-	"\aelement\x18\x02 \x01(\rR\aelement\"\xe8\x02\n" +
+	"\aelement\x18\x02 \x01(\rR\aelement\"y\n" +
+	"\x06KeptID\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1c\n" +
+	"\tinstances\x18\x03 \x03(\x06R\tinstances\x12\x1d\n" +
+	"\n" +
+	"has_status\x18\x04 \x01(\bR\thasStatus\"=\n" +
+	"\rInstanceQuery\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x10\n" +
+	"\x03row\x18\x02 \x01(\fR\x03row\"\xe8\x02\n" +
 	"\aMailbox\x12\x1e\n" +
 	"\n" +
 	"starts_due\x18\x8c\x01 \x01(\bR\tstartsDue\x12\x12\n" +
@@ -6317,7 +6479,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xf3\x02\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\x9a\x03\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -6333,7 +6495,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"deliveries\x18\t \x03(\v2\x15.millrace.v1.DeliveryR\n" +
 	"deliveries\x12\x1a\n" +
 	"\breferred\x18\v \x01(\bR\breferred\x12%\n" +
-	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\"\x8d\x02\n" +
+	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\x12%\n" +
+	"\x0eneeds_receiver\x18n \x01(\bR\rneedsReceiver\"\x8d\x02\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +
@@ -6434,7 +6597,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),             // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),             // 1: millrace.record.v1.Binding.Kind
@@ -6481,33 +6644,35 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Answer)(nil),                // 42: millrace.record.v1.Answer
 	(*ConditionalEvaluation)(nil), // 43: millrace.record.v1.ConditionalEvaluation
 	(*HoldingStart)(nil),          // 44: millrace.record.v1.HoldingStart
-	(*Mailbox)(nil),               // 45: millrace.record.v1.Mailbox
-	(*AwaitedOffer)(nil),          // 46: millrace.record.v1.AwaitedOffer
-	(*BufferedMessage)(nil),       // 47: millrace.record.v1.BufferedMessage
-	(*Consumer)(nil),              // 48: millrace.record.v1.Consumer
-	(*InstanceStays)(nil),         // 49: millrace.record.v1.InstanceStays
-	(*Stay)(nil),                  // 50: millrace.record.v1.Stay
-	(*Skip)(nil),                  // 51: millrace.record.v1.Skip
-	(*Message)(nil),               // 52: millrace.record.v1.Message
-	(*Interest)(nil),              // 53: millrace.record.v1.Interest
-	(*Broadcast)(nil),             // 54: millrace.record.v1.Broadcast
-	(*Span)(nil),                  // 55: millrace.record.v1.Span
-	(*Fanout)(nil),                // 56: millrace.record.v1.Fanout
-	(*BatchPart)(nil),             // 57: millrace.record.v1.BatchPart
-	(*IncidentCursor)(nil),        // 58: millrace.record.v1.IncidentCursor
-	(*BatchSlice)(nil),            // 59: millrace.record.v1.BatchSlice
-	(*BatchTarget)(nil),           // 60: millrace.record.v1.BatchTarget
-	(*api.Request)(nil),           // 61: millrace.v1.Request
-	(*api.Batch)(nil),             // 62: millrace.v1.Batch
-	(*api.Definition)(nil),        // 63: millrace.v1.Definition
-	(*api.Requirements)(nil),      // 64: millrace.v1.Requirements
-	(*api.Decision)(nil),          // 65: millrace.v1.Decision
-	(*api.StartedInstance)(nil),   // 66: millrace.v1.StartedInstance
-	(*api.Delivery)(nil),          // 67: millrace.v1.Delivery
-	(*api.Place)(nil),             // 68: millrace.v1.Place
+	(*KeptID)(nil),                // 45: millrace.record.v1.KeptID
+	(*InstanceQuery)(nil),         // 46: millrace.record.v1.InstanceQuery
+	(*Mailbox)(nil),               // 47: millrace.record.v1.Mailbox
+	(*AwaitedOffer)(nil),          // 48: millrace.record.v1.AwaitedOffer
+	(*BufferedMessage)(nil),       // 49: millrace.record.v1.BufferedMessage
+	(*Consumer)(nil),              // 50: millrace.record.v1.Consumer
+	(*InstanceStays)(nil),         // 51: millrace.record.v1.InstanceStays
+	(*Stay)(nil),                  // 52: millrace.record.v1.Stay
+	(*Skip)(nil),                  // 53: millrace.record.v1.Skip
+	(*Message)(nil),               // 54: millrace.record.v1.Message
+	(*Interest)(nil),              // 55: millrace.record.v1.Interest
+	(*Broadcast)(nil),             // 56: millrace.record.v1.Broadcast
+	(*Span)(nil),                  // 57: millrace.record.v1.Span
+	(*Fanout)(nil),                // 58: millrace.record.v1.Fanout
+	(*BatchPart)(nil),             // 59: millrace.record.v1.BatchPart
+	(*IncidentCursor)(nil),        // 60: millrace.record.v1.IncidentCursor
+	(*BatchSlice)(nil),            // 61: millrace.record.v1.BatchSlice
+	(*BatchTarget)(nil),           // 62: millrace.record.v1.BatchTarget
+	(*api.Request)(nil),           // 63: millrace.v1.Request
+	(*api.Batch)(nil),             // 64: millrace.v1.Batch
+	(*api.Definition)(nil),        // 65: millrace.v1.Definition
+	(*api.Requirements)(nil),      // 66: millrace.v1.Requirements
+	(*api.Decision)(nil),          // 67: millrace.v1.Decision
+	(*api.StartedInstance)(nil),   // 68: millrace.v1.StartedInstance
+	(*api.Delivery)(nil),          // 69: millrace.v1.Delivery
+	(*api.Place)(nil),             // 70: millrace.v1.Place
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	61, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	63, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	18, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
 	27, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	15, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
@@ -6518,16 +6683,16 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	13, // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	6,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
 	4,  // 10: millrace.record.v1.Command.losses:type_name -> millrace.record.v1.Losses
-	62, // 11: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
-	59, // 12: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
+	64, // 11: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
+	61, // 12: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
 	3,  // 13: millrace.record.v1.Losses.accepted:type_name -> millrace.record.v1.Loss
-	55, // 14: millrace.record.v1.LossRepair.unannounced:type_name -> millrace.record.v1.Span
+	57, // 14: millrace.record.v1.LossRepair.unannounced:type_name -> millrace.record.v1.Span
 	10, // 15: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
 	8,  // 16: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
 	9,  // 17: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
-	63, // 18: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	64, // 19: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	65, // 20: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	65, // 18: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	66, // 19: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	67, // 20: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
 	32, // 21: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
 	33, // 22: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
 	36, // 23: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
@@ -6541,50 +6706,51 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	23, // 31: millrace.record.v1.Envelope.child:type_name -> millrace.record.v1.ChildUpdate
 	24, // 32: millrace.record.v1.Envelope.throw:type_name -> millrace.record.v1.Throw
 	20, // 33: millrace.record.v1.Envelope.decide:type_name -> millrace.record.v1.Decide
-	1,  // 34: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
-	0,  // 35: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
-	21, // 36: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
-	21, // 37: millrace.record.v1.ChildUpdate.caller:type_name -> millrace.record.v1.Caller
-	21, // 38: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
-	16, // 39: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
-	26, // 40: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
-	28, // 41: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
-	30, // 42: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
-	11, // 43: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
-	12, // 44: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
-	11, // 45: millrace.record.v1.Receipt.loss_repair:type_name -> millrace.record.v1.StartEventsProgress
-	29, // 46: millrace.record.v1.Receipt.backlog:type_name -> millrace.record.v1.SignalBacklog
-	31, // 47: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
-	31, // 48: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
-	31, // 49: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
-	34, // 50: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
-	17, // 51: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	5,  // 52: millrace.record.v1.Meta.losses:type_name -> millrace.record.v1.LossRepair
-	66, // 53: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
-	44, // 54: millrace.record.v1.ConditionalEvaluation.holding:type_name -> millrace.record.v1.HoldingStart
-	47, // 55: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
-	48, // 56: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
-	46, // 57: millrace.record.v1.Mailbox.awaited_offers:type_name -> millrace.record.v1.AwaitedOffer
-	31, // 58: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
-	51, // 59: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
-	31, // 60: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	50, // 61: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
-	50, // 62: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.Stay
-	50, // 63: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.Stay
-	50, // 64: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
-	67, // 65: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	55, // 66: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	37, // 67: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	62, // 68: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
-	68, // 69: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
-	58, // 70: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
-	60, // 71: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
-	68, // 72: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	46, // 34: millrace.record.v1.Envelope.instance_query:type_name -> millrace.record.v1.InstanceQuery
+	1,  // 35: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
+	0,  // 36: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
+	21, // 37: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
+	21, // 38: millrace.record.v1.ChildUpdate.caller:type_name -> millrace.record.v1.Caller
+	21, // 39: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
+	16, // 40: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
+	26, // 41: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	28, // 42: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
+	30, // 43: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
+	11, // 44: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
+	12, // 45: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
+	11, // 46: millrace.record.v1.Receipt.loss_repair:type_name -> millrace.record.v1.StartEventsProgress
+	29, // 47: millrace.record.v1.Receipt.backlog:type_name -> millrace.record.v1.SignalBacklog
+	31, // 48: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
+	31, // 49: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
+	31, // 50: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
+	34, // 51: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
+	17, // 52: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	5,  // 53: millrace.record.v1.Meta.losses:type_name -> millrace.record.v1.LossRepair
+	68, // 54: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
+	44, // 55: millrace.record.v1.ConditionalEvaluation.holding:type_name -> millrace.record.v1.HoldingStart
+	49, // 56: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
+	50, // 57: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
+	48, // 58: millrace.record.v1.Mailbox.awaited_offers:type_name -> millrace.record.v1.AwaitedOffer
+	31, // 59: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
+	53, // 60: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	31, // 61: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
+	52, // 62: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
+	52, // 63: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.Stay
+	52, // 64: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.Stay
+	52, // 65: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
+	69, // 66: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	57, // 67: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	37, // 68: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	64, // 69: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	70, // 70: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	60, // 71: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	62, // 72: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	70, // 73: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -6598,7 +6764,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   59,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
