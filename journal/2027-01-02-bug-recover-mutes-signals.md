@@ -4,7 +4,7 @@
 
 **Cause.** An envelope is sent only until it is confirmed. The shard had forgotten registrations and subscriptions that it had confirmed, and withdrawals and closings that it had sent. It also used its epochs, keys and mailbox positions again, and a mailbox could wait for ever for the answer to an offer.
 
-**Fix.** The catalog records each accepted loss before the replica goes on. The losing shard skips keys and serials. Every shard registers its interests again, and until the catalog has heard that all are confirmed, each signal goes to all shards. Every shard announces again the message waits that concern the lost slots, and mailboxes repeat unanswered offers. See `internal/shard/loss_repair.go` and `internal/engine/losses.go`.
+**Fix.** The catalog records each accepted loss before the replica goes on. The losing shard skips keys and serials. Every shard registers its interests again, and until the catalog has heard that all are confirmed, each signal goes to all shards. Every shard announces again the message waits that concern the lost slots, and mailboxes repeat unanswered offers. A call whose child or result is gone gets an incident, and an envelope for a forgotten wait does not reach another kind of wait that has its id. See `internal/shard/loss_repair.go` and `internal/engine/losses.go`.
 
 **Test.** The tests in `internal/shard/loss_repair_test.go`, and `TestSignalsAndMessagesReachTheirWaitsAfterALoss` and `TestSeedsWithAnAcceptedLoss` in `internal/testing/sim/recover_test.go`, fail without the fix. In the original reproduction no wait is missed now.
 

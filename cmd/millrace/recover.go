@@ -96,7 +96,7 @@ unless a running node has heard of them. A node that is away and has what is los
 	}
 	return fmt.Sprintf(`the latest writes to keys %d to %d:
 started instances may vanish, journals may go back, messages and signals may be dropped or come again,
-jobs and timers may run again, a call may wait for a child that is gone,
+jobs and timers may run again, a call whose child or result is gone gets an incident,
 and a repeated request id may take effect a second time.`, cluster.Shards[at].FirstKey, cluster.Shards[at].LastKey)
 }
 

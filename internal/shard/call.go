@@ -80,6 +80,7 @@ func (ct *callTable) callEnvelope(call *record.Call) *record.Envelope {
 func (ct *callTable) open(inst *process.Instance, w *process.Wait) {
 	caller, binding, variables := ct.runner.Call(inst, w)
 	m := ct.callEnvelope(&record.Call{Caller: callerRecord(caller), BusinessId: inst.BusinessID, Variables: bytes.Clone(variables)})
+	m.Call.AfterLoss = ct.latestLoss() != 0
 	m.Binding = bindingOf(inst, record.Binding_PROCESS, w.Name, binding)
 	if ct.meta.BarrierPaths&record.ByCall != 0 {
 		m.BarrierInstance = inst.Key
@@ -106,8 +107,8 @@ func (ct *callTable) cancel(inst *process.Instance, w *process.Wait) {
 }
 
 // onCall starts or terminates the child of a call. definitions holds the definition to start, and is
-// empty if none is deployed. It returns the child's key, or zero.
-func (ct *callTable) onCall(slot uint32, call *record.Call, definitions []uint64) (child uint64) {
+// empty if none is deployed, or if the call is not bound to any process. It returns the child's key, or zero.
+func (ct *callTable) onCall(slot uint32, call *record.Call, bound bool, definitions []uint64) (child uint64) {
 	key := callKey(slot, call.Caller)
 	top := callerOf(call.Caller).Top
 	if call.TopCancelled && top.Instance != 0 {
@@ -119,6 +120,8 @@ func (ct *callTable) onCall(slot uint32, call *record.Call, definitions []uint64
 		ct.forgetCallLater(key)
 	case row == nil && ct.trees.isCancelled(top):
 		// The parent needs no answer, because it is about to be terminated.
+	case row == nil && call.AfterLoss && !bound:
+		ct.reportLostChild(call.Caller)
 	case row == nil:
 		child = ct.startChild(slot, call, definitions)
 		ct.rows.Insert(key, rows.NumberValue(child))
@@ -128,6 +131,9 @@ func (ct *callTable) onCall(slot uint32, call *record.Call, definitions []uint64
 		}
 	default:
 		child = rows.Number(row)
+		if call.AfterLoss && !ct.willAnswer(call.Caller, child) {
+			ct.reportLostChild(call.Caller)
+		}
 	}
 	return child
 }
@@ -192,7 +198,7 @@ func (ct *callTable) pendingCall(c *record.Caller) *record.Envelope {
 // because the child's shard will forget it, so it is removed from the outbox.
 func (ct *callTable) openCaller(c *record.Caller, child uint64, last bool) *instance {
 	parent := ct.instances.activeAndCaughtUp(c.Instance)
-	if parent == nil || parent.Wait(c.Wait) == nil || ct.timeOutIfDue(parent, c) {
+	if parent == nil || !awaitsChild(parent.Wait(c.Wait), child) || ct.timeOutIfDue(parent, c) {
 		return nil
 	}
 	if m := ct.pendingCall(c); m != nil && (last || m.BarrierInstance == 0) {

@@ -36,7 +36,7 @@ func (ct *callTable) onThrow(t *record.Throw) {
 	if t.Echo {
 		return
 	} else if t.To == nil {
-		if i := ct.instances.activeAndCaughtUp(t.Thrower); i != nil && i.Wait(t.Wait) != nil {
+		if i := ct.instances.activeAndCaughtUp(t.Thrower); i != nil && i.Wait(t.Wait) != nil && i.Wait(t.Wait).Kind == process.ParentWait {
 			ct.instances.record(i, ct.runner.ThrowReturned(i.Instance, cause, t.Wait, t.Message))
 		}
 		return

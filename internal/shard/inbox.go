@@ -69,7 +69,7 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 	case m.Decide != nil:
 		result.Provisional = ib.decisions.decide(m.Decide, definitions)
 	case m.Call != nil:
-		if child := ib.calls.onCall(m.Slot, m.Call, definitions); m.BarrierInstance != 0 && child != 0 {
+		if child := ib.calls.onCall(m.Slot, m.Call, m.Binding != nil, definitions); m.BarrierInstance != 0 && child != 0 {
 			result.Barrier = child | forCaller
 		}
 	case m.Child != nil:

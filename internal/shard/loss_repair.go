@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -26,9 +27,14 @@ import (
 //  3. Each shard goes through its instances, and announces again the message waits that concern the lost slots.
 //     A mailbox holds messages for waits that it hears of late, so nothing has to wait for this.
 //  4. A mailbox repeats an offer from before the loss when it next looks at it, since the offer or its answer may be gone.
+//  5. The walk of step 3 also asks about each open call. One whose child or result is gone gets an incident.
+//
+// An instance that has gone back gives the ids of its forgotten waits to new ones. So an envelope reaches a wait only
+// if that is of the right kind; see awaitsOffer and awaitsChild.
 type lossRepair struct {
 	*state
 	instances    *instanceTable
+	calls        *callTable
 	signalWaits  *signalWaits
 	messageWaits *messageWaits
 	sweeps       *sweepQueue
@@ -161,19 +167,25 @@ func (lr *lossRepair) announceAgain(cursor []byte) int {
 	return len(found)
 }
 
-// announceWaits announces an instance's message waits that come after some wait. If the meter stops it, it returns
+// announceWaits announces an instance's message waits and calls that come after some wait. If the meter stops it, it returns
 // the last that it has announced.
 func (lr *lossRepair) announceWaits(key, after uint64) (stoppedAt uint64) {
 	i := lr.instances.get(key)
-	if i == nil || !i.Awaits(process.MessageWait) {
+	if i == nil || !i.Awaits(process.MessageWait) && !i.Awaits(process.ChildWait) {
 		return 0
 	}
 	lost := keys.Range{First: lr.meta.Losses.Unannounced.First, Last: lr.meta.Losses.Unannounced.Last}
 	for w := range i.Waits() {
-		if w.Kind != process.MessageWait || w.ID <= after || !lost.Contains(keys.SlotOf(lr.Salt, w.CorrelationKey)) {
+		switch {
+		case w.ID <= after:
+			continue
+		case w.Kind == process.MessageWait && lost.Contains(keys.SlotOf(lr.Salt, w.CorrelationKey)):
+			lr.messageWaits.announceAgain(i.Instance, w)
+		case w.Kind == process.ChildWait:
+			lr.calls.askAfterLoss(i.Instance, w, lost)
+		default:
 			continue
 		}
-		lr.messageWaits.announceAgain(i.Instance, w)
 		if lr.meter.Exhausted() {
 			return w.ID
 		}
@@ -222,4 +234,41 @@ func (mw *messageWaits) isRepeat(i *instance, o *record.Offer, took *record.Subs
 	default:
 		return false
 	}
+}
+
+// awaitsOffer reports whether a wait, which may be nil, is one at the offer's mailbox.
+func awaitsOffer(w *process.Wait, o *record.Offer) bool {
+	return w != nil && w.Kind == process.MessageWait && w.Name == o.Name && w.CorrelationKey == o.CorrelationKey
+}
+
+// awaitsChild reports whether a wait, which may be nil, is a call that can have a child. Zero stands for any.
+func awaitsChild(w *process.Wait, child uint64) bool {
+	return w != nil && w.Kind == process.ChildWait && (w.Child == 0 || child == 0 || w.Child == child)
+}
+
+// askAfterLoss asks the child's shard about an open call, if its slot is among the lost.
+func (ct *callTable) askAfterLoss(inst *process.Instance, w *process.Wait, lost keys.Range) {
+	caller := callerRecord(process.Caller{Instance: inst.Key, Wait: w.ID, HasDeadline: w.CallHasDeadline, Top: inst.Caller.TopCall()})
+	if !lost.Contains(callSlot(ct.Salt, caller)) {
+		return
+	}
+	m := ct.pendingCall(caller)
+	if m == nil {
+		m = ct.callEnvelope(&record.Call{Caller: caller})
+	}
+	m.Call.AfterLoss = true
+	ct.outbox.persist(m)
+}
+
+// willAnswer reports whether a call's child, which may be zero, has yet to end or to have that confirmed by its parent.
+func (ct *callTable) willAnswer(c *record.Caller, child uint64) bool {
+	if i := ct.instances.get(child); i != nil && i.State == api.State_ACTIVE {
+		return true
+	}
+	return ct.rows.Get(OutboxKey(&record.Envelope{Slot: keys.Slot(c.Instance), Child: &record.ChildUpdate{Caller: c}})) != nil
+}
+
+// reportLostChild fails a call. A parent that has had the result meanwhile ignores that.
+func (ct *callTable) reportLostChild(c *record.Caller) {
+	ct.tellParent(&record.ChildUpdate{Caller: c, Failure: "its instance or its result was among the writes whose loss an operator accepted"}, 0)
 }

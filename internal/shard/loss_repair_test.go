@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -184,4 +185,88 @@ func TestAWaitThatStaysOpenTakesMessagesAtPositionsThatAreUsedAgain(t *testing.T
 	taken = append(taken, c.post("fourth"), c.post("fifth"))
 	require.Equal(t, taken, c.messagesTakenBy(key))
 	c.mustLeaveNothing()
+}
+
+// beginCall starts a parent on shard 1 that first has a job and then calls a child on another shard. It returns before the job is done.
+func (c *losingCluster) beginCall() (parent uint64, childShard int) {
+	c.deploy("child", "work: serviceTask; job work\nstart -> work -> end")
+	// A trial shows which id the call's wait gets.
+	trial := c.begin("trial")
+	c.must("trial", "", complete(c.latestJob(trial), []byte(`{"first":true}`)))
+	wait := c.lastEvent(trial).Version
+	c.must("trial over", "", cancel(trial))
+	for n := 0; ; n++ {
+		parent = c.begin(fmt.Sprint("parent", n))
+		childShard = slices.Index(c.shards, c.owner(callSlot(testSalt, &record.Caller{Instance: parent, Wait: wait}))) + 1
+		if childShard != 1 {
+			return parent, childShard
+		}
+	}
+}
+
+func (c *losingCluster) finishJob(key uint64) {
+	c.must(fmt.Sprint("job", len(c.losses.Accepted)), "", complete(c.latestJob(key), nil))
+	c.settle()
+}
+
+func (c *losingCluster) lastEvent(key uint64) *api.Event {
+	events := c.journal(key, 1)
+	return events[len(events)-1]
+}
+
+func TestACallWhoseChildOrResultIsLostGetsAnIncident(t *testing.T) {
+	for _, lost := range []string{"nothing", "child", "result", "call"} {
+		t.Run(lost, func(t *testing.T) {
+			c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+			parent, childShard := c.beginCall()
+			call := func() { c.finishJob(parent) }
+			finishChild := func() { c.finishJob(c.shards[childShard-1].listAll()[0]) }
+			switch lost {
+			case "nothing":
+				call()
+				c.lose(1, func() {})
+				c.settle()
+				finishChild()
+				require.Equal(t, "INSTANCE_COMPLETED", c.lastEvent(parent).Type)
+				return
+			case "child":
+				c.lose(childShard, call)
+			case "result":
+				call()
+				c.lose(1, finishChild)
+			case "call":
+				c.lose(1, func() {
+					call()
+					finishChild()
+				})
+				call()
+			}
+			c.settle()
+			require.Equal(t, "INCIDENT_RAISED", c.lastEvent(parent).Type)
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+// The instance takes another path the second time, so the id of its forgotten wait goes to a job.
+func TestAnEnvelopeForAForgottenWaitDoesNotReachTheOneThatHasItsID(t *testing.T) {
+	for name, wait := range map[string]string{"message": "receiveTask; message item k2", "call": "callActivity; call child"} {
+		t.Run(name, func(t *testing.T) {
+			c := newLosingCluster(t, "pack: serviceTask; job pack\nwhich: exclusiveGateway\nwait: "+wait+"\nother: serviceTask; job other\n"+
+				"start -> pack -> which\nwhich -> wait if =first\nwhich -> other by default")
+			key, childShard := c.beginCall()
+			c.lose(1, func() {
+				c.must("first", "", complete(c.latestJob(key), []byte(`{"first":true}`)))
+				c.settle()
+			})
+			c.must("second", "", complete(c.latestJob(key), []byte(`{"first":false}`)))
+			before := c.lastEvent(key).Version
+			c.post("message")
+			for _, child := range c.shards[childShard-1].listAll() {
+				c.finishJob(child)
+			}
+			require.Equal(t, before, c.lastEvent(key).Version)
+			c.mustLeaveNothing()
+		})
+	}
 }

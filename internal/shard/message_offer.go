@@ -100,7 +100,7 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 		mw.fanouts.deliverOwed(i)
 		mw.calls.timeOutIfDue(i, nil)
 	}
-	if i == nil || i.Wait(o.Subscription.Wait) == nil {
+	if i == nil || !awaitsOffer(i.Wait(o.Subscription.Wait), o) {
 		mw.answerForClosedWait(answer)
 		return
 	}

@@ -1845,7 +1845,9 @@ type Call struct {
 	// It was cancelled by a timer.
 	TimedOut bool `protobuf:"varint,6,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
 	// The call at the top of its tree is cancelled, so every instance in the tree is going to be terminated.
-	TopCancelled  bool `protobuf:"varint,7,opt,name=top_cancelled,json=topCancelled,proto3" json:"top_cancelled,omitempty"`
+	TopCancelled bool `protobuf:"varint,7,opt,name=top_cancelled,json=topCancelled,proto3" json:"top_cancelled,omitempty"`
+	// A loss has been accepted, so the parent is to be told if no result is going to come. Without a binding, that is all it asks.
+	AfterLoss     bool `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1918,6 +1920,13 @@ func (x *Call) GetTimedOut() bool {
 func (x *Call) GetTopCancelled() bool {
 	if x != nil {
 		return x.TopCancelled
+	}
+	return false
+}
+
+func (x *Call) GetAfterLoss() bool {
+	if x != nil {
+		return x.AfterLoss
 	}
 	return false
 }
@@ -6152,7 +6161,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fhas_deadline\x18\x05 \x01(\bR\vhasDeadline\x12!\n" +
 	"\ftop_instance\x18\x06 \x01(\x06R\vtopInstance\x12\x19\n" +
 	"\btop_wait\x18\a \x01(\x04R\atopWait\x122\n" +
-	"\x15has_indirect_deadline\x18\b \x01(\bR\x13hasIndirectDeadline\"\xdf\x01\n" +
+	"\x15has_indirect_deadline\x18\b \x01(\bR\x13hasIndirectDeadline\"\xfe\x01\n" +
 	"\x04Call\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x01(\bR\tcancelled\x12\x1f\n" +
@@ -6160,7 +6169,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"businessId\x12\x1c\n" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x1b\n" +
 	"\ttimed_out\x18\x06 \x01(\bR\btimedOut\x12#\n" +
-	"\rtop_cancelled\x18\a \x01(\bR\ftopCancelledJ\x04\b\x05\x10\x06\"\xad\x01\n" +
+	"\rtop_cancelled\x18\a \x01(\bR\ftopCancelled\x12\x1d\n" +
+	"\n" +
+	"after_loss\x18V \x01(\bR\tafterLossJ\x04\b\x05\x10\x06\"\xad\x01\n" +
 	"\vChildUpdate\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1c\n" +
