@@ -4,7 +4,7 @@
 
 **Cause.** Each event of a user task carried its model's name and headers, and the page's limit counted only variables and error messages.
 
-**Fix.** Events leave out what the model fixes, which also bounds the feed, whose pages never divide a step. A page of a journal counts the whole size of each event.
+**Fix.** Events leave out what the model fixes, in the feed too. A page of a journal counts the whole size of each event.
 
 **Test.** `TestAPageOfAJournalIsBoundedByAllThatItsEventsHold` in `internal/shard/meter_test.go` fails without the fix, with a page of 100 MB. In the original reproduction every read succeeds through every node.
 

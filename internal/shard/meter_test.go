@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -406,5 +407,53 @@ func TestAPageOfAJournalIsBoundedByAllThatItsEventsHold(t *testing.T) {
 		require.Less(t, page.SizeVT(), eventBytesPerPage+100_000)
 		require.Len(t, c.journal(key, 1), int(c.version(key)))
 	}
-	require.Len(t, c.page(headed, 1, maxEventsPerPage), int(c.version(headed)), "events leave out what the model fixes, because the feed never divides a step")
+	require.Len(t, c.page(headed, 1, maxEventsPerPage), int(c.version(headed)), "events leave out what the model fixes")
+}
+
+// FuzzReadIsBounded runs many versions of a random model with large headers, and then reads each instance with
+// no model in the cache. What a read allocates must be covered by its answer, and by what it has loaded and parsed.
+func FuzzReadIsBounded(f *testing.F) {
+	for seed := range uint64(12) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		const fixedBytes, bytesPerByte, bytesPerWork = 4 << 20, 50, 10
+		random := rand.New(rand.NewPCG(seed, 0))
+		c := newBoundedCluster(t)
+		header := "; header form " + strings.Repeat("x", []int{10, 20_000, 200_000}[random.IntN(3)])
+		withHeaders := strings.NewReplacer("; with userTask", "; with userTask"+header, "; job j", "; job j"+header)
+		var instances []uint64
+		for version := range 1 + random.Uint64N(20) {
+			c.deploy("p", withHeaders.Replace(bpmntest.Random{Shape: seed, Trim: version}.Sketch()))
+			instances = append(instances, c.must(fmt.Sprint(version), "k1", start("p", "", []byte(`{"a":1,"b":"j","c":[1,2,3],"d":true,"k":"k1"}`))))
+		}
+		c.workFor(3)
+		r := c.shards[0]
+		r.forgetAllModels()
+		read := func(req *api.Request) *api.Response {
+			brake.on.Store(true)
+			defer brake.on.Store(false)
+			allocatedBefore := allocated()
+			loadedBefore := r.LoadedBytes()
+			parsedBefore := r.ParseWork()
+			response := r.Read(req, c.now)
+			covered := bytesPerByte*(r.LoadedBytes()-loadedBefore) + response.SizeVT() + bytesPerWork*(r.ParseWork()-parsedBefore)
+			require.Less(t, allocated()-allocatedBefore, fixedBytes+covered, req)
+			require.Less(t, response.SizeVT(), 2*eventBytesPerPage, req)
+			key, _ := req.Target()
+			_, i := r.instances.owner(key)
+			require.LessOrEqual(t, int64(r.ParseWork()-parsedBefore), r.models.head(i.DefinitionKey).ParseWork, "a read parses only its own model")
+			r.instances.cache.release()
+			return response
+		}
+		for _, key := range instances {
+			read(&api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: key, Limit: maxEventsPerPage}}})
+			for _, w := range read(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}}).GetInstance().Waits {
+				if w.Kind == process.UserTaskWait.String() {
+					read(&api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: w.Key}}})
+				}
+			}
+			c.submit(c.command("cancel", "", cancel(key)))
+		}
+	})
 }

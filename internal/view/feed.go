@@ -67,16 +67,18 @@ func (r *FeedRead) begin() {
 	state := r.view.shard
 	from := r.req.Cursor.Progress
 	steps := r.req.Cursor.Steps
+	events := r.req.Cursor.Events
 	r.slots = keys.Range{First: from.FirstSlot, Last: min(from.LastSlot, state.Slots.Last)}
 	r.page = new(api.Feed)
-	r.page.Next = &api.FeedCursor{Progress: &api.Progress{FirstSlot: r.slots.First, LastSlot: r.slots.Last, Change: from.Change}, Steps: steps}
+	r.page.Next = &api.FeedCursor{Progress: &api.Progress{FirstSlot: r.slots.First, LastSlot: r.slots.Last, Change: from.Change}, Steps: steps, Events: events}
 	if r.slots.Last < from.LastSlot {
-		r.page.Rest = &api.FeedCursor{Progress: &api.Progress{FirstSlot: r.slots.Last + 1, LastSlot: from.LastSlot, Change: from.Change}, Steps: steps}
+		r.page.Rest = &api.FeedCursor{Progress: &api.Progress{FirstSlot: r.slots.Last + 1, LastSlot: from.LastSlot, Change: from.Change}, Steps: steps, Events: events}
 	}
 	r.page.Lost = from.Change < state.TrimmedChange()
 	if r.page.Lost {
 		r.page.Next.Progress.Change = state.TrimmedChange()
 		r.page.Next.Steps = 0
+		r.page.Next.Events = 0
 	}
 	r.end = r.page.Next.Progress.Change + changesPerPage
 }
@@ -93,17 +95,24 @@ func (r *FeedRead) fill() (complete bool) {
 				return true
 			}
 			c := v.changes[at.Steps]
+			given := uint64(at.Events)
 			at.Steps++
-			if c.Events == 0 || !r.slots.Contains(keys.Slot(c.Instance)) {
+			at.Events = 0
+			if c.Events <= given || !r.slots.Contains(keys.Slot(c.Instance)) {
 				continue
 			}
-			r.take(c, at.Progress.Change+1)
+			if left := r.take(shard.Change{Instance: c.Instance, Version: c.Version, Events: c.Events - given}, at.Progress.Change+1); left > 0 {
+				at.Steps--
+				at.Events = uint32(c.Events - left)
+				return true
+			}
 			if int(at.Steps) < len(v.changes) && r.stepIsOver() {
 				return false
 			}
 		}
 		at.Progress.Change++
 		at.Steps = 0
+		at.Events = 0
 		if r.stepIsOver() {
 			return false
 		}
@@ -111,8 +120,8 @@ func (r *FeedRead) fill() (complete bool) {
 	return true
 }
 
-// take adds a step of a commit to the page, if it is wanted.
-func (r *FeedRead) take(c shard.Change, commit uint64) {
+// take adds a step of a commit to the page, if it is wanted. It returns how many of its events did not fit.
+func (r *FeedRead) take(c shard.Change, commit uint64) (left uint64) {
 	v := r.view
 	// The index tells an instance's process for far less than its journal does.
 	if r.req.ProcessIdPrefix != "" && v.Reflects(commit) {
@@ -120,31 +129,33 @@ func (r *FeedRead) take(c shard.Change, commit uint64) {
 		entry := v.serving.Page(index.PageOf(c.Instance)).Entry(c.Instance)
 		if entry != nil && !r.wants(v.shard.Definition(entry.Definition())) {
 			r.skips++
-			return
+			return 0
 		}
 	}
 	r.folds++
 	// The events of an erased instance are meant to be gone, and must not stop a reader.
-	if !v.shard.Visit(c.Instance, func(kept shard.Kept) { r.add(kept, c) }) && !v.shard.Erased(c.Instance) {
+	if !v.shard.Visit(c.Instance, func(kept shard.Kept) { left = r.add(kept, c) }) && !v.shard.Erased(c.Instance) {
 		r.page.Lost = true
 	}
+	return left
 }
 
 func (r *FeedRead) wants(d *api.Definition) bool {
 	return strings.HasPrefix(d.ProcessId, r.req.ProcessIdPrefix)
 }
 
-func (r *FeedRead) add(kept shard.Kept, c shard.Change) {
+func (r *FeedRead) add(kept shard.Kept, c shard.Change) (left uint64) {
 	r.chargeLoad(kept.Size())
 	step := &api.FeedStep{InstanceKey: kept.Key, Definition: kept.Definition(), BusinessId: kept.BusinessID}
 	if !r.wants(step.Definition) {
-		return
+		return 0
 	}
-	for left := c.Events; left > 0; left = c.Events - uint64(len(step.Events)) {
+	for left = c.Events; left > 0 && (left == c.Events || step.SizeVT() < search.PageBytes); left = c.Events - uint64(len(step.Events)) {
 		step.Events = append(step.Events, kept.Events(c.Version-left+1, int(left))...)
 	}
 	r.page.Steps = append(r.page.Steps, step)
 	r.events += len(step.Events)
 	r.bytes += step.SizeVT()
 	r.Charge(costOfEvent * time.Duration(len(step.Events)))
+	return left
 }

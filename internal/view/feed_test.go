@@ -1,13 +1,16 @@
 package view
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/view/search"
 )
 
 func (f *fixture) feed(req *api.ReadFeed) (response *api.Response) {
@@ -162,4 +165,24 @@ func TestAPrefixKeepsTheFeedToSomeProcessesWhetherOrNotTheIndexHasThem(t *testin
 	got, pages = read()
 	require.Equal(t, want, got)
 	require.Greater(t, pages, 1)
+}
+
+func TestAStepThatIsTooLargeForAPageIsDivided(t *testing.T) {
+	const wide = 3
+	f := newFixture(t)
+	id := strings.Repeat("x", api.MaxName)
+	f.deploy(wide, "wide", bpmntest.Sketch("wide", id+": userTask; with userTask; each n =for i in 1..15000 return i\nstart -> "+id))
+	key := f.start(wide, "", "")
+	f.pass(1)
+	f.cancel(key)
+
+	got := consumer{}
+	for page := (&api.Feed{Next: beginning()}); !page.CaughtUp; {
+		page = got.read(f, page.Next, 1000)
+		require.Less(t, page.SizeVT(), 3*search.PageBytes)
+	}
+	require.Len(t, got[key], int(f.instance(key).Summary.JournalVersion))
+	for n, e := range got[key] {
+		require.EqualValues(t, n+1, e.Version)
+	}
 }

@@ -113,7 +113,7 @@ func (m *Map) BoundResource(b *record.Binding) *Resource {
 // returns nil for an unknown key.
 func (m *Map) model(key uint64) (*record.Model, File) {
 	if r := m.resources.byKey[key]; r != nil {
-		return &record.Model{Requirements: r.Requirements, Decisions: r.Decisions}, r.File
+		return &record.Model{Requirements: r.Requirements, Decisions: r.Decisions, ParseWork: r.ParseWork}, r.File
 	}
 	if d := m.Definition(key); d != nil {
 		return &record.Model{Definition: d.Definition, ParseWork: d.ParseWork}, d.File

@@ -34,11 +34,13 @@ func (c *call) feedCursor() *api.FeedCursor {
 	cluster, badName := strconv.ParseUint(name, 16, 64)
 	before, after, _ := strings.Cut(place, ".")
 	progress, ok := parseProgress(before)
-	steps, err := strconv.ParseUint(after, 10, 32)
-	if !ok || err != nil || named && badName != nil {
+	whole, part, divided := strings.Cut(after, ".")
+	steps, err := strconv.ParseUint(whole, 10, 32)
+	events, badPart := strconv.ParseUint(part, 10, 32)
+	if !ok || err != nil || divided && badPart != nil || named && badName != nil {
 		c.invalid("cursor is %.40q: send one that the feed gave, or none for the beginning", text)
 	}
-	return &api.FeedCursor{Progress: progress, Steps: uint32(steps), Cluster: cluster}
+	return &api.FeedCursor{Progress: progress, Steps: uint32(steps), Events: uint32(events), Cluster: cluster}
 }
 
 func feedCursorOf(cursor *api.FeedCursor) string {
@@ -46,6 +48,9 @@ func feedCursorOf(cursor *api.FeedCursor) string {
 		return ""
 	}
 	text := fmt.Sprintf("%s.%d", progressOf(cursor.Progress), cursor.Steps)
+	if cursor.Events != 0 {
+		text += fmt.Sprintf(".%d", cursor.Events)
+	}
 	if cursor.Cluster != 0 {
 		text += fmt.Sprintf("_%016x", cursor.Cluster)
 	}

@@ -143,6 +143,7 @@ func (p *parser) decisions(r *api.Resource, source *record.Source) error {
 		return err
 	}
 	p.define(r, "the decision requirements graph", graph.ID)
+	source.ParseWork = int64(graph.Work)
 	source.Requirements = &api.Requirements{Id: graph.ID, Name: graph.Name, ResourceName: r.Name}
 	for _, d := range graph.Decisions {
 		p.define(r, "decision", d.ID)

@@ -89,3 +89,13 @@ func TestWhatIsBoundToTheDeploymentMustBeInIt(t *testing.T) {
 	_, err = Parse([]*api.Resource{parent})
 	require.ErrorContains(t, err, `parent.bpmn: "call" is bound to the process "shipment" of this deployment, which has none`)
 }
+
+func TestASourceSaysWhatItsExpressionsCostToParse(t *testing.T) {
+	literal := "=[" + strings.Repeat("{},", 10_000) + "1]"
+	sources, err := Parse([]*api.Resource{
+		file("a.dmn", dmntest.Sketch("a", "fee: "+literal)), file("a.bpmn", bpmntest.Sketch("p", "e: scriptTask; script v "+literal+"\nstart -> e")),
+	})
+	require.NoError(t, err)
+	require.Greater(t, int(sources[0].ParseWork), 30*len(literal))
+	require.Greater(t, int(sources[1].Processes[0].ParseWork), 30*len(literal))
+}

@@ -17,6 +17,8 @@ import (
 type Graph struct {
 	ID, Name  string
 	Decisions []*Decision
+	// Work is what it has cost to parse.
+	Work int
 }
 
 // A Decision has either a table or an expression, which is literal or boxed.

@@ -18,8 +18,9 @@ const (
 	maxDecisions = 1000
 )
 
-// ByteWork is the work of parsing one byte of a file, in the units of a shard's meter, which are roughly 10 ns.
-const ByteWork = 10
+// ByteWork is the work of parsing one byte of a file, and sourceWork that of compiling one byte of FEEL. They are
+// in the units of a shard's meter, which are roughly 10 ns.
+const ByteWork, sourceWork = 10, 40
 
 // unsupported has the remedy for each kind of element that would change a result if it were skipped.
 var unsupported = map[string]string{
@@ -46,6 +47,7 @@ func Parse(resourceName string, xml []byte) (*Graph, error) {
 	p := parser{owner: root.element, byID: map[string]*Decision{}, knowledge: map[string]*knowledge{}}
 	graph := p.graph(root)
 	if len(p.problems) == 0 {
+		graph.Work = len(xml)*ByteWork + p.compiled*sourceWork
 		return graph, nil
 	}
 	slices.SortStableFunc(p.problems, func(a, b problem) int { return cmp.Compare(a.line, b.line) })
@@ -69,6 +71,8 @@ type parser struct {
 	functions feel.Functions
 	problems  []problem
 	unshown   int
+	// compiled counts the bytes of FEEL.
+	compiled int
 }
 
 type problem struct {
@@ -212,6 +216,7 @@ func (p *parser) compile(c cellElement, what string, compile func(string) (*feel
 	if strings.TrimSpace(c.Text) == "" || !p.checkLanguage(c.element, c.Language) {
 		return nil
 	}
+	p.compiled += len(c.Text)
 	expression, err := compile(c.Text)
 	if err != nil {
 		p.refuse(c.element, "%s is not valid FEEL: %v", what, err)

@@ -6714,7 +6714,7 @@ func (x *Feed) GetLost() bool {
 	return false
 }
 
-// FeedStep is the events that one cause added to a journal.
+// FeedStep is the events that one cause added to a journal, or those of them that fit in the page.
 type FeedStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	InstanceKey   uint64                 `protobuf:"varint,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`

@@ -617,11 +617,13 @@ type Source struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Xml   []byte                 `protobuf:"bytes,1,opt,name=xml,proto3" json:"xml,omitempty"`
 	// In memory, the SHA-256 of the file stands in for xml. It is never stored or sent.
-	Digest        []byte            `protobuf:"bytes,20,opt,name=digest,proto3" json:"digest,omitempty"`
-	Processes     []*Deployed       `protobuf:"bytes,2,rep,name=processes,proto3" json:"processes,omitempty"`
-	Requirements  *api.Requirements `protobuf:"bytes,10,opt,name=requirements,proto3" json:"requirements,omitempty"`
-	Decisions     []*api.Decision   `protobuf:"bytes,11,rep,name=decisions,proto3" json:"decisions,omitempty"`
-	Form          *api.Form         `protobuf:"bytes,12,opt,name=form,proto3" json:"form,omitempty"`
+	Digest       []byte            `protobuf:"bytes,20,opt,name=digest,proto3" json:"digest,omitempty"`
+	Processes    []*Deployed       `protobuf:"bytes,2,rep,name=processes,proto3" json:"processes,omitempty"`
+	Requirements *api.Requirements `protobuf:"bytes,10,opt,name=requirements,proto3" json:"requirements,omitempty"`
+	Decisions    []*api.Decision   `protobuf:"bytes,11,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	Form         *api.Form         `protobuf:"bytes,12,opt,name=form,proto3" json:"form,omitempty"`
+	// The work of parsing a DMN file.
+	ParseWork     int64 `protobuf:"varint,190,opt,name=parse_work,json=parseWork,proto3" json:"parse_work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +698,13 @@ func (x *Source) GetForm() *api.Form {
 		return x.Form
 	}
 	return nil
+}
+
+func (x *Source) GetParseWork() int64 {
+	if x != nil {
+		return x.ParseWork
+	}
+	return 0
 }
 
 type Deployed struct {
@@ -1306,7 +1315,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\x04R\breplicas\"I\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12-\n" +
-	"\x02to\x18\x02 \x03(\v2\x1d.millrace.record.v1.PlacementR\x02to\"\x89\x02\n" +
+	"\x02to\x18\x02 \x03(\v2\x1d.millrace.record.v1.PlacementR\x02to\"\xa9\x02\n" +
 	"\x06Source\x12\x10\n" +
 	"\x03xml\x18\x01 \x01(\fR\x03xml\x12\x16\n" +
 	"\x06digest\x18\x14 \x01(\fR\x06digest\x12:\n" +
@@ -1314,7 +1323,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\frequirements\x18\n" +
 	" \x01(\v2\x19.millrace.v1.RequirementsR\frequirements\x123\n" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
-	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\"\xc9\x04\n" +
+	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\x12\x1e\n" +
+	"\n" +
+	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xc9\x04\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
