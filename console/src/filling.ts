@@ -67,6 +67,7 @@ export class Filling {
       this.container.addEventListener(type, (event) => this.noteTouch(event), { capture: true });
     }
     await this.form.importSchema(JSON.parse(schema), forFormJS(variables));
+    await this.redraw();
   }
 
   /**
@@ -74,9 +75,7 @@ export class Filling {
    * It marks the fields that are not valid, and throws if there are any.
    */
   async entries(): Promise<Variables> {
-    // A date field takes over what was typed only after the next frame, or when the form is drawn again, which this causes.
-    this.form.validate();
-    await new Promise((drawn) => setTimeout(drawn));
+    await this.redraw();
     const { data, errors } = this.form.submit();
     if (Object.keys(errors).length > 0) throw new Error("some fields are missing or not valid: correct those that are marked");
     const paths = this.instances()
@@ -89,6 +88,15 @@ export class Filling {
 
   destroy() {
     this.form.destroy();
+  }
+
+  /**
+   * redraw makes the fields do now what they put off until after the next frame. That is when a date field takes over
+   * what was typed, and when a select field drops a value that is not among its options.
+   */
+  private async redraw() {
+    this.form._setState({});
+    await new Promise((drawn) => setTimeout(drawn));
   }
 
   private instances() {

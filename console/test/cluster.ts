@@ -52,6 +52,12 @@ export class Programs {
     );
   }
 
+  /** taskOf waits for an instance's user task. One that has a form is created in a step of its own, once the form has been found. */
+  async taskOf(instanceKey: string) {
+    await expect.poll(() => this.events(instanceKey, "USER_TASK_CREATED")).toHaveLength(1);
+    return (await this.events(instanceKey, "USER_TASK_CREATED"))[0]!.key;
+  }
+
   /** take leases the next job of a type. */
   async take(type: string): Promise<{ jobKey: string; variables: Record<string, number> }> {
     return (await this.call("/v2/jobs/activation", { type, timeout: 60_000, maxJobsToActivate: 1 })).jobs[0];

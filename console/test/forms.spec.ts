@@ -8,8 +8,7 @@ async function openTask(page: Page, programs: Programs, id: string, fields: obje
   await programs.deployText(`${id}.bpmn`, model(id, [userTask("review", id), job("pay")]));
   const start = `{"processDefinitionId": "${id}", "variables": ${variables}}`;
   const { processInstanceKey } = await programs.call("/v2/process-instances", Buffer.from(start));
-  const { items } = await programs.call("/v2/user-tasks/search", { filter: { processInstanceKey } });
-  await page.goto(`/#/tasks/${items[0].userTaskKey}`);
+  await page.goto(`/#/tasks/${await programs.taskOf(processInstanceKey)}`);
   await expect(button(page, "Complete")).toBeEnabled();
   return processInstanceKey as string;
 }
@@ -114,6 +113,7 @@ test("each kind of field stores what the user gives it", async ({ page, programs
   await page.locator(".fjs-select-display").click();
   await page.locator(".fjs-dropdownlist").getByText("Bergen").click();
   await page.getByLabel("Large").check();
+  await expect(page.getByLabel("Day")).toHaveValue("3/1/2026");
   await page.getByLabel("Day").click();
   await page.getByLabel("March 12, 2026").click();
   await expect(page.getByLabel("Day", { exact: true })).toHaveValue(/12/);
@@ -170,4 +170,26 @@ test("a date is stored although the task is completed in the moment that its fie
     complete.click();
   });
   expect(await completed(page, programs, key)).toEqual({ day: '"2026-04-12"' });
+});
+
+test("a value outside a field's options is kept although the user types as soon as the form is ready", async ({
+  page,
+  programs,
+}) => {
+  await page.addInitScript(() => {
+    const observer = new MutationObserver(() => {
+      const note = document.querySelector<HTMLInputElement>(".fjs-form-field-textfield input");
+      if (!note || !document.querySelector(".form > .row > .primary:enabled")) return;
+      observer.disconnect();
+      note.value = "new";
+      note.dispatchEvent(new Event("input", { bubbles: true }));
+    });
+    observer.observe(document, { subtree: true, attributes: true });
+  });
+  const fields = [
+    { type: "select", key: "berth", label: "Berth", valuesExpression: '=["north", "south"]' },
+    { type: "textfield", key: "note", label: "Note" },
+  ];
+  const key = await openTask(page, programs, "hasty", fields, '{"berth": "none"}');
+  expect(await complete(page, programs, key)).toEqual({ berth: '"none"', note: '"new"' });
 });

@@ -18,23 +18,29 @@ class Network {
   /** deaf makes reads fail, so that the page goes on showing what it last saw. */
   deaf = false;
 
-  static async of(page: Page) {
-    const network = new Network();
-    await page.route(/\/(v2|api)\//, (route) => network.carry(route));
-    return network;
-  }
-
-  private async carry(route: Route) {
-    if (!isWrite(route.request())) return this.deaf ? route.abort() : route.continue();
-    this.writes.push(route.request());
-    if (!this.losing) return route.continue();
-    await route.fetch();
-    await route.abort("connectionreset");
+  async carry(route: Route) {
+    const writes = isWrite(route.request());
+    if (writes) this.writes.push(route.request());
+    if (writes && !this.losing) return route.continue();
+    const response = await route.fetch();
+    // A read that was under way when the page went deaf is lost too.
+    await (writes || this.deaf ? route.abort("connectionreset") : route.fulfill({ response }));
   }
 }
 
+let network: Network;
+
+test.beforeEach(({ page }) => {
+  network = new Network();
+  return page.route(/\/(v2|api)\//, (route) => network.carry(route));
+});
+
+test.afterEach(({ page }) => page.unrouteAll({ behavior: "ignoreErrors" }));
+
+const idle = (page: Page) => expect(page.locator('[aria-busy="true"]')).toHaveCount(0);
+
 /** pressTwice presses a button and loses the reply. After meanwhile it presses again, which must send the same request. */
-async function pressTwice(page: Page, network: Network, target: Locator, meanwhile = async () => {}) {
+async function pressTwice(page: Page, target: Locator, meanwhile = async () => {}) {
   const before = network.writes.length;
   network.losing = true;
   await target.click();
@@ -45,7 +51,7 @@ async function pressTwice(page: Page, network: Network, target: Locator, meanwhi
   await expect(page.getByText("Sending it again unchanged is safe")).toBeVisible();
   await target.click();
   await expect(doubt(page)).toBeHidden();
-  await expect(page.locator('[aria-busy="true"]')).toHaveCount(0);
+  await idle(page);
   await expect(page.getByText("Refused:")).toBeHidden();
   // The boundary between the files of a deployment is the browser's own choice.
   const comparable = (request: Request) => sent(request).slice(0, request.url().endsWith("/deployments") ? -1 : undefined);
@@ -60,23 +66,21 @@ async function inDialog(
   fields: Record<string, string>,
   moved?: () => Promise<unknown>,
 ) {
-  const network = await Network.of(page);
   await button(page, opener).click();
   const dialog = page.getByRole("dialog");
   for (const [label, text] of Object.entries(fields)) {
     const field = dialog.getByLabel(label, { exact: true });
     await ((await field.evaluate((e) => e.tagName)) === "SELECT" ? field.selectOption(text) : field.fill(text));
   }
-  await pressTwice(page, network, dialog.getByRole("button", { name: verb, exact: true }), async () => void (await moved?.()));
+  await pressTwice(page, dialog.getByRole("button", { name: verb, exact: true }), async () => void (await moved?.()));
   await expect(dialog).toBeHidden();
 }
 
 /** onPage sends a write twice from a page that cannot read in between, and so keeps its button. */
 async function onPage(page: Page, name: string) {
-  const network = await Network.of(page);
   await expect(button(page, name)).toBeEnabled();
   network.deaf = true;
-  await pressTwice(page, network, button(page, name));
+  await pressTwice(page, button(page, name));
   network.deaf = false;
 }
 
@@ -92,8 +96,7 @@ async function open(page: Page, programs: Programs, ...process: Parameters<Progr
 
 async function openTask(page: Page, programs: Programs, id: string, formId?: string) {
   const processInstanceKey = await programs.run(id, [userTask("review", formId), job("pay")]);
-  const { items } = await programs.call("/v2/user-tasks/search", { filter: { processInstanceKey } });
-  await page.goto(`/#/tasks/${items[0].userTaskKey}`);
+  await page.goto(`/#/tasks/${await programs.taskOf(processInstanceKey)}`);
   return processInstanceKey;
 }
 
@@ -151,7 +154,6 @@ test("a retry", async ({ page, programs }) => {
   const key = await programs.run("retried", [job("flaky")]);
   await programs.work("flaky", 1, "failure", { retries: 0 });
   await page.goto(`/#/instances/${key}`);
-  const network = await Network.of(page);
   await expect(button(page, "Retry")).toBeVisible();
   network.deaf = true;
   // A retry is three requests. Each of them loses its reply once.
@@ -168,7 +170,7 @@ test("a retry", async ({ page, programs }) => {
     await expect(button(page, "Retry")).toHaveAttribute("aria-busy", "false");
     await expect(doubt(page)).toBeVisible();
   }
-  await pressTwice(page, network, button(page, "Retry"));
+  await pressTwice(page, button(page, "Retry"));
   expect(await programs.events(key, "JOB_UPDATED")).toHaveLength(1);
   expect(await programs.events(key, "INCIDENT_RESOLVED")).toHaveLength(1);
 });
@@ -206,13 +208,12 @@ test("a published message and a signal", async ({ page, programs }) => {
 
 test("a deployment, a start, an index, and the suspension and resumption of a process", async ({ page, programs }) => {
   await page.goto("/#/processes");
-  const network = await Network.of(page);
   await button(page, "Deploy").click();
   const dialog = page.getByRole("dialog");
   await dialog
     .getByLabel("Files")
     .setInputFiles({ name: "whole.bpmn", mimeType: "text/xml", buffer: Buffer.from(model("whole", [job("check")])) });
-  await pressTwice(page, network, dialog.getByRole("button", { name: "Deploy" }));
+  await pressTwice(page, dialog.getByRole("button", { name: "Deploy" }));
   await dialog.getByRole("link", { name: "whole" }).click();
   await expect(button(page, "Start instance")).toBeVisible();
   const process = page.url();
@@ -288,7 +289,7 @@ test("an order to a batch operation keeps its id, and a later one gets another",
     const count = orders.ids.length;
     await button(page, name).click();
     await expect.poll(() => orders.ids.length).toBe(count + 1);
-    await expect(page.locator('[aria-busy="true"]')).toHaveCount(0);
+    await idle(page);
     await expect(doubt(page)).toHaveCount(losing ? 1 : 0);
   }
   expect(orders.ids.map((id) => orders.ids.indexOf(id))).toEqual([0, 1, 2, 3, 3]);
@@ -296,7 +297,6 @@ test("an order to a batch operation keeps its id, and a later one gets another",
 
 test("a suspension after one whose reply was lost takes effect, whoever has resumed in between", async ({ page, programs }) => {
   const key = await open(page, programs, "toggled", [job("check")]);
-  const network = await Network.of(page);
   for (const resume of [
     () => button(page, "Resume").click(),
     () => programs.call(`/v2/process-instances/${key}/resumption`, {}),
@@ -307,6 +307,7 @@ test("a suspension after one whose reply was lost takes effect, whoever has resu
     await expect(button(page, "Resume")).toBeVisible();
     network.losing = false;
     await resume();
+    await expect(button(page, "Suspend")).toHaveAttribute("aria-busy", "false");
     await button(page, "Suspend").click();
     await expect(heading(page)).toContainText("Suspended");
     await expect(button(page, "Resume")).toHaveAttribute("aria-busy", "false");
