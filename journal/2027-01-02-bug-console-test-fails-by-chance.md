@@ -8,6 +8,7 @@ the form appeared was always lost, and never in a form without a number field.
 
 **Fix.** The form takes over each key at once (`debounce: false`).
 
-**Test.** "what is typed stays when another field changes at that moment" in `console/test/forms.spec.ts`. Without the fix it stores an empty text in every run. `mend.spec.ts` is unchanged, and has passed 50 times in a row.
+**Test.** "what is typed stays when another field changes at that moment" in `console/test/forms.spec.ts`. Without the fix it stores an empty text in every run. `mend.spec.ts` then passed 50 times in a row, unchanged.
+It now also waits for its tasks before it opens their list, which is read only once: a task with a form is created a few milliseconds after the job before it is acknowledged.
 
 **Cost.** A form's expressions are evaluated after each key.

@@ -39,10 +39,11 @@ test("an incident that an input mapping feeds is mended in the element's own sco
 });
 
 test("the most urgent task is claimed, filled in and completed", async ({ page, programs }) => {
-  await programs.start("claim", "C-2", claim(5, 80, "2998-01-01T00:00:00Z"));
+  const later = await programs.start("claim", "C-2", claim(5, 80, "2998-01-01T00:00:00Z"));
   const urgent = await programs.start("claim", "C-3", claim(7, 80, "2020-01-01T00:00:00Z"));
   await estimate(programs);
   await estimate(programs);
+  await Promise.all([later, urgent].map((key) => programs.taskOf(key)));
   await page.goto("/#/tasks");
   await expect(rows(page, "Open tasks")).toHaveText([/C-3\s*80.*ago/, /C-2\s*80.*in /, /C-1\s*50/]);
   await rows(page, "Open tasks").first().getByRole("link", { name: "Review the claim" }).click();
