@@ -232,10 +232,10 @@ func (r *Runner) completeAdHocJob(inst *Instance, c Cause, t *token, req *api.Co
 	if len(t.element.Outputs) == 0 {
 		writes = r.spread(t, req.Variables)
 	}
-	if !inst.fits(writes, 0) {
+	if !inst.accepts(writes) {
 		return nil, tooLarge()
 	}
-	r.emitWithWrites(t, &event{kind: jobCompleted, key: req.JobKey, variables: req.Variables}, writes)
+	r.emitRequest(t, &event{kind: jobCompleted, key: req.JobKey, variables: req.Variables}, writes)
 	r.followInstruction(t, req.AdHoc)
 	return r.finish(), nil
 }

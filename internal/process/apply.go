@@ -68,7 +68,12 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		return inst.applyToWait(inst.Wait(e.subject), e)
 	case messageMayHaveBeenMissed:
 		return e.subject < inst.Version
+	case resultsDiscarded:
+		return inst.backlog.discard(e.number)
 	case executionResumed:
+		if !inst.backlog.empty() {
+			inst.backlog.waited = min(inst.backlog.waited+1, maxWaitedSteps)
+		}
 		return inst.applyToWait(inst.pause, e)
 	default:
 		t := inst.token(e.subject)
@@ -119,6 +124,10 @@ func (inst *Instance) applyToScope(t *token, e *event, now int64) bool {
 		return e.element.Scope == t.element && !t.spawns()
 	case errorCaught, escalationCaught:
 		return inst.applyCatch(t, e.element, e.destination, e.variables)
+	case resultResumed:
+		return inst.applyResumption(t, e)
+	case variablesPostponed:
+		inst.backlog.add(postponed{version: inst.Version, token: t.id, doc: e.variables, destination: toBacklog})
 	case flowsDiscarded:
 		inst.applyDiscard(t)
 	case joinOpened:

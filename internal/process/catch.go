@@ -61,6 +61,7 @@ func (r *Runner) react(t *token, catch *bpmn.Element, e *event, doc []byte, free
 	}
 	e.element = catch
 	e.destination, _ = r.route(catch, t.scopeFor(catch), doc, freed)
+	r.postponeIfBehind(e, doc)
 	r.emit(e)
 	if catch == t.element {
 		r.completeWith(t, e.destination)

@@ -94,6 +94,7 @@ func (r *Runner) emitStaged() {
 // deliver emits the event that brings t its result, and completes t.
 func (r *Runner) deliver(t *token, e *event) {
 	e.destination, _ = r.route(t.element, t, e.variables, t.localBytes())
+	r.postponeIfBehind(e, e.variables)
 	r.emitAbout(t, e)
 	r.completeWith(t, e.destination)
 }
@@ -106,8 +107,11 @@ func (r *Runner) completeWith(t *token, result destination) {
 	}
 }
 
-// complete moves on from an element that has its result, unless that has to wait for a termination.
+// complete moves on from an element that has its result, unless that has to wait for its turn or for a termination.
 func (r *Runner) complete(t *token) {
+	if t.postponedAt != 0 {
+		return
+	}
 	if t.termination.awaited > 0 {
 		if f := r.keepLoan(t); f != nil {
 			r.raise(t, f)

@@ -106,6 +106,9 @@ const (
 	startConditionMet
 	activationResumed
 	inputsWithdrawn
+	resultResumed
+	resultsDiscarded
+	variablesPostponed
 )
 
 var eventKinds = [...]struct {
@@ -215,6 +218,10 @@ var eventKinds = [...]struct {
 
 	activationResumed: {name: "ACTIVATION_RESUMED"},
 	inputsWithdrawn:   {name: "INPUTS_WITHDRAWN"},
+
+	resultResumed:      {name: "RESULT_RESUMED"},
+	resultsDiscarded:   {name: "RESULTS_DISCARDED"},
+	variablesPostponed: {name: "VARIABLES_POSTPONED"},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be
@@ -234,7 +241,7 @@ type event struct {
 	// number depends on the kind. It is a start's definition key, the 1-based position of the flow
 	// that an exclusive gateway took, 1 for an incident raised while leaving an element, 1 for a call
 	// with a deadline, a caller's wait ID, a listener's stage, the key of a decision's DMN file,
-	// the ID of a termination's sequel, withoutPath or unrequested.
+	// the ID of a termination's sequel, a count of discarded results, withoutPath or unrequested.
 	number               uint64
 	dueAt                int64
 	retries              int32

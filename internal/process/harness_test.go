@@ -42,11 +42,47 @@ func (quietHost) MustStop(*Instance) bool              { return false }
 func (quietHost) StartsSuspended(*Instance) bool       { return false }
 func (quietHost) TaskEnded(*Instance, *api.UserTask)   {}
 
-// It keeps no deferred paths. The shard's tests run those.
+// It keeps no deferred paths.
 func (quietHost) PathHolder(*Instance, uint64, int) uint64     { return 0 }
 func (quietHost) SetPathHolder(*Instance, uint64, int, uint64) {}
 func (quietHost) DeferPath(*Instance, uint64, []byte)          {}
 func (quietHost) TakePath(*Instance, uint64) ([]byte, bool)    { return nil, false }
+
+// A storingHost keeps deferred paths, and can make an instance stop or wait.
+type storingHost struct {
+	quietHost
+	// holders has the holders of deferred paths, by scope and element, and paths their queues.
+	holders             map[[2]uint64]uint64
+	paths               map[uint64][][]byte
+	diskFull, throttles bool
+}
+
+func (s storingHost) clone() storingHost {
+	s.holders = maps.Clone(s.holders)
+	s.paths = maps.Clone(s.paths)
+	return s
+}
+
+func (s storingHost) MustStop(*Instance) bool             { return s.diskFull }
+func (s storingHost) MustThrottle(*Instance, string) bool { return s.throttles }
+
+func (s storingHost) PathHolder(_ *Instance, scope uint64, element int) uint64 {
+	return s.holders[[2]uint64{scope, uint64(element)}]
+}
+
+func (s storingHost) SetPathHolder(_ *Instance, scope uint64, element int, holder uint64) {
+	s.holders[[2]uint64{scope, uint64(element)}] = holder
+}
+
+func (s storingHost) DeferPath(_ *Instance, holder uint64, doc []byte) {
+	s.paths[holder] = append(slices.Clip(s.paths[holder]), doc)
+}
+
+func (s storingHost) TakePath(_ *Instance, holder uint64) ([]byte, bool) {
+	queue := s.paths[holder]
+	s.paths[holder] = queue[1:]
+	return queue[0], len(queue) > 1
+}
 
 // An input runs one step, on an instance or to make one.
 type input func(*Runner, *Instance, Cause) (*Instance, []byte, *Refusal)
@@ -95,7 +131,7 @@ func end(w *Wait, doc []byte) input {
 // A harness runs one instance and checks the package's promises at every step.
 type harness struct {
 	paged pagedReplicas
-	quietHost
+	storingHost
 	t     testing.TB
 	model *bpmn.Process
 	// targets are the models to migrate to, with the definition keys from 1.
@@ -113,14 +149,14 @@ type harness struct {
 	reader         journalReader
 	// passedDown has the variables that each call was opened with.
 	passedDown map[uint64]string
-	// holders has the holders of deferred paths, by scope and element.
-	holders map[[2]uint64]uint64
+	// hostBefore is the host as it was before the latest step, for the copies that take that step too.
+	hostBefore storingHost
 }
 
 func newHarness(t testing.TB, model *bpmn.Process) *harness {
 	h := &harness{t: t, model: model, now: epoch, businessID: "parcel-1", open: map[uint64]Wait{}, passedDown: map[uint64]string{}}
 	h.reader = journalReader{variables: map[string]json.RawMessage{}, inbox: map[string][][]byte{}}
-	h.holders = map[[2]uint64]uint64{}
+	h.storingHost = storingHost{holders: map[[2]uint64]uint64{}, paths: map[uint64][][]byte{}}
 	h.runner = NewRunner(h)
 	h.replayed = h.blank()
 	return h
@@ -152,14 +188,6 @@ func (h *harness) WaitOpened(inst *Instance, w *Wait) {
 	h.open[w.ID] = exported(w)
 }
 
-func (h *harness) PathHolder(_ *Instance, scope uint64, element int) uint64 {
-	return h.holders[[2]uint64{scope, uint64(element)}]
-}
-
-func (h *harness) SetPathHolder(_ *Instance, scope uint64, element int, holder uint64) {
-	h.holders[[2]uint64{scope, uint64(element)}] = holder
-}
-
 func (h *harness) WaitClosed(_ *Instance, w *Wait) {
 	require.Equal(h.t, h.open[w.ID], exported(w))
 	delete(h.open, w.ID)
@@ -184,12 +212,13 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 		before = h.live.Snapshot()
 		restored = h.restore(before)
 	}
+	h.hostBefore = h.clone()
 	inst, step, refusal := in(h.runner, h.live, c)
-	restoredRunner := NewRunner(quietHost{})
+	restoredRunner := NewRunner(h.hostBefore.clone())
 	_, restoredStep, restoredRefusal := in(restoredRunner, restored, c)
 	require.Equal(h.t, refusal, restoredRefusal)
 	if h.mayResume() {
-		_, resumedStep, _ := in(NewRunner(quietHost{}), h.bookmarked(), c)
+		_, resumedStep, _ := in(NewRunner(h.hostBefore.clone()), h.bookmarked(), c)
 		require.True(h.t, bytes.Equal(step, resumedStep), "a resumed instance took another step")
 	}
 	require.True(h.t, bytes.Equal(step, restoredStep), "a restored instance took another step")
@@ -363,9 +392,9 @@ func (h *harness) checkTree(t *token) {
 	if t.element.IsScope() || t.spawns() {
 		// An ad-hoc subprocess may wait for a client to activate something.
 		isIdle := t.element.AdHoc != nil && !t.interrupted
-		check(inside > 0 || t.job.key != 0 || isIdle || t.incident != nil || t.id == 0 && (inst.paused() || inst.State != api.State_ACTIVE), "is empty and has not ended")
+		check(inside > 0 || t.job.key != 0 || isIdle || t.incident != nil || t.postponedAt != 0 || t.id == 0 && (inst.paused() || inst.State != api.State_ACTIVE), "is empty and has not ended")
 	} else {
-		check(t.waits != nil || t.incident != nil || t.termination.awaited > 0, "waits for nothing")
+		check(t.waits != nil || t.incident != nil || t.termination.awaited > 0 || t.postponedAt != 0, "waits for nothing")
 	}
 	for _, gateway := range t.element.Joins {
 		// Its completion will let the next token through.

@@ -19,7 +19,7 @@
 //   - Every event raises the version by one. A token's or a wait's ID is the version of the event
 //     that created it, so IDs are unique and ascending.
 //   - The tokens form a tree under the root, and every wait belongs to a live token.
-//   - An instance has arrivals only while it is paused, and no tokens or waits once it has ended.
+//   - An instance has arrivals or a backlog only while it is paused, and no tokens or waits once it has ended.
 //
 // Variables are not copied. An instance keeps slices of the documents, journals and snapshots that
 // it is given, which must not change afterwards, and what it returns may alias them.
@@ -110,6 +110,7 @@ type execution struct {
 	// first. Between steps there are none, unless a step was cut short.
 	arrivals []arrival
 	inbox    inbox
+	backlog  backlog
 	// localBytes is the exact size of all data outside the root scope: local variables, held results,
 	// user tasks, loop state and the inbox.
 	localBytes int
@@ -171,7 +172,7 @@ func (inst *Instance) init(key uint64, model *bpmn.Process) {
 func (inst *Instance) Size() int {
 	const instanceSize, tokenSize, waitSize, arrivalSize = 700, 260, 160, 16
 	const pageSize = 250
-	data := inst.root.variables.bound + inst.localBytes + inst.incidentBytes
+	data := inst.root.variables.bound + inst.localBytes + inst.incidentBytes + inst.backlog.bytes
 	if p := inst.paging; p != nil {
 		data = max(0, data-max(0, p.absentBytes)) + len(p.pages)*pageSize
 	}
@@ -186,7 +187,7 @@ const elementWeight = 200
 func (inst *Instance) Weight() int {
 	// A store that is larger than its layers can be has an index, and then its bound is exact.
 	rootVariables := max(0, inst.root.variables.bound-maxLayerBytes)
-	return rootVariables + inst.localBytes + inst.incidentBytes + inst.load()*elementWeight
+	return rootVariables + inst.localBytes + inst.incidentBytes + inst.backlog.bytes + inst.load()*elementWeight
 }
 
 func (inst *Instance) end(state api.State, now int64) {

@@ -111,7 +111,9 @@ func (r *Runner) CompleteJob(inst *Instance, c Cause, req *api.CompleteJob) ([]b
 	if !fits {
 		return nil, tooLarge()
 	}
-	r.emitAbout(t, &event{kind: jobCompleted, key: req.JobKey, variables: req.Variables, destination: to})
+	e := event{kind: jobCompleted, key: req.JobKey, variables: req.Variables, destination: to}
+	r.postponeIfBehind(&e, req.Variables)
+	r.emitAbout(t, &e)
 	r.complete(t)
 	return r.finish(), nil
 }

@@ -81,9 +81,9 @@ func (r *Runner) SetVariables(inst *Instance, c Cause, req *api.SetVariables) ([
 	if !req.Local {
 		writes = r.spread(t, req.Variables)
 	}
-	if !inst.fits(writes, 0) {
+	if !inst.accepts(writes) {
 		return nil, tooLarge()
 	}
-	r.emitWithWrites(t, &event{kind: variablesUpdated, variables: req.Variables}, writes)
+	r.emitRequest(t, &event{kind: variablesUpdated, variables: req.Variables}, writes)
 	return r.finish(), nil
 }

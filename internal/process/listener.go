@@ -158,20 +158,17 @@ func (inst *Instance) applyListenerJob(t *token, e *event, now int64) bool {
 func (r *Runner) completeExecutionListener(inst *Instance, c Cause, t *token, req *api.CompleteJob) ([]byte, *Refusal) {
 	r.begin(inst, &c)
 	at := t.listeners.stage
-	var writes []write
-	switch {
-	case len(req.Variables) == 0:
-	case !at.isLeaving():
-		writes = []write{{t.listenedTo(at), req.Variables}}
-	case t.item > 0:
-		writes = r.spread(t, req.Variables) // They may set its output element.
-	default:
-		writes = r.spread(t.parent, req.Variables)
-	}
-	if !inst.fits(writes, 0) {
+	writes := r.listenerWrites(t, req.Variables)
+	if !inst.accepts(writes) {
 		return nil, tooLarge()
 	}
-	r.emitWithWrites(t, &event{kind: jobCompleted, key: req.JobKey, variables: req.Variables}, writes)
+	e := event{kind: jobCompleted, key: req.JobKey, variables: req.Variables}
+	if at.isLeaving() && r.behind {
+		r.postponeIfBehind(&e, req.Variables)
+		r.emitAbout(t, &e)
+		return r.finish(), nil
+	}
+	r.emitRequest(t, &e, writes)
 	switch at {
 	case starting:
 		r.enter(t)
@@ -181,6 +178,19 @@ func (r *Runner) completeExecutionListener(inst *Instance, c Cause, t *token, re
 		r.depart(t)
 	}
 	return r.finish(), nil
+}
+
+// listenerWrites returns the writes that the variables of t's execution listener turn into.
+func (r *Runner) listenerWrites(t *token, doc []byte) []write {
+	switch at := t.listeners.stage; {
+	case len(doc) == 0:
+		return nil
+	case !at.isLeaving():
+		return []write{{t.listenedTo(at), doc}}
+	case t.item > 0:
+		return r.spread(t, doc) // They may set its output element.
+	}
+	return r.spread(t.parent, doc)
 }
 
 // listenerHeaders returns the headers of t's listener job, and those of its element beneath them.

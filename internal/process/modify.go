@@ -113,6 +113,10 @@ func (dryRunHost) Broadcast(*Instance, string, []byte) {}
 
 func (dryRunHost) MustThrottle(*Instance, string) bool { return false }
 
+func (dryRunHost) DeferPath(*Instance, uint64, []byte) {}
+
+func (dryRunHost) TakePath(*Instance, uint64) ([]byte, bool) { return nil, false }
+
 func (dryRunHost) Answered(*Instance, *Wait) bool { return true }
 
 // subscribe opens the waits of a token that is not entered in the usual way.
@@ -166,6 +170,8 @@ func (r *Runner) place(a *api.Activation) *Refusal {
 			return refuse(api.Code_INVALID_STATE, "%q around it has incident %d: resolve that first", t.element.ID, t.incident.key)
 		case t.hasListenerJob():
 			return refuse(api.Code_INVALID_STATE, "%q around it waits for its listener's job %d: complete that first", t.element.ID, t.job.key)
+		case t.postponedAt != 0:
+			return refuse(api.Code_INVALID_STATE, "%q around it is completing: give an ancestor further out, to get a new scope", t.element.ID)
 		case r.inst.admit(1) != nil:
 			return refuse(api.Code_INVALID_STATE, "the instance has %d active elements and waits: terminate some first", maxLoad)
 		}
@@ -255,10 +261,13 @@ func (r *Runner) setScoped(t *token, variables []*api.ScopedVariables) *Refusal 
 			continue
 		}
 		writes := []write{{t, v.Variables}}
-		if !r.inst.fits(writes, 0) {
+		if !r.inst.accepts(writes) {
 			return tooLarge()
 		}
 		r.write(writes)
+		if t.id <= r.closings.before {
+			r.protect(writes)
+		}
 	}
 	return nil
 }

@@ -65,6 +65,9 @@ func (inst *Instance) HeadsFor(goals bpmn.Goals) bool {
 	if inst.paused() && inst.root.children == 0 && goals&bpmn.ToParent != 0 {
 		return true // A suspension has put off its completion.
 	}
+	if !inst.backlog.empty() && (inst.Model.Leads|bpmn.ToParent)&goals != 0 {
+		return true
+	}
 	for _, a := range inst.arrivals {
 		if a.flow.Target.EntryLeads&goals != 0 {
 			return true

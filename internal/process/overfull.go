@@ -31,6 +31,7 @@ type DeferredPaths interface {
 	PathHolder(inst *Instance, scope uint64, element int) (holder uint64)
 	SetPathHolder(inst *Instance, scope uint64, element int, holder uint64)
 	// DeferPath adds a path to the end of a holder's queue. The instance's version has grown since the last call.
+	// A full backlog uses this too, with the version of a result's event for the holder.
 	DeferPath(inst *Instance, holder uint64, variables []byte)
 	// TakePath removes the first path of a holder's queue, which must have one.
 	TakePath(inst *Instance, holder uint64) (variables []byte, more bool)
@@ -60,9 +61,6 @@ func (r *Runner) recordWithoutPath(catch *bpmn.Element, e *event) {
 // deferPath queues the path that follows from a catch of t's, which has just happened.
 func (r *Runner) deferPath(t *token, catch *bpmn.Element, doc []byte) {
 	r.emit(&event{kind: pathDeferred, element: catch, subject: t.id})
-	if catch == r.loan.catch {
-		doc = r.loan.doc
-	}
 	r.host.DeferPath(r.inst, r.holderFor(t.scopeFor(catch), catch).id, doc)
 }
 

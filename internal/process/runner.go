@@ -112,6 +112,10 @@ type Runner struct {
 	// path.
 	inboxNeedsRoom bool
 	brief          bool
+	// behind is set while the step takes its input, if a result has to join the backlog. repeat is Cause.Repeat.
+	behind, repeat bool
+	// overdue is set until the step has resumed a result, if the backlog has waited too long.
+	overdue bool
 	// throttled ends the step, and has the next one wait for throttleFor.
 	throttled bool
 	// resuming is the ID of the token whose deferred paths the step is running, or zero.
@@ -147,6 +151,8 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.inboxNeedsRoom = inst.overfull()
 	r.step = beginStep(r.step, inst.Key, c)
 	r.brief = c.Brief
+	r.behind = inst.isBehind(c)
+	r.repeat = c.Repeat
 	r.throttled = false
 	r.resuming = 0
 	r.mustTerminate = false
@@ -205,9 +211,11 @@ func (r *Runner) run() {
 	forgiven := min(r.work, requestWork)
 	r.earlierWork = r.earlierWork + forgiven
 	r.work = r.work - forgiven
+	r.behind = false
+	r.overdue = inst.backlog.waited >= maxWaitedSteps
 	r.suspendIfNew()
 	mustStop := r.host.MustStop(inst)
-	for !r.mustTerminate && (len(inst.arrivals) > 0 || r.conditions.outstanding() || r.inboxDue || r.inboxNeedsRoom && !inst.overfull() || r.resuming != 0) {
+	for !r.mustTerminate && r.hasWork() {
 		switch {
 		case len(r.conditions.changes) > 0:
 			r.findAffectedConditions()
@@ -217,6 +225,8 @@ func (r *Runner) run() {
 			r.timeOutIndirectly(false)
 			r.pause()
 			return
+		case r.overdue && !inst.backlog.empty():
+			r.resumeResult()
 		case r.conditions.outstanding():
 			r.checkNextCondition()
 		case len(inst.arrivals) > 0 && mustStop:
@@ -228,8 +238,10 @@ func (r *Runner) run() {
 			r.arrive(inst.arrivals[0])
 		case r.resuming != 0:
 			r.resumePath()
-		default:
+		case r.mayDrainInbox():
 			r.drainInbox()
+		default:
+			r.resumeResult()
 		}
 	}
 	r.timeOutIndirectly(inst.root.children == 0 && !inst.Suspended())
@@ -245,6 +257,12 @@ func (r *Runner) run() {
 		r.emitAbout(&inst.root, &event{kind: instanceCompleted})
 	}
 }
+
+func (r *Runner) hasWork() bool {
+	return len(r.inst.arrivals) > 0 || r.conditions.outstanding() || r.resuming != 0 || r.mayDrainInbox() || !r.inst.backlog.empty()
+}
+
+func (r *Runner) mayDrainInbox() bool { return r.inboxDue || r.inboxNeedsRoom && !r.inst.overfull() }
 
 // throttleFor is the longest pause of a throttled instance, in milliseconds. Each pauses for between half and all of it,
 // so that those which were throttled together do not all return together.

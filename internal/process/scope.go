@@ -20,6 +20,11 @@ const (
 	nowhere
 	// toMappings is toLocals for a result that is local only until the output mappings have read it.
 	toMappings
+	// These three postpone a result; see backlog. The second says that its variables are those of the result
+	// before it, and the third that the host keeps them.
+	toBacklog
+	toBacklogAgain
+	toBacklogOnDisk
 	destinationCount
 )
 
@@ -35,6 +40,8 @@ func (inst *Instance) put(t *token, to destination, doc []byte) {
 	case to == toInstance:
 		inst.root.variables.set(doc)
 	case t == &inst.root:
+	case to.postpones():
+		inst.applyPostponement(t, to, doc)
 	case to == toLocals:
 		inst.localBytes += t.variables.growth(doc)
 		t.variables.set(doc)
@@ -90,6 +97,12 @@ func (r *Runner) emitWithWrites(t *token, e *event, writes []write) {
 	}
 	r.emitAbout(t, e)
 	r.write(writes)
+}
+
+// emitRequest is emitWithWrites for the event that records a request.
+func (r *Runner) emitRequest(t *token, e *event, writes []write) {
+	r.emitWithWrites(t, e, writes)
+	r.protect(writes)
 }
 
 // spread applies Camunda's propagation: a variable goes to the first scope, from

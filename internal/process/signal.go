@@ -37,18 +37,33 @@ func (r *Runner) OpenSignalWait(inst *Instance, c Cause, waitID uint64) []byte {
 func (r *Runner) Signal(inst *Instance, c Cause, waitID, signalKey uint64, variables []byte) []byte {
 	w := inst.mustWait(waitID)
 	r.beginUnasked(inst, &c, waitID)
-	switch catch := w.element; {
-	case !c.Repeat || len(variables) < minOmitted:
-	case len(catch.Outputs) > 0 && catch.Kind != bpmn.StartEvent && !catch.MayHaveJob():
-		r.loan = loan{catch, variables}
-		r.earlierWork += len(variables) / bytesPerWork
-		variables = nil
-	case r.changesNothing(w, variables):
-		variables = nil
+	e := event{kind: signalReceived, key: signalKey, name: w.Name, variables: variables}
+	deferred := inst.tooFullFor(w.element)
+	if c.Repeat && (deferred || !r.behind) {
+		e.variables = r.unlessRedundant(w.element, w.token.scopeFor(w.element), variables)
 	}
-	r.trigger(w, &event{kind: signalReceived, key: signalKey, name: w.Name, variables: variables}, variables, 0)
+	// A path that runs later needs the variables, whatever the instance has now.
+	if !deferred {
+		variables = e.variables
+	}
+	r.trigger(w, &e, variables, 0)
 	r.loan = loan{}
 	return r.finish()
+}
+
+// unlessRedundant returns the variables for an event that brings doc to an element, although the journal has doc
+// already. It returns none if the event can do without them. The caller must end the loan that it may begin.
+func (r *Runner) unlessRedundant(element *bpmn.Element, scope *token, doc []byte) []byte {
+	switch {
+	case len(doc) < minOmitted:
+	case len(element.Outputs) > 0 && element.Kind != bpmn.StartEvent && !element.MayHaveJob():
+		r.loan = loan{element, doc}
+		r.earlierWork += len(doc) / bytesPerWork
+		return nil
+	case r.changesNothing(element, scope, doc):
+		return nil
+	}
+	return doc
 }
 
 // A loan shows a signal's variables to the output mappings of its catch event without journalling
@@ -88,15 +103,13 @@ func (r *Runner) keepLoan(t *token) *failure {
 const minOmitted = 1 << 10
 
 // changesNothing reports whether every variable of doc has the same value already in the scope that
-// w's catch event writes to. Without this check, a signal for thousands of waits in one instance
+// a catch event writes to. Without this check, a signal for thousands of waits in one instance
 // would journal its variables once for each.
-func (r *Runner) changesNothing(w *Wait, doc []byte) bool {
-	catch := w.element
+func (r *Runner) changesNothing(catch *bpmn.Element, scope *token, doc []byte) bool {
 	if len(catch.Outputs) > 0 || catch.Kind == bpmn.StartEvent && len(catch.Scope.Inputs) > 0 {
 		return false
 	}
 	r.work += len(doc) / bytesPerWork
-	scope := w.token.scopeFor(catch)
 	for name, value := range variables.All(doc) {
 		if !bytes.Equal(scope.lookup(string(name)), value) {
 			return false

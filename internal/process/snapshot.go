@@ -40,6 +40,9 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 	for _, t := range tokens {
 		b = t.appendRest(b, nil, pages)
 	}
+	if !inst.backlog.empty() {
+		b = inst.backlog.append(appendNumbers(b, backlogMark))
+	}
 	if inst.suspendedAt != 0 || inst.resumedAt != 0 {
 		b = appendNumbers(b, suspensionMark, uint64(inst.suspendedAt), uint64(inst.resumedAt))
 	}
@@ -68,8 +71,8 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 	return b
 }
 
-// These take the place of a token's ID before a child's caller, and before the times of a suspension.
-const callerMark, suspensionMark = math.MaxUint64, math.MaxUint64 - 1
+// These take the place of a token's ID before a child's caller, the times of a suspension, and the backlog.
+const callerMark, suspensionMark, backlogMark = math.MaxUint64, math.MaxUint64 - 1, math.MaxUint64 - 2
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
@@ -116,7 +119,7 @@ func (t *token) appendScope(b []byte, pages *pageWriter) []byte {
 }
 
 func (t *token) append(b []byte, pages *pageWriter) []byte {
-	b = appendNumbers(b, t.id, pages.parentID(t), uint64(t.element.Index), t.key, bit(t.finished))
+	b = appendNumbers(b, t.id, pages.parentID(t), uint64(t.element.Index), t.key, bit(t.finished), t.postponedAt)
 	b = appendBytes(t.appendScope(b, pages), t.held)
 	b = appendBytes(appendBytes(b, t.unmapped), t.resultNames)
 	b = appendNumbers(b, t.job.key)
@@ -182,6 +185,8 @@ func (r *restorer) rests() {
 		case suspensionMark:
 			r.inst.suspendedAt = int64(r.uint())
 			r.inst.resumedAt = int64(r.uint())
+		case backlogMark:
+			r.backlog()
 		case callerMark:
 			r.inst.Caller = Caller{Instance: r.uint(), Wait: r.uint(), Element: r.uint(), Depth: uint32(r.uint())}
 			r.inst.Caller.setDeadlines(r.uint())
@@ -236,6 +241,7 @@ func (r *restorer) token() {
 	t := r.inst.addToken(id, r.element(), parent)
 	t.key = r.uint()
 	t.finished = r.uint() != 0
+	t.postponedAt = r.uint()
 	r.scope(t, toLocals)
 	r.inst.put(t, toHeld, r.bytes())
 	r.inst.setUnmapped(t, r.string())

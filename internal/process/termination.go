@@ -33,6 +33,7 @@ func (inst *Instance) Terminating() bool {
 
 // terminate ends t and everything inside it. sequel may be nil.
 func (r *Runner) terminate(t, sequel *token) {
+	r.salvage(t, nil)
 	if t.children > 0 {
 		r.discardFlows(t)
 	}
@@ -44,6 +45,7 @@ func (r *Runner) empty(scope *token) { r.emptyFor(scope, nil, nil) }
 
 // emptyFor terminates everything in a scope, except for the child that is the sequel or contains it.
 func (r *Runner) emptyFor(scope, except, sequel *token) {
+	r.salvage(scope, except)
 	r.discardFlows(scope)
 	r.terminateChildren(scope, except, sequel)
 }
@@ -189,4 +191,5 @@ func (inst *Instance) applyTerminatingInstance() {
 		inst.closeWait(root.waits)
 	}
 	root.termination.begun = true
+	inst.backlog = backlog{} // All its tokens have been terminated.
 }

@@ -48,6 +48,8 @@ type token struct {
 	item int32
 	// held is a result that could not go straight to the instance's variables.
 	held []byte
+	// postponedAt is the version of the token's result while that is in the backlog, and otherwise zero.
+	postponedAt uint64
 	// unmapped has the local variables that the input mappings have replaced; see token.valuesBefore.
 	unmapped string
 	// resultNames is a document of the local variables that the result has created for the output mappings to read.

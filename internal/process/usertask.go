@@ -193,6 +193,9 @@ func (r *Runner) endTask(t *token, task *api.UserTask, state api.UserTask_State,
 	task.EndedAt = r.now
 	e.key = t.key
 	e.text = encodeTask(task)
+	if state == api.UserTask_COMPLETED {
+		r.postponeIfBehind(e, e.variables)
+	}
 	r.emitAbout(t, e)
 	r.host.TaskEnded(r.inst, recordedTask(e.text, r.inst.Key, t.element, t.key))
 }

@@ -143,3 +143,18 @@ func TestAWideSignalDoesNotHoldUpANarrowOne(t *testing.T) {
 	c.settle()
 	require.EqualValues(t, 200, c.signalStatus(wide).Delivered)
 }
+
+func TestThePathsOfAWideSignalDoNotSeeTheVariablesOfTheNext(t *testing.T) {
+	const items = 3000
+	c := newDayLongCluster(t)
+	key := wideInstance(c, "subProcess", `  travel: serviceTask; job travel
+  closed: boundaryEvent; on travel; signal s1; non-interrupting
+  count: scriptTask; script sum =(if sum = null then 0 else sum) + port
+  inner-start -> travel
+  closed -> count
+`, items)
+	c.must("g1", "", broadcast("s1", []byte(`{"port":1}`)))
+	c.must("g2", "", broadcast("s1", []byte(`{"port":10000}`)))
+	c.settle()
+	require.Equal(t, fmt.Sprintf(`{"sum":%d}`, items*10001), string(c.home(key).instances.get(key).Variables([]string{"sum"})))
+}

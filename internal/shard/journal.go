@@ -58,6 +58,9 @@ const (
 	wideBreadth, maxWideTail = 128, 1 << 10
 	// wideReplayWork is the work of replaying one byte of a wide instance's journal.
 	wideReplayWork = 8
+	// maxWideReplayBytes keeps that replay to a quarter of a budget, however large the snapshot's core is. If
+	// loading an instance took a whole budget, its due timer would keep a signal from ever reaching it.
+	maxWideReplayBytes = 256 << 10
 	// maxReplayedMigrations is how many migrations may follow a snapshot.
 	maxReplayedMigrations = 1
 	// stepRoom is left after a row for the step that it was loaded for.
@@ -296,7 +299,8 @@ func (it *instanceTable) spill(i *instance, step []byte) {
 	it.disk.addChunk(i.Key, len(i.tail())+len(step))
 	i.head.chunked = i.Version
 	i.head.replayBytes += uint64(len(i.tail()) + len(step))
-	if i.head.replayBytes > uint64(i.coreBytes) && (i.head.replayBytes >= minReplayBytes || i.wide()) || i.migratedOften() {
+	outgrown := i.head.replayBytes > uint64(i.coreBytes) && (i.head.replayBytes >= minReplayBytes || i.wide())
+	if outgrown || i.wide() && i.head.replayBytes > maxWideReplayBytes || i.migratedOften() {
 		core := i.Save(pageRows{it, i.Key}, pageLimits)
 		it.rows.Put(annex(i.Key, annexSnapshot), core)
 		i.coreBytes = len(core)

@@ -1,0 +1,333 @@
+package process
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/variables"
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// The backlog keeps the results that an instance is not ready for.
+//
+// The problem: an instance that is paused or suspended cannot refuse a message, a signal or a job's result. If it
+// wrote their variables at once, the paths that it has yet to run would see those of later events.
+//
+// The invariant: results are written, and their elements left, in the order of the journal, and each only once the
+// instance has done all that the earlier ones led to. So a pause changes neither what a path sees nor the outcome.
+//
+// The steps:
+//
+//  1. While the instance is behind, an event that brings a result is journalled and ends its wait as usual. But its
+//     variables go to the backlog, and its token is postponed: it stays in its element.
+//  2. When a step has nothing else to do, it resumes the first result.
+//  3. A write that cannot wait, such as an operator's, is made at once. If an earlier result would undo it, it
+//     joins the backlog too, and is made again in its turn.
+//  4. A termination cannot wait either. It writes the results of the postponed tokens that it ends.
+//
+// An instance with an endless loop always has something else to do. So once the backlog has waited for maxWaitedSteps,
+// each step resumes one result before anything else.
+type backlog struct {
+	results []postponed
+	// bytes is the size of the results. Variables that a result repeats count only once.
+	bytes int
+	// waited counts the steps that have gone on from a pause since the instance last caught up.
+	waited int
+}
+
+// A postponed is one result in the backlog.
+type postponed struct {
+	// version is that of the event that brought the result, and token the ID of the token that it is for.
+	version, token uint64
+	// element is the token's. It is nil for a write that is to be made again, whose token is the scope.
+	element *bpmn.Element
+	doc     []byte
+	// destination is the event's.
+	destination destination
+}
+
+const (
+	maxWaitedSteps = 32
+	// maxBacklogBytes is the size from which the host keeps the variables of further results. Writes that would
+	// join the backlog are refused from twice that size.
+	maxBacklogBytes = api.MaxInstanceVariables
+	// postponedSize is what a result counts beside its variables.
+	postponedSize = 64
+)
+
+func (to destination) postpones() bool { return to >= toBacklog }
+
+func (b *backlog) empty() bool { return len(b.results) == 0 }
+
+func (b *backlog) last() []byte {
+	if b.empty() {
+		return nil
+	}
+	return b.results[len(b.results)-1].doc
+}
+
+// repeats reports whether the result at an index shares the variables of the one before it.
+func (b *backlog) repeats(i int) bool {
+	return i > 0 && i < len(b.results) && b.results[i].destination == toBacklogAgain
+}
+
+func (b *backlog) add(p postponed) {
+	b.results = append(b.results, p)
+	b.bytes += postponedSize
+	switch i := len(b.results) - 1; {
+	case b.repeats(i):
+		b.results[i].doc = b.results[i-1].doc
+	case p.destination == toBacklogOnDisk:
+		b.results[i].doc = nil
+	default:
+		b.bytes += len(p.doc)
+	}
+}
+
+func (b *backlog) removeFirst() {
+	b.bytes -= postponedSize
+	if !b.repeats(1) {
+		b.bytes -= len(b.results[0].doc)
+	}
+	b.results[0] = postponed{}
+	b.results = b.results[1:]
+	if b.empty() {
+		*b = backlog{}
+	}
+}
+
+// isBehind reports whether the instance may have work left from earlier steps. A signal that has just reached
+// another wait has found any deferred condition and any message in the inbox already.
+func (inst *Instance) isBehind(c *Cause) bool {
+	mayHaveChecks := inst.paused() && !c.Repeat && (inst.Awaits(ConditionWait) || len(inst.inbox) > 0)
+	return len(inst.arrivals) > 0 || !inst.backlog.empty() || mayHaveChecks
+}
+
+// postponeIfBehind changes the destination of an event that brings the result doc, and that is emitted next.
+func (r *Runner) postponeIfBehind(e *event, doc []byte) {
+	switch b := &r.inst.backlog; {
+	case !r.behind:
+	case len(doc) > 0 && bytes.Equal(doc, b.last()):
+		r.earlierWork += len(doc) / bytesPerWork
+		e.destination = toBacklogAgain
+		if r.repeat && len(doc) >= minOmitted {
+			e.variables = nil
+		}
+	case len(doc) > 0 && b.bytes+len(doc) > maxBacklogBytes:
+		e.destination = toBacklogOnDisk
+		r.host.DeferPath(r.inst, r.inst.Version+1, doc)
+	default:
+		e.destination = toBacklog
+	}
+}
+
+func (inst *Instance) applyPostponement(t *token, to destination, doc []byte) {
+	t.postponedAt = inst.Version
+	inst.backlog.add(postponed{inst.Version, t.id, t.element, doc, to})
+}
+
+// variablesOf returns the variables of a result. It may be called only once for each.
+func (r *Runner) variablesOf(p postponed) []byte {
+	if p.destination == toBacklogOnDisk {
+		p.doc, _ = r.host.TakePath(r.inst, p.version)
+	}
+	return p.doc
+}
+
+// resumeResult goes on with the first result of the backlog, or drops the first few whose tokens have ended.
+func (r *Runner) resumeResult() {
+	results := r.inst.backlog.results
+	ended := 0
+	for ended < len(results) && r.inst.running(results[ended].token) == nil {
+		ended++
+	}
+	r.work += elementWork + ended
+	if ended > 0 {
+		r.emitAbout(&r.inst.root, &event{kind: resultsDiscarded, number: uint64(ended)})
+		return
+	}
+	r.overdue = false
+	t := r.inst.token(results[0].token)
+	doc := r.variablesOf(results[0])
+	switch {
+	case results[0].element == nil:
+		r.emitWithWrites(t, &event{kind: resultResumed, variables: doc}, []write{{t, doc}})
+	case t.listeners.stage.isLeaving():
+		r.resumeEndListener(t, doc)
+	default:
+		r.deliver(t, &event{kind: resultResumed, variables: r.unlessRedundant(t.element, t, doc)})
+		r.loan = loan{}
+	}
+}
+
+func (r *Runner) resumeEndListener(t *token, doc []byte) {
+	writes := r.listenerWrites(t, doc)
+	if !r.inst.fits(writes, 0) {
+		r.emitAbout(t, &event{kind: resultResumed, destination: nowhere})
+		r.emitAbout(t, r.withKeys(t, r.raised(resultDropped(), true)))
+		return
+	}
+	r.emitWithWrites(t, &event{kind: resultResumed, variables: doc}, writes)
+	r.depart(t)
+}
+
+func (inst *Instance) applyResumption(t *token, e *event) bool {
+	b := &inst.backlog
+	if b.empty() || b.results[0].token != t.id {
+		return false
+	}
+	if b.results[0].element != nil {
+		t.postponedAt = 0
+	}
+	if len(inst.arrivals) == 0 {
+		b.waited = 0
+	}
+	b.removeFirst()
+	inst.put(t, e.destination, e.variables)
+	return true
+}
+
+func (b *backlog) discard(count uint64) bool {
+	if count > uint64(len(b.results)) {
+		return false
+	}
+	for range count {
+		b.removeFirst()
+	}
+	return true
+}
+
+// accepts is fits for the writes of a request, which may have to join the backlog too.
+func (inst *Instance) accepts(writes []write) bool {
+	return inst.fits(writes, 0) && (len(writes) == 0 || inst.backlog.bytes < 2*maxBacklogBytes)
+}
+
+// protect is called after the writes of a request. It has those variables written again that an earlier result may overwrite.
+func (r *Runner) protect(writes []write) {
+	if r.inst.backlog.empty() || len(writes) == 0 {
+		return
+	}
+	r.earlierWork += r.inst.backlog.bytes / bytesPerWork
+	names, known := r.inst.backlog.names()
+	for _, w := range writes {
+		var doc []byte
+		for name, value := range variables.All(w.doc) {
+			if names[string(name)] || !known {
+				doc = variables.Append(doc, name, value)
+			}
+		}
+		if doc != nil {
+			r.emitAbout(w.scope, &event{kind: variablesPostponed, variables: doc, destination: nowhere})
+		}
+	}
+}
+
+// names returns the variables that the backlog may write. It reports false if that depends on what is on disk.
+func (b *backlog) names() (names map[string]bool, known bool) {
+	names = map[string]bool{}
+	seen := map[*bpmn.Element]bool{nil: true}
+	for i, p := range b.results {
+		if p.destination == toBacklogOnDisk {
+			return nil, false
+		}
+		if !b.repeats(i) {
+			for name := range variables.All(p.doc) {
+				names[string(name)] = true
+			}
+		}
+		if !seen[p.element] {
+			seen[p.element] = true
+			for _, m := range p.element.Outputs {
+				names[m.Target[0]] = true
+			}
+		}
+	}
+	return names, true
+}
+
+// salvage writes the results of the postponed tokens that are about to be terminated, because those have been
+// acknowledged. The tokens are t and all inside it, but for one child. Its work is bounded like that of one element.
+func (r *Runner) salvage(t, except *token) {
+	results := r.inst.backlog.results
+	if len(results) == 0 {
+		return
+	}
+	tokens := r.appendPostponed(nil, t, except)
+	slices.SortFunc(tokens, func(a, b *token) int { return cmp.Compare(a.postponedAt, b.postponedAt) })
+	work := r.work
+	previous := len(results)
+	for _, t := range tokens {
+		i, _ := slices.BinarySearchFunc(results, t.postponedAt, func(p postponed, version uint64) int { return cmp.Compare(p.version, version) })
+		redundant := i == previous+1 && r.inst.backlog.repeats(i) && results[previous].element == t.element
+		previous = i
+		if !redundant && r.work-work < maxWork {
+			r.writeResult(t, r.variablesOf(results[i]))
+		}
+	}
+	// The step's later expressions must not run out of budget for this.
+	r.earlierWork += r.work - work
+	r.work = work
+}
+
+func (r *Runner) appendPostponed(tokens []*token, t, except *token) []*token {
+	if t.postponedAt != 0 {
+		tokens = append(tokens, t)
+	}
+	r.inst.loadChildren(t)
+	for child := t.newestChild; child != nil; child = child.older {
+		if child != except {
+			tokens = r.appendPostponed(tokens, child, nil)
+		}
+	}
+	return tokens
+}
+
+// writeResult writes what t's result leads to, unless that fails.
+func (r *Runner) writeResult(t *token, doc []byte) {
+	var writes []write
+	switch {
+	case t.listeners.stage.isLeaving():
+		writes = r.listenerWrites(t, doc)
+	case len(t.element.Outputs) == 0:
+		writes = r.spread(t, doc)
+	default:
+		r.scope.reset(t)
+		r.scope.lent.set(doc)
+		if mapped, f := r.mapVariables(t.element.Outputs, t.parent); f == nil {
+			writes = r.spread(t.parent, mapped)
+		}
+	}
+	if r.inst.fits(writes, 0) {
+		r.write(writes)
+	}
+}
+
+func (b *backlog) append(dst []byte) []byte {
+	dst = appendNumbers(dst, uint64(b.waited), uint64(len(b.results)))
+	for i, p := range b.results {
+		element := 0 // The process itself gets no result.
+		if p.element != nil {
+			element = p.element.Index
+		}
+		if b.repeats(i) {
+			p.doc = nil
+		}
+		dst = appendBytes(appendNumbers(dst, p.version, p.token, uint64(element), uint64(p.destination)), p.doc)
+	}
+	return dst
+}
+
+// backlog undoes backlog.append.
+func (r *restorer) backlog() {
+	r.inst.backlog.waited = r.below(maxWaitedSteps + 1)
+	r.repeat(func() {
+		p := postponed{r.uint(), r.uint(), r.element(), nil, destination(r.below(int(destinationCount)))}
+		p.doc = r.bytes()
+		if p.element.Kind == bpmn.Root {
+			p.element = nil
+		}
+		r.inst.backlog.add(p)
+	})
+}

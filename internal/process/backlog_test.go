@@ -1,0 +1,137 @@
+package process
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+func suspend(resume bool) input { return request((*Runner).Suspend, &api.Suspend{Resume: resume}) }
+
+// briefly runs an input as a shard does whose entry has no budget left.
+func briefly(in input) input {
+	return func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
+		c.Brief = true
+		return in(r, inst, c)
+	}
+}
+
+func (h *harness) catchUp() {
+	for h.live.paused() {
+		h.resume()
+	}
+}
+
+const logDepot = "\nlog: scriptTask; script route =append(route, depot)\n"
+
+func TestAPauseChangesNothingThatAPathSees(t *testing.T) {
+	const travel = "travel: serviceTask; job travel\nstart -> travel\n"
+	const thrice = "\nstart -> scan -> log\nstart -> scan\nstart -> scan"
+	for name, model := range map[string]string{
+		"a boundary event":    travel + "scan: boundaryEvent; on travel; message scan k; non-interrupting" + logDepot + "scan -> log",
+		"an event subprocess": travel + "scans: eventSubProcess\n  scan: startEvent; signal scan; non-interrupting\n  " + logDepot[1:] + "  scan -> log",
+		"catch events":        "scan: intermediateCatchEvent; signal scan" + logDepot + thrice,
+		"output mappings":     "scan: serviceTask; job scan; output depot =depot" + logDepot + thrice,
+		"jobs":                "scan: serviceTask; job scan" + logDepot + thrice,
+		"user tasks":          "scan: userTask; with userTask" + logDepot + thrice,
+		"end listeners":       "scan: task; listen end scan" + logDepot + thrice,
+		"a path of many steps": travel + "scan: boundaryEvent; on travel; signal scan; non-interrupting; output n =0; output depot =depot" + logDepot +
+			"add: scriptTask; script n =n + 1\nmore: exclusiveGateway\nscan -> add -> more\nmore -> add if =n < 1000\nmore -> log by default",
+	} {
+		for _, pause := range []string{"no pause", "no budget", "a suspension"} {
+			t.Run(name+" with "+pause, func(t *testing.T) {
+				h, _ := started(t, model, `{"route":[]}`)
+				if pause == "a suspension" {
+					h.must(suspend(false))
+				}
+				for _, depot := range []string{"Leeds", "Hull", "Hull"} {
+					in := end(h.waitAt("scan"), fmt.Appendf(nil, `{"depot":%q}`, depot))
+					if pause == "no budget" {
+						in = briefly(in)
+					}
+					h.must(in)
+				}
+				if pause == "a suspension" {
+					h.must(suspend(true))
+				}
+				h.catchUp()
+				require.Equal(t, `["Leeds","Hull","Hull"]`, string(h.live.root.lookup("route")))
+			})
+		}
+	}
+}
+
+// scanned returns a suspended instance that has had a signal for each of some documents.
+func scanned(t *testing.T, docs ...string) *harness {
+	h, _ := started(t, `
+trip: subProcess
+  travel: serviceTask; job travel
+  scan: boundaryEvent; on travel; signal scan; non-interrupting
+  log: scriptTask; script route =append(route, depot)
+  inner-start -> travel
+  scan -> log
+lost: boundaryEvent; on trip; signal lost
+start -> trip`, `{"route":[]}`)
+	h.must(suspend(false))
+	for _, doc := range docs {
+		h.must(end(h.waitAt("scan"), []byte(doc)))
+	}
+	return h
+}
+
+func (h *harness) finalVariables(names ...string) string {
+	h.must(suspend(true))
+	h.catchUp()
+	return string(h.live.Variables(names))
+}
+
+func TestAPostponedResultDoesNotUndoALaterWrite(t *testing.T) {
+	h := scanned(t, `{"other":1}`, `{"depot":"Hull"}`)
+	h.must(h.set([]byte(`{"depot":"Kiel","route":["mended"]}`)))
+	require.Equal(t, `{"depot":"Kiel","route":["mended","Kiel","Hull"]}`, h.finalVariables("depot", "route"))
+}
+
+func TestATerminationKeepsPostponedResults(t *testing.T) {
+	h := scanned(t, `{"depot":"Leeds"}`, `{"depot":"Hull","seal":1}`, `{"depot":"Kiel"}`)
+	h.must(end(h.waitAt("lost"), nil))
+	require.Equal(t, `{"depot":"Kiel","seal":1}`, h.finalVariables("depot", "seal"))
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+}
+
+func TestAFullBacklogKeepsFurtherVariablesOnDisk(t *testing.T) {
+	var docs []string
+	for n := range 7 {
+		docs = append(docs, fmt.Sprintf(`{"depot":%d,"photo":"%s"}`, n, strings.Repeat("x", 1_000_000)))
+	}
+	h := scanned(t, docs...)
+	require.Less(t, h.live.backlog.bytes, maxBacklogBytes)
+	require.Equal(t, `{"route":[0,1,2,3,4,5,6]}`, h.finalVariables("route"))
+}
+
+func TestABacklogJournalsASignalForManyWaitsOnce(t *testing.T) {
+	doc := bulk("news")
+	h, _ := started(t, "wait: intermediateCatchEvent; signal s\nstart -> wait -> end"+strings.Repeat("\nstart -> wait", 49), "")
+	h.must(suspend(false))
+	for n := range 50 {
+		h.quickly(func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
+			c.Repeat = n > 0
+			return end(h.waitAt("wait"), doc)(r, inst, c)
+		})
+	}
+	h.finalVariables()
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+	require.Less(t, len(h.journal), 3*len(doc))
+}
+
+func TestAnEndlessLoopDoesNotStarveTheBacklog(t *testing.T) {
+	h, _ := started(t, "spin: task\nstop: intermediateCatchEvent; signal stop\nquit: endEvent; terminate\nstart -> spin -> spin\nstart -> stop -> quit", "")
+	h.must(end(h.waitAt("stop"), nil))
+	for range maxWaitedSteps {
+		h.quickly(end(h.live.pause, nil))
+	}
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+}
