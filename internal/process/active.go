@@ -66,6 +66,9 @@ func (a ActiveElement) Key() uint64 { return a.token.key }
 // IsItem reports whether this is one item of a multi-instance activity, and not the activity as a whole.
 func (a ActiveElement) IsItem() bool { return a.token.item != 0 }
 
+// IsTerminating reports whether the element has been terminated, and only waits for canceling listeners.
+func (a ActiveElement) IsTerminating() bool { return a.token.termination.begun }
+
 // LacksRetries reports whether the element's job needs retries before its incident can be resolved.
 func (a ActiveElement) LacksRetries() bool {
 	return a.HasIncident() && a.token.incident.kind == jobNoRetries && a.token.job.retries == 0

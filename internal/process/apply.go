@@ -110,7 +110,7 @@ func (inst *Instance) applyToScope(t *token, e *event, now int64) bool {
 		if e.text != "" {
 			inst.setUnmapped(t, e.text)
 		}
-	case timerScheduled, executionPaused:
+	case timerScheduled, timerMoved, executionPaused:
 		inst.openWait(t, TimerWait, e, now)
 	case messageWaitOpened:
 		inst.openWait(t, MessageWait, e, now)

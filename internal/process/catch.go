@@ -77,12 +77,17 @@ func (r *Runner) react(t *token, catch *bpmn.Element, e *event, doc []byte, free
 	default:
 		r.terminate(t, caught)
 	}
+	caughtID := caught.id
 	if e.kind == conditionMet && r.host.MustStop(r.inst) {
 		// Conditional events can trigger each other without end, and without passing a flow.
 		r.raise(caught, stoppedForDisk())
-		return
+	} else {
+		r.completeWith(caught, e.destination)
 	}
-	r.completeWith(caught, e.destination)
+	// If the event is held up, a join need not wait for the element that it has ended.
+	if caught = r.inst.running(caughtID); caught != nil && !catch.NonInterrupting {
+		r.openJoins(caught.parent)
+	}
 }
 
 // scopeFor returns the innermost scope that the variables of a catch event can go to. A boundary

@@ -41,23 +41,32 @@ func (inst *Instance) noteChanges(t *token, to destination, doc []byte) {
 	} else if to != toLocals {
 		return
 	}
-	c := inst.conditions
 	for name, value := range variables.All(doc) {
 		if !inst.Model.Watched[string(name)] {
 			continue
 		}
-		old := t.variables.get(string(name))
-		if bytes.Equal(old, value) {
-			continue
+		if old := t.variables.get(string(name)); !bytes.Equal(old, value) {
+			inst.conditions.note(t, string(name), old == nil)
 		}
-		if c.changes == nil {
-			c.changes = map[uint64]map[string]bool{}
-		}
-		if c.changes[t.id] == nil {
-			c.changes[t.id] = map[string]bool{}
-		}
-		c.changes[t.id][string(name)] = c.changes[t.id][string(name)] || old == nil
 	}
+}
+
+// noteCollected is called when an item's result takes the place of a null in the output collection of its body.
+func (inst *Instance) noteCollected(body *token, result []byte) {
+	name := body.element.Loop.Results
+	if inst.conditions != nil && inst.Awaits(ConditionWait) && inst.Model.Watched[name] && !bytes.Equal(result, null) {
+		inst.conditions.note(body, name, false)
+	}
+}
+
+func (c *conditionChecks) note(scope *token, name string, created bool) {
+	if c.changes == nil {
+		c.changes = map[uint64]map[string]bool{}
+	}
+	if c.changes[scope.id] == nil {
+		c.changes[scope.id] = map[string]bool{}
+	}
+	c.changes[scope.id][name] = c.changes[scope.id][name] || created
 }
 
 // findAffectedConditions turns the changes into checks.

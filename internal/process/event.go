@@ -109,6 +109,7 @@ const (
 	resultResumed
 	resultsDiscarded
 	variablesPostponed
+	timerMoved
 )
 
 var eventKinds = [...]struct {
@@ -222,6 +223,8 @@ var eventKinds = [...]struct {
 	resultResumed:      {name: "RESULT_RESUMED"},
 	resultsDiscarded:   {name: "RESULTS_DISCARDED"},
 	variablesPostponed: {name: "VARIABLES_POSTPONED"},
+
+	timerMoved: {name: "TIMER_SCHEDULED", request: true},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be

@@ -299,7 +299,9 @@ func (inst *Instance) applyResultOfItem(t *token, doc []byte) bool {
 	if l == nil || t.item < 1 {
 		return false
 	}
-	inst.collect(l, int(t.item), variables.Get(doc, outputElement))
+	result := variables.Get(doc, outputElement)
+	inst.noteCollected(t.parent, result)
+	inst.collect(l, int(t.item), result)
 	return true
 }
 

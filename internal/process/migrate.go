@@ -115,7 +115,7 @@ func (r *Runner) subscribeAnew(p *migrationPlan) *Refusal {
 
 // listens reports whether t has been entered, and has no result yet.
 func (t *token) listens() bool {
-	if t.element.Kind == bpmn.Root || t.element.Kind == bpmn.EventSubProcess {
+	if t.isOpenedByStartEvent() {
 		for child := t.newestChild; child != nil; child = child.older {
 			if child.isOpeningScope() {
 				return false
@@ -128,10 +128,14 @@ func (t *token) listens() bool {
 	return !t.finished && (t.incident == nil || t.waits != nil || t.job.key != 0)
 }
 
+func (t *token) isOpenedByStartEvent() bool {
+	return t.element.Kind == bpmn.Root || t.element.Kind == bpmn.EventSubProcess
+}
+
 // isOpeningScope reports whether t is a start event that has yet to open its scope's waits.
 func (t *token) isOpeningScope() bool {
-	isHeldUp := t.hasListenerJob() || t.incident != nil && !t.incident.leaving
-	return t.element.Kind == bpmn.StartEvent && isHeldUp && !t.listeners.stage.isLeaving()
+	isHeldUp := t.hasListenerJob() || t.incident != nil && !t.incident.leaving || t.postponedAt != 0 || t.termination.awaited > 0
+	return t.element.Kind == bpmn.StartEvent && t.parent.isOpenedByStartEvent() && isHeldUp && !t.listeners.stage.isLeaving()
 }
 
 func idOf(quoted []byte) (id string) {

@@ -21,6 +21,8 @@ type migrationPlan struct {
 	doc []byte
 	// carried holds, for each token, the target's catch events that take over an existing wait.
 	carried map[uint64]map[*bpmn.Element]bool
+	// handlers has the compensation handlers of both models.
+	handlers map[*bpmn.Element]bool
 }
 
 func newMigrationPlan(from, to *bpmn.Process) *migrationPlan {
@@ -105,6 +107,12 @@ func (inst *Instance) planMigration(req *api.Migrate) (*migrationPlan, *Refusal)
 	if refusal := p.read(req.Mappings); refusal != nil {
 		return nil, refusal
 	}
+	p.handlers = map[*bpmn.Element]bool{}
+	for _, e := range slices.Concat(p.from.Elements, p.to.Elements) {
+		if e.Undo != nil {
+			p.handlers[e.Undo] = true
+		}
+	}
 	p.carried = map[uint64]map[*bpmn.Element]bool{}
 	byElement := map[*bpmn.Element]map[*bpmn.Element]bool{}
 	for _, t := range append([]*token{&inst.root}, inst.tokens...) {
@@ -162,6 +170,8 @@ func (p *migrationPlan) checkToken(t *token) *Refusal {
 		return cannotMigrate("%q is active and has no mapping: add one, or terminate it first", e.ID)
 	case !alike(e, target):
 		return cannotMigrate("%q and %q are not of one type: map it to one that is, or modify the instance instead", e.ID, target.ID)
+	case p.handlers[e] != p.handlers[target]:
+		return cannotMigrate("only one of %q and %q is a compensation handler: map a handler to a handler, and any other activity to one that is none", e.ID, target.ID)
 	// A compensation handler runs inside the event that invoked it, wherever it is drawn.
 	case t.parent.element.Kind != bpmn.Compensate && target.Scope != p.element(t.parent.element):
 		return cannotMigrate("%q would move to another scope as %q: keep it in what %q is mapped to", e.ID, target.ID, t.parent.element.ID)

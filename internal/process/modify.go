@@ -172,6 +172,8 @@ func (r *Runner) place(a *api.Activation) *Refusal {
 			return refuse(api.Code_INVALID_STATE, "%q around it waits for its listener's job %d: complete that first", t.element.ID, t.job.key)
 		case t.postponedAt != 0:
 			return refuse(api.Code_INVALID_STATE, "%q around it is completing: give an ancestor further out, to get a new scope", t.element.ID)
+		case r.inst.isEndingUnheard(t):
+			return refuse(api.Code_INVALID_STATE, "%q around it is ending, and its event subprocesses have stopped listening: let it end, and start anew", t.element.ID)
 		case r.inst.admit(1) != nil:
 			return refuse(api.Code_INVALID_STATE, "the instance has %d active elements and waits: terminate some first", maxLoad)
 		}
@@ -183,6 +185,22 @@ func (r *Runner) place(a *api.Activation) *Refusal {
 		refusal = r.subscribe(t, t.element.Catches)
 	}
 	return refusal
+}
+
+// isEndingUnheard reports whether a scope's event subprocesses have stopped listening because the scope is about
+// to complete: its end listeners have begun, or a terminate end event waits for canceling listeners.
+func (inst *Instance) isEndingUnheard(scope *token) bool {
+	isStart := func(e *bpmn.Element) bool { return e.Kind == bpmn.StartEvent }
+	if !scope.interrupted || !slices.ContainsFunc(scope.element.Catches, isStart) && !slices.ContainsFunc(scope.element.Handlers, isStart) {
+		return false
+	}
+	inst.loadChildren(scope)
+	for child := scope.newestChild; child != nil; child = child.older {
+		if child.listeners.stage == endingProcess || child.element.Kind == bpmn.TerminateEnd {
+			return true
+		}
+	}
+	return false
 }
 
 func mayActivate(e *bpmn.Element, variables []*api.ScopedVariables, model *bpmn.Process) *Refusal {
@@ -303,6 +321,8 @@ func (inst *Instance) terminations(instructions []*api.Termination) (toTerminate
 func (r *Runner) terminateAll(toTerminate, placed []uint64) *Refusal {
 	inst := r.inst
 	var scopes []uint64
+	// unopened has the scopes that lose their start event before that has opened their waits.
+	unopened := map[uint64]bool{}
 	for _, id := range toTerminate {
 		t := inst.token(id)
 		if t == &inst.root {
@@ -311,6 +331,9 @@ func (r *Runner) terminateAll(toTerminate, placed []uint64) *Refusal {
 		}
 		for t != nil && t != &inst.root && !t.termination.begun {
 			scope := t.parent
+			if t.isOpeningScope() {
+				unopened[scope.id] = true
+			}
 			r.terminate(t, nil)
 			r.resumeSpawning(scope)
 			t = scope
@@ -332,9 +355,16 @@ func (r *Runner) terminateAll(toTerminate, placed []uint64) *Refusal {
 	}
 	slices.Sort(scopes)
 	for _, id := range slices.Compact(scopes) {
-		if scope := inst.token(id); scope != nil {
-			r.openJoins(scope)
+		scope := inst.running(id)
+		if scope == nil {
+			continue
 		}
+		if unopened[id] && !scope.interrupted {
+			if refusal := r.subscribe(scope, scope.element.Catches); refusal != nil {
+				return refusal
+			}
+		}
+		r.openJoins(scope)
 		if r.work > maxChangeWork {
 			return refuse(api.Code_TOO_LARGE, "terminating all these elements at once would take too long: nothing was changed, so terminate them with several modifications")
 		}

@@ -41,7 +41,7 @@ func shipment(t testing.TB) *bpmn.Process {
 //	complete|fail|throw|update  job= [retries=] [backoff=] [error=]
 //	judge job= [deny=] [to=] [groups=] [due=] [priority=]    completes a task listener
 //	steer job=|subprocess= [activate=] [done] [cancel]    the input is each activation's variables
-//	resolve incident= | set scope= [local] | send name= | cancel
+//	resolve incident= | set scope= [local] | send name= | move at= | cancel
 //	describe | flows | job job= [fetch=]
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
@@ -189,6 +189,8 @@ func (s *scenario) input(doc []byte) input {
 		return request((*Runner).Modify, s.modification(doc))
 	case "migrate":
 		return request((*Runner).Migrate, s.migration())
+	case "move":
+		return request((*Runner).MoveTimer, &api.MoveTimer{ElementId: arg[string](s, "at")})
 	case "send":
 		return request((*Runner).Send, &api.SendMessage{Name: arg[string](s, "name"), Variables: doc})
 	}

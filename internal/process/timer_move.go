@@ -31,9 +31,12 @@ func (r *Runner) MoveTimer(inst *Instance, c Cause, req *api.MoveTimer) ([]byte,
 		return nil, refuse(api.Code_TOO_LARGE, "element %q has %d timers, and at most %d can be moved at once", req.ElementId, len(timers), maxMovedTimers)
 	}
 	r.begin(inst, &c)
-	for _, w := range timers {
+	for i, w := range timers {
 		// A due time in the past would make a cycle catch up on occurrences that never were.
 		moved := event{kind: timerScheduled, element: w.element, subject: w.token.id, name: movedCycle(w.Name), dueAt: max(req.DueAt, c.Time)}
+		if i == 0 {
+			moved.kind = timerMoved
+		}
 		r.emit(w.closed())
 		r.emit(&moved)
 	}

@@ -108,7 +108,11 @@ func (r *sliceRun) takeTurn(target *record.BatchTarget) bool {
 		migrate := &api.Migrate{InstanceKey: i.Key, DefinitionKey: r.plan.DefinitionKey, Mappings: r.plan.Mappings}
 		return r.change(i.Key, &api.Request{Op: &api.Request_Migrate{Migrate: migrate}})
 	case api.BatchPlan_MODIFY_PROCESS_INSTANCE:
-		return r.change(i.Key, &api.Request{Op: &api.Request_Modify{Modify: r.modification(i)}})
+		modify := r.modification(i)
+		if len(modify.Terminate) == 0 {
+			return true // Its sources have been terminated already.
+		}
+		return r.change(i.Key, &api.Request{Op: &api.Request_Modify{Modify: modify}})
 	case api.BatchPlan_SUSPEND_PROCESS_INSTANCE, api.BatchPlan_RESUME_PROCESS_INSTANCE:
 		resume := r.plan.Type == api.BatchPlan_RESUME_PROCESS_INSTANCE
 		if r.plan.FollowsDefinition && r.definitionSuspended(i.DefinitionKey) == resume {
@@ -174,7 +178,7 @@ func (r *sliceRun) modification(i *instance) *api.Modify {
 	r.meter.ChargeWork(i.Breadth() + len(r.plan.Mappings))
 	active := map[string]int{}
 	for element := range i.ActiveElements() {
-		if !element.IsItem() {
+		if !element.IsItem() && !element.IsTerminating() {
 			active[element.Element().ID]++
 		}
 	}

@@ -173,6 +173,19 @@ func TestBatchOperationsRunWhileNodesJoinAndDie(t *testing.T) {
 	})
 }
 
+func TestABatchDoesNotMoveATokenThatIsTerminating(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		w.deploy(sketched("claim", "approve: userTask; with userTask; listen canceling unserved\npay: serviceTask; job unserved\nstart -> approve -> pay"))
+		instances := w.startMany("claim", 3)
+		move := planFor(api.BatchPlan_MODIFY_PROCESS_INSTANCE, "claim")
+		move.Mappings = []*api.ElementMapping{{SourceId: "approve", TargetId: "pay"}}
+		w.mustComplete(w.createBatch(w.fresh("id"), move), 3, 0)
+		w.mustComplete(w.createBatch(w.fresh("id"), move), 0, 0)
+		w.mustEachHave(instances, "JOB_CREATED", times(2)) // One is the listener's.
+	})
+}
+
 func TestEveryKindOfBatchOperation(t *testing.T) {
 	t.Parallel()
 	runScript(t, reliablePlan(1, 3), func(w *world) {

@@ -1,0 +1,11 @@
+# A compensation handler could be migrated to a task, whose successors then ran twice
+
+**How it showed.** The successors ran inside the compensation event, and again after it.
+
+**Cause.** A running handler is exempt from the check of its scope, and nothing asked that its target was a handler.
+
+**Fix.** A migration is refused unless source and target are both handlers or both none. The other direction would end a path silently.
+
+**Test.** "A running compensation handler stays one" in `internal/process/testdata/scenarios/migration`, which fails without the fix. The original reproduction now holds.
+
+**Cost.** None.

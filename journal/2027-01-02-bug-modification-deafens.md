@@ -1,0 +1,11 @@
+# After some modifications, event subprocesses never listened
+
+**How it showed.** A token was moved off a start event that had an incident or waited for a start listener, or back from the last element while the process's end listener ran. The timer of an event subprocess then never fired.
+
+**Cause.** A process or an event subprocess opens its waits when its start event is left, and a process closes them for good when its end listeners begin.
+
+**Fix.** A modification that terminates such a start event opens the waits, or is refused if it cannot. An activation is refused in a scope with event subprocesses that is ending, by its end listeners or by a terminate end event.
+
+**Test.** The last three models of `internal/process/testdata/scenarios/modification`, which fail without the fix. The original reproduction now holds.
+
+**Cost.** A process with event subprocesses cannot be moved back once its end listeners have begun.
