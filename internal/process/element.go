@@ -1,11 +1,18 @@
 package process
 
-import "github.com/millrace-io/millrace/internal/model/bpmn"
+import (
+	"cmp"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+)
 
 // maxLoad bounds the sum of an instance's tokens, waits and arrivals. It is checked only where one
 // token turns into several, so a full instance can still run to its end. It allows a multi-instance
 // of 10,000 subprocesses, each with a task and a boundary event.
 const maxLoad = 50_000
+
+// loadLimit returns maxLoad, unless a test has lowered that.
+func (inst *Instance) loadLimit() int { return cmp.Or(inst.lowLoadLimit, maxLoad) }
 
 // eventLoad is the most that triggering a non-interrupting event adds to the load.
 const eventLoad = 2
@@ -177,7 +184,7 @@ func (r *Runner) leave(t *token) (f *failure) {
 func (inst *Instance) load() int { return inst.Breadth() + len(inst.arrivals) }
 
 func (inst *Instance) admit(more int) *failure {
-	if inst.load()+more <= maxLoad {
+	if inst.load()+more <= inst.loadLimit() {
 		return nil
 	}
 	return fail(tooManyTokens, "the instance would have more than %d active elements and waits: "+

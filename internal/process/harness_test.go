@@ -141,6 +141,8 @@ type harness struct {
 	runner               *Runner
 	now                  int64
 	steps                int
+	// loadLimit is zero for the usual one.
+	loadLimit int
 
 	live, replayed *Instance
 	journal        []byte
@@ -170,8 +172,12 @@ func (h *harness) models(key uint64) *bpmn.Process {
 }
 
 func (h *harness) blank() *Instance {
-	inst := New(testKey, h.model)
+	return h.configured(New(testKey, h.model))
+}
+
+func (h *harness) configured(inst *Instance) *Instance {
 	inst.Models = h.models
+	inst.lowLoadLimit = h.loadLimit
 	return inst
 }
 
@@ -238,6 +244,7 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 	h.checkState()
 	h.checkTree(&h.live.root)
 	h.checkConditions()
+	h.checkAlive()
 	return events, nil
 }
 
@@ -267,8 +274,7 @@ func (h *harness) must(in input) []*api.Event {
 func (h *harness) restore(snapshot []byte) *Instance {
 	inst, err := Restore(testKey, h.live.Model, snapshot)
 	require.NoError(h.t, err)
-	inst.Models = h.models
-	return inst
+	return h.configured(inst)
 }
 
 // mayResume passes over journals far longer than any that a shard bookmarks.
@@ -396,10 +402,49 @@ func (h *harness) checkTree(t *token) {
 	} else {
 		check(t.waits != nil || t.incident != nil || t.termination.awaited > 0 || t.postponedAt != 0, "waits for nothing")
 	}
+	if len(t.joined) > 0 && t.arrivals == 0 && !t.hasChildTokens() {
+		for flow := range t.joined {
+			check(inst.Model.Flows[flow].Target.Kind == bpmn.ParallelGateway, "has only tokens at gateways, and an inclusive one stays shut")
+		}
+	}
+	check(!t.termination.begun || len(t.joined) == 0, "is terminating and has tokens at a join")
+	if t.listens() && !t.termination.begun && !t.holdsPaths() && inst.State == api.State_ACTIVE {
+		for _, catch := range t.element.Catches {
+			// A timer may have fired for the last time.
+			mayBeClosed := isTimer(catch.Trigger) || catch.Kind == bpmn.StartEvent && t.interrupted
+			check(mayBeClosed || t.waitsFor(catch), "does not listen for "+catch.ID)
+		}
+	}
 	for _, gateway := range t.element.Joins {
 		// Its completion will let the next token through.
 		busy := t.arrivals > 0 || slices.ContainsFunc(inst.tokens, func(u *token) bool { return u.parent == t && u.element == gateway })
 		check(busy || !(&Runner{inst: inst}).mayJoin(t, gateway), "has a join that could go on")
+	}
+}
+
+func (t *token) waitsFor(catch *bpmn.Element) bool {
+	w := t.waits
+	for w != nil && w.element != catch {
+		w = w.next
+	}
+	return w != nil
+}
+
+// checkAlive requires an active instance to have a wait or an incident. Queued work has the wait of its pause.
+// The exceptions are the model's own doing: a parallel gateway that lacks a token which nothing can bring, and
+// an ad-hoc subprocess that waits for a client to activate something. A terminating instance has neither.
+func (h *harness) checkAlive() {
+	inst := h.live
+	if inst.State != api.State_ACTIVE || len(inst.waits) > 0 || inst.incidents > 0 {
+		return
+	}
+	for scope := range inst.Scopes() {
+		t := scope.token
+		if t.hasChildTokens() || t.termination.awaited > 0 {
+			continue
+		}
+		excused := len(t.joined) > 0 || t.element.AdHoc != nil && !t.interrupted
+		require.True(h.t, excused && !t.termination.begun, "the instance stands still at %s", t.element.ID)
 	}
 }
 

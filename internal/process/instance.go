@@ -50,6 +50,9 @@ type Instance struct {
 	// migrated, or has been, needs it.
 	Models func(definitionKey uint64) *bpmn.Process
 
+	// lowLoadLimit takes the place of maxLoad if it is set. Only tests set it, to reach the limit with small models.
+	lowLoadLimit int
+
 	migrations []migration
 	// suspendedAt is zero unless the instance is suspended; see suspend.go.
 	suspendedAt, resumedAt int64

@@ -56,6 +56,7 @@ func (r *Runner) withDryRun(inst *Instance, c Cause, change func(*Runner) ([]uin
 		panic(err)
 	}
 	clone.Models = inst.Models
+	clone.lowLoadLimit = inst.lowLoadLimit
 	trial := NewRunner(dryRunHost{r.host})
 	trial.begin(clone, &c)
 	placed, refusal := change(trial)

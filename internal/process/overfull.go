@@ -38,9 +38,9 @@ type DeferredPaths interface {
 }
 
 // overfullLoad leaves room for 5,000 paths with an incident.
-const overfullLoad = maxLoad + maxLoad/10
+func (inst *Instance) overfullLoad() int { return inst.loadLimit() + inst.spareLoad() }
 
-func (inst *Instance) overfull() bool { return inst.load() > overfullLoad }
+func (inst *Instance) overfull() bool { return inst.load() > inst.overfullLoad() }
 
 // tooFullFor reports whether a catch would begin a path for which there is no room.
 func (inst *Instance) tooFullFor(catch *bpmn.Element) bool {

@@ -22,7 +22,7 @@ news -> read
 note -> read
 slow -> read`, "")
 	news := h.waitAt("news")
-	for h.live.load() <= overfullLoad {
+	for h.live.load() <= h.live.overfullLoad() {
 		h.quickly(end(news, nil))
 	}
 	return h

@@ -57,7 +57,7 @@ func (p *pagedReplicas) openCold(h *harness) *Instance {
 		var err error
 		inst, err = Open(testKey, p.saved.Model, p.core, &p.coldRows)
 		require.NoError(h.t, err)
-		inst.Models = h.models
+		h.configured(inst)
 	}
 	require.NoError(h.t, inst.Replay(p.since))
 	return inst

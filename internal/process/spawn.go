@@ -10,18 +10,17 @@ import (
 // therefore pause between any two children, and the instance's other paths are not starved.
 
 // A spawner defers its next child until another completes if the instance has less room left than
-// this. The room is for the running children to grow into.
-const (
-	spareLoad  = maxLoad / 10
-	spareBytes = api.MaxInstanceVariables / 10
-)
+// spareBytes or spareLoad. The room is for the running children to grow into.
+const spareBytes = api.MaxInstanceVariables / 10
+
+func (inst *Instance) spareLoad() int { return inst.loadLimit() / 10 }
 
 func (t *token) spawns() bool { return t.loop != nil || t.element.Kind == bpmn.Compensate }
 
 // mustDefer reports whether a spawner's child has to wait for room. It never defers an only child,
 // since nothing would make room for it.
 func (inst *Instance) mustDefer(a arrival) bool {
-	return a.scope.spawns() && a.scope.hasChildTokens() && (inst.load() >= maxLoad-spareLoad || !inst.hasRoom(spareBytes))
+	return a.scope.spawns() && a.scope.hasChildTokens() && (inst.load() >= inst.loadLimit()-inst.spareLoad() || !inst.hasRoom(spareBytes))
 }
 
 // hasDeferredChild reports whether t is a spawner whose next child waits for another to end. An item of a

@@ -16,6 +16,9 @@ type Random struct {
 	Loops bool
 	// Calls is the process that call activities start. Without one there are none.
 	Calls string
+	// Crowded adds what is rare otherwise: event subprocesses without flows, more ad-hoc subprocesses and
+	// parallel gateways, and more user tasks that have canceling listeners.
+	Crowded bool
 }
 
 // Sketch returns the model as text for [Sketch]. It may deadlock and have incidents.
@@ -143,11 +146,15 @@ func (g *generator) adHocScope(d dice, prefix string, depth int) string {
 
 func (s *scope) eventSubProcesses() {
 	for i, name := range []string{"v", "w"} {
-		if id := s.prefix + name; s.depth < maxDepth && s.trim.IntN(4) == 0 {
+		if id := s.prefix + name; s.depth < maxDepth && (s.trim.IntN(4) == 0 || s.Crowded && s.isAdHoc) {
 			s.add("%s: eventSubProcess%s%s", id, s.trim.mappings("input", "output"), s.trim.listeners("start", "end"))
 			// A boundary event of the scope may be waiting for y or z.
 			trigger := s.trim.interruption([]string{"x", "new"}[i], []string{"E", ""}[i], true)
 			start := fmt.Sprintf("%s-on: startEvent; %s%s%s\n", id, trigger, s.trim.mappings("output"), s.trim.listeners("end"))
+			if s.Crowded && s.trim.IntN(2) == 0 {
+				s.nest(start)
+				continue
+			}
 			s.nest(start + s.generator.scope(s.trim, id, id+"-on", s.depth+1))
 		}
 	}
@@ -197,7 +204,11 @@ func (s *scope) id(i int) string {
 
 func (s *scope) element(i int) {
 	id := s.id(i)
-	switch n := s.IntN(21); {
+	n := s.IntN(21)
+	if s.Crowded && s.IntN(4) == 0 {
+		n = []int{9, 15, 20}[s.IntN(3)]
+	}
+	switch {
 	case n == 0 && s.Calls != "":
 		s.activity(i, "callActivity; call "+s.Calls)
 	case n < 9:
@@ -231,6 +242,9 @@ func (s *scope) element(i int) {
 
 func (s *scope) activity(i int, kind string) {
 	id := s.id(i)
+	if s.Crowded && kind == "task" {
+		kind = "userTask; with userTask; listen canceling j"
+	}
 	undo := ""
 	if s.IntN(3) == 0 {
 		s.add("%su: %s; handler%s", id, s.pick("task", "serviceTask; job j"), s.loop())
