@@ -33,6 +33,8 @@ type backlog struct {
 	results []postponed
 	// bytes is the size of the results. Variables that a result repeats count only once.
 	bytes int
+	// load counts the tokens that non-interrupting events have added, and that have not had their turn.
+	load int
 	// waited counts the steps that have gone on from a pause since the instance last caught up.
 	waited int
 }
@@ -57,6 +59,16 @@ const (
 	postponedSize = 64
 )
 
+func (p postponed) load() int {
+	switch {
+	case p.element == nil || !p.element.NonInterrupting:
+		return 0
+	case p.element.Kind == bpmn.StartEvent:
+		return eventLoad
+	}
+	return 1
+}
+
 func (to destination) postpones() bool { return to >= toBacklog }
 
 func (b *backlog) empty() bool { return len(b.results) == 0 }
@@ -76,6 +88,7 @@ func (b *backlog) repeats(i int) bool {
 func (b *backlog) add(p postponed) {
 	b.results = append(b.results, p)
 	b.bytes += postponedSize
+	b.load += p.load()
 	switch i := len(b.results) - 1; {
 	case b.repeats(i):
 		b.results[i].doc = b.results[i-1].doc
@@ -88,6 +101,7 @@ func (b *backlog) add(p postponed) {
 
 func (b *backlog) removeFirst() {
 	b.bytes -= postponedSize
+	b.load -= b.results[0].load()
 	if !b.repeats(1) {
 		b.bytes -= len(b.results[0].doc)
 	}
@@ -104,6 +118,20 @@ func (inst *Instance) isBehind(c *Cause) bool {
 	mayHaveChecks := inst.paused() && !c.Repeat && (inst.Awaits(ConditionWait) || len(inst.inbox) > 0)
 	return len(inst.arrivals) > 0 || !inst.backlog.empty() || mayHaveChecks
 }
+
+// PauseBefore returns the timer of the instance's pause, if that is due and the event that w waits for would
+// terminate a scope, and so perhaps paths that have yet to run. Otherwise it returns nil.
+func (inst *Instance) PauseBefore(w *Wait, now int64) *Wait {
+	endsScope := !w.StaysOpen() && w.token.children > 0
+	hasPaths := len(inst.arrivals) > 0 || inst.HasBacklog()
+	if endsScope && hasPaths && !inst.Suspended() && inst.pause.DueAt <= now {
+		return inst.pause
+	}
+	return nil
+}
+
+// HasBacklog reports whether any result is postponed.
+func (inst *Instance) HasBacklog() bool { return !inst.backlog.empty() }
 
 // postponeIfBehind changes the destination of an event that brings the result doc, and that is emitted next.
 func (r *Runner) postponeIfBehind(e *event, doc []byte) {

@@ -135,3 +135,15 @@ func TestAnEndlessLoopDoesNotStarveTheBacklog(t *testing.T) {
 	}
 	require.Equal(t, api.State_COMPLETED, h.live.State)
 }
+
+func TestPostponedPathsTakeNoRoomFromEarlierOnes(t *testing.T) {
+	h := scanned(t)
+	h.loadLimit = 100
+	h.configured(h.live)
+	h.paged = pagedReplicas{}
+	for h.live.load() < h.live.overfullLoad() {
+		h.must(end(h.waitAt("scan"), nil))
+	}
+	h.finalVariables()
+	require.False(t, h.live.Summary().HasIncident)
+}

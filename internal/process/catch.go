@@ -85,7 +85,8 @@ func (r *Runner) react(t *token, catch *bpmn.Element, e *event, doc []byte, free
 		r.completeWith(caught, e.destination)
 	}
 	// If the event is held up, a join need not wait for the element that it has ended.
-	if caught = r.inst.running(caughtID); caught != nil && !catch.NonInterrupting {
+	caught = r.inst.running(caughtID)
+	if caught != nil && !catch.NonInterrupting {
 		r.openJoins(caught.parent)
 	}
 }

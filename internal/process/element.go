@@ -183,8 +183,9 @@ func (r *Runner) leave(t *token) (f *failure) {
 
 func (inst *Instance) load() int { return inst.Breadth() + len(inst.arrivals) }
 
+// admit fails if there is no room for some more load. Paths that are yet to begin take no room from those before them.
 func (inst *Instance) admit(more int) *failure {
-	if inst.load()+more <= inst.loadLimit() {
+	if inst.load()-inst.backlog.load+more <= inst.loadLimit() {
 		return nil
 	}
 	return fail(tooManyTokens, "the instance would have more than %d active elements and waits: "+

@@ -72,7 +72,7 @@ func (r *Runner) evaluateCycle(trigger *bpmn.Trigger) (c cycle.Cycle, f *failure
 // instance full has its path deferred at once, because each would otherwise leave one more incident.
 func (r *Runner) fireCycle(w *Wait) {
 	ownerID := w.token.id
-	if r.inst.admit(eventLoad) == nil {
+	if r.inst.admit(eventLoad+r.inst.backlog.load) == nil {
 		r.trigger(w, &event{kind: timerFired, dueAt: w.DueAt}, nil, 0)
 	} else {
 		r.emit(&event{kind: timerFiredWithoutPath, element: w.element, subject: w.ID, dueAt: w.DueAt})

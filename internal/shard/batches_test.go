@@ -158,3 +158,19 @@ func TestThePathsOfAWideSignalDoNotSeeTheVariablesOfTheNext(t *testing.T) {
 	c.settle()
 	require.Equal(t, fmt.Sprintf(`{"sum":%d}`, items*10001), string(c.home(key).instances.get(key).Variables([]string{"sum"})))
 }
+
+func TestAnInterruptingSignalDoesNotCutOffThePathsOfAnEarlierOne(t *testing.T) {
+	const items = 5000
+	c := newDayLongCluster(t)
+	key := wideInstance(c, "subProcess", `  travel: serviceTask; job travel
+  closed: boundaryEvent; on travel; signal s1; non-interrupting
+  count: scriptTask; script sum =(if sum = null then 0 else sum) + 1
+  inner-start -> travel
+  closed -> count
+recalled: boundaryEvent; on each; signal s2
+`, items)
+	c.must("g1", "", broadcast("s1", nil))
+	c.must("g2", "", broadcast("s2", nil))
+	c.settle()
+	require.Equal(t, fmt.Sprintf(`{"sum":%d}`, items), string(c.home(key).instances.get(key).Variables([]string{"sum"})))
+}

@@ -20,7 +20,8 @@ import (
 // logged it.
 //
 // The invariant: a subscription is owed a signal exactly if the serial in its row is set and less
-// than the fan-out's. Nothing moves an instance while it is owed a signal.
+// than the fan-out's. Nothing moves an instance while it is owed a signal, except along the paths that it has
+// left to run before an interrupting one.
 //
 // The steps:
 //
@@ -291,11 +292,37 @@ func (sf *signalFanouts) catchUpUntil(i *instance, work int) bool {
 			if delivered && sf.meter.Exhausted() {
 				return false
 			}
+			if !repeat && !sf.runPathsBefore(i, w) {
+				return false
+			}
+			if i.Wait(w.ID) == nil {
+				continue // One of those paths has ended it.
+			}
 			sf.deliverSignal(f, i, w, process.Cause{Time: sf.meta.Now, RequestID: f.Signal.RequestId, Brief: sf.batchSpent(since), Repeat: repeat})
 			delivered = true
 			repeat = true
 		}
 		f.Reached++
+	}
+	return true
+}
+
+// runPathsBefore lets an instance run the paths that a signal for w could cut off. Earlier signals leave such paths
+// when an entry has no budget for them. It reports false if the meter stopped it while results were still
+// postponed. It does not wait for the end of the last path, which may be an endless loop.
+func (sf *signalFanouts) runPathsBefore(i *instance, w *process.Wait) bool {
+	for i.Wait(w.ID) != nil {
+		pause := i.PauseBefore(w, sf.meta.Now)
+		if pause == nil {
+			break
+		}
+		sf.instances.record(i, sf.runner.FireTimer(i.Instance, process.Cause{Time: sf.meta.Now}, pause.ID))
+		if !i.HasBacklog() {
+			break
+		}
+		if sf.meter.Exhausted() {
+			return false
+		}
 	}
 	return true
 }
