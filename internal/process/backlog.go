@@ -185,8 +185,10 @@ func (r *Runner) resumeResult() {
 	case t.listeners.stage.isLeaving():
 		r.resumeEndListener(t, doc)
 	default:
+		id := t.id
 		r.deliver(t, &event{kind: resultResumed, variables: r.unlessRedundant(t.element, t, doc)})
 		r.loan = loan{}
+		r.openJoinsBeside(id)
 	}
 }
 

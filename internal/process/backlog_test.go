@@ -2,11 +2,14 @@ package process
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -146,4 +149,88 @@ func TestPostponedPathsTakeNoRoomFromEarlierOnes(t *testing.T) {
 	}
 	h.finalVariables()
 	require.False(t, h.live.Summary().HasIncident)
+}
+
+// outcome describes an instance without the IDs and keys that a pause changes.
+func outcome(inst *Instance) []string {
+	lines := []string{fmt.Sprint(inst.State, string(inst.Variables([]string{"a", "b", "c", "d"})))}
+	for _, t := range inst.tokens {
+		lines = append(lines, fmt.Sprint(t.element.ID, t.incident != nil, string(t.variables.document()), len(t.joined)))
+	}
+	for _, w := range inst.waits {
+		lines = append(lines, fmt.Sprint(w.element.ID, w.Kind, w.Name))
+	}
+	return lines
+}
+
+// isPostponable reports whether all that follows from the end of a wait can join the backlog.
+func (w *Wait) isPostponable() bool {
+	t := w.token
+	switch w.Kind {
+	case ConditionWait, FormWait, ParentWait:
+		return false
+	case JobWait:
+		return t.listeners.stage.isLeaving() || t.element.AdHoc == nil && !t.hasListenerJob()
+	}
+	// A process may be about to stop listening, which the suspended copy cannot know.
+	return w.StaysOpen() && t.parent != nil || t.children == 0
+}
+
+// compareWithSuspended ends a few waits of an instance, and of a suspended copy that is resumed afterwards.
+func (h *harness) compareWithSuspended(d dice) {
+	r := NewRunner(quietHost{})
+	c := Cause{Time: h.now}
+	plain := h.live
+	suspended := h.restore(plain.Snapshot())
+	suspend(false)(r, suspended, c)
+	waits := slices.DeleteFunc(slices.Clone(plain.waits), func(w *Wait) bool { return !w.isPostponable() })
+	for range min(3, 2*len(waits)) {
+		w := waits[d.IntN(len(waits))]
+		if plain.Wait(w.ID) != nil && suspended.Wait(w.ID) != nil {
+			in := end(w, d.document())
+			in(r, plain, c)
+			in(r, suspended, c)
+		}
+	}
+	suspend(true)(r, suspended, c)
+	for _, inst := range []*Instance{plain, suspended} {
+		for inst.paused() {
+			r.FireTimer(inst, c, inst.pause.ID)
+		}
+	}
+	require.ElementsMatch(h.t, outcome(plain), outcome(suspended))
+}
+
+func TestASuspensionChangesNoOutcomeOfARandomModel(t *testing.T) {
+	for seed := range uint64(1500) {
+		d := dice{rand.New(rand.NewPCG(seed, 2))}
+		h := newHarness(t, sketch(t, bpmntest.Random{Shape: seed, Trim: seed, Calls: "q"}.Sketch()))
+		h.start(d.document())
+		for round := 0; round < 12 && h.live.State == api.State_ACTIVE && !h.live.paused(); round++ {
+			h.compareWithSuspended(d)
+		}
+	}
+}
+
+func TestAJoinThatAPostponedEventFreesSeesItsVariables(t *testing.T) {
+	h, _ := started(t, `
+work: serviceTask; job work
+scan: boundaryEvent; on work; signal scan
+other: intermediateCatchEvent; signal other
+join: inclusiveGateway`+logDepot+`
+start -> work -> join -> log
+start -> join
+start -> other -> end`, `{"route":[]}`)
+	h.must(suspend(false))
+	h.must(end(h.waitAt("other"), nil))
+	h.must(end(h.waitAt("scan"), []byte(`{"depot":"Hull"}`)))
+	require.Equal(t, `{"route":["Hull"]}`, h.finalVariables("route"))
+}
+
+func TestALargePostponedResultOfAnItemStaysLocal(t *testing.T) {
+	h, _ := started(t, "work: serviceTask; job work; each item =[1]\nnews: receiveTask; message news k; each item =[1]; output a =1\nstart -> work -> end\nstart -> news", "")
+	h.must(suspend(false))
+	h.must(end(h.waitAt("work"), nil))
+	h.must(end(h.waitAt("news"), bulk("a")))
+	require.Empty(t, h.finalVariables("a"))
 }

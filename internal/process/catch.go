@@ -84,11 +84,7 @@ func (r *Runner) react(t *token, catch *bpmn.Element, e *event, doc []byte, free
 	} else {
 		r.completeWith(caught, e.destination)
 	}
-	// If the event is held up, a join need not wait for the element that it has ended.
-	caught = r.inst.running(caughtID)
-	if caught != nil && !catch.NonInterrupting {
-		r.openJoins(caught.parent)
-	}
+	r.openJoinsBeside(caughtID)
 }
 
 // scopeFor returns the innermost scope that the variables of a catch event can go to. A boundary

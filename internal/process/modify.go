@@ -83,7 +83,13 @@ func (r *Runner) enterAll(placed []uint64) *Refusal {
 		if r.work-before > maxWork {
 			return tooManyActivations()
 		}
+		t := r.inst.running(id)
+		hasPlacedChild := t != nil && t.children > 0
 		r.enterPlaced(id)
+		t = r.inst.running(id)
+		if hasPlacedChild && t != nil && (t.incident != nil || t.hasListenerJob()) {
+			return refuse(api.Code_INVALID_STATE, "%q would wait for a listener or have an incident, so nothing can be activated inside it yet: use two modifications", t.element.ID)
+		}
 	}
 	return nil
 }

@@ -116,6 +116,7 @@ func FuzzRandomRepairs(f *testing.F) {
 	for seed := range uint64(repairedModels) {
 		f.Add(seed)
 	}
+	f.Add(uint64(5388)) // It activates a scope and an element inside that together.
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
 		h := wanderWithRepairs(t, seed)

@@ -56,6 +56,8 @@ func (r *Runner) Signal(inst *Instance, c Cause, waitID, signalKey uint64, varia
 func (r *Runner) unlessRedundant(element *bpmn.Element, scope *token, doc []byte) []byte {
 	switch {
 	case len(doc) < minOmitted:
+	case len(element.Outputs) > 0 && scope.item > 0 && scope.element == element:
+		// The mappings of an item write to its own variables, if its result has made any of those names.
 	case len(element.Outputs) > 0 && element.Kind != bpmn.StartEvent && !element.MayHaveJob():
 		r.loan = loan{element, doc}
 		r.earlierWork += len(doc) / bytesPerWork
