@@ -94,9 +94,23 @@ func (b *backlog) due(now time.Duration, leading bool) uint64 {
 	return 0
 }
 
+// endBatchAfter divides a batch so that the first n waiting entries end one. Raft must hear of them as soon as they
+// are applied, because a checkpoint may then release them, and a candidate reads all that it takes for unapplied.
+func (b *backlog) endBatchAfter(n int) {
+	if n == 0 || b.waiting[n-1].response != nil {
+		return
+	}
+	later := 1 + slices.IndexFunc(b.waiting[n:], func(e waitingEntry) bool { return e.response != nil })
+	rest := b.waiting[n-1+later].response
+	at := len(rest.Entries) - later
+	b.waiting[n-1].response = &raftpb.Message{Type: rest.Type, To: rest.To, From: rest.From, Term: rest.Term, Entries: rest.Entries[:at:at]}
+	rest.Entries = rest.Entries[at:]
+}
+
 // take removes the waiting entries up to an index. It returns them, and what to tell Raft once they are applied.
 func (b *backlog) take(index uint64) (entries []committedEntry, responses []*raftpb.Message) {
 	n := int(min(index-b.handed, uint64(len(b.waiting))))
+	b.endBatchAfter(n)
 	entries = make([]committedEntry, n)
 	for i, e := range b.waiting[:n] {
 		entries[i] = e.committedEntry
