@@ -4,7 +4,7 @@
 
 **Cause.** A blank `--join` list was taken as proof that there is no cluster. After a wipe and a reboot, nothing on those machines differs from their first start, so no rule that they apply by themselves can be right both times.
 
-**Fix.** Off loopback, a cluster is founded only by `millrace init`, whose order lapses after 2 s. On loopback the order is needed if any founder has been a member, which every node now notes in `--mark-dir`. A different `--restore` counts as the order there. Founders that were wrong all the same stop when an older cluster invites them from a node that they do not list.
+**Fix.** Off loopback, a cluster is founded only by `millrace init`, whose order lapses after 2 s. On loopback the order is needed if any founder has been a member, which every node now notes in `--mark-dir`. A different `--restore` counts as the order there. Founders that were wrong all the same stop when an older cluster invites them from a node that they do not list. Members go on inviting the nodes of their `--join` list even after those have been drained and have left.
 
 **Test.** `TestWipedSeedsFoundNoSecondCluster`, `TestAWipedClusterOfOneFoundsAnotherOnlyByOrder` and `TestSeedsThatFoundedASecondClusterStopWhenTheFirstReachesThem` in `internal/testing/sim/earlier_life_test.go` fail without the fix. The simulation no longer changes a wiped founder's flags. In the original reproduction, which runs on loopback, the seeds wait and rejoin, or, if their marks are gone too, stop once the cut heals.
 

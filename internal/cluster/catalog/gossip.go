@@ -112,7 +112,8 @@ func (g *Gossip) tick() {
 		}
 	}
 	for _, member := range m.goneBefore(g.Self) {
-		if !member.Draining {
+		// A drained node has left for good, but one on the --join list has only others like it to ask if they are all wiped.
+		if !member.Draining || slices.Contains(g.Bootstrap.Join, member.PeerAddress) {
 			g.Bootstrap.Invite(member.PeerAddress)
 		}
 	}

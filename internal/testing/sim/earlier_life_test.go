@@ -133,6 +133,10 @@ func (w *world) wipeSeedsOutOfReach(stop record.Kind) (starts []*record.Call, he
 		restart()
 	}
 	w.sleep(5 * time.Second)
+	givenUp := func() bool {
+		return !slices.ContainsFunc(seeds, func(n *node) bool { return !others[0].process.engine.Catalog().MemberAt(n.address).Gone })
+	}
+	w.must(w.eventually(time.Minute, givenUp), "the cluster never takes its drained seeds to have left")
 	return starts, func() {
 		mend()
 		end()
