@@ -4,7 +4,7 @@
 
 **Cause.** A shard parsed a whole file for each of its processes whenever its cache missed, even to learn a definition's name, and no meter saw that. Parsing a subprocess was quadratic, and each start event's expression had a whole budget.
 
-**Fix.** A deployment works out the excerpt of the file that each process needs, and what it costs to parse. A shard stores that apart from the definition, so names need no parsing. The meter charges for a model at its first use, and again once about a second of parsing has been charged for others. That rule lives in the rows, so it is the same on every replica. A node's shards share one cache. Searches, counts, the feed, pages of a journal, job activation and a view's rebuilding end their slice after 5 ms of parsing. An instance gets a snapshot at every second migration, so that loading it parses few models. The start events of a file share one budget.
+**Fix.** A deployment works out the excerpt of the file that each process needs, and what it costs to parse. A shard stores that apart from the definition, so names need no parsing. The meter charges for a model at its first use, and again once about a second of parsing has been charged for others. That rule lives in the rows, so it is the same on every replica. A node's shards share one cache. Searches, counts, the feed, pages of a journal, job activation and a view's rebuilding end their slice after 5 ms of parsing. An instance gets a snapshot at every second migration, so that loading it parses few models. The start events of a file share one budget. One parse cannot be divided, so a process or a DMN file that would take more than half a second is refused: twelve processes with 3.7 MiB of FEEL each stopped a cluster in spite of the meter.
 
 Charging for every model in every entry was rejected, because a large model that is cached would then get one step in each entry.
 

@@ -21,6 +21,10 @@ const maxDefined = 1000
 // file for each process that a message, a signal or a timer can start.
 const maxStartableBytes = 64 << 20
 
+// maxParseWork bounds one process or one DMN file, which a shard may have to parse within a log entry. It is about half a
+// second. That allows for a file of the largest size, unless it is packed with FEEL or with bare elements.
+const maxParseWork = 50_000_000
+
 // Parse returns a source for each file, without keys and versions. A name that ends
 // in .dmn or .form says so, and any other file is BPMN. The error lists every problem.
 func Parse(resources []*api.Resource) ([]*record.Source, error) {
@@ -76,6 +80,14 @@ func (p *parser) define(r *api.Resource, kind, id string) {
 	p.definedIn[name{kind, id}] = r.Name
 }
 
+// checkWork refuses what would take a shard too long to parse.
+func (p *parser) checkWork(r *api.Resource, what string, work int) {
+	if work > maxParseWork {
+		p.problems = append(p.problems, fmt.Errorf("%s: %s has too many elements and expressions, at %d%% of the limit: split it, or move data into variables",
+			r.Name, what, work/(maxParseWork/100)))
+	}
+}
+
 // A need is a resource that an element requires to be in the same deployment.
 type need struct {
 	name
@@ -103,6 +115,7 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 	processes, err := bpmn.Parse(r.Name, r.Content)
 	for _, process := range processes {
 		p.define(r, "process", process.ID)
+		p.checkWork(r, fmt.Sprintf("process %q", process.ID), process.Excerpt.Work)
 		deployed := &record.Deployed{
 			Definition: &api.Definition{ProcessId: process.ID, ResourceName: r.Name}, VersionTag: process.VersionTag,
 			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
@@ -143,6 +156,7 @@ func (p *parser) decisions(r *api.Resource, source *record.Source) error {
 		return err
 	}
 	p.define(r, "the decision requirements graph", graph.ID)
+	p.checkWork(r, "the file", graph.Work)
 	source.ParseWork = int64(graph.Work)
 	source.Requirements = &api.Requirements{Id: graph.ID, Name: graph.Name, ResourceName: r.Name}
 	for _, d := range graph.Decisions {

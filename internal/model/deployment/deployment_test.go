@@ -99,3 +99,24 @@ func TestASourceSaysWhatItsExpressionsCostToParse(t *testing.T) {
 	require.Greater(t, int(sources[0].ParseWork), 30*len(literal))
 	require.Greater(t, int(sources[1].Processes[0].ParseWork), 30*len(literal))
 }
+
+func TestWhatWouldTakeAShardTooLongToParseIsRefused(t *testing.T) {
+	sketch := func(format string, count int) (text string) {
+		for n := range count {
+			text += fmt.Sprintf(format, n, "=["+strings.Repeat("{},", 20_000)+"1]")
+		}
+		return text
+	}
+	for count, refused := range map[int]bool{15: false, 25: true} {
+		for _, r := range []*api.Resource{
+			file("a.bpmn", bpmntest.Sketch("p", sketch("e%d: scriptTask; script v %s\n", count)+"start -> end")),
+			file("a.dmn", dmntest.Sketch("a", sketch("d%d: %s\n", count))),
+		} {
+			if _, err := Parse([]*api.Resource{r}); refused {
+				require.ErrorContains(t, err, "too many elements and expressions")
+			} else {
+				require.NoError(t, err)
+			}
+		}
+	}
+}

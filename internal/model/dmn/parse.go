@@ -20,7 +20,7 @@ const (
 
 // ByteWork is the work of parsing one byte of a file, and sourceWork that of compiling one byte of FEEL. They are
 // in the units of a shard's meter, which are roughly 10 ns.
-const ByteWork, sourceWork = 10, 40
+const ByteWork, sourceWork = 7, 40
 
 // unsupported has the remedy for each kind of element that would change a result if it were skipped.
 var unsupported = map[string]string{
