@@ -14,6 +14,8 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/model/parsed"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
 )
 
@@ -167,5 +169,27 @@ func TestASliceOfAReadParsesFewModels(t *testing.T) {
 				require.LessOrEqual(t, f.shard.ParseWork()-before, 3*oneModel)
 			}
 		})
+	}
+}
+
+// Each accepted loss makes the shard skip a billion keys.
+func TestASearchSkipsTheKeysThatALossLeftOut(t *testing.T) {
+	f := newFixture(t)
+	var started []uint64
+	losses := new(record.Losses)
+	for version := range uint64(3) {
+		started = append(started, f.start(order, fmt.Sprint(version), `{}`))
+		losses.Accepted = append(losses.Accepted, &record.Loss{Version: version + 1, LastSlot: keys.Slots - 1})
+		f.commit(&record.Command{Losses: losses})
+	}
+	f.Follow()
+	for _, newestFirst := range []bool{false, true} {
+		s := f.Search(&api.Search{Limit: 100, NewestFirst: newestFirst})
+		steps := 1
+		for ; !s.Step(); steps++ {
+		}
+		require.Equal(t, 1, steps)
+		require.Equal(t, started, instancesOf(s.Found().Items))
+		slices.Reverse(started)
 	}
 }

@@ -184,7 +184,7 @@ func (s *Search) stepThroughIndex() {
 		if !s.walk(part, clauses) {
 			return
 		}
-		s.pages = rest
+		s.pages = s.view.serving.SkipGap(rest, s.req.NewestFirst)
 		if s.stepIsOver() {
 			return
 		}

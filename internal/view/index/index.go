@@ -126,6 +126,31 @@ func (s PageRange) Split(fromEnd bool) (part, rest PageRange) {
 	return PageRange{s.First, at}, PageRange{at, s.End}
 }
 
+// widestGap is how many pages a search goes through without asking whether any of them exists.
+const widestGap = 16 * pagesPerBitmap
+
+// SkipGap takes the empty pages off the beginning or the end of a wide range. A shard leaves millions of
+// them when it skips keys after a loss.
+func (x *Index) SkipGap(s PageRange, fromEnd bool) PageRange {
+	if s.End <= s.First+widestGap {
+		return s
+	}
+	firstFrom := func(number uint64) uint64 {
+		if pages := x.PagesFrom(number, 1); len(pages) > 0 {
+			return min(pages[0].Number, s.End)
+		}
+		return s.End
+	}
+	if !fromEnd {
+		return PageRange{firstFrom(s.First), s.End}
+	}
+	if firstFrom(s.End-widestGap) < s.End {
+		return s
+	}
+	used := sort.Search(int(s.End-s.First), func(n int) bool { return firstFrom(s.First+uint64(n)) == s.End })
+	return PageRange{s.First, s.First + uint64(used)}
+}
+
 // storedBitmap decodes a bitmap's row. That lacks the zero bytes at both ends, and begins with the number of
 // those in front. So the bitmap of a value that one instance has takes two or three bytes.
 func storedBitmap(row []byte) (offset int, stored []byte) {
