@@ -15,6 +15,9 @@ const (
 	// Consumer.skips.
 	shortWalk = 32
 	maxSkips  = 8
+	// segmentLength is how many positions share a running maximum of their expiries, by which expired messages are
+	// jumped over. One message that lives long thus has only the rest of its own segment walked.
+	segmentLength = 2048
 )
 
 func bufferedKey(b *mailbox, position uint64) rows.Key {
@@ -46,8 +49,14 @@ func (mb *mailboxTable) addBuffered(b *mailbox, buffered *record.BufferedMessage
 		b.OlderCount++
 		b.LongestLife = max(b.LongestLife, older.TimeToLive, buffered.TimeToLive)
 	}
+	if b.Last%segmentLength == 0 {
+		b.LatestExpiry = 0
+		b.SegmentLife = 0
+	}
 	b.Last++
 	b.LatestExpiry = max(b.LatestExpiry, buffered.ExpiresAt)
+	b.SegmentLife = max(b.SegmentLife, buffered.TimeToLive)
+	buffered.SegmentLife = b.SegmentLife
 	buffered.Position = b.Last
 	buffered.LatestExpiry = b.LatestExpiry
 	b.Newest = buffered
@@ -146,28 +155,35 @@ func claimOfProcess(consumer *record.Consumer) claim {
 	return claim{since: claimedSince(consumer.First), consumer: consumer, stays: consumer.Stays, ofProcess: true}
 }
 
-// skipExpired does a binary search from a position, to jump over messages that had all expired before
-// the claim began. It returns the new position, and a time by which those skipped had expired.
-func (mb *mailboxTable) skipExpired(b *mailbox, position uint64, c claim) (uint64, int64) {
-	expired := int64(0)
-	last := b.Last
+// expiryUpTo returns a time by which a message, and all before it in its segment, had expired for whoever has the claim.
+func (c claim) expiryUpTo(buffered *record.BufferedMessage) int64 {
+	return c.expiry(&record.BufferedMessage{Position: buffered.Position, ExpiresAt: buffered.LatestExpiry, TimeToLive: buffered.SegmentLife})
+}
+
+// skipExpired does a binary search from a position to at most last, which is in the segment that follows it. It jumps over
+// messages that had all expired before the claim began, and returns the new position and a time by which those had expired.
+func (mb *mailboxTable) skipExpired(b *mailbox, position, last uint64, c claim) (_ uint64, expiredAt int64) {
 	if from := c.consumer.GetBarrierFrom(); from != 0 {
-		last = from - 1
+		last = min(last, from-1)
 	}
-	since := c.earliestExpiry(b)
-	if last <= position+shortWalk || mb.bufferedAfter(b, position).GetLatestExpiry() >= since {
-		return position, expired
+	jumpPast := func(after uint64) bool {
+		probe := mb.bufferedAfter(b, after)
+		if probe == nil || probe.Position > last || c.expiryUpTo(probe) >= c.since {
+			return false
+		}
+		position = probe.Position
+		expiredAt = c.expiryUpTo(probe)
+		return true
+	}
+	if last <= position+shortWalk || !jumpPast(position) || jumpPast(last-1) {
+		return position, expiredAt
 	}
 	for high := last; high > position+shortWalk; {
-		middle := position + (high-position)/2
-		if probe := mb.bufferedAfter(b, middle); probe != nil && probe.Position <= last && probe.LatestExpiry < since {
-			position = probe.Position
-			expired = expiryThrough(c.stays, probe.LatestExpiry, b.LongestLife)
-		} else {
+		if middle := position + (high-position)/2; !jumpPast(middle) {
 			high = middle
 		}
 	}
-	return position, expired
+	return position, expiredAt
 }
 
 // nextForWait returns the oldest message that the consumer's process has not taken, and that had not
@@ -228,23 +244,28 @@ func (mb *mailboxTable) nextForStart(b *mailbox, consumer *record.Consumer) (*re
 // passed for what it leaves behind, with the expiry if that was the reason, and zero otherwise.
 func (mb *mailboxTable) walk(b *mailbox, position uint64, c claim, want func(*record.Message) bool,
 	passed func(position uint64, expiredAt int64)) (found *record.BufferedMessage, msg *record.Message) {
-	if to, expiredAt := mb.skipExpired(b, position, c); to > position {
-		passed(to, expiredAt)
-		position = to
-	}
-	mb.scanBuffer(b, position, func(buffered *record.BufferedMessage) bool {
-		if !c.covers(buffered) {
-			passed(buffered.Position, c.expiry(buffered))
-		} else {
-			msg = mb.messageOf(b, buffered)
-			if want(msg) {
+	for more := true; more; {
+		last := min(b.Last, (position/segmentLength+1)*segmentLength)
+		if to, expiredAt := mb.skipExpired(b, position, last, c); to > position {
+			passed(to, expiredAt)
+			position = to
+		}
+		more = false
+		mb.scanBuffer(b, position, func(buffered *record.BufferedMessage) bool {
+			if buffered.Position > last {
+				position = buffered.Position - 1
+				more = true
+			} else if !c.covers(buffered) {
+				passed(buffered.Position, c.expiry(buffered))
+			} else if candidate := mb.messageOf(b, buffered); want(candidate) {
 				found = buffered
+				msg = candidate
 			} else {
 				passed(buffered.Position, 0)
 			}
-		}
-		return found == nil
-	})
+			return found == nil && !more
+		})
+	}
 	return found, msg
 }
 

@@ -4356,8 +4356,9 @@ type Mailbox struct {
 	// How many older messages have rows of their own.
 	OlderCount uint64      `protobuf:"varint,3,opt,name=older_count,json=olderCount,proto3" json:"older_count,omitempty"`
 	Consumers  []*Consumer `protobuf:"bytes,4,rep,name=consumers,proto3" json:"consumers,omitempty"`
-	// The latest expiry of all its messages so far.
+	// The latest expiry and the longest time to live in the last segment of its positions.
 	LatestExpiry int64 `protobuf:"varint,5,opt,name=latest_expiry,json=latestExpiry,proto3" json:"latest_expiry,omitempty"`
+	SegmentLife  int64 `protobuf:"varint,110,opt,name=segment_life,json=segmentLife,proto3" json:"segment_life,omitempty"`
 	// The longest time to live of all its messages so far, once it has had two.
 	LongestLife int64 `protobuf:"varint,8,opt,name=longest_life,json=longestLife,proto3" json:"longest_life,omitempty"`
 	// The offers that have Offer.awaited, and have been neither confirmed nor declined.
@@ -4434,6 +4435,13 @@ func (x *Mailbox) GetConsumers() []*Consumer {
 func (x *Mailbox) GetLatestExpiry() int64 {
 	if x != nil {
 		return x.LatestExpiry
+	}
+	return 0
+}
+
+func (x *Mailbox) GetSegmentLife() int64 {
+	if x != nil {
+		return x.SegmentLife
 	}
 	return 0
 }
@@ -4529,8 +4537,9 @@ type BufferedMessage struct {
 	Fingerprint uint64                 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	MessageId   string                 `protobuf:"bytes,4,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
 	ExpiresAt   int64                  `protobuf:"varint,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	// Mailbox.latest_expiry as it was with this message. It never falls, so it can be searched.
+	// Mailbox.latest_expiry and segment_life as they were with this message. They never fall within a segment, so they can be searched.
 	LatestExpiry int64 `protobuf:"varint,6,opt,name=latest_expiry,json=latestExpiry,proto3" json:"latest_expiry,omitempty"`
+	SegmentLife  int64 `protobuf:"varint,110,opt,name=segment_life,json=segmentLife,proto3" json:"segment_life,omitempty"`
 	// The message has an earlier position too, from before it was renewed.
 	Renewal       bool  `protobuf:"varint,7,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	TimeToLive    int64 `protobuf:"varint,8,opt,name=time_to_live,json=timeToLive,proto3" json:"time_to_live,omitempty"`
@@ -4606,6 +4615,13 @@ func (x *BufferedMessage) GetExpiresAt() int64 {
 func (x *BufferedMessage) GetLatestExpiry() int64 {
 	if x != nil {
 		return x.LatestExpiry
+	}
+	return 0
+}
+
+func (x *BufferedMessage) GetSegmentLife() int64 {
+	if x != nil {
+		return x.SegmentLife
 	}
 	return 0
 }
@@ -6422,7 +6438,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"has_status\x18\x04 \x01(\bR\thasStatus\"=\n" +
 	"\rInstanceQuery\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x10\n" +
-	"\x03row\x18\x02 \x01(\fR\x03row\"\xe8\x02\n" +
+	"\x03row\x18\x02 \x01(\fR\x03row\"\x8b\x03\n" +
 	"\aMailbox\x12\x1e\n" +
 	"\n" +
 	"starts_due\x18\x8c\x01 \x01(\bR\tstartsDue\x12\x12\n" +
@@ -6432,13 +6448,14 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"olderCount\x12:\n" +
 	"\tconsumers\x18\x04 \x03(\v2\x1c.millrace.record.v1.ConsumerR\tconsumers\x12#\n" +
 	"\rlatest_expiry\x18\x05 \x01(\x03R\flatestExpiry\x12!\n" +
+	"\fsegment_life\x18n \x01(\x03R\vsegmentLife\x12!\n" +
 	"\flongest_life\x18\b \x01(\x03R\vlongestLife\x12G\n" +
 	"\x0eawaited_offers\x18\x06 \x03(\v2 .millrace.record.v1.AwaitedOfferR\rawaitedOffers\"h\n" +
 	"\fAwaitedOffer\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\x04R\x04last\"\x88\x02\n" +
+	"\x04last\x18\x04 \x01(\x04R\x04last\"\xab\x02\n" +
 	"\x0fBufferedMessage\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\x06R\amessage\x12 \n" +
@@ -6447,7 +6464,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"message_id\x18\x04 \x01(\tR\tmessageId\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\x03R\texpiresAt\x12#\n" +
-	"\rlatest_expiry\x18\x06 \x01(\x03R\flatestExpiry\x12\x18\n" +
+	"\rlatest_expiry\x18\x06 \x01(\x03R\flatestExpiry\x12!\n" +
+	"\fsegment_life\x18n \x01(\x03R\vsegmentLife\x12\x18\n" +
 	"\arenewal\x18\a \x01(\bR\arenewal\x12 \n" +
 	"\ftime_to_live\x18\b \x01(\x03R\n" +
 	"timeToLive\"\xdc\a\n" +

@@ -3905,6 +3905,13 @@ func (m *Mailbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.SegmentLife != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SegmentLife))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LongestLife != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LongestLife))
 		i--
@@ -4045,6 +4052,13 @@ func (m *BufferedMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SegmentLife != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SegmentLife))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.TimeToLive != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeToLive))
@@ -6851,6 +6865,9 @@ func (m *Mailbox) SizeVT() (n int) {
 	if m.LongestLife != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LongestLife))
 	}
+	if m.SegmentLife != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SegmentLife))
+	}
 	if m.StartsDue {
 		n += 3
 	}
@@ -6910,6 +6927,9 @@ func (m *BufferedMessage) SizeVT() (n int) {
 	}
 	if m.TimeToLive != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeToLive))
+	}
+	if m.SegmentLife != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SegmentLife))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17279,6 +17299,25 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentLife", wireType)
+			}
+			m.SegmentLife = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SegmentLife |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartsDue", wireType)
@@ -17612,6 +17651,25 @@ func (m *BufferedMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeToLive |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SegmentLife", wireType)
+			}
+			m.SegmentLife = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SegmentLife |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
