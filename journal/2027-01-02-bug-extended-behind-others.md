@@ -5,7 +5,7 @@
 **Cause.** To bound the work, a consumer looked only at the first 128 subscriptions for one that may take a skipped message.
 
 **Fix.** The search has no limit. It remembers how far it has come, so that it normally looks at a subscription once, and a sweep
-goes on with it if the entry's budget runs out.
+goes on with it if the entry's budget runs out. No wait is confirmed meanwhile.
 
 **Test.** `TestAnExtendedMessageIsOfferedBehindAnyNumberOfOthers` in `internal/shard/message_repairs_test.go`, which fails without the fix.
 In the original reproduction the message is now delivered.

@@ -6,7 +6,7 @@ worker was refused and obeyed `Retry-After`, all 2,048 messages in line expired.
 **Cause.** Extensions were kept for one instance, and only where its model could reach a wait twice. A refusal kept the loop away, and that
 time counted against the messages.
 
-**Fix.** Every departure from a wait extends, and the stays belong to the whole tree of calls. A refusal counts as a stay until it may be
+**Fix.** Every departure from a wait extends, and the stays belong to the whole tree of calls. Any refusal by the mailbox, also for a full disk, counts as a stay until it may be
 retried, while the end of the refusals goes by real departures alone. So that a stream of instances which each wait once does not keep
 messages alive or have senders refused, a consumer also keeps how far back each instance reaches, and refuses only for one that has come back.
 

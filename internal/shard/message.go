@@ -170,6 +170,7 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		return noReceiver
 	}
 	if mb.meta.DiskNearlyFull && !mb.hasReceiver(b, cmd.Definitions) {
+		mb.noteRefusal(b)
 		return refuseForDisk("and no instance waits for this message")
 	}
 	if consumer := b.congestedConsumer(); consumer != nil {
@@ -390,6 +391,7 @@ func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 		mb.offerAgainAfterLoss(b, consumer)
 		return
 	}
+	consumer.Searching = false
 	if consumer.First != nil {
 		if m := mb.nextMatch(b, consumer); m.buffered != nil {
 			mb.offer(b, consumer, m)

@@ -87,7 +87,7 @@ func (b *mailbox) delaysAckOf(msg *record.Message) bool {
 // a skipped message has been revived.
 func mayOweAcknowledged(consumer *record.Consumer) bool {
 	if consumer.OfferedTo == nil {
-		return false
+		return consumer.Searching
 	}
 	offersUnacknowledged := consumer.BarrierFrom != 0 && consumer.OfferedPosition >= consumer.BarrierFrom
 	return !offersUnacknowledged || !sameWait(consumer.OfferedTo, consumer.First) || consumer.Cursor < consumer.SkippedThrough

@@ -101,6 +101,9 @@ func (mb *mailboxTable) extendSkipped(b *mailbox, consumer *record.Consumer, t *
 
 // noteRefusal keeps the lines of a mailbox alive until a refused sender may try again, because their instances may be waiting for it.
 func (mb *mailboxTable) noteRefusal(b *mailbox) {
+	if !slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return len(consumer.Stays) > 0 }) {
+		return
+	}
 	until := mb.meta.Now + api.RetryAfter.Milliseconds()
 	for _, consumer := range b.Consumers {
 		if len(consumer.Stays) > 0 {

@@ -79,6 +79,7 @@ func (mb *mailboxTable) searchQueue(b *mailbox, consumer *record.Consumer, searc
 			return match{}
 		}
 		if mb.meter.Exhausted() {
+			consumer.Searching = true
 			mb.putOffStarts(b, pending)
 			return match{}
 		}

@@ -8,6 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // migrationTo maps some elements to those of the same id in the latest version of a process.
@@ -269,4 +272,115 @@ func TestAnExtendedMessageIsOfferedBehindAnyNumberOfOthers(t *testing.T) {
 	c.finishTurn(instance, second)
 	require.Equal(t, sent, c.messagesTakenBy(instance))
 	c.mustLeaveNothing()
+}
+
+// Each search of the queue takes several entries here. The job's result is not acknowledged before the search has ended.
+func TestTheSearchForAnExtendedMessagesTakerGoesOnInLaterEntries(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	sent := c.publishMany("m", 4, 4*second)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	c.finishTurn(instance, 3*second)
+	c.now += 2 * second
+	c.startMany("p", 10*searchPage)
+	c.settle()
+	c.finishTurn(instance, second)
+
+	box := c.shards[1]
+	box.meter = rows.NewMeter(box.runner, Cost{Work: 1000, Written: Budget.Written, Loaded: Budget.Loaded})
+	box.rows.Meter = box.meter
+	c.now += second
+	c.must("done", "", complete(c.latestJob(instance), nil))
+	// The mailbox is made to forget how far it had come, as when it has skipped another message.
+	b := box.mailboxes.load(keys.SlotOf(testSalt, "k2"), "item", "k2", "")
+	b.consumer("p").SearchFrom = nil
+	box.mailboxes.save(b)
+	require.Nil(t, c.deliver(c.shards[0].outbox()[0]), "the wait is not confirmed while a message may be owed to it")
+	require.Empty(t, box.outbox(), "one entry does not reach it")
+	c.workOff()
+	require.Len(t, box.outbox(), 1, "sweeps do")
+	c.settle()
+	require.Equal(t, sent, c.messagesTakenBy(instance))
+}
+
+func TestMessagesDoNotExpireWhileTheirLoopsWorkerIsRefusedForTheDisk(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	sent := c.publishMany("m", 2, 5*second)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	c.commit(c.shards[1], &record.Command{Disk: &record.DiskState{NearlyFull: true}})
+	for range 20 {
+		require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("refused", "", publish("item", "k2", 5*second, nil))).Code)
+		c.now += api.RetryAfter.Milliseconds()
+	}
+	c.commit(c.shards[1], &record.Command{Disk: &record.DiskState{}})
+	c.finishTurn(instance, second)
+	require.Equal(t, sent, c.messagesTakenBy(instance))
+	c.mustLeaveNothing()
+}
+
+// The opening of the new wait overtakes the answer to an offer, and is without the earlier updates that it normally carries.
+func TestAMigratedInstanceIsQueuedOnlyOnceItsLastAnswerHasArrived(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	c.deploy("q", workingLoop)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	sent := c.publishMany("m", 1, hour)
+	c.deliver(c.shards[1].outbox()[0])
+	c.must("migrate", "", c.migrationTo("q", instance, "work"))
+	c.must("done", "", complete(c.latestJob(instance), nil))
+	envelopes := c.shards[0].outbox()
+	opening := envelopes[len(envelopes)-1]
+	opening.Before = nil
+	require.Nil(t, c.deliver(opening))
+	c.settle()
+	require.Equal(t, sent, c.messagesTakenBy(instance))
+	c.mustLeaveNothing()
+}
+
+// Three instances share a key, and are migrated and moved back while envelopes arrive in any order. The messages live long.
+func TestInstancesThatShareAKeyTakeMessagesOnceAndInOrderAcrossRepairs(t *testing.T) {
+	c := newDayLongCluster(t)
+	processes := []string{"p", "q"}
+	for _, id := range processes {
+		c.deploy(id, workingLoop)
+	}
+	random := rand.New(rand.NewPCG(1, 0))
+	for round := range 60 {
+		var instances, sent []uint64
+		for n, place := range []string{"k1", "k2", "k3"} {
+			instances = append(instances, c.must("r", place, start(processes[n%2], "", nil)))
+		}
+		for step := range 80 {
+			id := fmt.Sprint(round, "-", step)
+			instance := instances[random.IntN(len(instances))]
+			active := map[bool]string{true: "take", false: "work"}[c.latestJob(instance) == 0]
+			switch random.IntN(6) {
+			case 0:
+				sent = append(sent, c.must(id, "", publish("item", "k2", hour, nil)))
+			case 1:
+				c.submit(c.command(id, "", c.migrationTo(processes[random.IntN(2)], instance, active)))
+			case 2, 3:
+				c.must(id, "", moveToken(instance, active, "take"))
+			default:
+				c.carryAtRandom(random, random.IntN(6))
+			}
+			c.now += second
+		}
+		for range len(sent) + 1 {
+			for _, instance := range instances {
+				c.finishTurn(instance, 1)
+			}
+		}
+		for _, instance := range instances {
+			require.IsIncreasing(t, c.messagesTakenBy(instance), "round %d", round)
+		}
+		for _, message := range sent {
+			require.NotEmpty(t, c.messageStatus(message).Deliveries, "round %d", round)
+		}
+		c.mustLeaveNothing()
+	}
 }

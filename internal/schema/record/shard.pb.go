@@ -4681,6 +4681,8 @@ type Consumer struct {
 	ReturnedAt int64 `protobuf:"varint,42,opt,name=returned_at,json=returnedAt,proto3" json:"returned_at,omitempty"`
 	// No subscription whose key ends in less than this may take a skipped message.
 	SearchFrom []byte `protobuf:"bytes,43,opt,name=search_from,json=searchFrom,proto3" json:"search_from,omitempty"`
+	// That search was put off, so a subscription may have a claim that it has not found yet.
+	Searching bool `protobuf:"varint,44,opt,name=searching,proto3" json:"searching,omitempty"`
 	// The last position that it has ever skipped as expired.
 	SkippedThrough uint64 `protobuf:"varint,23,opt,name=skipped_through,json=skippedThrough,proto3" json:"skipped_through,omitempty"`
 	// The latest departure that extends the messages up to skipped_through.
@@ -4866,6 +4868,13 @@ func (x *Consumer) GetSearchFrom() []byte {
 		return x.SearchFrom
 	}
 	return nil
+}
+
+func (x *Consumer) GetSearching() bool {
+	if x != nil {
+		return x.Searching
+	}
+	return false
 }
 
 func (x *Consumer) GetSkippedThrough() uint64 {
@@ -6468,7 +6477,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fsegment_life\x18n \x01(\x03R\vsegmentLife\x12\x18\n" +
 	"\arenewal\x18\a \x01(\bR\arenewal\x12 \n" +
 	"\ftime_to_live\x18\b \x01(\x03R\n" +
-	"timeToLive\"\xdc\a\n" +
+	"timeToLive\"\xfa\a\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -6495,7 +6504,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\vreturned_at\x18* \x01(\x03R\n" +
 	"returnedAt\x12\x1f\n" +
 	"\vsearch_from\x18+ \x01(\fR\n" +
-	"searchFrom\x12'\n" +
+	"searchFrom\x12\x1c\n" +
+	"\tsearching\x18, \x01(\bR\tsearching\x12'\n" +
 	"\x0fskipped_through\x18\x17 \x01(\x04R\x0eskippedThrough\x12.\n" +
 	"\x13skipped_extended_at\x18\x18 \x01(\x03R\x11skippedExtendedAt\x12'\n" +
 	"\x0fforgotten_taken\x18\x19 \x01(\x04R\x0eforgottenTakenJ\x04\b\x12\x10\x16\"^\n" +

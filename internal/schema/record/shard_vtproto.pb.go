@@ -4149,6 +4149,18 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.Searching {
+		i--
+		if m.Searching {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.SearchFrom) > 0 {
 		i -= len(m.SearchFrom)
 		copy(dAtA[i:], m.SearchFrom)
@@ -7025,6 +7037,9 @@ func (m *Consumer) SizeVT() (n int) {
 	l = len(m.SearchFrom)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Searching {
+		n += 3
 	}
 	if m.OfferedAfterLoss != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferedAfterLoss))
@@ -18268,6 +18283,26 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				m.SearchFrom = []byte{}
 			}
 			iNdEx = postIndex
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Searching", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Searching = bool(v != 0)
 		case 86:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OfferedAfterLoss", wireType)
