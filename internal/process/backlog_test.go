@@ -11,6 +11,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func suspend(resume bool) input { return request((*Runner).Suspend, &api.Suspend{Resume: resume}) }
@@ -103,6 +104,13 @@ func TestATerminationKeepsPostponedResults(t *testing.T) {
 	h.must(end(h.waitAt("lost"), nil))
 	require.Equal(t, `{"depot":"Kiel","seal":1}`, h.finalVariables("depot", "seal"))
 	require.Equal(t, api.State_COMPLETED, h.live.State)
+}
+
+func TestAnInterruptionOfASuspendedInstanceLetsEarlierPathsRun(t *testing.T) {
+	h := scanned(t, `{"depot":"Leeds"}`, `{"depot":"Hull"}`)
+	h.must(end(h.waitAt("lost"), nil))
+	route := h.finalVariables("route")
+	knownissue.Expect(t, "interruption-cuts-off-paths", func(t testing.TB) { require.Equal(t, `{"route":["Leeds","Hull"]}`, route) })
 }
 
 func TestAFullBacklogKeepsFurtherVariablesOnDisk(t *testing.T) {
