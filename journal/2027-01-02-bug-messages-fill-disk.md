@@ -4,8 +4,8 @@
 
 **Cause.** A nearly full disk refused only starts. Once it was full no checkpoint could be written, so no deletion reached it. Meanwhile the Raft log kept 256 MiB of released entries, and free space was measured only once a second.
 
-**Fix.** While the disk is nearly full, a shard refuses a message that would only be buffered, and variables or messages for the key of an instance that is filling the disk. Once half of the reserve is gone, the leader refuses every write of more than 32 KiB before logging it. Free space is measured after each megabyte of log. The released log stops growing, and is given up when a checkpoint fails.
+**Fix.** While the disk is nearly full, a shard buffers only 4 MiB more of small messages that have no receiver, and refuses the rest. It also refuses variables or messages for the key of an instance that is filling the disk. Once half of the reserve is gone, the leader refuses every write of more than 32 KiB before logging it. Free space is measured after each megabyte of log. The released log stops growing, and is given up when a checkpoint fails.
 
 **Test.** `TestANearlyFullDiskRefusesAMessageThatWouldOnlyBeBuffered` and `TestANearlyFullDiskRefusesVariablesWithoutEndForOneInstance` in `internal/shard/disk_guard_test.go`, and `TestLargeWritesAreRefusedOnceHalfOfTheDisksReserveIsGone` in `internal/testing/sim/runaways_test.go`, fail without the fix. `TestTheSpareEntriesCanBeGivenUpForRoom` covers the log. In the original reproduction the messages are refused in time, and the cluster recovers by itself.
 
-**Cost.** On a nearly full disk, a message that comes before its wait has opened is refused, and has to be sent again. So is a large job result once half of the reserve is gone.
+**Cost.** On a nearly full disk, a message that comes before its wait has opened is refused once that allowance is used up, and has to be sent again. The first fix had no allowance, and the simulation showed that it broke P7. A large job result is refused once half of the reserve is gone.

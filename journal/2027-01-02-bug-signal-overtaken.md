@@ -9,3 +9,6 @@
 **Test.** `TestNothingOvertakesTheDeliveriesOfAnAcknowledgedSignal` in `internal/shard` fails without the fix. The original reproduction now holds.
 
 **Cost.** The acknowledgement takes as long as the deliveries. A signal with at most eight subscribers on each shard still takes two commits.
+
+After an accepted loss a shard's result may be gone, so a repeated broadcast asks for it again. A first attempt acknowledged such a signal early instead, and `TestFamilies` showed that this lost the next one.
+`TestASignalFromBeforeALossIsAcknowledgedOnceItIsDelivered` covers both.

@@ -83,7 +83,7 @@ func (s *Shard) HasBarrier(key uint64) bool {
 		return s.mailboxes.loadFor(key, msg).barrierStands(key, msg)
 	}
 	b := s.directory.broadcastRow(key)
-	return s.directory.isUndelivered(b) || b.GetContested()
+	return len(b.GetDelivering()) > 0 || b.GetContested()
 }
 
 // MayWaitAtBarrier reports whether the receiver of an envelope may hold its reply back.

@@ -25,7 +25,7 @@ import (
 //  4. An operator makes room and resolves the incident, or cancels the instance and erases it.
 //
 // Whatever else could go on filling the disk waits or is refused meanwhile: the starts that one request has
-// left for later entries, messages that would only be buffered, and variables for an instance with a full bucket.
+// left for later entries, messages beyond maxBufferedWhileFull, and variables for an instance with a full bucket.
 type diskGuard struct{ *state }
 
 const (
@@ -60,6 +60,28 @@ func (g *diskGuard) isFilling(instance uint64) bool {
 // MustStop implements process.Host.
 func (ph *processHost) MustStop(inst *process.Instance) bool {
 	return ph.instances.disk.isFilling(inst.Key)
+}
+
+// report applies a DiskState.
+func (g *diskGuard) report(nearlyFull bool) {
+	g.meta.DiskNearlyFull = nearlyFull
+	if !nearlyFull {
+		g.meta.BufferedWhileFull = 0
+	}
+}
+
+// A message that has no receiver yet may be for a live instance, and those must go on. So a shard still buffers some
+// thousands of small ones on a nearly full disk. messageOverhead is about what the rows of one take besides its content.
+const maxBufferedWhileFull, maxMessageWhileFull, messageOverhead = 4 << 20, 32 << 10, 512
+
+// reserveForMessage reports whether a nearly full disk can spare the room to buffer a message, and counts it if so.
+func (s *state) reserveForMessage(op *api.Publish) bool {
+	size := int64(messageOverhead + op.SizeVT())
+	if size > maxMessageWhileFull || s.meta.BufferedWhileFull+size > maxBufferedWhileFull {
+		return false
+	}
+	s.meta.BufferedWhileFull += size
+	return true
 }
 
 // mayStartMore reports whether a loop that starts instances may go on in this entry.

@@ -195,6 +195,15 @@ func TestAnEvaluationThatWouldStoreTooMuchStartsNothing(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
+// useUpRoomForMessages publishes small messages that nobody waits for until one is refused, and returns how many were not.
+func (c *cluster) useUpRoomForMessages(correlationKey string) (accepted int) {
+	for c.submit(c.command(fmt.Sprint("filler", accepted), "", publish("fill", correlationKey, hour, nil))).Code == api.Code_OK {
+		accepted++
+		require.Less(c.t, accepted, maxBufferedWhileFull/messageOverhead)
+	}
+	return accepted
+}
+
 func TestANearlyFullDiskRefusesAMessageThatWouldOnlyBeBuffered(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "wait: receiveTask; message item k1\nstart -> wait -> end")
@@ -203,8 +212,11 @@ func TestANearlyFullDiskRefusesAMessageThatWouldOnlyBeBuffered(t *testing.T) {
 	c.settle()
 
 	c.reportDisk(true)
+	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("large", "", publish("item", "k3", hour, padded("v", maxMessageWhileFull)))).Code)
+	small := c.useUpRoomForMessages("k3")
+	require.InDelta(t, maxBufferedWhileFull/messageOverhead, small, 500, "messages that come just before their waits go on for a while")
 	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("m", "", publish("item", "k3", hour, nil))).Code)
-	require.Equal(t, 1, c.rowCounts()["message"])
+	require.Equal(t, 1+small, c.rowCounts()["message"])
 	require.Equal(t, earlier, c.must("earlier", "", publish("item", "k2", hour, nil)))
 	c.must("awaited", "", publish("item", "k1", hour, nil))
 	c.settle()

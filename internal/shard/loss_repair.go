@@ -31,6 +31,7 @@ import (
 //
 // An instance that has gone back gives the ids of its forgotten waits to new ones. So an envelope reaches a wait only
 // if that is of the right kind; see awaitsOffer and awaitsChild.
+//  5. A broadcast from before the loss asks again for its shards' results when it is repeated, since those may be gone.
 type lossRepair struct {
 	*state
 	instances    *instanceTable
@@ -271,4 +272,21 @@ func (ct *callTable) willAnswer(c *record.Caller, child uint64) bool {
 // reportLostChild fails a call. A parent that has had the result meanwhile ignores that.
 func (ct *callTable) reportLostChild(c *record.Caller) {
 	ct.tellParent(&record.ChildUpdate{Caller: c, Failure: "its instance or its result was among the writes whose loss an operator accepted"}, 0)
+}
+
+// remindAfterLoss asks the shards that have logged a signal for their results, if a loss has been accepted since it was sent.
+func (sd *signalDirectory) remindAfterLoss(key uint64, b *record.Broadcast) {
+	if b.AfterLoss == sd.latestLoss() || b.Unlogged > 0 {
+		return
+	}
+	b.AfterLoss = sd.latestLoss()
+	sd.sendToSpans(b, &record.Signal{Key: key, Name: b.Name, RequestId: b.RequestId, Reminder: true}, keys.Range{Last: keys.Slots - 1})
+	sd.saveBroadcast(key, b)
+}
+
+// reportAgain answers a reminder, unless the result is still to come. The count has been lost with the first answer.
+func (sf *signalFanouts) reportAgain(signal *record.Signal) {
+	if m := sf.resultEnvelope(signal, 0); !sf.open().isUnfinished(signal.Key) && sf.rows.Get(OutboxKey(m)) == nil {
+		sf.outbox.send(m)
+	}
 }

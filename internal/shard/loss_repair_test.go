@@ -270,3 +270,25 @@ func TestAnEnvelopeForAForgottenWaitDoesNotReachTheOneThatHasItsID(t *testing.T)
 		})
 	}
 }
+
+func TestASignalFromBeforeALossIsAcknowledgedOnceItIsDelivered(t *testing.T) {
+	for name, resultIsLost := range map[string]bool{"its fan-out goes on": false, "its result is lost": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newLosingCluster(t, awaitsSignal)
+			waiters := c.startMany("p", 3*firstBatch)
+			c.settle()
+			signal := c.must("g", "", broadcast("s2", nil))
+			c.carryOnce()
+			if resultIsLost {
+				c.lose(2, c.settle)
+			} else {
+				c.lose(3, func() {})
+			}
+			require.False(t, c.acknowledged("g", broadcast("s2", nil)), "no result has come")
+			c.settle()
+			require.True(t, c.acknowledged("g", broadcast("s2", nil)))
+			require.True(t, c.signalStatus(signal).Complete)
+			require.Equal(t, api.State_COMPLETED, c.describe(waiters[len(waiters)-1]).Summary.State)
+		})
+	}
+}

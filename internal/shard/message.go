@@ -169,7 +169,7 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 	if op.NeedsReceiver && !mb.hasReceiver(b, cmd.Definitions) {
 		return noReceiver
 	}
-	if mb.meta.DiskNearlyFull && !mb.hasReceiver(b, cmd.Definitions) {
+	if mb.meta.DiskNearlyFull && !mb.hasReceiver(b, cmd.Definitions) && !mb.reserveForMessage(op) {
 		mb.noteRefusal(b)
 		return refuseForDisk("and no instance waits for this message")
 	}

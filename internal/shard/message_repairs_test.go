@@ -311,6 +311,7 @@ func TestMessagesDoNotExpireWhileTheirLoopsWorkerIsRefusedForTheDisk(t *testing.
 	instance := c.must("r", "k1", start("p", "", nil))
 	c.settle()
 	c.commit(c.shards[1], &record.Command{Disk: &record.DiskState{NearlyFull: true}})
+	c.useUpRoomForMessages("k2")
 	for range 20 {
 		require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("refused", "", publish("item", "k2", 5*second, nil))).Code)
 		c.now += api.RetryAfter.Milliseconds()

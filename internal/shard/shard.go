@@ -264,7 +264,7 @@ func (s *Shard) execute(cmd *record.Command) Result {
 	case cmd.SetAside != nil:
 		s.setAside(cmd.SetAside)
 	case cmd.Disk != nil:
-		s.meta.DiskNearlyFull = cmd.Disk.NearlyFull
+		s.disk.report(cmd.Disk.NearlyFull)
 	case cmd.Settings != nil || cmd.Losses != nil:
 		s.meta.Settings = cmp.Or(cmd.Settings, s.meta.Settings)
 		if cmd.Losses != nil {

@@ -162,7 +162,8 @@ func (sd *signalDirectory) broadcastResult(key uint64, b *record.Broadcast) Resu
 		return contestedResult(key, b)
 	} else if len(b.Unstarted) > 0 {
 		return Result{Key: key, Provisional: true, PutOff: true}
-	} else if sd.isUndelivered(b) {
+	} else if len(b.Delivering) > 0 {
+		sd.remindAfterLoss(key, b)
 		return Result{Key: key, Barrier: key, Provisional: len(b.Started) > 0}
 	}
 	for _, started := range b.Started {
@@ -171,12 +172,6 @@ func (sd *signalDirectory) broadcastResult(key uint64, b *record.Broadcast) Resu
 		}
 	}
 	return Result{Key: key}
-}
-
-// isUndelivered reports whether a broadcast, which may be nil, waits for a shard to report that it has finished. An accepted
-// loss may have taken that report, so the signals from before it wait only until every shard has logged them.
-func (sd *signalDirectory) isUndelivered(b *record.Broadcast) bool {
-	return b.GetUnlogged() > 0 || len(b.GetDelivering()) > 0 && b.AfterLoss == sd.latestLoss()
 }
 
 // saveBroadcast writes a broadcast's row, and schedules its deletion once nothing is left to do.

@@ -106,6 +106,10 @@ func seenSignalKey(name, requestID string) rows.Key {
 // because a fallback broadcast has brought other content under the same request id.
 func (sf *signalFanouts) onSignal(m *record.Envelope) bool {
 	signal := m.Signal
+	if signal.Reminder {
+		sf.reportAgain(signal)
+		return true
+	}
 	seen := rows.Load[record.SeenSignal](sf.rows, seenSignalKey(signal.Name, signal.RequestId))
 	// An id that is used again, once it has been forgotten, gets a greater key.
 	if seen.GetKey() >= signal.Key {

@@ -3362,7 +3362,9 @@ type Signal struct {
 	// Earlier signals of the name took some time to deliver, so this one gets no first batch.
 	Costly bool `protobuf:"varint,5,opt,name=costly,proto3" json:"costly,omitempty"`
 	// An instance threw it.
-	Thrown        bool `protobuf:"varint,6,opt,name=thrown,proto3" json:"thrown,omitempty"`
+	Thrown bool `protobuf:"varint,6,opt,name=thrown,proto3" json:"thrown,omitempty"`
+	// It is not to be delivered, and only asks for the FanoutResult again, which a loss may have taken.
+	Reminder      bool `protobuf:"varint,7,opt,name=reminder,proto3" json:"reminder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3435,6 +3437,13 @@ func (x *Signal) GetCostly() bool {
 func (x *Signal) GetThrown() bool {
 	if x != nil {
 		return x.Thrown
+	}
+	return false
+}
+
+func (x *Signal) GetReminder() bool {
+	if x != nil {
+		return x.Reminder
 	}
 	return false
 }
@@ -3740,6 +3749,8 @@ type Meta struct {
 	StartEventsBegun   uint64 `protobuf:"varint,61,opt,name=start_events_begun,json=startEventsBegun,proto3" json:"start_events_begun,omitempty"`
 	// As the last DiskState said.
 	DiskNearlyFull bool `protobuf:"varint,155,opt,name=disk_nearly_full,json=diskNearlyFull,proto3" json:"disk_nearly_full,omitempty"`
+	// The bytes of the messages without a receiver that it has stored since the disk became nearly full.
+	BufferedWhileFull int64 `protobuf:"varint,156,opt,name=buffered_while_full,json=bufferedWhileFull,proto3" json:"buffered_while_full,omitempty"`
 	// All the work that has been charged for parsing models.
 	ParseWork uint64 `protobuf:"varint,190,opt,name=parse_work,json=parseWork,proto3" json:"parse_work,omitempty"`
 	// Signals with subscribers are refused until this Unix time, in microseconds.
@@ -3927,6 +3938,13 @@ func (x *Meta) GetDiskNearlyFull() bool {
 		return x.DiskNearlyFull
 	}
 	return false
+}
+
+func (x *Meta) GetBufferedWhileFull() int64 {
+	if x != nil {
+		return x.BufferedWhileFull
+	}
+	return 0
 }
 
 func (x *Meta) GetParseWork() uint64 {
@@ -5316,7 +5334,7 @@ type Broadcast struct {
 	Started []uint64 `protobuf:"fixed64,30,rep,packed,name=started,proto3" json:"started,omitempty"`
 	// An instance threw it.
 	Thrown bool `protobuf:"varint,34,opt,name=thrown,proto3" json:"thrown,omitempty"`
-	// LossRepair.latest as it was when the signal was stored.
+	// LossRepair.latest as it was when the signal was last sent.
 	AfterLoss uint64 `protobuf:"varint,35,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	// Its thrower may still repeat the BroadcastRequest.
 	Repeatable bool `protobuf:"varint,31,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
@@ -6342,7 +6360,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"cheap_from\x18\v \x01(\x03R\tcheapFrom\x12\x1f\n" +
 	"\vcheap_until\x18\f \x01(\x03R\n" +
 	"cheapUntil\x12\x18\n" +
-	"\aguessed\x18\r \x01(\x03R\aguessed\"\x9f\x01\n" +
+	"\aguessed\x18\r \x01(\x03R\aguessed\"\xbb\x01\n" +
 	"\x06Signal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -6350,7 +6368,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x16\n" +
 	"\x06costly\x18\x05 \x01(\bR\x06costly\x12\x16\n" +
-	"\x06thrown\x18\x06 \x01(\bR\x06thrown\"\xbd\x01\n" +
+	"\x06thrown\x18\x06 \x01(\bR\x06thrown\x12\x1a\n" +
+	"\breminder\x18\a \x01(\bR\breminder\"\xbd\x01\n" +
 	"\x10BroadcastRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -6375,7 +6394,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12\x12\n" +
-	"\x04cost\x18\a \x01(\x03R\x04cost\"\xc2\a\n" +
+	"\x04cost\x18\a \x01(\x03R\x04cost\"\xf3\a\n" +
 	"\x04Meta\x12\x1c\n" +
 	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x129\n" +
 	"\x18process_settings_version\x18\xaa\x01 \x01(\x04R\x16processSettingsVersion\x12\x16\n" +
@@ -6401,7 +6420,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rbarrier_paths\x18\x1e \x01(\rR\fbarrierPaths\x120\n" +
 	"\x14start_events_version\x18< \x01(\x04R\x12startEventsVersion\x12,\n" +
 	"\x12start_events_begun\x18= \x01(\x04R\x10startEventsBegun\x12)\n" +
-	"\x10disk_nearly_full\x18\x9b\x01 \x01(\bR\x0ediskNearlyFull\x12\x1e\n" +
+	"\x10disk_nearly_full\x18\x9b\x01 \x01(\bR\x0ediskNearlyFull\x12/\n" +
+	"\x13buffered_while_full\x18\x9c\x01 \x01(\x03R\x11bufferedWhileFull\x12\x1e\n" +
 	"\n" +
 	"parse_work\x18\xbe\x01 \x01(\x04R\tparseWork\x123\n" +
 	"\x15signals_refused_until\x18\xa0\x01 \x01(\x03R\x13signalsRefusedUntil\x12&\n" +

@@ -3040,6 +3040,16 @@ func (m *Signal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Reminder {
+		i--
+		if m.Reminder {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Thrown {
 		i--
 		if m.Thrown {
@@ -3371,6 +3381,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.BufferedWhileFull != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BufferedWhileFull))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.DiskNearlyFull {
 		i--
@@ -6527,6 +6544,9 @@ func (m *Signal) SizeVT() (n int) {
 	if m.Thrown {
 		n += 2
 	}
+	if m.Reminder {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6687,6 +6707,9 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.DiskNearlyFull {
 		n += 3
+	}
+	if m.BufferedWhileFull != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BufferedWhileFull))
 	}
 	if m.SignalsRefusedUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignalsRefusedUntil))
@@ -15142,6 +15165,26 @@ func (m *Signal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Thrown = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reminder", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reminder = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16161,6 +16204,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskNearlyFull = bool(v != 0)
+		case 156:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BufferedWhileFull", wireType)
+			}
+			m.BufferedWhileFull = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BufferedWhileFull |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SignalsRefusedUntil", wireType)

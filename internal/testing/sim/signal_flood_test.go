@@ -85,7 +85,7 @@ func TestThereIsNoFallbackBroadcastAroundAShardThatCommits(t *testing.T) {
 		nameShard := w.shardOf(record.Key(keys.New(keys.SlotOf(w.catalog().Salt, "slow"), 1)))
 		uninvolved := w.others(slices.Concat(nameShard.nodes, w.shardOf(record.Key(parent)).nodes)...)[0]
 		for _, n := range w.nodes {
-			n.space.scarce = true
+			n.space.tight = true
 		}
 		w.sleep(3 * time.Second)
 

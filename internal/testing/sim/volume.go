@@ -45,7 +45,8 @@ const (
 
 // space is how full a disk is. It is set by faults, whatever the files hold.
 type space struct {
-	scarce bool
+	// A scarce disk has next to no room. A tight one has only just begun to use its reserve.
+	scarce, tight bool
 	// Once the disk is filling, only so many more claims for room succeed.
 	filling bool
 	claims  int
@@ -232,6 +233,8 @@ func (v *volume) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	usage := vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30}
 	if v.space.scarce {
 		usage.AvailBytes = 1 << 20
+	} else if v.space.tight {
+		usage.AvailBytes = 900 << 20
 	}
 	usage.UsedBytes = usage.TotalBytes - usage.AvailBytes
 	return usage, nil
