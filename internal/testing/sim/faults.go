@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -343,18 +344,26 @@ func (n *node) attendUntilSound() {
 				other.vouchForDisk()
 			}
 		}
+		// A rebooted replica that is sealed reports no wait, so the order has to go to the one with the bad disk.
+		peers := w.groupPeers(n)
+		if slices.ContainsFunc(peers, func(p *node) bool { return p.rebooted }) && !slices.ContainsFunc(peers, func(p *node) bool { return p.spoiled }) {
+			n.endWaits(func(wait replica.Wait) bool { return wait.AtHand })
+		}
 	}
 }
 
 // vouchForDisk ends the waits of the replicas that have heard from all their peers.
-func (n *node) vouchForDisk() {
+func (n *node) vouchForDisk() { n.endWaits(func(wait replica.Wait) bool { return wait.Answered }) }
+
+// endWaits has some of a node's replicas accept a loss, unless a disk is about to be put back.
+func (n *node) endWaits(matches func(replica.Wait) bool) {
 	p := n.process
 	health, _ := n.health()
 	if p != n.process || slices.ContainsFunc(n.world.nodes, func(other *node) bool { return other.awaitsDisk }) {
 		return
 	}
 	for _, r := range health.Replicas {
-		if r.Wait.Answered {
+		if matches(r.Wait) {
 			p.engine.AcceptLoss(r.Group, func([]uint64, error) {})
 		}
 	}
