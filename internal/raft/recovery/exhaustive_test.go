@@ -251,3 +251,16 @@ func TestTwoOlderCopiesWaitIfTheThirdReplicaExposesThem(t *testing.T) {
 	require.False(t, healed)
 	require.Equal(t, Wait{NoWitness, []uint64{2}}, w.nodes[0].machine.Wait(w.nodes[0].describeLog()))
 }
+
+// A wiped replica has its floor from a peer that has since rebooted on an older copy, and is looking for the same entries.
+func TestALostReplicaSaysThatAPeerLacksItsEntriesToo(t *testing.T) {
+	m := New(Config{Peers: []uint64{2, 3}, Durable: Durable{Disk: Lost, Own: 1}, Mark: 1})
+	answer := func(from, last, floor uint64) {
+		log := Log{Term: 1, Last: Position{Index: last, Term: 1}}
+		m.OnReport(from, Report{Purpose: Recover, Disk: Founded, Witness: true, Yours: 1, Log: log, Floor: Position{Index: floor, Term: 1}}, Log{})
+	}
+	answer(2, 5, 5)
+	answer(3, 1, 1)
+	answer(2, 3, 5)
+	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait(Log{}))
+}

@@ -102,6 +102,8 @@ type peer struct {
 	disk     Disk
 	last     Position
 	witness  bool
+	// short says that its log had not reached its own floor.
+	short bool
 	// knows is the latest incarnation of this replica that the peer has stored.
 	knows Incarnation
 
@@ -257,6 +259,7 @@ func (m *Machine) record(p *peer, report Report) {
 	p.disk = report.Disk
 	p.last = report.Log.Last
 	p.witness = report.Witness
+	p.short = report.Log.Last.Before(report.Floor)
 	p.knows = report.Yours
 	m.highestTerm = max(m.highestTerm, report.Log.Term)
 	if !m.lossAccepted {

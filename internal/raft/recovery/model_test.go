@@ -442,7 +442,9 @@ func (w *world) renumber() {
 		m.releases = 0
 		for p := range m.peers {
 			m.peers[p].promise.challenge = 0
-			m.peers[p].question = question{} // This matters only to an operator's order, which the model lacks.
+			// These matter only to an operator, whom the model lacks.
+			m.peers[p].question = question{}
+			m.peers[p].short = false
 		}
 	}
 }

@@ -60,7 +60,7 @@ func (m *Machine) Wait(log Log) Wait {
 // waitForEntries explains a floor that no peer's latest answer reaches. Unless some disk is known
 // to be bad, the answers are merely older than the news of a commit, which is no cause for alarm.
 func (m *Machine) waitForEntries() Wait {
-	suspects := m.peersWhere(func(p peer) bool { return p.answered && p.disk != Founded })
+	suspects := m.peersWhere(func(p peer) bool { return p.answered && (p.disk != Founded || p.short && m.durable.Disk == Lost) })
 	if len(suspects) == 0 {
 		return Wait{AwaitsAnswers, m.peersWhere(func(p peer) bool { return !p.excused })}
 	}
