@@ -38,6 +38,21 @@ func TestStockClientsMakeEveryCall(t *testing.T) {
 	})
 }
 
+func TestStockClientsBeginABatchOperation(t *testing.T) {
+	t.Parallel()
+	c := launch(t, localcluster.Config{Nodes: 1})
+	java := javaREST.open(t, javaREST.addressing("http", c.Nodes[0].HTTP, c.Nodes[0].GRPC))
+	d := c.endpoint(0)
+	d.must(deployment(crateModel))
+	meant, other := d.startCrate(), d.startCrate()
+
+	java.refused("batch", object{"process": "crate", "keys": []rest.Key{}}, "filter.processInstanceKey is empty")
+	key := java.must("batch", object{"process": "crate", "keys": []rest.Key{meant}}).Key
+	await(t, "the operation has completed", func() bool { return read[rest.BatchOperation](d, "/v2/batch-operations/%d", key).State == "COMPLETED" })
+	require.Equal(t, "TERMINATED", d.instance(meant).State)
+	require.Equal(t, "ACTIVE", d.instance(other).State)
+}
+
 func (r tour) deployAndDecide() rest.Key {
 	deployed := r.deploy(map[string]string{
 		"parcel.bpmn": parcelModel,

@@ -10,5 +10,8 @@ In a search, a lone empty `$in` matches nothing, and a variable without a condit
 
 **Test.** `internal/gateway/rest/empty_filter_test.go`, `TestABatchPlanWithAnEmptyConditionIsRefused` in `internal/gateway`, and `cmd/millrace/empty_arguments_test.go`. Each fails without the fix. The three reproductions now hold.
 
-**Cost.** Camunda's Java client 8.9 can no longer begin a batch operation. It writes `"$or": []`, `"tags": []` and `"$in": []` into every filter, so a filter whose list happened to be empty has the same bytes
-as one that never had the list. No server can serve the second and refuse the first, and safety comes first (`TestTheJavaClientBeginsABatchOperation` is expected to fail). Searches still ignore those members, because they change nothing.
+**Cost.** A client must leave out the members that it does not use. Camunda's Java client cannot, and [has an exception](2027-01-02-bug-java-batch-refused.md) that leaves a part of this bug open for its callers.
+Searches still ignore `"$or": []`, and an empty `$in` beside another operator.
+
+**Review.** A second person recorded what the real Java client sends for twenty filters, and mended its refusal, which this fix had caused. What searches ignore cannot widen an operation or a preview:
+both pass the same check before the filter is read, and the test tries those forms on all eight routes.

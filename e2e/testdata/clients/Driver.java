@@ -68,6 +68,7 @@ public class Driver {
       case "delete" -> Map.of("key", client.newDeleteResourceCommand(number("key")).execute().getResourceKey());
       case "search" -> search(number("key"));
       case "task" -> task();
+      case "batch" -> cancelBatch();
       default -> {
         command(number("key"));
         yield Map.of();
@@ -174,6 +175,15 @@ public class Driver {
     return Map.of("facts", List.of(instance.getState().name(), client.newProcessInstanceGetRequest(key).execute().getState().name(),
         definition.getProcessDefinitionId() + " v" + definition.getVersion(), incident.getErrorType().name(),
         element.getElementId() + " " + element.getType(), variable.getName() + "=" + variable.getValue()));
+  }
+
+  /** Cancels those instances of a process that have one of some keys. */
+  private Map<String, ?> cancelBatch() {
+    List<Long> keys = new ArrayList<>();
+    call.path("keys").forEach(key -> keys.add(key.asLong()));
+    var created = client.newCreateBatchOperationCommand().processInstanceCancel()
+        .filter(f -> f.processDefinitionId(text("process")).processInstanceKey(key -> key.in(keys))).execute();
+    return Map.of("key", created.getBatchOperationKey());
   }
 
   private Map<String, ?> task() {

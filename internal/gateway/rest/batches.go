@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
@@ -31,25 +32,53 @@ type batchModificationRequest struct {
 // plan differs from a search in one way. A search passes over what is empty, because generated clients send that for the members
 // that they do not use. Here that would widen what is changed whenever a client's own list or value happens to be empty.
 func (b *batchRequest) plan(c *call, kind api.BatchPlan_Type) *api.BatchPlan {
-	for _, field := range slices.Sorted(maps.Keys(b.Filter)) {
-		if hasEmptyPart(b.Filter[field]) {
+	f := maps.Clone(b.Filter)
+	var placeholders []string
+	if strings.HasPrefix(c.r.UserAgent(), javaClient) {
+		placeholders = javaInnerPlaceholders
+		maps.DeleteFunc(f, func(field string, member json.RawMessage) bool {
+			return slices.Contains(javaPlaceholders, field) && string(member) == "[]"
+		})
+		if len(f) == 0 {
+			c.invalid("the filter is empty, or has only empty lists: give it a condition")
+		}
+	}
+	for _, field := range slices.Sorted(maps.Keys(f)) {
+		if hasEmptyPart(f[field], placeholders) {
 			c.invalid("filter.%.40s is empty, or a part of it is: give it a value, or leave it out if it is not meant to narrow the operation", field)
 		}
 	}
-	return &api.BatchPlan{Type: kind, Conditions: c.conditions(api.Search_INSTANCES, b.Filter), EndedAgo: b.EndedAgo}
+	return &api.BatchPlan{Type: kind, Conditions: c.conditions(api.Search_INSTANCES, f), EndedAgo: b.EndedAgo}
 }
 
+// javaClient begins the User-Agent of Camunda's Java client. That client cannot leave out a list that its caller does not use,
+// and writes an empty one as a placeholder.
+const javaClient = "camunda-client-java/"
+
+// The Java client writes placeholders for these members of a filter, and for these inside an alternative or a comparison.
+var (
+	javaPlaceholders      = []string{"variables", api.FieldTags, api.FieldOr}
+	javaInnerPlaceholders = []string{"variables", api.FieldTags, "$in", "$notIn"}
+)
+
 // hasEmptyPart reports whether valid JSON has null, or an empty string, list or object, at any depth.
-func hasEmptyPart(member json.RawMessage) bool {
+// An empty list under one of the placeholders' names counts as absent, so an object that has nothing else is empty.
+func hasEmptyPart(member json.RawMessage, placeholders []string) bool {
 	decoder := json.NewDecoder(bytes.NewReader(member))
 	decoder.UseNumber()
+	justOpened := false
 	for {
 		token, err := decoder.Token()
+		name, _ := token.(string)
 		switch {
 		case err != nil:
 			return false
-		case token == nil, token == "", (token == json.Delim('[') || token == json.Delim('{')) && !decoder.More():
+		case slices.Contains(placeholders, name) && bytes.HasPrefix(member[decoder.InputOffset():], []byte(":[]")):
+			_ = decoder.Decode(new(json.RawMessage)) // That is the empty list.
+		case token == nil, token == "", justOpened && (token == json.Delim(']') || token == json.Delim('}')):
 			return true
+		default:
+			justOpened = token == json.Delim('[') || token == json.Delim('{')
 		}
 	}
 }

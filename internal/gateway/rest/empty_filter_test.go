@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/gateway/gatewaytest"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -61,11 +62,52 @@ func TestABatchFilterThatIsEmptyAnywhereIsRefused(t *testing.T) {
 	}
 }
 
-// The client writes the same bytes if it is given an empty list of tags or of alternatives, and that must be refused.
-func TestTheJavaClientBeginsABatchOperation(t *testing.T) {
-	status, reply, _ := post("/v2/process-instances/cancellation",
-		`{"filter":{"variables":[],"tags":[],"processDefinitionId":{"$eq":"shipment","$in":[],"$notIn":[]},"$or":[]}}`)
-	knownissue.Expect(t, "java-batch-refused", func(t testing.TB) { require.Equal(t, http.StatusOK, status, reply) })
+const javaAgent = "camunda-client-java/8.9.0"
+
+// cancelAs sends a batch cancellation under a User-Agent, and returns what reached the engine.
+func cancelAs(agent, filter string) []*api.Request {
+	engine := new(gatewaytest.Script)
+	request := newRequest(http.MethodPost, "/v2/process-instances/cancellation", `{"filter":`+filter+`}`)
+	request.Header.Set("User-Agent", agent)
+	answer(New(engine), request)
+	return engine.Seen()
+}
+
+func TestOnlyTheJavaClientMaySendPlaceholders(t *testing.T) {
+	for filter, meant := range map[string]string{
+		`{"variables":[],"tags":[],"processDefinitionId":{"$eq":"s","$in":[],"$notIn":[]},"$or":[]}`:  `{"processDefinitionId":"s"}`,
+		`{"variables":[{"name":"a","value":{"$in":[],"$notIn":[],"$like":"a*"}}],"tags":[],"$or":[]}`: `{"variables":[{"name":"a","value":{"$like":"a*"}}]}`,
+		`{"variables":[],"tags":[],"$or":[{"variables":[],"tags":[],"hasIncident":true}]}`:            `{"$or":[{"hasIncident":true}]}`,
+	} {
+		seen := cancelAs(javaAgent, filter)
+		require.Len(t, seen, 1, filter)
+		require.True(t, proto.Equal(cancelAs("", meant)[0].GetCreateBatch(), seen[0].GetCreateBatch()), filter)
+		for _, agent := range []string{"", "curl/8.5.0", "Java-http-client/17"} {
+			require.Empty(t, cancelAs(agent, filter), "%s %s", agent, filter)
+		}
+	}
+}
+
+func TestTheJavaClientIsRefusedWhereItsEmptyListShows(t *testing.T) {
+	require.Empty(t, cancelAs(javaAgent, `{"variables":[],"tags":[],"$or":[]}`))
+	for _, member := range []string{
+		`"processInstanceKey":{"$in":[],"$notIn":[]}`,
+		`"processInstanceKey":{"$notIn":[]}`,
+		`"businessId":{"$eq":"","$in":[],"$notIn":[]}`,
+		`"businessId":{"$eq":null,"$in":[],"$like":"a*"}`,
+		`"businessId":[]`,
+		`"$in":[]`,
+		`"variables":[{"name":"a","value":{"$in":[],"$notIn":[]}}]`,
+		`"$or":[{"hasIncident":true},{"variables":[],"tags":[]}]`,
+	} {
+		require.Empty(t, cancelAs(javaAgent, `{"processDefinitionId":"s","tags":[],`+member+`}`), member)
+	}
+}
+
+// This is what the client writes for processDefinitionId("s").tags(Set.of()), and also without that call of tags.
+func TestAnEmptyListOfAJavaCallerDoesNotWidenABatchOperation(t *testing.T) {
+	seen := cancelAs(javaAgent, `{"variables":[],"tags":[],"processDefinitionId":{"$eq":"s","$in":[],"$notIn":[]},"$or":[]}`)
+	knownissue.Expect(t, "java-empty-list-ignored", func(t testing.TB) { require.Empty(t, seen) })
 }
 
 func TestASearchForOneOfNoValuesAsksForNothing(t *testing.T) {
