@@ -44,7 +44,8 @@ func TestStockClientsBeginABatchOperation(t *testing.T) {
 	java := javaREST.open(t, javaREST.addressing("http", c.Nodes[0].HTTP, c.Nodes[0].GRPC))
 	d := c.endpoint(0)
 	d.must(deployment(crateModel))
-	meant, other := d.startCrate(), d.startCrate()
+	meant := d.startCrate()
+	other := d.startCrate()
 
 	java.refused("batch", object{"process": "crate", "keys": []rest.Key{}}, "filter.processInstanceKey is empty")
 	key := java.must("batch", object{"process": "crate", "keys": []rest.Key{meant}}).Key

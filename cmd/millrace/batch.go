@@ -128,7 +128,7 @@ func (r *remote) previewBatch(ctx context.Context, body map[string]any) error {
 	if err := r.post(ctx, "/api/v1/batch-operations/preview", body, &preview); err != nil {
 		return err
 	}
-	return r.report(preview, func(w io.Writer) {
+	return r.reportFromShards(preview, "instances", preview.MissingShards, func(w io.Writer) {
 		count := fmt.Sprint(preview.TotalItems)
 		if preview.HasMoreTotalItems {
 			count = "at least " + count
@@ -164,9 +164,6 @@ func describeBatches(w io.Writer, all ...rest.BatchOperation) {
 	for _, b := range all {
 		tableRow(w, b.BatchOperationKey, b.BatchOperationType, b.State, b.StartDate, b.OperationsCompletedCount, b.OperationsFailedCount, b.OperationsTotalCount, b.ActorID)
 	}
-	if len(all) > 0 && len(all[0].MissingShards) > 0 {
-		fmt.Fprintf(w, "Shards %v did not answer, and are not counted\n", all[0].MissingShards)
-	}
 }
 
 func describeBatch(w io.Writer, b rest.BatchOperation) {
@@ -187,7 +184,7 @@ func listBatchesCommand() *cobra.Command {
 		if err := r.post(ctx, "/v2/batch-operations/search", nil, &page); err != nil {
 			return err
 		}
-		return r.report(page, func(w io.Writer) { describeBatches(w, page.Items...) })
+		return r.reportFromShards(page, "instances", page.MissingShards, func(w io.Writer) { describeBatches(w, page.Items...) })
 	})
 	return cmd
 }
@@ -211,7 +208,7 @@ func showBatchCommand() *cobra.Command {
 		if err := r.get(ctx, &b, "/v2/batch-operations/%d", key); err != nil {
 			return err
 		}
-		return r.report(b, func(w io.Writer) { describeBatch(w, b) })
+		return r.reportFromShards(b, "instances", b.MissingShards, func(w io.Writer) { describeBatch(w, b) })
 	})
 	return cmd
 }

@@ -64,6 +64,7 @@ func (r *remote) incidentGroups(ctx context.Context, limit int) (*listing[incide
 		if err != nil {
 			return nil, err
 		}
+		l.noteMissing(oldest.MissingShards)
 		if len(oldest.Items) > 0 { // They may have been resolved since they were counted.
 			l.Items[n].Cause = oldest.Items[0].ErrorMessage
 		}

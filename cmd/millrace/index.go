@@ -33,19 +33,10 @@ func changeIndexCommand(name, route, summary, outcome string) *cobra.Command {
 func listIndexesCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list PROCESS", Short: "List the indexed variables of each version of a process", Args: cobra.ExactArgs(1)}
 	remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
-		var page rest.DefinitionPage
-		search := map[string]any{
-			"filter": map[string]any{"processDefinitionId": args[0]},
-			"sort":   []any{map[string]any{"field": "processDefinitionKey", "order": "DESC"}},
-		}
-		if err := r.post(ctx, "/v2/process-definitions/search", search, &page); err != nil {
-			return err
-		}
-		return r.report(page, func(w io.Writer) {
-			tableRow(w, "VERSION", "INDEXED VARIABLES")
-			for _, d := range page.Items {
-				tableRow(w, d.Version, strings.Join(d.IndexedVariables, ", "))
-			}
+		q := query{collection: "process-definitions", filter: map[string]any{"processDefinitionId": args[0]}}
+		q.sort = append(q.sort, sortBy("processDefinitionKey", "DESC"))
+		return reportSearch(ctx, r, q, "versions", []any{"VERSION", "INDEXED VARIABLES"}, func(d rest.ProcessDefinition) []any {
+			return []any{d.Version, strings.Join(d.IndexedVariables, ", ")}
 		})
 	})
 	return cmd

@@ -44,11 +44,15 @@ func searchAll[Item any](ctx context.Context, r *remote, q query) (*listing[Item
 			return nil, err
 		}
 		l.Items = append(l.Items, page.Items...)
-		l.MissingShards = append(l.MissingShards, page.MissingShards...)
+		l.noteMissing(page.MissingShards)
 	}
+	return l, nil
+}
+
+func (l *listing[Item]) noteMissing(shards []uint64) {
+	l.MissingShards = append(l.MissingShards, shards...)
 	slices.Sort(l.MissingShards)
 	l.MissingShards = slices.Compact(l.MissingShards)
-	return l, nil
 }
 
 // reportSearch prints what a query finds, as a table with a row for each item.
@@ -62,7 +66,7 @@ func reportSearch[Item any](ctx context.Context, r *remote, q query, what string
 
 // report prints the list, and then fails if it lacks some shards. what is the plural of its items.
 func (l *listing[Item]) report(r *remote, what string, heading []any, row func(Item) []any) error {
-	err := r.report(l, func(w io.Writer) {
+	return r.reportFromShards(l, what, l.MissingShards, func(w io.Writer) {
 		if len(l.Items) == 0 {
 			fmt.Fprintln(w, "No", what)
 			return
@@ -75,16 +79,12 @@ func (l *listing[Item]) report(r *remote, what string, heading []any, row func(I
 			fmt.Fprintln(w, "There are more: raise --limit")
 		}
 	})
-	if err != nil {
-		return err
-	}
-	return requireAllShards(what, l.MissingShards)
 }
 
-// requireAllShards fails if an answer lacks some shards, so that a script cannot take it for the whole.
-func requireAllShards(what string, missing []uint64) error {
-	if len(missing) == 0 {
-		return nil
+// reportFromShards prints an answer, and then fails if it lacks some shards, so that a script cannot take it for the whole.
+func (r *remote) reportFromShards(reply any, what string, missing []uint64, describe func(io.Writer)) error {
+	if err := r.report(reply, describe); err != nil || len(missing) == 0 {
+		return err
 	}
 	return fmt.Errorf("the list lacks the %s of shards %v, which did not answer: see `millrace status`", what, missing)
 }

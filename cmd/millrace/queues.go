@@ -27,10 +27,8 @@ func queuesCommand() *cobra.Command {
 		if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
 			return err
 		}
-		if err := r.report(append([]rest.JobQueue{}, cluster.Queues...), func(w io.Writer) { describeQueues(w, cluster) }); err != nil {
-			return err
-		}
-		return requireAllShards("jobs", leaderless(cluster))
+		queues := append([]rest.JobQueue{}, cluster.Queues...)
+		return r.reportFromShards(queues, "jobs", leaderless(cluster), func(w io.Writer) { describeQueues(w, cluster) })
 	})
 	return cmd
 }

@@ -22,7 +22,8 @@ import (
 func runRemote(t *testing.T, addresses, line string) (string, error) {
 	cmd := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
 	cmd.AddCommand(drainCommand(), deployCommand(), startCommand(), messageCommand(), signalCommand(),
-		cancelCommand(), journalCommand(), instancesCommand(), statusCommand(), batchCommand(), eraseCommand(), queuesCommand())
+		cancelCommand(), journalCommand(), instancesCommand(), statusCommand(), batchCommand(), eraseCommand(), queuesCommand(),
+		flowsCommand(), incidentsCommand(), tasksCommand(), variablesCommand(), listIndexesCommand())
 	var out bytes.Buffer
 	cmd.SetOut(&out)
 	cmd.SetIn(strings.NewReader(`{"from": "stdin"}`))

@@ -31,13 +31,13 @@ const columns: Column<BatchOperation>[] = [
 ];
 
 export function BatchesPage() {
-  const reading = useRead(async () => (await search<BatchOperation>("batch-operations", {})).items, [], often);
+  const reading = useRead(() => search<BatchOperation>("batch-operations", {}), [], often);
   return (
     <Page title="Batch operations" lead="Each changes all the instances that meet a filter.">
-      <MissingShards of={reading.value?.[0]} />
+      <MissingShards of={reading.value} />
       <Card title="Newest operations">
         <Loaded reading={reading}>
-          {(all) =>
+          {({ items: all }) =>
             all.length > 0 ? (
               <Table rows={all} id={(b) => b.batchOperationKey} columns={columns} />
             ) : (

@@ -203,8 +203,9 @@ type BatchFailure struct {
 
 // BatchPage lists batch operations, newest first.
 type BatchPage struct {
-	Items []BatchOperation `json:"items"`
-	Page  Paging           `json:"page"`
+	Items         []BatchOperation `json:"items"`
+	Page          Paging           `json:"page"`
+	MissingShards []uint64         `json:"missingShards" doc:"The shards that did not answer. An operation that only they have is left out."`
 }
 
 func batchReply(resp *api.Response) BatchOperation { return batchPageOf(resp).Items[0] }
@@ -224,5 +225,5 @@ func batchPageOf(resp *api.Response) BatchPage {
 			MissingShards: ids(all.Coverage.GetMissingShards()), ActorID: NullableText(b.Actor), Errors: []Null{},
 		}
 	})
-	return BatchPage{items, Paging{TotalItems: uint64(len(items)), HasMoreTotalItems: len(items) == api.MaxListedBatches}}
+	return BatchPage{items, Paging{TotalItems: uint64(len(items)), HasMoreTotalItems: len(items) == api.MaxListedBatches}, ids(all.GetCoverage().GetMissingShards())}
 }

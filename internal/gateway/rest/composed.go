@@ -162,6 +162,8 @@ func readSequenceFlows(c *call, _ *noBody) *SequenceFlows {
 		c.problem = problemOf(resp)
 	} else if len(resp.GetFound().Coverage.GetMissingShards()) > 0 {
 		c.fail(api.Code_UNAVAILABLE, "the shard of this key did not answer in time: try again")
+	} else if len(resp.GetFound().PartialInstances) > 0 {
+		c.fail(api.Code_TOO_LARGE, "this instance's journal is too long to search for its flows: read the journal itself, page by page")
 	}
 	return &SequenceFlows{list(resp.GetFound().GetItems(), func(item *api.Item) SequenceFlow {
 		return SequenceFlow{fmt.Sprintf("%d_%s", item.Instance.InstanceKey, item.SequenceFlowId), item.SequenceFlowId, ownerOf(item.Instance)}
