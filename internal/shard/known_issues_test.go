@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+)
+
+// openWaitByTimer starts an instance whose timer has just opened a message wait, of which the mailbox has not heard.
+func (c *cluster) openWaitByTimer(rest string) uint64 {
+	c.deploy("p", "nap: intermediateCatchEvent; duration PT1S\ntake: receiveTask; message paid k2\nstart -> nap -> take\n"+rest)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.now += second
+	c.workOff()
+	require.True(c.t, c.awaitsMessage(instance))
+	return instance
+}
+
+func TestASignalDoesNotOvertakeAMessageForAWaitThatATimerOpened(t *testing.T) {
+	c := newDayLongCluster(t)
+	instance := c.openWaitByTimer("hear: intermediateCatchEvent; signal s3\ntake -> hear")
+	for !c.acknowledged("m", publish("paid", "k2", hour, nil)) {
+		c.carryOnce()
+	}
+	c.must("g", "", broadcast("s3", nil))
+	c.settle()
+	require.True(t, c.hasEvent(instance, "MESSAGE_RECEIVED"))
+	knownissue.Expect(t, "timer-message-signal", func(t testing.TB) { require.True(t, c.hasEvent(instance, "SIGNAL_RECEIVED")) })
+}
+
+func TestAMessageThatWillBeDeliveredDoesNotReadExpired(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.openWaitByTimer("")
+	message := c.must("m", "", publish("paid", "k2", second, nil))
+	c.now += 2 * second
+	early := c.messageStatus(message).State
+	c.settle()
+	require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(message).State)
+	knownissue.Expect(t, "expired-then-delivered", func(t testing.TB) { require.Equal(t, api.MessageStatus_BUFFERED, early) })
+}
+
+func TestALoopTakesNoMessageAtAWaitThatOpenedAfterItsTimeToLive(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	sent := c.publishMany("m", 3, second)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	for range 2 {
+		c.finishTurn(instance, 600)
+	}
+	knownissue.Expect(t, "taken-after-time-to-live", func(t testing.TB) { require.NotContains(t, c.messagesTakenBy(instance), sent[2]) })
+}
+
+func TestALoopKeepsUpWithItsSenderOrTheSenderIsRefused(t *testing.T) {
+	const timeToLive, turn = second, 100
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	accepted := 0
+	for round := range 30 {
+		for n := range 10 {
+			if c.submit(c.command(fmt.Sprint(round, "-", n), "", publish("item", "k2", timeToLive, nil))).Code == api.Code_OK {
+				accepted++
+			}
+		}
+		c.settle()
+		c.finishTurn(instance, turn)
+	}
+	behind := accepted - len(c.messagesTakenBy(instance))
+	knownissue.Expect(t, "loop-falls-behind", func(t testing.TB) { require.LessOrEqual(t, behind, int(2*timeToLive/turn)) })
+}
+
+func TestASignalOfAVeryBusyNameIsDeliveredWhileItsShardIsDown(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "news: intermediateCatchEvent; signal s1\nstart -> news")
+	var earlier []*record.Command
+	for n := range maxPast + 1 {
+		earlier = append(earlier, c.command(fmt.Sprint("earlier", n), "", broadcast("s1", nil)))
+	}
+	c.commit(c.shards[0], earlier...)
+	instance := c.must("r", "k2", start("p", "", nil))
+	c.settle()
+	c.commit(c.home(instance), fallback(c.command("new", "", broadcast("s1", nil)), c.home(instance)))
+	knownissue.Expect(t, "very-busy-name-waits", func(t testing.TB) { require.True(t, c.hasEvent(instance, "SIGNAL_RECEIVED")) })
+}
+
+func TestASignalIsRefusedUnlessItsDeliveriesFitIntoFiveSeconds(t *testing.T) {
+	// speed is in the meter's units for each millisecond. So slow a machine keeps the test short.
+	const speed = 1000
+	c := newDayLongCluster(t)
+	c.deploy("p", "news: intermediateCatchEvent; signal s2\nprice: scriptTask; script n =count(for i in 1..4000 return i)\nstart -> news -> price")
+	c.startMany("p", 200)
+	c.settle()
+	c.everywhere(&record.Command{Work: &record.Work{DeliverySpeed: speed}})
+	before := c.shards[0].runner.Work()
+	c.submit(c.command("g", "", broadcast("s2", nil)))
+	c.settle()
+	took := int64(c.shards[0].runner.Work()-before) / speed
+	knownissue.Expect(t, "unfit-signals-accepted", func(t testing.TB) { require.LessOrEqual(t, took, int64(5*second)) })
+}
+
+func TestAMessageToAnInstancesKeyCostsTheSameAtAnyWidth(t *testing.T) {
+	cost := func(width int) int {
+		c := newDayLongCluster(t)
+		c.deploy("p", fmt.Sprintf("take: receiveTask; message item =string(n); each n =for i in 1..%d return i\nstart -> take", width))
+		instance := c.must("r", "k1", start("p", "", nil))
+		c.settle()
+		c.home(instance).restart()
+		return c.submit(c.command("m", "", send(instance, "item", nil))).Cost.Work
+	}
+	narrow := cost(1000)
+	wide := cost(4000)
+	knownissue.Expect(t, "unbounded-wide-reads", func(t testing.TB) { require.Less(t, wide, 2*narrow) })
+}
