@@ -325,7 +325,7 @@ func (inst *Instance) applyMessage(e *event) bool {
 func (inst *Instance) applyToJob(t *token, e *event, now int64) bool {
 	switch e.kind {
 	case jobCreated:
-		t.job = job{key: e.key, kind: e.name, retries: e.retries}
+		t.job = job{key: e.key, kind: e.name, retries: e.retries, created: inst.Version}
 		t.listeners = listenerProgress{}
 		inst.setTask(t, e.text)
 		inst.takeKeys(t, e)
@@ -336,13 +336,16 @@ func (inst *Instance) applyToJob(t *token, e *event, now int64) bool {
 	case jobFailed:
 		inst.withdrawJob(t)
 		t.job.retries = e.retries
+		t.job.failed = inst.Version
 		inst.put(t, e.destination, e.variables)
 	case jobErrorThrown:
 		inst.withdrawJob(t)
+		t.job.threw = inst.Version
 	case jobCanceled:
 		inst.dropJob(t)
 	case jobUpdated:
 		t.job.retries = e.retries
+		t.job.updated = inst.Version
 	case jobBackOffStarted:
 		inst.openWait(t, TimerWait, e, now)
 	default:

@@ -33,7 +33,10 @@ func (r *Record) HasHolder() bool { return r.Holder.token != nil }
 
 // IsIrregular reports whether the instance has had an incident or a migration. Its model alone then does not
 // tell what its history can hold.
-func (inst *Instance) IsIrregular() bool { return inst.hadIncident || len(inst.migrations) > 0 }
+func (inst *Instance) IsIrregular() bool { return inst.hadIncident || inst.WasMigrated() }
+
+// WasMigrated reports whether the instance has had a migration.
+func (inst *Instance) WasMigrated() bool { return len(inst.migrations) > 0 }
 
 // A moment is an event that has just been folded.
 type moment struct {
@@ -50,7 +53,9 @@ func (m *moment) endsElement() bool { return m.kind == elementCompleted || m.kin
 
 // A recorder gathers one kind of record.
 type recorder struct {
-	inst    *Instance
+	inst *Instance
+	// until is the last version to replay.
+	until   uint64
 	records []*Record
 	// open has the records that later events may change, by the ID of their token or wait.
 	open map[uint64]*Record
@@ -79,7 +84,7 @@ var recordings = map[api.Search_Kind]struct {
 // pieces. For variables it returns the scopes, as the holders of records without an item.
 func (inst *Instance) History(kind api.Search_Kind, journal [][]byte) ([]*Record, error) {
 	recording := recordings[kind]
-	r := recorder{inst: New(inst.Key, inst.ModelAt(1)), open: map[uint64]*Record{}}
+	r := recorder{inst: New(inst.Key, inst.ModelAt(1)), until: inst.Version, open: map[uint64]*Record{}}
 	r.inst.Models = inst.Models
 	r.inst.closings = &closings{before: math.MaxUint64}
 	for _, steps := range journal {
@@ -101,7 +106,7 @@ func (r *recorder) replay(steps []byte, note func(*recorder, *moment)) error {
 	c := inst.cursor(steps, inst.Version+1)
 	var m moment
 	var removed token
-	for c.more() {
+	for inst.Version < r.until && c.more() {
 		if err := c.advance(); err != nil {
 			return err
 		}
@@ -303,6 +308,37 @@ func (r *recorder) completeJob(id uint64, record *Record) {
 	} else {
 		cancelJob(record, record.Item.Wait.Since) // An event subprocess has taken its ad-hoc subprocess over.
 	}
+}
+
+// JobRank returns the rank of the record of an open job. Unlike the ID of its wait, that outlasts a retry.
+func (w *Wait) JobRank() uint64 { return w.token.job.created }
+
+// ItemOfJob returns an open job as History does, but reads only a few events of the journal.
+func ItemOfJob(w *Wait, eventAt func(version uint64) *api.Event) *api.Item {
+	j := w.token.job
+	item := ItemOfWait(w)
+	item.Job = w.Holder().Job()
+	progress := &api.JobProgress{CreatedAt: w.OpenedAt}
+	item.JobProgress = progress
+	if j.created != w.ID {
+		progress.CreatedAt = eventAt(j.created).Time
+	}
+	if j.updated > w.ID {
+		item.Wait.Since = eventAt(j.updated).Time
+	}
+	if j.failed != 0 {
+		failure := eventAt(j.failed)
+		progress.ErrorMessage = failure.ErrorMessage
+		progress.FailedWithRetriesLeft = failure.Retries > 0
+	}
+	if j.threw != 0 {
+		thrown := eventAt(j.threw)
+		progress.ErrorCode = thrown.Name
+		if j.threw > j.failed {
+			progress.ErrorMessage = thrown.ErrorMessage
+		}
+	}
+	return item
 }
 
 // ItemOfWait returns an open job or message subscription as a search finds it.

@@ -13,6 +13,9 @@ type job struct {
 	key     uint64
 	kind    string
 	retries int32
+	// These are the versions of the event that created the job, and of its latest update, failure and
+	// error, or zero. They let a search describe the job however long the journal is.
+	created, updated, failed, threw uint64
 }
 
 func (r *Runner) enterJobTask(t *token) *failure {

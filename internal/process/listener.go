@@ -148,7 +148,7 @@ func (inst *Instance) applyListenerJob(t *token, e *event, now int64) bool {
 	if at == endingProcess {
 		inst.interrupt(t.parent)
 	}
-	t.job = job{key: e.key, kind: e.name, retries: e.retries}
+	t.job = job{key: e.key, kind: e.name, retries: e.retries, created: inst.Version}
 	inst.takeKeys(t, e)
 	inst.offerJob(t, e, now)
 	return true

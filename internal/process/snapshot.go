@@ -124,7 +124,7 @@ func (t *token) append(b []byte, pages *pageWriter) []byte {
 	b = appendBytes(appendBytes(b, t.unmapped), t.resultNames)
 	b = appendNumbers(b, t.job.key)
 	if t.job.key != 0 {
-		b = appendNumbers(appendBytes(b, t.job.kind), uint64(t.job.retries))
+		b = appendNumbers(appendBytes(b, t.job.kind), uint64(t.job.retries), t.job.created, t.job.updated, t.job.failed, t.job.threw)
 	}
 	b = appendNumbers(b, bit(t.incident != nil))
 	if t.incident != nil {
@@ -250,6 +250,10 @@ func (r *restorer) token() {
 	if t.job.key != 0 {
 		t.job.kind = r.string()
 		t.job.retries = int32(r.uint())
+		t.job.created = r.uint()
+		t.job.updated = r.uint()
+		t.job.failed = r.uint()
+		t.job.threw = r.uint()
 	}
 	if r.uint() != 0 {
 		r.inst.setIncident(t, &incident{key: r.uint(), raisedAt: int64(r.uint()), failure: failure{r.string(), r.string()}})

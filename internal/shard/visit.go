@@ -32,6 +32,12 @@ func (s *Shard) Visit(key uint64, f func(Kept)) bool {
 	return i != nil
 }
 
+// At returns the instance as it was at a version. ok is false if that lies too deep in a long journal.
+func (k Kept) At(version uint64) (_ Kept, ok bool) {
+	then, refusal := k.shard.instances.past(k.stored, version)
+	return Kept{then, k.shard, k.stored}, refusal == nil
+}
+
 // Definition returns the definition that the instance runs now.
 func (k Kept) Definition() *api.Definition { return k.shard.Definition(k.DefinitionKey) }
 

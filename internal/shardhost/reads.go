@@ -70,7 +70,7 @@ func (r *readScheduler) end() {
 func (r *readScheduler) ask(req *api.Request, reply replica.Reply) {
 	switch op := req.Op.(type) {
 	case *api.Request_Search:
-		r.search(op.Search, reply)
+		r.search(op.Search, 0, reply)
 	case *api.Request_Count:
 		r.count(op.Count, reply)
 	case *api.Request_ReadFeed:
@@ -218,13 +218,15 @@ func (r *readScheduler) count(req *api.Count, reply replica.Reply) {
 
 type searchRead struct {
 	indexRead
-	req *api.Search
+	req        *api.Search
+	blockLimit uint64
 	// search is nil until the first slice, because preparing it is work too.
 	search *view.Search
 }
 
-func (r *readScheduler) search(req *api.Search, reply replica.Reply) {
-	read := &searchRead{indexRead: r.newIndexRead(req.MinPosition, reply), req: req}
+// search takes the view.Search.BlockLimit.
+func (r *readScheduler) search(req *api.Search, blockLimit uint64, reply replica.Reply) {
+	read := &searchRead{indexRead: r.newIndexRead(req.MinPosition, reply), req: req, blockLimit: blockLimit}
 	r.large.Add(firstSearchFlow+flowOfSearch(req), &fair.Task{Bytes: req.SizeVT(), Slice: read.slice, Drop: read.drop})
 }
 
@@ -241,6 +243,7 @@ func flowOfSearch(req *api.Search) int {
 func (r *searchRead) slice() (cost time.Duration, done bool) {
 	if r.search == nil {
 		r.search = r.view.Search(r.req)
+		r.search.BlockLimit = r.blockLimit
 	}
 	if r.search.NeedsIndex() {
 		r.behind = !r.indexIsReady()

@@ -19,6 +19,8 @@ const (
 	costOfItem = 200 * time.Nanosecond
 	costOfRow  = 4 * time.Microsecond
 	costOfFold = 15 * time.Microsecond
+	// costOfChange is for noting one step of the commit order.
+	costOfChange = 50 * time.Nanosecond
 	// costOfEvent is for decoding one.
 	costOfEvent = time.Microsecond
 	// costOfReplayedEvent is for folding one, and recording what it did.

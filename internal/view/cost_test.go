@@ -193,3 +193,19 @@ func TestASearchSkipsTheKeysThatALossLeftOut(t *testing.T) {
 		slices.Reverse(started)
 	}
 }
+
+func TestASearchSkipsTheKeysThatARestoreLeftOut(t *testing.T) {
+	f := newFixture(t)
+	var started []uint64
+	for n := range 3 {
+		started = append(started, f.start(order, fmt.Sprint(n), `{}`))
+		f.restore()
+	}
+	f.settle()
+	for _, newestFirst := range []bool{false, true} {
+		s := f.Search(&api.Search{Limit: 100, NewestFirst: newestFirst})
+		require.True(t, s.Step())
+		require.Equal(t, started, instancesOf(s.Found().Items))
+		slices.Reverse(started)
+	}
+}

@@ -196,7 +196,6 @@ func ofWait(w *api.Wait) search.Facts {
 	}
 }
 
-// ofJob takes a nil progress for a job whose journal is too long to read.
 func ofJob(job *api.Job, progress *api.JobProgress) search.Facts {
 	return func(c search.Condition) search.Verdict {
 		switch c.Field {

@@ -2,6 +2,7 @@ package view
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,6 +38,7 @@ type fixture struct {
 	slots    keys.Range
 	now      int64
 	requests int
+	restores uint32
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -72,9 +74,15 @@ func (f *fixture) deploy(key uint64, id string, xml []byte) {
 
 // reopen forgets all that is not in the rows.
 func (f *fixture) reopen() {
-	s, err := shard.Open(f.store, shard.Config{Slots: f.slots, CacheBytes: 1 << 20})
+	s, err := shard.Open(f.store, shard.Config{Slots: f.slots, Generation: f.restores, CacheBytes: 1 << 20})
 	require.NoError(f.t, err)
 	f.View = Open(s, f.store)
+}
+
+// restore makes the shard skip keys, as it does when its rows come from a backup.
+func (f *fixture) restore() {
+	f.restores++
+	f.reopen()
 }
 
 func (f *fixture) checkpoint() {
@@ -141,6 +149,25 @@ func (f *fixture) complete(job uint64) {
 
 func (f *fixture) fail(job uint64, message string) {
 	f.must(f.command(&api.Request{Op: &api.Request_FailJob{FailJob: &api.FailJob{JobKey: job, ErrorMessage: message}}}))
+}
+
+// migrate maps each of some elements to the one with its id in another definition.
+func (f *fixture) migrate(key, definition uint64, elements ...string) shard.Result {
+	op := &api.Migrate{InstanceKey: key, DefinitionKey: definition}
+	for _, id := range elements {
+		op.Mappings = append(op.Mappings, &api.ElementMapping{SourceId: id, TargetId: id})
+	}
+	cmd := f.command(&api.Request{Op: &api.Request_Migrate{Migrate: op}})
+	cmd.Definitions = []uint64{definition}
+	return f.commit(cmd)
+}
+
+// lengthen makes an instance's journal too long for a search to replay.
+func (f *fixture) lengthen(key uint64) {
+	for n := range 6 {
+		f.setVariables(key, fmt.Sprintf(`{"manifest":"%s"}`, strings.Repeat(fmt.Sprint(n), 900_000)))
+	}
+	f.setVariables(key, `{"manifest":null}`)
 }
 
 // pass lets time go by, and does all the work that falls due.

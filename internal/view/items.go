@@ -37,15 +37,12 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 			item.Instance = summary
 			return yield(item)
 		}
-		// Only the journal has a job's failures, so even a search for open jobs reads it.
-		if s.past || s.req.Kind == api.Search_JOBS {
+		if s.past {
 			if records, ok := s.history(kept); ok {
 				s.records(kept, records, emit)
 				return
 			}
-			if s.past {
-				s.notePartial(kept)
-			}
+			s.notePartial(kept)
 		}
 		switch s.req.Kind {
 		case api.Search_INSTANCES:
@@ -58,9 +55,9 @@ func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 		case api.Search_TASK_VARIABLES, api.Search_EFFECTIVE_TASK_VARIABLES:
 			s.taskVariables(kept, emit)
 		case api.Search_JOBS:
-			s.waits(kept, process.JobWait, emit)
+			s.jobs(kept, emit)
 		case api.Search_MESSAGE_SUBSCRIPTIONS:
-			s.waits(kept, process.MessageWait, emit)
+			s.subscriptions(kept, emit)
 		case api.Search_USER_TASKS:
 			s.userTasks(kept, emit)
 		case api.Search_ELEMENTS, api.Search_INCIDENTS:
@@ -129,7 +126,7 @@ func (s *Search) elements(kept shard.Kept, emit emitter) {
 		}
 		name := ""
 		if s.req.Kind == api.Search_ELEMENTS {
-			s.chargeReads(s.view.shard, func() { item.Element.StartedAt = kept.Events(active.Version(), 1)[0].Time })
+			item.Element.StartedAt = s.event(kept, active.Version()).Time
 		} else {
 			name = process.IncidentName(item.Element.Incident.Key)
 		}
@@ -154,20 +151,43 @@ func (s *Search) userTasks(kept shard.Kept, emit emitter) {
 	}
 }
 
-// waits emits the open jobs or the open message subscriptions.
-func (s *Search) waits(kept shard.Kept, kind process.WaitKind, emit emitter) {
+// jobs emits the open jobs.
+func (s *Search) jobs(kept shard.Kept, emit emitter) {
+	var open []*process.Wait
 	for w := range kept.Waits() {
-		if w.Kind != kind || s.passed(kept, w.ID) {
+		if w.Kind == process.JobWait && !s.passed(kept, w.JobRank()) {
+			open = append(open, w)
+		}
+	}
+	slices.SortFunc(open, func(a, b *process.Wait) int { return cmp.Compare(a.JobRank(), b.JobRank()) })
+	for _, w := range open {
+		if s.pauseBefore(kept, w.JobRank()) {
+			return
+		}
+		item := process.ItemOfJob(w, func(version uint64) *api.Event { return s.event(kept, version) })
+		s.Charge(costOfLoadedByte * time.Duration(len(item.Job.CustomHeaders)))
+		if s.admitsItem(kept, item, w.Holder()) && !emit(item, w.JobRank(), "") {
+			return
+		}
+	}
+}
+
+// event returns one event of an instance's journal.
+func (s *Search) event(kept shard.Kept, version uint64) (event *api.Event) {
+	s.chargeReads(s.view.shard, func() { event = kept.Events(version, 1)[0] })
+	return event
+}
+
+// subscriptions emits the open message subscriptions.
+func (s *Search) subscriptions(kept shard.Kept, emit emitter) {
+	for w := range kept.Waits() {
+		if w.Kind != process.MessageWait || s.passed(kept, w.ID) {
 			continue
 		}
 		if s.pauseBefore(kept, w.ID) {
 			return
 		}
 		item := process.ItemOfWait(w)
-		if kind == process.JobWait {
-			item.Job = w.Holder().Job()
-			s.Charge(costOfLoadedByte * time.Duration(len(item.Job.CustomHeaders)))
-		}
 		if s.admitsItem(kept, item, w.Holder()) && !emit(item, w.ID, "") {
 			return
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -105,7 +106,20 @@ func (b *batch) appendEntry(inst *process.Instance, settings *record.ProcessSett
 		}
 	})
 	b.terms = appendVariableTerms(b.terms, inst, settings)
-	b.entries = index.AppendEntry(b.entries, inst.StartedAt, inst.EndedAt, inst.DefinitionKey, b.terms)
+	b.entries = index.AppendEntry(b.entries, inst.StartedAt, inst.EndedAt, inst.DefinitionKey, traitsOf(inst), b.terms)
+}
+
+func traitsOf(inst *process.Instance) (traits index.Traits) {
+	if inst.Caller.Instance != 0 {
+		traits |= index.Child
+	}
+	if inst.ShownState() == api.State_SUSPENDED {
+		traits |= index.Suspended
+	}
+	if inst.WasMigrated() {
+		traits |= index.Migrated
+	}
+	return traits
 }
 
 func termFor(fact process.Fact, definition uint64) index.Term {

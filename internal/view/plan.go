@@ -36,7 +36,9 @@ func (v *View) clauses(kind api.Search_Kind, f search.Filter) []clause {
 	case api.Search_JOBS:
 		// A job's type is not the type of its element, which is what the index knows.
 		withoutType := slices.DeleteFunc(slices.Clone(f), func(c search.Condition) bool { return c.Field == api.FieldType })
-		return v.clause(kind, index.Element, withoutType).narrowed(func(term index.Term) bool { return v.element(term).mayHaveJob })
+		return v.clause(kind, index.Element, withoutType).narrowed(func(term index.Term) bool {
+			return term.Has(index.Migrated) || v.element(term).mayHaveJob
+		})
 	case api.Search_DECISION_INSTANCES: // The filter admits none of their states.
 		return []clause{{}}
 	case api.Search_MESSAGE_SUBSCRIPTIONS:
@@ -65,7 +67,7 @@ func (v *View) instanceClauses(f search.Filter) []clause {
 		if c.Field == api.FieldElementID && !c.Negative() {
 			at := v.clause(kind, index.Element, append(slices.Clip(others), c))
 			// An instance that is at two of the elements must not count twice.
-			oneEach := len(slices.CompactFunc(slices.Clone(at.terms), func(a, b index.Term) bool { return a.Definition() == b.Definition() })) == len(at.terms)
+			oneEach := len(slices.CompactFunc(slices.Clone(at.terms), index.Term.MayCoincide)) == len(at.terms)
 			at.decisive = at.decisive && oneEach && len(others) == len(f)-1
 			at.times = at.instances
 			clauses = append(clauses, at)
@@ -122,14 +124,18 @@ func (v *View) clause(kind api.Search_Kind, of index.Kind, f search.Filter) clau
 func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 	return func(c search.Condition) search.Verdict {
 		switch of := term.Kind(); {
-		case c.Field == api.FieldState && of == index.Task && v.element(term).hasListeners:
+		case c.Field == api.FieldState && of == index.Task && (term.Has(index.Migrated) || v.element(term).hasListeners):
 			return search.Unknown // The task may be waiting for its listeners.
 		case c.Field == api.FieldState && kind != api.Search_INSTANCES:
 			return c.Texts(api.States[kind].Current[0])
 		case c.Field == api.FieldState && of == index.State:
 			return c.Texts(api.State(term.Value()).String())
+		case c.Field == api.FieldState && term.Has(index.Suspended):
+			return c.Texts(api.State_SUSPENDED.String())
 		case c.Field == api.FieldState:
-			return v.judgeRunning(c, term.Definition())
+			return c.Texts(api.State_ACTIVE.String())
+		case c.Field == api.FieldParentKey || c.Field == api.FieldParentElementKey:
+			return c.Presence(term.Has(index.Child))
 		case c.Field == api.FieldHasIncident && (of == index.HasIncident || of == index.Incident):
 			return c.Truth(true)
 		case of == index.State || of == index.HasIncident:
@@ -137,14 +143,4 @@ func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 		}
 		return ofElement(v.element(term))(c)
 	}
-}
-
-// judgeRunning judges a condition on the state of an instance of which it is only known that it has not ended.
-func (v *View) judgeRunning(c search.Condition, definition uint64) search.Verdict {
-	suspended := index.NewTerm(index.State, definition, uint64(api.State_SUSPENDED))
-	ifActive := c.Texts(api.State_ACTIVE.String())
-	if ifActive == c.Texts(api.State_SUSPENDED.String()) || v.serving.Count(suspended).Instances == 0 {
-		return ifActive
-	}
-	return search.Unknown
 }

@@ -20,9 +20,14 @@ import (
 const maxSameBusinessID = 1000
 
 // A Search gathers a page in steps, between which the shard and the index may change. It examines
-// each instance once, so an item that matches throughout the search is found exactly once.
+// each instance once, so an item that matches throughout the search is found exactly once. It sees each
+// instance as it was at the answer's position, so that the feed goes on from there without a repeat.
 type Search struct {
 	stepMeter
+	// BlockLimit, unless it is zero, leaves out the instances whose keys are in that block or a later one. It
+	// is only for a search of instances, and must be set before the first step.
+	BlockLimit uint64
+
 	view *View
 	// req is a copy of the request. Its From moves on when a step ends in the middle of an instance.
 	req       *api.Search
@@ -49,6 +54,11 @@ type Search struct {
 	// has ended inside that instance.
 	loadedAt time.Duration
 	paused   bool
+
+	// versions has, for each instance that has changed after the answer's position and up to the change tracked,
+	// its version at that position. That is zero if it had not started.
+	versions map[uint64]uint64
+	tracked  uint64
 
 	found   *api.Found
 	counted bool
@@ -115,6 +125,9 @@ func (s *Search) NeedsIndex() bool { return !s.lookUp }
 func (s *Search) Step() (done bool) {
 	s.beginStep()
 	s.watchParsing(s.view.shard)
+	if s.Begun() && !s.trackChanges() {
+		return false
+	}
 	if s.lookUp {
 		s.stepThroughNamed()
 	} else {
@@ -129,6 +142,32 @@ func (s *Search) TooCostly() bool { return s.Exceeded() }
 // Begun reports whether the search has come far enough to have a page, even if an empty one.
 func (s *Search) Begun() bool { return s.found != nil }
 
+// beginAt begins an answer that reflects the commit order up to a change.
+func (s *Search) beginAt(change uint64) {
+	s.found = &api.Found{Coverage: s.view.coverage(change)}
+	s.versions = map[uint64]uint64{}
+	s.tracked = change
+}
+
+// trackChanges notes what has been committed since the answer's position, and reports whether the step may go on.
+func (s *Search) trackChanges() (goOn bool) {
+	v := s.view
+	for s.tracked < v.shard.LastChange() {
+		if s.stepIsOver() {
+			return false
+		}
+		s.tracked++
+		v.changes = v.shard.AppendChanges(v.changes[:0], s.tracked)
+		s.Charge(costOfRow + costOfChange*time.Duration(len(v.changes)))
+		for _, c := range v.changes {
+			if _, known := s.versions[c.Instance]; !known && c.Events > 0 {
+				s.versions[c.Instance] = c.Version - c.Events
+			}
+		}
+	}
+	return true
+}
+
 func (s *Search) over() bool {
 	return s.found.Next != nil || len(s.instances) == 0 && s.pages.First >= s.pages.End
 }
@@ -142,7 +181,7 @@ func (s *Search) stepThroughNamed() {
 	}
 	if !s.Begun() {
 		s.sortInstances()
-		s.found = &api.Found{Coverage: s.view.coverage(s.view.shard.LastChange())}
+		s.beginAt(s.view.shard.LastChange())
 	}
 	s.examineInstances()
 }
@@ -178,6 +217,9 @@ func (s *Search) stepThroughIndex() {
 	if !s.Begun() {
 		s.begin(clauses)
 	}
+	if !s.trackChanges() {
+		return
+	}
 	for !s.over() {
 		part, rest := s.pages.Split(s.req.NewestFirst)
 		s.Charge(costOfRow + costOfTerm*time.Duration(len(clauses[0].terms)))
@@ -199,10 +241,11 @@ func (s *Search) clauses() []clause {
 }
 
 func (s *Search) begin(clauses []clause) {
-	s.found = &api.Found{Coverage: s.view.coverage(s.view.state.Cursor)}
+	s.beginAt(s.view.state.Cursor)
 	if at := slices.IndexFunc(clauses, func(c clause) bool { return c.decisive }); at >= 0 && s.view.Countable() {
-		s.found.Total = uint64(clauses[at].times)
-		s.counted = true
+		beyond, ok := s.countBeyondLimit(clauses[at])
+		s.found.Total = uint64(clauses[at].times - beyond)
+		s.counted = ok
 	}
 	from := int64(math.MinInt64)
 	to := int64(math.MaxInt64)
@@ -217,12 +260,39 @@ func (s *Search) begin(clauses []clause) {
 		from = max(from, place.StartedAt)
 	}
 	s.pages.End = index.PageOf(s.view.shard.LastKey()) + 1
+	if s.BlockLimit != 0 {
+		s.pages.End = min(s.pages.End, index.PageOf(keys.New(0, s.BlockLimit))+1)
+	}
 	if to != math.MaxInt64 {
 		s.pages.End = min(s.pages.End, s.view.serving.PageAt(to+1, s.pages.End)+1)
 	}
 	if from != math.MinInt64 {
 		s.pages.First = s.view.serving.PageAt(from, s.pages.End)
 	}
+}
+
+// maxPagesBeyondLimit bounds what a search reads to take the instances beyond its BlockLimit off the index's count.
+const maxPagesBeyondLimit = 256
+
+func (s *Search) isBeyondLimit(key uint64) bool {
+	return s.BlockLimit != 0 && keys.Block(key) >= s.BlockLimit
+}
+
+// countBeyondLimit counts the instances that a clause points to and the search leaves out. ok is false if they are too many.
+func (s *Search) countBeyondLimit(c clause) (count int64, ok bool) {
+	if s.BlockLimit == 0 {
+		return 0, true
+	}
+	pages := s.view.serving.PagesFrom(index.PageOf(keys.New(0, s.BlockLimit)), maxPagesBeyondLimit)
+	s.Charge(2 * costOfRow * time.Duration(len(pages)))
+	for _, page := range pages {
+		for key, entry := range page.Entries() {
+			if s.isBeyondLimit(key) && entry.HasAny(c.terms) {
+				count++
+			}
+		}
+	}
+	return count, len(pages) < maxPagesBeyondLimit
 }
 
 // walk reads the pages of a part that the most selective clause points to, and reports whether it
@@ -286,8 +356,15 @@ func (s *Search) promising(key uint64, entry index.Entry) bool {
 
 func (s *Search) examine(key uint64) {
 	s.paused = false
+	version, changed := s.versions[key]
+	if changed && version == 0 || s.isBeyondLimit(key) {
+		return
+	}
 	s.view.shard.Visit(key, func(kept shard.Kept) {
 		s.chargeLoad(max(kept.Size(), kept.Weight())) // A search may read all its pages.
+		if changed && !s.rewind(&kept, version) {
+			return
+		}
 		s.loadedAt = s.Spent
 		for item := range s.items(kept) {
 			// The first item that does not fit marks where the next page begins.
@@ -299,6 +376,18 @@ func (s *Search) examine(key uint64) {
 			s.bytes += item.SizeVT()
 		}
 	})
+}
+
+// rewind takes an instance back to a version. If that is too costly it reports false, and ends the page before
+// the instance, because the next page has a later position.
+func (s *Search) rewind(kept *shard.Kept, version uint64) (ok bool) {
+	place := &api.Place{StartedAt: kept.StartedAt, Key: kept.Key}
+	s.chargeLoad(kept.Size())
+	s.chargeReads(s.view.shard, func() { *kept, ok = kept.At(version) })
+	if !ok {
+		s.found.Next = s.notBeforeFrom(place)
+	}
+	return ok
 }
 
 // pauseBefore is called before the items of each rank. It reports whether the step has done enough inside
@@ -327,8 +416,9 @@ func (s *Search) Found() *api.Found {
 }
 
 // frontier returns a place before which everything has been examined, or nil if nothing is left.
-func (s *Search) frontier() *api.Place {
-	place := s.boundary()
+func (s *Search) frontier() *api.Place { return s.notBeforeFrom(s.boundary()) }
+
+func (s *Search) notBeforeFrom(place *api.Place) *api.Place {
 	if place != nil && search.Skips(s.req, place) {
 		return s.req.From
 	}

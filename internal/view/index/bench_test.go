@@ -34,7 +34,7 @@ func shipmentAt(n, stage int) Update {
 		terms = []Term{NewTerm(State, 1, 1)}
 		endedAt = startedAt + 5000
 	}
-	return Update{shipmentKey(n), AppendEntry(nil, startedAt, endedAt, 1, terms)}
+	return Update{shipmentKey(n), AppendEntry(nil, startedAt, endedAt, 1, 0, terms)}
 }
 
 func (x *Index) first(term Term, limit int) (found []uint64) {

@@ -23,13 +23,26 @@ const (
 	Irregular               // none: the instance has had an incident or a migration
 )
 
+// Traits are true of a whole instance, and are part of each of its terms that has a definition. So instances that
+// differ in them are counted apart. The values are stored.
+type Traits uint8
+
+// The traits.
+const (
+	Child Traits = 1 << iota
+	Suspended
+	// Migrated says that the instance's model does not tell all that it may be waiting for.
+	Migrated
+)
+
 // A Term is something that is true of an instance, perhaps several times. It has a
-// kind, a definition unless it is a Timer or a Value, and a value. Terms sort in that order.
+// kind, a definition and traits unless it is a Timer or a Value, and a value. Terms sort in that order.
 type Term uint64
 
 const (
 	kindShift, definitionShift = 56, 24
-	kindBits                   = 3
+	kindBits, traitBits        = 3, 3
+	traitShift                 = definitionShift - traitBits
 )
 
 func (k Kind) hasDefinition() bool { return k != Timer && k != Value }
@@ -46,7 +59,7 @@ func ValueTerm(name string, value []byte) Term {
 	return NewTerm(Value, 0, uint64(max(1, uint32(hash))))
 }
 
-// NewTerm returns a term. The definition of a Timer or a Value is zero.
+// NewTerm returns a term without traits. The definition of a Timer or a Value is zero.
 func NewTerm(kind Kind, definition, value uint64) Term {
 	return Term(uint64(kind)<<kindShift | definition<<definitionShift | value)
 }
@@ -57,26 +70,32 @@ func (t Term) Kind() Kind { return Kind(t >> kindShift) }
 // Definition returns the key of the term's definition.
 func (t Term) Definition() uint64 { return uint64(uint32(t >> definitionShift)) }
 
+// Has reports whether the instances with a term that has a definition have a trait.
+func (t Term) Has(trait Traits) bool { return Traits(t>>traitShift)&trait != 0 }
+
+// MayCoincide reports whether one instance can have both of two terms of a kind that has a definition.
+func (t Term) MayCoincide(other Term) bool { return t>>traitShift == other>>traitShift }
+
 // Value returns the term's value.
 func (t Term) Value() uint64 {
 	if !t.Kind().hasDefinition() {
 		return uint64(t) & (1<<kindShift - 1)
 	}
-	return uint64(t) & (1<<definitionShift - 1)
+	return uint64(t) & (1<<traitShift - 1)
 }
 
 // An Entry is all that the index holds about an instance, in about 20 bytes. It is these varints:
-// the start time, the lifetime plus one (or zero while active), the definition, and then for each
+// the start time, the lifetime plus one (or zero while active), the definition and traits, and then for each
 // term its value and kind followed by its count.
 type Entry []byte
 
 // AppendEntry encodes an entry. It sorts terms, in which one may come many times.
-func AppendEntry(dst []byte, startedAt, endedAt int64, definition uint64, terms []Term) []byte {
+func AppendEntry(dst []byte, startedAt, endedAt int64, definition uint64, traits Traits, terms []Term) []byte {
 	life := int64(0)
 	if endedAt != 0 {
 		life = endedAt - startedAt + 1
 	}
-	for _, n := range [...]uint64{uint64(startedAt), uint64(life), definition} {
+	for _, n := range [...]uint64{uint64(startedAt), uint64(life), definition<<traitBits | uint64(traits)} {
 		dst = binary.AppendUvarint(dst, n)
 	}
 	slices.Sort(terms)
@@ -111,7 +130,7 @@ func (e Entry) Times() (startedAt, endedAt int64) {
 func (e Entry) Definition() uint64 {
 	e.take()
 	e.take()
-	return e.take()
+	return e.take() >> traitBits
 }
 
 // Terms yields each term once, with how often it is true. An empty entry has none.
@@ -120,12 +139,12 @@ func (e Entry) Terms() iter.Seq2[Term, int64] {
 		rest := e
 		rest.take()
 		rest.take()
-		for definition := rest.take(); len(rest) > 0; {
+		for definitionAndTraits := rest.take(); len(rest) > 0; {
 			n := rest.take()
 			kind := Kind(n & (1<<kindBits - 1))
 			term := NewTerm(kind, 0, n>>kindBits)
 			if kind.hasDefinition() {
-				term = NewTerm(kind, definition, n>>kindBits)
+				term |= Term(definitionAndTraits << traitShift)
 			}
 			if !yield(term, int64(rest.take())) {
 				return

@@ -17,7 +17,7 @@ import (
 )
 
 // Format is the version of the rows.
-const Format = 4
+const Format = 5
 
 const table = store.Local | store.Ordered | 1
 
@@ -130,7 +130,7 @@ func (s PageRange) Split(fromEnd bool) (part, rest PageRange) {
 const widestGap = 16 * pagesPerBitmap
 
 // SkipGap takes the empty pages off the beginning or the end of a wide range. A shard leaves millions of
-// them when it skips keys after a loss.
+// them when it skips keys after a loss or a restore.
 func (x *Index) SkipGap(s PageRange, fromEnd bool) PageRange {
 	if s.End <= s.First+widestGap {
 		return s

@@ -206,6 +206,14 @@ func (c Condition) Optional(n int64) Verdict {
 	return c.Number(n)
 }
 
+// Presence judges a field of which it is only known whether it has a value.
+func (c Condition) Presence(present bool) Verdict {
+	if present && !c.existential() {
+		return Unknown
+	}
+	return c.verdict(present)
+}
+
 // Truth judges a field that is true or false.
 func (c Condition) Truth(truth bool) Verdict {
 	if truth {

@@ -1,0 +1,158 @@
+package view
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// The keys of two versions of a process, of which only the first has listeners.
+const listening, deaf = 11, 12
+
+func (f *fixture) deployReviews() {
+	const model = `
+		step: task%s
+		check: userTask; with userTask%s
+		book: serviceTask; job book
+		start -> step -> end
+		start -> check -> end
+		start -> book -> end`
+	f.deploy(listening, "review", bpmntest.Sketch("review", fmt.Sprintf(model, "; listen start audit", "; listen assigning approve")))
+	f.deploy(deaf, "review", bpmntest.Sketch("review", fmt.Sprintf(model, "", "")))
+}
+
+func (f *fixture) assign(task uint64) {
+	f.commit(f.command(&api.Request{Op: &api.Request_AssignUserTask{AssignUserTask: &api.AssignUserTask{UserTaskKey: task, Assignee: "ada"}}}))
+}
+
+func (f *fixture) failAndRetry(job uint64, message string) {
+	f.must(f.command(&api.Request{Op: &api.Request_FailJob{FailJob: &api.FailJob{JobKey: job, Retries: 2, ErrorMessage: message}}}))
+}
+
+func (f *fixture) requireTotal(want int, conditions ...*api.Condition) {
+	f.t.Helper()
+	found := f.page(&api.Search{Conditions: conditions, Limit: 1})
+	require.Equal(f.t, []any{true, want}, []any{found.Exact, int(found.Total)})
+}
+
+func TestListenersThatAMigrationHasRemovedAreStillFound(t *testing.T) {
+	f := newFixture(t)
+	f.deployReviews()
+	key := f.start(listening, "", `{}`)
+	f.assign(f.find(api.Search_USER_TASKS)[0].UserTask.Key)
+	require.Equal(t, api.Code_OK, f.migrate(key, deaf, "step", "check", "book").Code)
+
+	require.Len(t, f.find(api.Search_JOBS, is(api.FieldState, "CREATED"), is(api.FieldType, "audit")), 1)
+	require.Len(t, f.find(api.Search_USER_TASKS, is(api.FieldState, "ASSIGNING")), 1)
+	require.Zero(t, f.page(&api.Search{Kind: api.Search_USER_TASKS, Conditions: []*api.Condition{is(api.FieldState, "CREATED")}, Limit: 1}).Total)
+}
+
+func TestAnOpenJobIsTheSameHoweverLongItsJournal(t *testing.T) {
+	f := newFixture(t)
+	key := f.start(order, "", `{}`)
+	job := f.jobs(key)[0]
+	f.now++
+	f.failAndRetry(job, "timeout")
+	f.now++
+	f.must(f.command(&api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{JobKey: job, Retries: 5}}}))
+	replayed := f.find(api.Search_JOBS)[0]
+	f.lengthen(key)
+	f.reopen()
+	f.settle()
+
+	found := f.find(api.Search_JOBS, is(api.FieldState, "CREATED"), is(api.FieldErrorMessage, "timeout"), is(api.FieldHasFailed, true))
+	require.Len(t, found, 1)
+	found[0].Instance = replayed.Instance
+	require.Equal(t, replayed.String(), found[0].String())
+}
+
+func TestItemsReflectNoMoreThanThePosition(t *testing.T) {
+	for _, kind := range []api.Search_Kind{api.Search_INSTANCES, api.Search_JOBS, api.Search_VARIABLES} {
+		f := newFixture(t)
+		var started []uint64
+		for range 300 {
+			started = append(started, f.start(order, "", `{"size":1}`))
+		}
+		want := f.find(kind)
+
+		s := f.Search(&api.Search{Kind: kind, Limit: 1000})
+		require.False(t, s.Step())
+		for _, key := range started {
+			f.setVariables(key, `{"size":2}`)
+			f.complete(f.jobs(key)[0])
+		}
+		f.start(order, "", `{"size":1}`)
+		f.Follow()
+		for !s.Step() {
+		}
+		got := s.Found().Items
+		require.Len(t, got, len(want))
+		for n := range want {
+			require.Equal(t, want[n].String(), got[n].String())
+		}
+	}
+}
+
+func TestTheIndexCountsWhatABatchOperationSelects(t *testing.T) {
+	f := newFixture(t)
+	for n := range 9 {
+		key := f.start(order, "", `{}`)
+		if n < 5 {
+			f.fail(f.jobs(key)[0], "broken")
+		}
+		if n < 2 {
+			f.must(f.command(&api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: key}}}))
+		}
+	}
+	f.deploy(99, "parent", bpmntest.Sketch("parent", "call: callActivity; call order\nstart -> call -> end"))
+	f.start(99, "", `{}`)
+	f.deliverCalls(order)
+	f.settle()
+
+	ofOrder := is(api.FieldProcessID, "order")
+	withIncident := is(api.FieldHasIncident, true)
+	selection := func(kind api.BatchPlan_Type, conditions ...*api.Condition) []*api.Condition {
+		return (&api.BatchPlan{Type: kind, Conditions: conditions}).Selection()
+	}
+	f.requireTotal(10, ofOrder)
+	f.requireTotal(9, selection(api.BatchPlan_CANCEL_PROCESS_INSTANCE, ofOrder)...)
+	f.requireTotal(5, selection(api.BatchPlan_CANCEL_PROCESS_INSTANCE, ofOrder, withIncident)...)
+	f.requireTotal(3, selection(api.BatchPlan_SUSPEND_PROCESS_INSTANCE, withIncident)...)
+	f.requireTotal(10, ofOrder, is(api.FieldElementID, "pack"))
+}
+
+// deliverCalls does what a leader does for the calls in its outbox.
+func (f *fixture) deliverCalls(definition uint64) {
+	var calls []*record.Envelope
+	f.shard.Outbox(everySlot, nil, func(call *record.Envelope) bool {
+		calls = append(calls, call)
+		return true
+	})
+	for _, call := range calls {
+		f.must(&record.Command{Envelope: call, Definitions: []uint64{definition}})
+	}
+}
+
+func TestATotalLeavesOutTheInstancesBeyondTheBlockLimit(t *testing.T) {
+	f := newFixture(t)
+	var started []uint64
+	for range 200 {
+		started = append(started, f.start(order, "", `{}`))
+	}
+	f.Follow()
+	for _, conditions := range [][]*api.Condition{nil, {where(api.FieldBusinessID, api.Condition_ABSENT)}} {
+		s := f.Search(&api.Search{Conditions: conditions, Limit: 250})
+		s.BlockLimit = keys.Block(started[70])
+		for !s.Step() {
+		}
+		found := s.Found()
+		require.Equal(t, started[:70], instancesOf(found.Items))
+		require.Equal(t, []any{true, 70}, []any{found.Exact, int(found.Total)})
+	}
+}
