@@ -168,3 +168,39 @@ func TestAPageIsFullEvenIfOneShardHasAllOfIt(t *testing.T) {
 	require.Len(t, page.Items, 100)
 	require.True(t, page.Page.HasMore)
 }
+
+func TestPagesComeBackToAShardThatWasMissing(t *testing.T) {
+	t.Parallel()
+	c := found(t, 3)
+	d := c.endpoint(0)
+	steer := func(order string) {
+		for node := range c.Nodes {
+			c.endpoint(node).must(post(nil, "/api/v1/shards/%d/view/%s", d.cluster().Shards[0].ID, order))
+		}
+	}
+	steer("pause")
+	var started []rest.Key
+	for i := range 60 {
+		started = append(started, d.startNamed(fmt.Sprint("o-", i)))
+	}
+	turn := func(ask object) rest.InstancePage {
+		page := answer[rest.InstancePage](d, post(ask, "/v2/process-instances/search"))
+		ask["page"] = object{"after": page.Page.EndCursor}
+		return page
+	}
+	asks := []object{{}, {"sort": []object{{"field": "businessId"}}}}
+	var firstPages []rest.InstancePage
+	for _, ask := range asks {
+		firstPages = append(firstPages, turn(ask))
+	}
+	steer("resume")
+	for n, page := range firstPages {
+		require.NotEmpty(t, page.MissingShards)
+		seen := keysOf(page.Items)
+		for page.Page.HasMore {
+			page = turn(asks[n])
+			seen = append(seen, keysOf(page.Items)...)
+		}
+		require.ElementsMatch(t, started, seen)
+	}
+}

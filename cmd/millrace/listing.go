@@ -38,13 +38,18 @@ func searchAll[Item any](ctx context.Context, r *remote, q query) (*listing[Item
 	limit := cmp.Or(max(0, q.limit), math.MaxInt)
 	var page rest.Page[Item]
 	for l.More = true; l.More && len(l.Items) < limit; l.More = page.Page.HasMore {
-		search["page"] = map[string]any{"limit": min(largestPage, limit-len(l.Items)), "after": page.Page.EndCursor}
+		size := min(largestPage, limit-len(l.Items))
+		search["page"] = map[string]any{"limit": size, "after": page.Page.EndCursor}
 		page = rest.Page[Item]{}
 		if err := r.post(ctx, "/v2/"+q.collection+"/search", search, &page); err != nil {
 			return nil, err
 		}
 		l.Items = append(l.Items, page.Items...)
 		l.noteMissing(page.MissingShards)
+		// There is more for as long as a shard is missing, and each page waits for it.
+		if len(page.MissingShards) > 0 && len(page.Items) < size {
+			page.Page.HasMore = false
+		}
 	}
 	return l, nil
 }

@@ -112,6 +112,8 @@ export async function searchUpTo<Item>(path: string, filter: object, most: numbe
     all.missingShards = [...new Set([...all.missingShards, ...missingShards])];
     all.more = page.hasMore;
     after = page.endCursor;
+    // There is more for as long as a shard is missing, and each page waits for it.
+    if (missingShards.length > 0) break;
   }
   return all;
 }

@@ -86,6 +86,8 @@ type Config struct {
 	Isolated bool
 	// ClocksAreMoved, if set, reports whether the wall clocks are moved on purpose, as in a sandbox.
 	ClocksAreMoved func() bool
+	// ClockMayStand is for a sandbox; see shard.Config.
+	ClockMayStand bool
 
 	DedupWindow, Retention time.Duration
 	// ReplaceAfter is how long a node may be silent before its replicas are made again elsewhere. Zero is for ever.

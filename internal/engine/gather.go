@@ -26,6 +26,8 @@ type gathering struct {
 	// open counts the reads in flight, and one more while ask runs, so that done is not called early.
 	open     int
 	coverage *api.Coverage
+	// missing has the slots that have not been answered for.
+	missing []keys.Range
 	// absorb takes one shard's answer and returns what that reflects.
 	absorb func(*api.Response) *api.Coverage
 	done   func()
@@ -69,6 +71,7 @@ func (g *gathering) answered(part keys.Range, response *api.Response) {
 		g.refusal = response
 	}
 	if response.Code != api.Code_OK {
+		g.missing = append(g.missing, part)
 		for first := part.First; first <= part.Last; {
 			owner := g.caller.catalog.Map().Owner(first)
 			g.coverage.MissingShards = append(g.coverage.MissingShards, owner.Id)

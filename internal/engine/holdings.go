@@ -92,7 +92,7 @@ func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes
 	}
 	config := shardhost.Config{
 		ID: p.Id, Node: h.shardNode, Runtime: h.runtime, Counters: h.counters, Leaves: h.handoffs[p.Id],
-		Shard:     shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), Cluster: m.Cluster, CacheBytes: cacheBytes, Models: h.models},
+		Shard:     shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), Cluster: m.Cluster, ClockMayStand: h.config.ClockMayStand, CacheBytes: cacheBytes, Models: h.models},
 		Deletions: h.listeners[p.Id], OnWork: h.config.OnWork,
 	}
 	if origin != nil {

@@ -70,6 +70,7 @@ func (f *frontend) searchShards(op *api.Search, slots keys.Range, share uint32, 
 				return
 			}
 			all.Exact = all.Exact && whole
+			all.Next = search.NextCursor(op, all, g.missing)
 			done(found(all))
 		},
 	}

@@ -18,6 +18,8 @@ const DefaultItems, MaxItems = 100, 1000
 const (
 	defaultFeedPage = 1000
 	maxTimerHours   = 366 * 24
+	// A cursor has at most one gap for each shard that was missing.
+	maxGaps = 4096
 	// Each condition is tried on every instance that a search passes.
 	maxConditions, maxOperands = 32, 1000
 	// maxComparedBytes bounds the values of variables in a filter, which can grow when their numbers are written out.
@@ -27,6 +29,7 @@ const (
 func (c *check) search(s *api.Search) {
 	s.Limit = min(cmp.Or(s.Limit, DefaultItems), MaxItems)
 	c.minPosition(s.MinPosition)
+	c.gaps(s.From.GetGaps())
 	if api.Fields[s.Kind] == nil {
 		c.invalid("there is no search of kind %d", s.Kind)
 	}
@@ -149,6 +152,16 @@ func (c *check) readFeed(r *api.ReadFeed) {
 	}
 	c.slots("cursor", r.Cursor.Progress)
 	c.optional("prefix of the process id", r.ProcessIdPrefix)
+}
+
+func (c *check) gaps(gaps []*api.Gap) {
+	if len(gaps) > maxGaps {
+		c.invalid("the cursor has %d gaps, and the limit is %d: send it as an answer gave it", len(gaps), maxGaps)
+		return
+	}
+	for _, gap := range gaps {
+		c.slots("cursor", &api.Progress{FirstSlot: gap.FirstSlot, LastSlot: gap.LastSlot})
+	}
 }
 
 func (c *check) minPosition(position []*api.Progress) {

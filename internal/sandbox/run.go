@@ -66,7 +66,7 @@ func startRun(ctx context.Context, c Config, at time.Time) (*run, error) {
 			Cores: 1, ClusterVersion: record.ClusterVersion,
 		},
 		DedupWindow: dedupWindow, Retention: retention, Sizes: engine.DefaultSizes,
-		ClocksAreMoved: func() bool { return true },
+		ClocksAreMoved: func() bool { return true }, ClockMayStand: true,
 	}
 	_, _ = rand.Read(config.Seed[:]) // It never fails.
 	var err error

@@ -6,6 +6,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -24,9 +25,9 @@ type JobPlace struct {
 	Key   uint64
 }
 
-// Compare orders places as the queue does.
+// Compare orders places as the queue does. Of the jobs of one millisecond, those with older keys come first.
 func (p JobPlace) Compare(q JobPlace) int {
-	return cmp.Or(cmp.Compare(p.Since, q.Since), cmp.Compare(p.Key, q.Key))
+	return cmp.Or(cmp.Compare(p.Since, q.Since), cmp.Compare(keys.Age(p.Key), keys.Age(q.Key)))
 }
 
 // A JobChange says that a job can be activated from now on, or no longer.
@@ -43,7 +44,7 @@ type JobChange struct {
 }
 
 func jobKey(jobType string, p JobPlace) rows.Key {
-	return rows.In(tableJob).Text(jobType).Time(p.Since).Number(p.Key)
+	return rows.In(tableJob).Text(jobType).Time(p.Since).Number(keys.Age(p.Key))
 }
 
 func (jq *jobQueues) enqueue(inst *process.Instance, w *process.Wait) {
@@ -87,7 +88,7 @@ func (jq *jobQueues) update(inst *process.Instance, cause process.Cause, op *api
 // includes the jobs that workers hold.
 func (s *Shard) Jobs(jobType string, from JobPlace, visit func(place JobPlace, instance uint64) bool) {
 	s.rows.Scan(jobKey(jobType, from), rows.In(tableJob).Text(jobType).End(), func(key, value []byte) bool {
-		return visit(JobPlace{int64(rows.Number(key[len(key)-16:])), rows.Number(key[len(key)-8:])}, rows.Number(value))
+		return visit(JobPlace{int64(rows.Number(key[len(key)-16:])), keys.FromAge(key[len(key)-8:])}, rows.Number(value))
 	})
 }
 

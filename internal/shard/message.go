@@ -196,6 +196,7 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		PublishedAt: mb.meta.Now, ExpiresAt: mb.meta.Now + op.TimeToLive, Position: b.Last + 1, Starts: cmd.Definitions, Referred: cmd.Referred,
 	}
 	msg.NeedsReceiver = op.NeedsReceiver
+	msg.Momentary = mb.ClockMayStand && op.TimeToLive == 0
 	mb.rows.Insert(rows.In(tableMessage).Key(key), mb.encode(msg))
 	mb.sweeps.at(msg.ExpiresAt+mb.meta.Settings.DedupWindow, sweepMessage, rows.NumberValue(key))
 	mb.enqueue(b, &record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id}, msg, op.TimeToLive)
@@ -250,7 +251,7 @@ func (mb *mailboxTable) publishAgain(cmd *record.Command, b *mailbox, known *rec
 			return Result{Key: known.Message, Barrier: consumer.OfferedMessage, Provisional: true}
 		}
 		// A message that a loop has extended has not expired, and keeps its one place in the line.
-		if mb.expiryOf(b, msg) < mb.meta.Now || !b.hasLoop() {
+		if isPast(msg, mb.expiryOf(b, msg), mb.meta.Now) || !b.hasLoop() {
 			mb.renew(cmd, b, known, msg)
 		}
 	}
@@ -259,14 +260,17 @@ func (mb *mailboxTable) publishAgain(cmd *record.Command, b *mailbox, known *rec
 
 // expiredUntaken returns a buffered message if its own time to live is over and no delivery of it is known, or else nil.
 func (mb *mailboxTable) expiredUntaken(known *record.BufferedMessage) *record.Message {
-	if known.ExpiresAt >= mb.meta.Now {
+	if known.ExpiresAt >= mb.meta.Now && !mb.ClockMayStand {
 		return nil
 	}
-	if msg := mb.message(known.Message); msg.ExpiresAt < mb.meta.Now && len(msg.Deliveries) == 0 {
+	if msg := mb.message(known.Message); isPast(msg, msg.ExpiresAt, mb.meta.Now) && len(msg.Deliveries) == 0 {
 		return msg
 	}
 	return nil
 }
+
+// isPast reports whether a message that expires at some time has expired.
+func isPast(msg *record.Message, expiry, now int64) bool { return msg.Momentary || expiry < now }
 
 // renew gives a new time to live to a message.
 //
@@ -475,6 +479,7 @@ func (mb *mailboxTable) onStartedInstanceEnded(m *record.Envelope) Result {
 	if consumer.Started == v.Instance {
 		consumer.Started = 0
 		consumer.StartedEndedAt = v.Since
+		consumer.StartedEndedAfter = mb.lastBeforeClaim(b)
 		mb.advance(b, consumer)
 		mb.save(b)
 	}
@@ -520,7 +525,7 @@ func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, r
 	}
 	t := &record.Subscription{
 		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, TopInstance: received.TopInstance,
-		Returns: received.Returns, StaysOpen: received.StaysOpen,
+		Returns: received.Returns, StaysOpen: received.StaysOpen, QueuedAfter: mb.lastBeforeClaim(b),
 	}
 	// However the two shards' clocks differ, the wait is open by now.
 	t.Leeway = max(received.Leeway, t.OpenedAt-mb.meta.Now)
@@ -565,8 +570,8 @@ func (mb *mailboxTable) status(key uint64, msg *record.Message, now int64) *api.
 	}
 	if len(msg.Deliveries) > 0 {
 		status.State = api.MessageStatus_DELIVERED
-	} else if now > msg.ExpiresAt {
-		if b := mb.loadFor(key, msg); !b.offering(msg) && now > mb.expiryOf(b, msg) {
+	} else if isPast(msg, msg.ExpiresAt, now) {
+		if b := mb.loadFor(key, msg); !b.offering(msg) && isPast(msg, mb.expiryOf(b, msg), now) {
 			status.State = api.MessageStatus_EXPIRED
 		}
 	}

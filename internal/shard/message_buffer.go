@@ -110,6 +110,16 @@ type claim struct {
 	ofProcess bool
 	// instance is that of the wait, if the claim is one subscription's.
 	instance uint64
+	// after is the last position that came before the claim in the log, or zero if only times count.
+	after uint64
+}
+
+// lastBeforeClaim returns claim.after for a claim that begins now.
+func (mb *mailboxTable) lastBeforeClaim(b *mailbox) uint64 {
+	if mb.ClockMayStand {
+		return b.Last
+	}
+	return 0
 }
 
 // wants reports whether a message has reached neither the process nor, under another process, the instance.
@@ -129,13 +139,17 @@ func (c claim) expiry(buffered *record.BufferedMessage) int64 {
 
 // covers reports whether a message had not expired when the claim began.
 func (c claim) covers(buffered *record.BufferedMessage) bool {
-	if buffered.ExpiresAt >= c.since {
+	since := c.since
+	if buffered.TimeToLive == 0 && c.after != 0 && buffered.Position <= c.after {
+		since++ // A running clock would have moved on.
+	}
+	if buffered.ExpiresAt >= since {
 		return true
 	}
 	if from := c.consumer.GetBarrierFrom(); from != 0 && buffered.Position >= from {
 		return true
 	}
-	return c.expiry(buffered) >= c.since
+	return c.expiry(buffered) >= since
 }
 
 // earliestExpiry returns a time before which no acknowledged message that the claim covers was to expire.
@@ -147,7 +161,7 @@ func claimedSince(t *record.Subscription) int64 { return t.OpenedAt - t.Leeway }
 
 // claimOf returns the claim of one subscription.
 func (mb *mailboxTable) claimOf(b *mailbox, consumer *record.Consumer, t *record.Subscription) claim {
-	return claim{since: claimedSince(t), consumer: consumer, stays: mb.instanceStays(b, consumer, t), instance: t.Instance}
+	return claim{since: claimedSince(t), consumer: consumer, stays: mb.instanceStays(b, consumer, t), instance: t.Instance, after: t.QueuedAfter}
 }
 
 // claimOfProcess returns a claim that covers all that any of a consumer's subscriptions may take.
@@ -233,7 +247,7 @@ func rewound(consumer *record.Consumer, since int64) (uint64, []*record.Skip) {
 func (mb *mailboxTable) nextForStart(b *mailbox, consumer *record.Consumer) (*record.BufferedMessage, *record.Message) {
 	settled, _ := rewound(consumer, consumer.StartedEndedAt)
 	consumer.StartCursor = max(consumer.StartCursor, settled)
-	return mb.walk(b, consumer.StartCursor, claim{since: consumer.StartedEndedAt},
+	return mb.walk(b, consumer.StartCursor, claim{since: consumer.StartedEndedAt, after: consumer.StartedEndedAfter},
 		func(msg *record.Message) bool {
 			return !takenBy(msg, consumer.ProcessId) && mb.startedBy(msg, consumer.ProcessId) != nil
 		},

@@ -51,6 +51,9 @@ type Config struct {
 	Generation uint32
 	// Cluster is the cluster's id, which keeps the keys of two restores of one backup apart.
 	Cluster uint64
+	// ClockMayStand says that this is the only shard, and that its clock may stand still, as in a sandbox. The order of
+	// the log then decides whether a message without a time to live came before a wait.
+	ClockMayStand bool
 	// CacheBytes bounds the instances kept decoded. It never changes a result.
 	CacheBytes int
 	// NewJudge prepares a filter. Only batch operations need it, and package view has the meaning of filters.

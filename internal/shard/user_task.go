@@ -27,6 +27,7 @@ func (it *instanceTable) userTask(key uint64) *api.UserTask {
 		task.Definition = it.models.definition(i.DefinitionKey)
 		task.Tags = i.Tags()
 		task.BusinessId = i.BusinessID
+		task.JournalVersion = i.Version
 	}
 	return task
 }

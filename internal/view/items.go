@@ -14,9 +14,6 @@ import (
 	"github.com/millrace-io/millrace/internal/view/search"
 )
 
-// maxShownValue is where Camunda cuts a variable's value.
-const maxShownValue = 8191
-
 // items yields what an instance has for the page, in order.
 func (s *Search) items(kept shard.Kept) iter.Seq[*api.Item] {
 	return func(yield func(*api.Item) bool) {
@@ -221,9 +218,8 @@ func (s *Search) variables(kept shard.Kept, scopes iter.Seq[process.ActiveElemen
 			return
 		}
 		for _, v := range s.firstVariables(kept, scope, hides) {
-			v.Truncated = s.req.Truncate && len(v.Value) > maxShownValue
-			if v.Truncated {
-				v.Value = v.Value[:maxShownValue]
+			if s.req.Truncate {
+				search.Truncate(v)
 			}
 			v.Value = bytes.ToValidUTF8(v.Value, nil)
 			if !emit(&api.Item{Variable: v}, scope.Version(), v.Name) {

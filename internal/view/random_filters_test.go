@@ -247,7 +247,8 @@ func (w *filterWalk) turnPages(req *api.Search, total int) (instances []uint64) 
 		found := s.Found()
 		require.True(w.t, int(found.Total) == total || int(found.Total) < total && !found.Exact, "%v has a total of %d, and not %d", req, found.Total, total)
 		instances = append(instances, instancesOf(found.Items)...)
-		if req.From = found.Next; found.Next == nil {
+		req.From = found.Next
+		if found.Next == nil {
 			return instances
 		}
 	}

@@ -68,6 +68,7 @@ type Search struct {
 // Search prepares a search.
 func (v *View) Search(req *api.Search) *Search {
 	s := &Search{view: v, req: proto.CloneOf(req), firstPage: req.From == nil}
+	s.req.From = search.FromIn(req, v.shard.Slots)
 	s.prepareFilter()
 	s.past = wantsPast(req.Kind, search.NewFilter(req.Conditions))
 	s.lookUp = s.findNamed()

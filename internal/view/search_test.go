@@ -9,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/view/search"
 )
 
 func TestALookUpNeedsNoIndex(t *testing.T) {
@@ -150,5 +151,5 @@ func TestLargeVariablesAreCutOrEndThePage(t *testing.T) {
 	found = f.page(&api.Search{Kind: api.Search_VARIABLES, Limit: 10, Truncate: true})
 	require.Len(t, found.Items, 4)
 	require.True(t, found.Items[0].Variable.Truncated)
-	require.Equal(t, `"`+strings.Repeat("€", (maxShownValue-1)/3), string(found.Items[0].Variable.Value))
+	require.Equal(t, `"`+strings.Repeat("€", (search.MaxShownValue-1)/3), string(found.Items[0].Variable.Value))
 }

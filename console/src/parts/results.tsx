@@ -39,13 +39,13 @@ function Pages<Item>({ what, filter, newestBy, none, actions, children }: Props<
 
   function body({ items, page, missingShards }: Found<Item>, before: string[]) {
     if (items.length > 0) return children(items);
+    if (missingShards.length > 0) return <Empty title="Nothing on the shards that answered" />;
     if (page.hasMore)
       return (
         <Empty title="Nothing so far">
           The shards have not looked at all instances yet. The search continues on the next page.
         </Empty>
       );
-    if (missingShards.length > 0) return <Empty title="Nothing on the shards that answered" />;
     return before.length > 0 ? <Empty title="Nothing more" /> : none;
   }
 

@@ -79,7 +79,8 @@ func Sample(req *api.Request) *api.Response {
 		resp.Result = &api.Response_Resource{Resource: &api.StoredResource{Content: []byte("file"), Form: &api.Form{Key: 12, Id: "claim", Version: 5}}}
 	case *api.Request_GetUserTask:
 		resp.Result = &api.Response_UserTask{UserTask: &api.UserTask{
-			Key: 7, InstanceKey: Key, Definition: definition, ElementId: "inspect", ElementInstanceKey: 6, Name: "Inspect",
+			JournalVersion: 2,
+			Key:            7, InstanceKey: Key, Definition: definition, ElementId: "inspect", ElementInstanceKey: 6, Name: "Inspect",
 			Assignee: "ada", CandidateGroups: []string{"customs"}, DueDate: "2026-03-02T12:00:00Z", Priority: 50, CreatedAt: Time,
 		}}
 	case *api.Request_ActivateJobs:
@@ -108,9 +109,9 @@ func Sample(req *api.Request) *api.Response {
 			resp.Result = &api.Response_Keys{Keys: &api.Keys{Keys: []uint64{Key}}}
 		}
 	case *api.Request_CreateBatch:
-		resp.Result = &api.Response_Batches{Batches: &api.Batches{Batches: []*api.Batch{{Key: 8, Plan: op.CreateBatch}}}}
+		resp.Result = &api.Response_Batches{Batches: &api.Batches{Coverage: &api.Coverage{Position: []*api.Progress{{LastSlot: 99, Change: 12}}}, Batches: []*api.Batch{{Key: 8, Plan: op.CreateBatch}}}}
 	case *api.Request_GetBatches:
-		resp.Result = &api.Response_Batches{Batches: &api.Batches{Batches: []*api.Batch{{
+		resp.Result = &api.Response_Batches{Batches: &api.Batches{Coverage: &api.Coverage{Position: []*api.Progress{{LastSlot: 99, Change: 12}}}, Batches: []*api.Batch{{
 			Key: 8, Plan: &api.BatchPlan{Type: api.BatchPlan_RESOLVE_INCIDENT}, State: api.Batch_COMPLETED, CreatedAt: Time, EndedAt: Time + 1000,
 			Expected: 9, Completed: 6, Failed: 1, Failures: []*api.BatchFailure{{InstanceKey: Key, Detail: "refused"}},
 		}}}}

@@ -188,7 +188,7 @@ type BatchOperation struct {
 	OperationsCompletedCount uint64         `json:"operationsCompletedCount"`
 	OperationsFailedCount    uint64         `json:"operationsFailedCount"`
 	Failures                 []BatchFailure `json:"failures" doc:"The first few. A list of operations leaves them out."`
-	MissingShards            []uint64       `json:"missingShards" doc:"The shards that did not answer, and are not counted."`
+	Coverage
 
 	ActorType Null         `json:"actorType"`
 	ActorID   NullableText `json:"actorId" doc:"Who created it."`
@@ -203,9 +203,9 @@ type BatchFailure struct {
 
 // BatchPage lists batch operations, newest first.
 type BatchPage struct {
-	Items         []BatchOperation `json:"items"`
-	Page          Paging           `json:"page"`
-	MissingShards []uint64         `json:"missingShards" doc:"The shards that did not answer. An operation that only they have is left out."`
+	Items []BatchOperation `json:"items"`
+	Page  Paging           `json:"page"`
+	Coverage
 }
 
 func batchReply(resp *api.Response) BatchOperation { return batchPageOf(resp).Items[0] }
@@ -221,9 +221,9 @@ func batchPageOf(resp *api.Response) BatchPage {
 			BatchCreated: BatchCreated{Key(b.Key), b.Plan.Type.String()},
 			State:        b.State.String(), StartDate: timeOf(b.CreatedAt), EndDate: nullableTime(b.EndedAt),
 			OperationsTotalCount: total, OperationsCompletedCount: b.Completed, OperationsFailedCount: b.Failed,
-			Failures:      list(b.Failures, func(f *api.BatchFailure) BatchFailure { return BatchFailure{Key(f.InstanceKey), f.Detail} }),
-			MissingShards: ids(all.Coverage.GetMissingShards()), ActorID: NullableText(b.Actor), Errors: []Null{},
+			Failures: list(b.Failures, func(f *api.BatchFailure) BatchFailure { return BatchFailure{Key(f.InstanceKey), f.Detail} }),
+			Coverage: coverageOf(all.Coverage), ActorID: NullableText(b.Actor), Errors: []Null{},
 		}
 	})
-	return BatchPage{items, Paging{TotalItems: uint64(len(items)), HasMoreTotalItems: len(items) == api.MaxListedBatches}, ids(all.GetCoverage().GetMissingShards())}
+	return BatchPage{items, Paging{TotalItems: uint64(len(items)), HasMoreTotalItems: len(items) == api.MaxListedBatches}, coverageOf(all.GetCoverage())}
 }

@@ -151,6 +151,7 @@ type SequenceFlow struct {
 // SequenceFlows are all those of one instance, in the order in which they were first taken.
 type SequenceFlows struct {
 	Items []SequenceFlow `json:"items"`
+	Coverage
 }
 
 func readSequenceFlows(c *call, _ *noBody) *SequenceFlows {
@@ -167,7 +168,7 @@ func readSequenceFlows(c *call, _ *noBody) *SequenceFlows {
 	}
 	return &SequenceFlows{list(resp.GetFound().GetItems(), func(item *api.Item) SequenceFlow {
 		return SequenceFlow{fmt.Sprintf("%d_%s", item.Instance.InstanceKey, item.SequenceFlowId), item.SequenceFlowId, ownerOf(item.Instance)}
-	})}
+	}), coverageOf(resp.GetFound().GetCoverage())}
 }
 
 // A Caller is one instance in a chain of call activities.
@@ -175,6 +176,7 @@ type Caller struct {
 	ProcessInstanceKey    Key    `json:"processInstanceKey"`
 	ProcessDefinitionKey  Key    `json:"processDefinitionKey"`
 	ProcessDefinitionName string `json:"processDefinitionName" doc:"The process's id."`
+	JournalVersion        uint64 `json:"journalVersion" doc:"The last event of this instance that the entry reflects."`
 }
 
 // maxCallers bounds the reads for one call hierarchy.
@@ -184,7 +186,7 @@ const maxCallers = 1000
 func readCallHierarchy(c *call, _ *noBody) *[]Caller {
 	var chain []Caller
 	for view := c.ask(getView(c)).GetView(); view != nil; {
-		chain = append(chain, Caller{Key(view.InstanceKey), Key(view.Definition.GetKey()), view.Definition.GetProcessId()})
+		chain = append(chain, Caller{Key(view.InstanceKey), Key(view.Definition.GetKey()), view.Definition.GetProcessId(), view.JournalVersion})
 		if view.ParentInstanceKey == 0 {
 			break
 		}

@@ -28,7 +28,7 @@ func listOf(member string, n int) string { return strings.Repeat(member+",", n-1
 func TestLongListsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
 	const members = 400_000
 	const search = "/v2/process-instances/search"
-	place, _ := (&api.Place{SortValues: []*api.SortValue{{}}}).MarshalVT()
+	place, _ := (&api.Place{Gaps: []*api.Gap{{}}}).MarshalVT()
 	cursor := base64.StdEncoding.EncodeToString([]byte(strings.Repeat(string(place), members)))
 	h := New(new(gatewaytest.Script))
 	for name, c := range map[string]struct{ path, body string }{

@@ -26,7 +26,11 @@ func userTaskPageOf(resp *api.Response) UserTaskPage {
 	return UserTaskPage(pageOf(api.Search_USER_TASKS, resp, foundTaskOf))
 }
 
-func foundTaskOf(item *api.Item) UserTask { return userTaskOf(item.UserTask) }
+func foundTaskOf(item *api.Item) UserTask {
+	task := userTaskOf(item.UserTask)
+	task.JournalVersion = item.Instance.GetJournalVersion()
+	return task
+}
 
 // A ProcessDefinition is one version of a process.
 type ProcessDefinition struct {

@@ -119,7 +119,7 @@ func pageOf[Item any](kind api.Search_Kind, resp *api.Response, convert func(*ap
 	if items := found.GetItems(); end == nil && len(items) > 0 {
 		// Stock clients page on until they get an empty page.
 		last := items[len(items)-1].Place
-		end = &api.Place{StartedAt: last.StartedAt, Key: last.Key, Rank: last.Rank, Name: last.Name + "\x00", SortValues: last.SortValues}
+		end = &api.Place{StartedAt: last.StartedAt, Key: last.Key, Rank: last.Rank, Name: last.Name + "\x00", SortFields: last.SortFields, Returned: last.Returned}
 	}
 	if end != nil {
 		encoded, _ := end.MarshalVT()

@@ -1,11 +1,12 @@
 package rest
 
 import (
-	"bytes"
 	"cmp"
 	"reflect"
 	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -20,8 +21,6 @@ const (
 	maxGatheredBytes = 8 << 20
 	maxGatheredPages = 12
 	maxSortFields    = 8
-	// maxSortedText is how much of a text is compared. The cursor has to hold it.
-	maxSortedText = 256
 )
 
 // An arrangement is an order or an offset that the shards cannot serve.
@@ -29,6 +28,8 @@ type arrangement struct {
 	// fields is empty for the search's own order.
 	fields []sortField
 	skip   int
+	// byValue says that one of the fields is the value of a variable, which must not be cut before it is sorted.
+	byValue bool
 }
 
 type sortField struct {
@@ -80,9 +81,10 @@ func (c *call) arrange(op *api.Search, sort []sorting, skip int) {
 	default:
 		for _, by := range sort {
 			a.fields = append(a.fields, sortField{c.sortMember(p, by.Field), c.isDescending(by)})
+			a.byValue = a.byValue || by.Field == api.FieldValue
 		}
 	}
-	if op.From != nil && len(op.From.SortValues) != len(a.fields) {
+	if op.From != nil && int(op.From.SortFields) != len(a.fields) {
 		c.invalid("page.after is the cursor of a search in another order: send the same sort with each page")
 	}
 	if len(a.fields) > 0 || skip > 0 {
@@ -115,39 +117,84 @@ func (c *call) answer(req *api.Request) *api.Response {
 	if op == nil || c.arrangement == nil {
 		return c.submit(req)
 	}
-	a := c.arrangement
 	limit := min(cmp.Or(int(op.Limit), gateway.DefaultItems), gateway.MaxItems)
-	after := op.From
-	enough := maxGatheredItems + 1
-	if len(a.fields) == 0 {
-		enough = min(enough, a.skip+limit+1)
+	if len(c.arrangement.fields) == 0 {
+		return c.answerAtOffset(op, limit)
 	}
-	resp := c.gather(op, enough)
-	all := resp.GetFound()
-	if all == nil {
-		return resp
-	}
-	if len(a.fields) > 0 {
-		a.sort(op, all.Items)
-	}
-	if all.Next == nil {
-		all.Total = uint64(len(all.Items))
-		all.Exact = len(all.Coverage.GetMissingShards())+len(all.PartialInstances) == 0
-	}
+	return c.answerSorted(op, limit)
+}
 
-	first := min(a.skip, len(all.Items))
-	if after != nil {
-		first, _ = slices.BinarySearchFunc(all.Items, after, func(item *api.Item, place *api.Place) int { return a.compare(op, item.Place, place) })
-	}
-	all.Items = all.Items[first:]
-	if len(all.Items) > limit {
-		all.Next = all.Items[limit].Place
-		all.Items = all.Items[:limit]
+func (c *call) answerAtOffset(op *api.Search, limit int) *api.Response {
+	skip := c.arrangement.skip
+	resp := c.gather(op, min(maxGatheredItems+1, skip+limit+1))
+	if all := resp.GetFound(); all != nil {
+		c.arrangement.sort(op, all.Items) // A shard that was missing at first has come late.
+		all.Items = all.Items[min(skip, len(all.Items)):]
+		if len(all.Items) > limit {
+			all.Next = search.CursorAt(op, all.Items[limit].Place, all.Next)
+			all.Items = all.Items[:limit]
+		}
 	}
 	return resp
 }
 
-// gather reads a search from its beginning, until it has enough items or all. The answer has the position of its
+// answerSorted returns the first of the matches that no earlier page has had. The cursor lists those, because
+// an item's values may change between two pages, and take it to the other side of any place in the order.
+func (c *call) answerSorted(op *api.Search, limit int) *api.Response {
+	a := c.arrangement
+	earlier := op.From.GetReturned()
+	truncate := op.Truncate && a.byValue
+	op.Truncate = op.Truncate && !truncate
+	resp := c.gather(op, maxGatheredItems+1)
+	all := resp.GetFound()
+	if all == nil {
+		return resp
+	}
+	whole := len(all.Coverage.GetMissingShards()) == 0
+	rest, returned := separate(all.Items, earlier)
+	if !whole {
+		returned = earlier // What is not among the matches may be on a missing shard.
+	}
+	a.sort(op, rest)
+	end := min(a.skip+limit, len(rest))
+	for _, item := range rest[:end] {
+		returned = append(returned, hashOf(item.Place))
+	}
+	cursor := &api.Place{SortFields: uint32(len(a.fields)), Returned: returned}
+	all.Items = rest[min(a.skip, end):end]
+	for _, item := range all.Items {
+		item.Place = cursor
+		if truncate {
+			search.Truncate(item.Variable)
+		}
+	}
+	all.Next = nil
+	if end < len(rest) || !whole {
+		all.Next = cursor
+	}
+	return resp
+}
+
+// separate returns the items that are not among some hashes, and the hashes of the others.
+func separate(items []*api.Item, hashes []uint64) (rest []*api.Item, among []uint64) {
+	slices.Sort(hashes)
+	for _, item := range items {
+		hash := hashOf(item.Place)
+		if _, found := slices.BinarySearch(hashes, hash); found {
+			among = append(among, hash)
+		} else {
+			rest = append(rest, item)
+		}
+	}
+	return rest, among
+}
+
+func hashOf(place *api.Place) uint64 {
+	encoded, _ := place.MarshalVT()
+	return xxhash.Sum64(encoded)
+}
+
+// gather reads a search from its beginning, until it has enough items or all that can be had. The answer has the position of its
 // first page, which the later ones reach too.
 func (c *call) gather(op *api.Search, enough int) (first *api.Response) {
 	op.From = nil
@@ -170,7 +217,13 @@ func (c *call) gather(op *api.Search, enough int) (first *api.Response) {
 		if needsAll && max(uint64(gathered), page.Total) > maxGatheredItems || size > maxGatheredBytes {
 			break
 		}
-		if page.Next == nil || gathered >= enough {
+		if page.Next == nil || search.OnlyMissingRemain(op, page) {
+			all := first.GetFound()
+			all.Total = uint64(gathered)
+			all.Exact = len(all.Coverage.GetMissingShards())+len(all.PartialInstances) == 0
+			return first
+		}
+		if gathered >= enough {
 			return first
 		}
 		op.From = page.Next
@@ -189,46 +242,55 @@ func appendPage(all, page *api.Found) {
 	}
 }
 
-// sort also adds each item's values to its place, from which a cursor is made.
+// A sortValue is what an item is sorted by in one field.
+type sortValue struct {
+	null   bool
+	number int64
+	text   string
+}
+
+// sort leaves items that tie in the search's own order.
 func (a *arrangement) sort(op *api.Search, items []*api.Item) {
+	values := make(map[*api.Item][]sortValue, len(items))
 	for _, item := range items {
 		shown := reflect.ValueOf(presentations[op.Kind].show(item))
 		for _, field := range a.fields {
-			item.Place.SortValues = append(item.Place.SortValues, sortValueOf(shown.FieldByIndex(field.index)))
+			values[item] = append(values[item], sortValueOf(shown.FieldByIndex(field.index)))
 		}
 	}
-	slices.SortFunc(items, func(x, y *api.Item) int { return a.compare(op, x.Place, y.Place) })
+	slices.SortFunc(items, func(x, y *api.Item) int {
+		return cmp.Or(a.compare(values[x], values[y]), search.Compare(op, x.Place, y.Place))
+	})
 }
 
 // sortValueOf relies on times being text of one length and one zone.
-func sortValueOf(member reflect.Value) *api.SortValue {
+func sortValueOf(member reflect.Value) sortValue {
 	_, isNullable := nullableSchemas[member.Type()]
 	switch {
 	case isNullable && member.IsZero():
-		return &api.SortValue{Null: true}
+		return sortValue{null: true}
 	case member.CanInt():
-		return &api.SortValue{Number: member.Int()}
+		return sortValue{number: member.Int()}
 	case member.CanUint():
-		return &api.SortValue{Number: int64(member.Uint())}
+		return sortValue{number: int64(member.Uint())}
 	case member.Kind() == reflect.Bool && member.Bool():
-		return &api.SortValue{Number: 1}
+		return sortValue{number: 1}
 	case member.Kind() == reflect.String:
-		text := member.String()
-		return &api.SortValue{Text: []byte(text[:min(len(text), maxSortedText)])}
+		return sortValue{text: member.String()}
 	}
-	return new(api.SortValue)
+	return sortValue{}
 }
 
-// compare puts null last in either direction, as Camunda does. Items that tie stay in the search's own order.
-func (a *arrangement) compare(op *api.Search, x, y *api.Place) int {
+// compare puts null last in either direction, as Camunda does.
+func (a *arrangement) compare(x, y []sortValue) int {
 	for i, field := range a.fields {
-		v := x.SortValues[i]
-		w := y.SortValues[i]
-		order := cmp.Or(cmp.Compare(v.Number, w.Number), bytes.Compare(v.Text, w.Text))
+		v := x[i]
+		w := y[i]
+		order := cmp.Or(cmp.Compare(v.number, w.number), strings.Compare(v.text, w.text))
 		switch {
-		case v.Null && !w.Null:
+		case v.null && !w.null:
 			return 1
-		case w.Null && !v.Null:
+		case w.null && !v.null:
 			return -1
 		case order != 0 && field.descending:
 			return -order
@@ -236,5 +298,5 @@ func (a *arrangement) compare(op *api.Search, x, y *api.Place) int {
 			return order
 		}
 	}
-	return search.Compare(op, x, y)
+	return 0
 }

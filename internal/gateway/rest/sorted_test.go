@@ -79,6 +79,29 @@ func TestASortedSearchRepeatsAndSkipsNothingWhileItemsLeave(t *testing.T) {
 	require.Len(t, seen, 2500)
 }
 
+func TestASortedSearchRepeatsAndSkipsNothingWhileValuesChange(t *testing.T) {
+	l := tasksOf(10)
+	const query = `{"sort": [{"field": "priority", "order": "DESC"}], "page": {"limit": 5, "after": %q}}`
+	_, first, paging := l.search(t, fmt.Sprintf(query, ""))
+	require.Equal(t, []Key{10, 9, 8, 7, 6}, first)
+	l[9].Priority = 0
+	l[1].Priority = 90
+	_, second, paging := l.search(t, fmt.Sprintf(query, paging.EndCursor))
+	require.Equal(t, []Key{2, 5, 4, 3, 1}, second)
+	require.False(t, paging.HasMore)
+	_, third, _ := l.search(t, fmt.Sprintf(query, paging.EndCursor))
+	require.Empty(t, third)
+}
+
+func TestLongTextsAreSortedByAllTheirBytes(t *testing.T) {
+	l := tasksOf(3)
+	for n, last := range []string{"c", "a", "b"} {
+		l[n].Name = strings.Repeat("x", 300) + last
+	}
+	_, keys, _ := l.search(t, `{"sort": [{"field": "name"}]}`)
+	require.Equal(t, []Key{2, 3, 1}, keys)
+}
+
 func TestOnlyTheSearchsOwnOrderServesAnyNumberOfMatches(t *testing.T) {
 	l := tasksOf(maxGatheredItems + 1)
 	for body, want := range map[string]int{

@@ -10,7 +10,8 @@ import (
 
 // InstanceStatistics are the counts of one instance's elements.
 type InstanceStatistics struct {
-	Items []ElementStatistics `json:"items"`
+	Items          []ElementStatistics `json:"items"`
+	JournalVersion uint64              `json:"journalVersion" doc:"The last event of the instance that the counts reflect."`
 }
 
 // maxCountedEvents bounds the journal that one request reads.
@@ -52,7 +53,7 @@ func countElementsOfInstance(c *call, _ *noBody) *InstanceStatistics {
 		from += uint64(len(events))
 		c.forget(page)
 	}
-	return &InstanceStatistics{list(slices.Sorted(maps.Keys(counts)), func(id string) ElementStatistics { return counts[id] })}
+	return &InstanceStatistics{list(slices.Sorted(maps.Keys(counts)), func(id string) ElementStatistics { return counts[id] }), version}
 }
 
 type offsetPage struct {

@@ -35,6 +35,7 @@ type UserTask struct {
 	RootProcessInstanceKey Null            `json:"rootProcessInstanceKey"`
 	ProcessName            Null            `json:"processName"`
 	BusinessID             NullableText    `json:"businessId" doc:"That of its instance."`
+	JournalVersion         uint64          `json:"journalVersion" doc:"The last event of the instance that this reflects."`
 }
 
 func userTaskReply(resp *api.Response) UserTask { return userTaskOf(resp.GetUserTask()) }
@@ -47,6 +48,7 @@ func userTaskOf(u *api.UserTask) UserTask {
 		DueDate: NullableText(u.GetDueDate()), FollowUpDate: NullableText(u.GetFollowUpDate()), Priority: u.GetPriority(),
 		FormID: u.GetFormId(), FormKey: NullableKey(u.GetFormKey()), ExternalFormReference: NullableText(u.GetExternalFormReference()), CustomHeaders: object(u.GetCustomHeaders()),
 		CreationDate: timeOf(u.GetCreatedAt()), CompletionDate: nullableTime(u.GetEndedAt()), Tags: tagsOf(u.GetTags()), BusinessID: NullableText(u.GetBusinessId()),
+		JournalVersion: u.GetJournalVersion(),
 	}
 }
 

@@ -5888,10 +5888,12 @@ type UserTask struct {
 	// Set while the task waits for its listeners.
 	Change *TaskChange `protobuf:"bytes,19,opt,name=change,proto3" json:"change,omitempty"`
 	// These two are its instance's.
-	Tags          []string `protobuf:"bytes,20,rep,name=tags,proto3" json:"tags,omitempty"`
-	BusinessId    string   `protobuf:"bytes,21,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tags       []string `protobuf:"bytes,20,rep,name=tags,proto3" json:"tags,omitempty"`
+	BusinessId string   `protobuf:"bytes,21,opt,name=business_id,json=businessId,proto3" json:"business_id,omitempty"`
+	// Only in the answer to GetUserTask: the last event of the instance that this reflects.
+	JournalVersion uint64 `protobuf:"varint,43,opt,name=journal_version,json=journalVersion,proto3" json:"journal_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UserTask) Reset() {
@@ -6076,6 +6078,13 @@ func (x *UserTask) GetBusinessId() string {
 		return x.BusinessId
 	}
 	return ""
+}
+
+func (x *UserTask) GetJournalVersion() uint64 {
+	if x != nil {
+		return x.JournalVersion
+	}
+	return 0
 }
 
 type View struct {
@@ -9620,7 +9629,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"TaskChange\x12)\n" +
 	"\x04task\x18\x01 \x01(\v2\x15.millrace.v1.UserTaskR\x04task\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12-\n" +
-	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\x8d\a\n" +
+	"\x12changed_attributes\x18\x03 \x03(\tR\x11changedAttributes\"\xb6\a\n" +
 	"\bUserTask\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.millrace.v1.UserTask.StateR\x05state\x12!\n" +
@@ -9649,7 +9658,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x06change\x18\x13 \x01(\v2\x17.millrace.v1.TaskChangeR\x06change\x12\x12\n" +
 	"\x04tags\x18\x14 \x03(\tR\x04tags\x12\x1f\n" +
 	"\vbusiness_id\x18\x15 \x01(\tR\n" +
-	"businessId\"{\n" +
+	"businessId\x12'\n" +
+	"\x0fjournal_version\x18+ \x01(\x04R\x0ejournalVersion\"{\n" +
 	"\x05State\x12\v\n" +
 	"\aCREATED\x10\x00\x12\r\n" +
 	"\tCOMPLETED\x10\x01\x12\f\n" +

@@ -5544,6 +5544,13 @@ func (m *UserTask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.JournalVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JournalVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.FormKey != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormKey))
 		i--
@@ -11124,6 +11131,9 @@ func (m *UserTask) SizeVT() (n int) {
 	}
 	if m.FormKey != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormKey))
+	}
+	if m.JournalVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.JournalVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -24960,6 +24970,25 @@ func (m *UserTask) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormKey |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JournalVersion", wireType)
+			}
+			m.JournalVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JournalVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -481,8 +481,12 @@ type Place struct {
 	Key       uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`
 	Rank      uint64                 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
 	Name      string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
-	// Only in the cursor of a search that the REST gateway sorts. These come before the fields above.
-	SortValues    []*SortValue `protobuf:"bytes,5,rep,name=sort_values,json=sortValues,proto3" json:"sort_values,omitempty"`
+	// Only in a cursor: the slots that go on from an earlier place, because their shards were missing. They are in order.
+	Gaps []*Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// Only in the cursor of a search that the REST gateway sorts, which has nothing else: by how many fields it
+	// is sorted, and a hash of the place of each item that earlier pages have had.
+	SortFields    uint32   `protobuf:"varint,6,opt,name=sort_fields,json=sortFields,proto3" json:"sort_fields,omitempty"`
+	Returned      []uint64 `protobuf:"fixed64,7,rep,packed,name=returned,proto3" json:"returned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,37 +549,52 @@ func (x *Place) GetName() string {
 	return ""
 }
 
-func (x *Place) GetSortValues() []*SortValue {
+func (x *Place) GetGaps() []*Gap {
 	if x != nil {
-		return x.SortValues
+		return x.Gaps
 	}
 	return nil
 }
 
-// SortValue is what an item is sorted by in one field.
-type SortValue struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Null          bool                   `protobuf:"varint,1,opt,name=null,proto3" json:"null,omitempty"`
-	Number        int64                  `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Text          []byte                 `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+func (x *Place) GetSortFields() uint32 {
+	if x != nil {
+		return x.SortFields
+	}
+	return 0
+}
+
+func (x *Place) GetReturned() []uint64 {
+	if x != nil {
+		return x.Returned
+	}
+	return nil
+}
+
+// Gap says where a search goes on in some slots.
+type Gap struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FirstSlot uint32                 `protobuf:"varint,1,opt,name=first_slot,json=firstSlot,proto3" json:"first_slot,omitempty"`
+	LastSlot  uint32                 `protobuf:"varint,2,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	// None stands for the beginning.
+	From          *Place `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SortValue) Reset() {
-	*x = SortValue{}
+func (x *Gap) Reset() {
+	*x = Gap{}
 	mi := &file_millrace_v1_views_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SortValue) String() string {
+func (x *Gap) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SortValue) ProtoMessage() {}
+func (*Gap) ProtoMessage() {}
 
-func (x *SortValue) ProtoReflect() protoreflect.Message {
+func (x *Gap) ProtoReflect() protoreflect.Message {
 	mi := &file_millrace_v1_views_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -587,28 +606,28 @@ func (x *SortValue) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SortValue.ProtoReflect.Descriptor instead.
-func (*SortValue) Descriptor() ([]byte, []int) {
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
 	return file_millrace_v1_views_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *SortValue) GetNull() bool {
+func (x *Gap) GetFirstSlot() uint32 {
 	if x != nil {
-		return x.Null
-	}
-	return false
-}
-
-func (x *SortValue) GetNumber() int64 {
-	if x != nil {
-		return x.Number
+		return x.FirstSlot
 	}
 	return 0
 }
 
-func (x *SortValue) GetText() []byte {
+func (x *Gap) GetLastSlot() uint32 {
 	if x != nil {
-		return x.Text
+		return x.LastSlot
+	}
+	return 0
+}
+
+func (x *Gap) GetFrom() *Place {
+	if x != nil {
+		return x.From
 	}
 	return nil
 }
@@ -1569,19 +1588,22 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"conditions\"5\n" +
 	"\aOperand\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x03R\x06number\"\x99\x01\n" +
+	"\x06number\x18\x02 \x01(\x03R\x06number\"\xc3\x01\n" +
 	"\x05Place\x12\x1d\n" +
 	"\n" +
 	"started_at\x18\x01 \x01(\x03R\tstartedAt\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04rank\x18\x03 \x01(\x04R\x04rank\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\x127\n" +
-	"\vsort_values\x18\x05 \x03(\v2\x16.millrace.v1.SortValueR\n" +
-	"sortValues\"K\n" +
-	"\tSortValue\x12\x12\n" +
-	"\x04null\x18\x01 \x01(\bR\x04null\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x12\n" +
-	"\x04text\x18\x03 \x01(\fR\x04text\"^\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12$\n" +
+	"\x04gaps\x18\x05 \x03(\v2\x10.millrace.v1.GapR\x04gaps\x12\x1f\n" +
+	"\vsort_fields\x18\x06 \x01(\rR\n" +
+	"sortFields\x12\x1a\n" +
+	"\breturned\x18\a \x03(\x06R\breturned\"i\n" +
+	"\x03Gap\x12\x1d\n" +
+	"\n" +
+	"first_slot\x18\x01 \x01(\rR\tfirstSlot\x12\x1b\n" +
+	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\x12&\n" +
+	"\x04from\x18\x03 \x01(\v2\x12.millrace.v1.PlaceR\x04from\"^\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x01 \x01(\rR\tfirstSlot\x12\x1b\n" +
@@ -1678,7 +1700,7 @@ var file_millrace_v1_views_proto_goTypes = []any{
 	(*Alternative)(nil),      // 4: millrace.v1.Alternative
 	(*Operand)(nil),          // 5: millrace.v1.Operand
 	(*Place)(nil),            // 6: millrace.v1.Place
-	(*SortValue)(nil),        // 7: millrace.v1.SortValue
+	(*Gap)(nil),              // 7: millrace.v1.Gap
 	(*Progress)(nil),         // 8: millrace.v1.Progress
 	(*Coverage)(nil),         // 9: millrace.v1.Coverage
 	(*ElementInstance)(nil),  // 10: millrace.v1.ElementInstance
@@ -1702,17 +1724,18 @@ var file_millrace_v1_views_proto_depIdxs = []int32{
 	5,  // 5: millrace.v1.Condition.operands:type_name -> millrace.v1.Operand
 	4,  // 6: millrace.v1.Condition.alternatives:type_name -> millrace.v1.Alternative
 	3,  // 7: millrace.v1.Alternative.conditions:type_name -> millrace.v1.Condition
-	7,  // 8: millrace.v1.Place.sort_values:type_name -> millrace.v1.SortValue
-	8,  // 9: millrace.v1.Coverage.position:type_name -> millrace.v1.Progress
-	11, // 10: millrace.v1.ElementInstance.incident:type_name -> millrace.v1.Incident
-	8,  // 11: millrace.v1.Count.min_position:type_name -> millrace.v1.Progress
-	20, // 12: millrace.v1.ReadFeed.cursor:type_name -> millrace.v1.FeedCursor
-	8,  // 13: millrace.v1.FeedCursor.progress:type_name -> millrace.v1.Progress
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 8: millrace.v1.Place.gaps:type_name -> millrace.v1.Gap
+	6,  // 9: millrace.v1.Gap.from:type_name -> millrace.v1.Place
+	8,  // 10: millrace.v1.Coverage.position:type_name -> millrace.v1.Progress
+	11, // 11: millrace.v1.ElementInstance.incident:type_name -> millrace.v1.Incident
+	8,  // 12: millrace.v1.Count.min_position:type_name -> millrace.v1.Progress
+	20, // 13: millrace.v1.ReadFeed.cursor:type_name -> millrace.v1.FeedCursor
+	8,  // 14: millrace.v1.FeedCursor.progress:type_name -> millrace.v1.Progress
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_millrace_v1_views_proto_init() }

@@ -2687,7 +2687,9 @@ type Subscription struct {
 	// After taking a message, the instance may at once open another wait for one.
 	Returns bool `protobuf:"varint,8,opt,name=returns,proto3" json:"returns,omitempty"`
 	// It is a non-interrupting event, which takes any number of messages.
-	StaysOpen     bool `protobuf:"varint,9,opt,name=stays_open,json=staysOpen,proto3" json:"stays_open,omitempty"`
+	StaysOpen bool `protobuf:"varint,9,opt,name=stays_open,json=staysOpen,proto3" json:"stays_open,omitempty"`
+	// Only where the clock may stand still: the position of the mailbox's last message when this was queued.
+	QueuedAfter   uint64 `protobuf:"varint,130,opt,name=queued_after,json=queuedAfter,proto3" json:"queued_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2783,6 +2785,13 @@ func (x *Subscription) GetStaysOpen() bool {
 		return x.StaysOpen
 	}
 	return false
+}
+
+func (x *Subscription) GetQueuedAfter() uint64 {
+	if x != nil {
+		return x.QueuedAfter
+	}
+	return 0
 }
 
 // SubscriptionUpdate tells a mailbox how a wait stands now.
@@ -4680,6 +4689,8 @@ type Consumer struct {
 	// last such instance ended.
 	Started        uint64 `protobuf:"fixed64,9,opt,name=started,proto3" json:"started,omitempty"`
 	StartedEndedAt int64  `protobuf:"varint,10,opt,name=started_ended_at,json=startedEndedAt,proto3" json:"started_ended_at,omitempty"`
+	// Only where the clock may stand still: the position of the mailbox's last message at that time.
+	StartedEndedAfter uint64 `protobuf:"varint,130,opt,name=started_ended_after,json=startedEndedAfter,proto3" json:"started_ended_after,omitempty"`
 	// Whether any message here could start the process, and the last position that
 	// is known not to.
 	Startable   bool   `protobuf:"varint,11,opt,name=startable,proto3" json:"startable,omitempty"`
@@ -4821,6 +4832,13 @@ func (x *Consumer) GetStarted() uint64 {
 func (x *Consumer) GetStartedEndedAt() int64 {
 	if x != nil {
 		return x.StartedEndedAt
+	}
+	return 0
+}
+
+func (x *Consumer) GetStartedEndedAfter() uint64 {
+	if x != nil {
+		return x.StartedEndedAfter
 	}
 	return 0
 }
@@ -5093,6 +5111,8 @@ type Message struct {
 	FirstPosition uint64 `protobuf:"varint,12,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	// Its sender is told which instance took it.
 	NeedsReceiver bool `protobuf:"varint,110,opt,name=needs_receiver,json=needsReceiver,proto3" json:"needs_receiver,omitempty"`
+	// It has no time to live, and the clock may stand still. So it has expired even at the time of expires_at.
+	Momentary     bool `protobuf:"varint,130,opt,name=momentary,proto3" json:"momentary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5207,6 +5227,13 @@ func (x *Message) GetFirstPosition() uint64 {
 func (x *Message) GetNeedsReceiver() bool {
 	if x != nil {
 		return x.NeedsReceiver
+	}
+	return false
+}
+
+func (x *Message) GetMomentary() bool {
+	if x != nil {
+		return x.Momentary
 	}
 	return false
 }
@@ -6285,7 +6312,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04pace\x18\x03 \x01(\x03R\x04pace\"F\n" +
 	"\vPastSignals\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
-	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xa0\x02\n" +
+	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xc4\x02\n" +
 	"\fSubscription\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x1b\n" +
@@ -6296,7 +6323,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\ftaken_before\x18\x16 \x01(\x04R\vtakenBefore\x12\x18\n" +
 	"\areturns\x18\b \x01(\bR\areturns\x12\x1d\n" +
 	"\n" +
-	"stays_open\x18\t \x01(\bR\tstaysOpen\"\xf9\x03\n" +
+	"stays_open\x18\t \x01(\bR\tstaysOpen\x12\"\n" +
+	"\fqueued_after\x18\x82\x01 \x01(\x04R\vqueuedAfter\"\xf9\x03\n" +
 	"\x12SubscriptionUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -6497,7 +6525,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fsegment_life\x18n \x01(\x03R\vsegmentLife\x12\x18\n" +
 	"\arenewal\x18\a \x01(\bR\arenewal\x12 \n" +
 	"\ftime_to_live\x18\b \x01(\x03R\n" +
-	"timeToLive\"\xfa\a\n" +
+	"timeToLive\"\xab\b\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -6513,7 +6541,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x12offered_after_loss\x18V \x01(\x04R\x10offeredAfterLoss\x12\x18\n" +
 	"\astarted\x18\t \x01(\x06R\astarted\x12(\n" +
 	"\x10started_ended_at\x18\n" +
-	" \x01(\x03R\x0estartedEndedAt\x12\x1c\n" +
+	" \x01(\x03R\x0estartedEndedAt\x12/\n" +
+	"\x13started_ended_after\x18\x82\x01 \x01(\x04R\x11startedEndedAfter\x12\x1c\n" +
 	"\tstartable\x18\v \x01(\bR\tstartable\x12!\n" +
 	"\fstart_cursor\x18\f \x01(\x04R\vstartCursor\x12!\n" +
 	"\fbarrier_from\x18\x0f \x01(\x04R\vbarrierFrom\x12%\n" +
@@ -6538,7 +6567,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\x9a\x03\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xb9\x03\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -6555,7 +6584,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"deliveries\x12\x1a\n" +
 	"\breferred\x18\v \x01(\bR\breferred\x12%\n" +
 	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\x12%\n" +
-	"\x0eneeds_receiver\x18n \x01(\bR\rneedsReceiver\"\x8d\x02\n" +
+	"\x0eneeds_receiver\x18n \x01(\bR\rneedsReceiver\x12\x1d\n" +
+	"\tmomentary\x18\x82\x01 \x01(\bR\tmomentary\"\x8d\x02\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +

@@ -2458,6 +2458,13 @@ func (m *Subscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueuedAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedAfter))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.TakenBefore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakenBefore))
 		i--
@@ -4159,6 +4166,13 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartedEndedAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartedEndedAfter))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.OfferedAfterLoss != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfferedAfterLoss))
 		i--
@@ -4535,6 +4549,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Momentary {
+		i--
+		if m.Momentary {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.NeedsReceiver {
 		i--
@@ -6310,6 +6336,9 @@ func (m *Subscription) SizeVT() (n int) {
 	if m.TakenBefore != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TakenBefore))
 	}
+	if m.QueuedAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedAfter))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7067,6 +7096,9 @@ func (m *Consumer) SizeVT() (n int) {
 	if m.OfferedAfterLoss != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferedAfterLoss))
 	}
+	if m.StartedEndedAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartedEndedAfter))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7173,6 +7205,9 @@ func (m *Message) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstPosition))
 	}
 	if m.NeedsReceiver {
+		n += 3
+	}
+	if m.Momentary {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -13642,6 +13677,25 @@ func (m *Subscription) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedAfter", wireType)
+			}
+			m.QueuedAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18384,6 +18438,25 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedEndedAfter", wireType)
+			}
+			m.StartedEndedAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartedEndedAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19073,6 +19146,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsReceiver = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Momentary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Momentary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -10,6 +11,17 @@ import (
 
 // PageBytes ends a page early. Its first item may be larger.
 const PageBytes = 2 << 20
+
+// MaxShownValue is where Camunda cuts a variable's value.
+const MaxShownValue = 8191
+
+// Truncate cuts a variable's value if it is long.
+func Truncate(v *api.Variable) {
+	if len(v.Value) > MaxShownValue {
+		v.Truncated = true
+		v.Value = bytes.ToValidUTF8(v.Value[:MaxShownValue], nil)
+	}
+}
 
 // Compare orders places as a search does. NewestFirst reverses the order of instances, but not of
 // the items within one.

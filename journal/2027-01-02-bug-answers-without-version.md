@@ -1,0 +1,11 @@
+# Six reads named no version
+
+**How it showed.** An instance's element statistics, its call hierarchy, a user task, the items of a search of user tasks, a batch operation and the list of those had neither a journal version nor a position.
+
+**Cause.** Their replies had no member for it.
+
+**Fix.** The first four have `journalVersion`. Batch operations, and an instance's sequence flows, have `position`.
+
+**Test.** The scripts `batch-operations`, `look-ups`, `user-tasks` and `views` in `internal/gateway/rest/testdata/scripts` fail without the fix. The original reproduction now holds.
+
+**Cost.** Those replies have one more member.
