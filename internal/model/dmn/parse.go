@@ -67,7 +67,10 @@ type parser struct {
 	owner     element
 	byID      map[string]*Decision
 	knowledge map[string]*knowledge
-	// functions are those that the owner requires.
+	// ambiguousInputs and ambiguousResults have the file's names with a keyword in them, the latter by their decisions' ids.
+	ambiguousInputs  []string
+	ambiguousResults map[string]string
+	// functions are those that the owner requires, and the names with a keyword in them that it can read.
 	functions feel.Functions
 	problems  []problem
 	unshown   int
@@ -98,6 +101,7 @@ func (p *parser) graph(root *definitionsElement) *Graph {
 		p.refuse(root.element, "the file has %d decisions: give it from 1 to %d", n, maxDecisions)
 		return nil
 	}
+	p.noteAmbiguousNames(root)
 	p.knowledgeModels(root.Knowledge)
 	for _, e := range root.Decisions {
 		g.Decisions = append(g.Decisions, p.decision(e))
@@ -116,6 +120,42 @@ func (p *parser) graph(root *definitionsElement) *Graph {
 	return g
 }
 
+func (p *parser) noteAmbiguousNames(root *definitionsElement) {
+	for _, e := range root.Inputs {
+		if name := cmp.Or(e.Variable.Name, e.Name); feel.IsAmbiguous(name) {
+			p.ambiguousInputs = p.withAmbiguous(e.element, p.ambiguousInputs, name)
+		}
+	}
+	p.ambiguousResults = map[string]string{}
+	for _, e := range root.Decisions {
+		if feel.IsAmbiguous(e.Variable.Name) {
+			p.ambiguousResults[e.ID] = e.Variable.Name
+		}
+	}
+}
+
+// maxAmbiguousNames bounds those that a decision can read, since each of its cells is compiled with all of them.
+const maxAmbiguousNames = 32
+
+func (p *parser) withAmbiguous(at element, names []string, name string) []string {
+	if len(names) == maxAmbiguousNames {
+		p.refuse(at, "more than %d names have a keyword of FEEL in them, as %q has: rename some", maxAmbiguousNames, name)
+		return names
+	}
+	return append(names, p.short(at, "name", name))
+}
+
+// ambiguousNames returns the names with a keyword in them that a decision can read.
+func (p *parser) ambiguousNames(e decisionElement) []string {
+	names := slices.Clone(p.ambiguousInputs)
+	for _, r := range e.Requires {
+		if name, ok := p.ambiguousResults[strings.TrimPrefix(r.Href, "#")]; ok {
+			names = p.withAmbiguous(r.element, names, name)
+		}
+	}
+	return names
+}
+
 func (p *parser) decision(e decisionElement) *Decision {
 	p.owner = e.element
 	d := &Decision{
@@ -129,6 +169,7 @@ func (p *parser) decision(e decisionElement) *Decision {
 	}
 	p.byID[d.ID] = d
 	d.knowledge = p.require(e.Knowledge)
+	p.functions = append(p.functions, p.ambiguousNames(e)...)
 	switch {
 	case p.refuseUnsupported(e.Others):
 	case e.count() != 1:

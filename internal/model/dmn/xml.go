@@ -26,7 +26,12 @@ type (
 		Language  string             `xml:"expressionLanguage,attr"`
 		Decisions []decisionElement  `xml:"decision"`
 		Knowledge []knowledgeElement `xml:"businessKnowledgeModel"`
+		Inputs    []inputDataElement `xml:"inputData"`
 		Others    []element          `xml:",any"`
+	}
+	inputDataElement struct {
+		element
+		Variable element `xml:"variable"`
 	}
 	decisionElement struct {
 		element

@@ -32,13 +32,17 @@ var numericFunctions = []definition{
 	{"mode(list...)", takesItems(mode)},
 }
 
+// These are the scales that DMN allows.
+const minScale, maxScale = -6111, 6176
+
 func rounding(mode apd.Rounder) implementation {
 	return func(m *machine, arguments []Value) Value {
 		m.spend(divisionSteps)
 		n, ok := arguments[0].(Number)
 		digits, digitsOK := optional(arguments, 1, Number{})
 		scale, fits := digits.truncated()
-		if !ok || !digitsOK || !fits || max(scale, -scale) >= maxExponent {
+		isNull := len(arguments) > 1 && arguments[1] == nil
+		if !ok || !digitsOK || isNull || !fits || scale < minScale || scale > maxScale {
 			return nil
 		}
 		n, ok = n.round(scale, mode)

@@ -48,7 +48,8 @@ func Compile(source string) (*Expression, error) { return Functions(nil).Compile
 func CompileTests(source string) (*Expression, error) { return Functions(nil).CompileTests(source) }
 
 // Functions names the functions that an expression may call although it does not define them. They are
-// supplied through Series.Bind, and hide built-in functions of the same name.
+// supplied through Series.Bind, and hide built-in functions of the same name. It may also have the names of
+// variables for which IsAmbiguous holds, which declares them.
 type Functions []string
 
 // Compile is like the function Compile.
@@ -75,7 +76,7 @@ func (f Functions) compile(source string, grammar func(*parser) node) (e *Expres
 		}
 	}()
 	c := compiler{slots: map[string]int{}, outside: f}
-	run := c.compile(parse(source, grammar))
+	run := c.compile(parse(source, f, grammar))
 	names := slices.Sorted(maps.Keys(c.slots))
 	reads := c.readingNodes + (c.nodes-c.readingNodes)*readsPerStep
 	return &Expression{source: source, run: run, variables: len(names), nodes: c.nodes, reads: reads, names: names, aiCalls: c.aiCalls}, nil

@@ -13,10 +13,15 @@ type parser struct {
 	nesting int
 	// inputs counts the mentions of `?` so far.
 	inputs int
+	// ambiguous counts the declarations in scope of each name that has a keyword in it.
+	ambiguous map[string]int
 }
 
-func parse(source string, grammar func(*parser) node) node {
+func parse(source string, outside []string, grammar func(*parser) node) node {
 	p := parser{tokens: tokenize(source)}
+	for _, name := range outside {
+		p.declare(name, 1)
+	}
 	n := grammar(&p)
 	if t := p.peek(0); t.kind != endToken {
 		panic(p.unexpected("an operator or the end (a name with spaces needs backticks)"))
@@ -242,6 +247,45 @@ func (p *parser) words(count int) string {
 var keywords = []string{"and", "or", "in", "between", "instance", "then", "else", "return", "satisfies"}
 
 func isKeyword(t token) bool { return t.kind == wordToken && slices.Contains(keywords, t.text) }
+
+// maxAmbiguousWords bounds how far the parser looks ahead for a name with a keyword in it.
+const maxAmbiguousWords = 16
+
+// IsAmbiguous reports whether a name has a keyword in it, as "days in weekend" has. Without backticks, such
+// words are a name only where it is declared.
+func IsAmbiguous(name string) bool {
+	return strings.Contains(name, " ") && slices.ContainsFunc(strings.Fields(name), func(word string) bool { return slices.Contains(keywords, word) })
+}
+
+// declare brings a name into scope with a change of 1, and takes it out with -1.
+func (p *parser) declare(name string, change int) {
+	if !IsAmbiguous(name) {
+		return
+	}
+	if p.ambiguous == nil {
+		p.ambiguous = map[string]int{}
+	}
+	p.ambiguous[name] += change
+}
+
+// ambiguousName takes the most words that are a name in scope with a keyword in it.
+func (p *parser) ambiguousName() (name string, ok bool) {
+	if p.ambiguous == nil {
+		return "", false
+	}
+	var words []byte
+	taken := 0
+	for n := 0; n < maxAmbiguousWords && (p.peek(n).kind == wordToken || p.peek(n).kind == numberToken); n++ {
+		words = append(words, p.peek(n).text...)
+		if p.ambiguous[string(words)] > 0 {
+			name = string(words)
+			taken = n + 1
+		}
+		words = append(words, ' ')
+	}
+	p.next += taken
+	return name, taken > 0
+}
 
 func (p *parser) name() string {
 	if t := p.peek(0); t.kind != wordToken && t.kind != quotedToken {

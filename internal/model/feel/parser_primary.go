@@ -33,6 +33,12 @@ func (p *parser) primary() node {
 }
 
 func (p *parser) word() node {
+	offset := p.peek(0).offset
+	if name, ok := p.ambiguousName(); ok && p.peek(0).is("(") {
+		return p.call(nameNode{name}, offset)
+	} else if ok {
+		return nameNode{name}
+	}
 	switch t := p.peek(0); {
 	case p.accept("null"):
 		return literalNode{}
@@ -47,7 +53,6 @@ func (p *parser) word() node {
 	case p.accept("function"):
 		return p.function()
 	}
-	offset := p.peek(0).offset
 	if name, ok := p.functionName(); ok {
 		return p.call(nameNode{name}, offset)
 	}
@@ -156,7 +161,11 @@ func (p *parser) context() node {
 		}
 		p.expect(":")
 		n.entries = append(n.entries, namedNode{name, p.expression()})
+		p.declare(name, 1)
 	})
+	for _, entry := range n.entries {
+		p.declare(entry.name, -1)
+	}
 	return n
 }
 
@@ -207,6 +216,12 @@ func (p *parser) function() node {
 	var n functionNode
 	p.expect("(")
 	p.separated(")", func() { n.parameters = append(n.parameters, p.spacedName()) })
+	for _, name := range n.parameters {
+		p.declare(name, 1)
+	}
 	n.body = p.expression()
+	for _, name := range n.parameters {
+		p.declare(name, -1)
+	}
 	return n
 }
