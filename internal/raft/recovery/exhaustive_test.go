@@ -223,6 +223,24 @@ func TestAnOldAnswerIsNoCauseForAlarm(t *testing.T) {
 	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait(Log{}))
 }
 
+// A wiped replica has its floor from a peer, which then reboots on an older copy and takes its own floor from the wiped one.
+func TestAPeerThatLacksWhatItOnceHadIsNamedAsTheCauseOfAWait(t *testing.T) {
+	m := New(Config{Peers: []uint64{2, 3}, Durable: Durable{Disk: Lost, Own: 1}, Mark: 1})
+	answer := func(from, last, floor uint64) {
+		report := Report{Purpose: Recover, Disk: Founded, Witness: true, Yours: 1, Floor: Position{Index: floor, Term: 1}}
+		report.Log = Log{Term: 1, Last: Position{Index: last, Term: 1}, Committed: report.Floor}
+		m.OnReport(from, report, Log{Term: 1})
+	}
+	answer(2, 5, 0)
+	answer(3, 1, 0)
+	answer(2, 2, 5)
+	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait(Log{}))
+	answer(2, 2, 9)
+	require.Equal(t, Wait{AwaitsAnswers, []uint64{3}}, m.Wait(Log{}), "the news may have come from node 3")
+	answer(3, 1, 0)
+	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait(Log{}))
+}
+
 // Two replicas reboot on older copies at once. The third knows of a committed entry that both lack.
 func TestTwoOlderCopiesWaitIfTheThirdReplicaExposesThem(t *testing.T) {
 	w := founded(budget{})

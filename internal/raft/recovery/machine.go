@@ -102,10 +102,11 @@ type peer struct {
 	disk     Disk
 	last     Position
 	witness  bool
-	// short says that its log had not reached its own floor.
-	short bool
 	// knows is the latest incarnation of this replica that the peer has stored.
 	knows Incarnation
+	// recovering says that the peer was not Verified, and outdated that the floor has risen since it answered.
+	// Both serve only to explain a wait.
+	recovering, outdated bool
 
 	// testimony is the end of a log that held every committed entry which both this peer
 	// and this replica acknowledged. It is valid if testified is set.
@@ -244,7 +245,9 @@ func (m *Machine) OnReport(from uint64, report Report, log Log) {
 	case Observe:
 	case Recover:
 		if report.Nonce == m.nonce && m.phase != Verified {
+			floor := m.Floor()
 			m.record(p, report)
+			m.noteAnswer(p, report, floor)
 			m.Advance(log)
 		}
 	case RequestFence:
@@ -259,7 +262,6 @@ func (m *Machine) record(p *peer, report Report) {
 	p.disk = report.Disk
 	p.last = report.Log.Last
 	p.witness = report.Witness
-	p.short = report.Log.Last.Before(report.Floor)
 	p.knows = report.Yours
 	m.highestTerm = max(m.highestTerm, report.Log.Term)
 	if !m.lossAccepted {

@@ -442,9 +442,10 @@ func (w *world) renumber() {
 		m.releases = 0
 		for p := range m.peers {
 			m.peers[p].promise.challenge = 0
-			// These matter only to an operator, whom the model lacks.
+			// These matter only to an operator, which the model lacks.
 			m.peers[p].question = question{}
-			m.peers[p].short = false
+			m.peers[p].recovering = false
+			m.peers[p].outdated = false
 		}
 	}
 }

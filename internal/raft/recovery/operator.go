@@ -57,14 +57,28 @@ func (m *Machine) Wait(log Log) Wait {
 	}
 }
 
-// waitForEntries explains a floor that no peer's latest answer reaches. Unless some disk is known
-// to be bad, the answers are merely older than the news of a commit, which is no cause for alarm.
+// waitForEntries explains a floor that no peer's latest answer reaches. There is no cause for alarm if an answer
+// is merely older than the news of a commit, and that must be so if all the peers are Verified.
 func (m *Machine) waitForEntries() Wait {
-	suspects := m.peersWhere(func(p peer) bool { return p.answered && (p.disk != Founded || p.short && m.durable.Disk == Lost) })
-	if len(suspects) == 0 {
+	suspects := m.peersWhere(func(p peer) bool { return p.answered && (p.disk != Founded || p.recovering) })
+	outdated := m.peersWhere(func(p peer) bool { return !p.excused && p.outdated })
+	switch {
+	case len(suspects) == 0:
 		return Wait{AwaitsAnswers, m.peersWhere(func(p peer) bool { return !p.excused })}
+	case len(outdated) > 0:
+		return Wait{AwaitsAnswers, outdated}
+	default:
+		return Wait{EntriesMissing, suspects}
 	}
-	return Wait{EntriesMissing, suspects}
+}
+
+// noteAnswer keeps what waitForEntries needs of an answer that has just been recorded.
+func (m *Machine) noteAnswer(from *peer, report Report, formerFloor Position) {
+	for i := range m.allPeers() {
+		m.peers[i].outdated = m.peers[i].outdated || formerFloor.Before(m.Floor())
+	}
+	from.outdated = false
+	from.recovering = !report.Witness || report.Log.Last.Before(report.Floor)
 }
 
 // AcceptLoss is an operator's order to stop waiting. The replica makes do with the logs
