@@ -5,11 +5,10 @@
 **Cause.** Three blank replicas took their group for a new one.
 
 **Fix.** A group begins only if one of its replicas has proof that it is new. A blank node stores a random id and greets the others with it, the first change of the catalog records the founders' ids, and a node deletes its id once its log has recorded its
-first replicas (`engine/first_disk.go`). So the proof is as old as the cluster, and no node can act on a cache of the catalog that lacks it. For a successor the proof is that its move is pending. Replicas that are all blank without proof count as lost.
+first replicas (`engine/first_disk.go`). So the proof is as old as the cluster, and no node can act on a cache of the catalog that lacks it. For a successor the proof is [its parent's word](2027-01-02-bug-blank-successor-forgets.md). Replicas that are all blank without proof count as lost.
 A node also logs an error if its data folder holds another member's files and not its own.
 
 **Test.** `TestAShardWhoseThreeDisksAreBlankWaits`, `TestNodesOnEachOthersFoldersWait` and `TestAnOnlyReplicaThatRebootsWithoutItsFilesWaits` in `internal/testing/sim/witness_test.go` fail without the fix. The exhaustive search wipes three disks, and
 the random runs swap folders. The three reproductions now wait, and answer no 404.
 
-**Cost.** A shard now waits if all its replicas are blank, and so does an only replica that reboots without its log. A blank node writes one more file. Between a hand-over and the catalog's record of it, three wiped replicas of a successor
-still take it for new, and lose what it acknowledged in that time if they can fork the sealed parent again.
+**Cost.** A shard now waits if all its replicas are blank, and so does an only replica that reboots without its log. A blank node writes one more file.

@@ -11,8 +11,9 @@
 //
 // The steps:
 //
-//  1. The catalog announces a move. The successors are founded like any group, but empty. A node
-//     that is to hold one and has no replica of the parent becomes an observer of the parent.
+//  1. The catalog announces a move. A node that is to hold a successor and has no replica of the
+//     parent becomes an observer of the parent. The successors are founded like any group, but empty,
+//     once the parent's leader has said that it is not sealed.
 //  2. Each of those nodes reports its Stage to the parent's replicas at every tick (Participant).
 //  3. Once all of them are Ready, the parent's leader logs a seal. If one makes no progress, the
 //     leader logs that the move is abandoned (Coordinator). A change of leader can put both in

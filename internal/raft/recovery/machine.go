@@ -59,6 +59,8 @@ type Config struct {
 	Durable Durable
 	// Trusted says that the disk is known not to be an older copy, by the mark or by the operator's word.
 	Trusted bool
+	// AwaitsProof says that OnProof is going to tell whether the group is new.
+	AwaitsProof bool
 	// Mark is the id of the high-water mark, which differs between machines and after a reboot. It is not zero.
 	Mark uint32
 	// Nonce must differ at each start.
@@ -76,6 +78,8 @@ type Machine struct {
 	mark    uint32
 	// proven says that the disk is known to hold all that the replica has ever acknowledged.
 	proven bool
+	// awaitsProof says that the replica has yet to be told whether its group is new.
+	awaitsProof bool
 
 	peers     [maxPeers]peer
 	peerCount int
@@ -128,7 +132,7 @@ func New(config Config) Machine {
 	if len(config.Peers) > maxPeers {
 		panic(fmt.Sprintf("recovery: a group has %d replicas, and at most %d are supported", len(config.Peers)+1, maxPeers+1))
 	}
-	m := Machine{durable: config.Durable, nonce: config.Nonce, mark: config.Mark, peerCount: len(config.Peers)}
+	m := Machine{durable: config.Durable, nonce: config.Nonce, mark: config.Mark, awaitsProof: config.AwaitsProof, peerCount: len(config.Peers)}
 	for i, id := range config.Peers {
 		m.peers[i].id = id
 	}
@@ -189,6 +193,14 @@ func (m *Machine) OnLogLoss(nonce uint64) {
 		fresh.peers[i].id = p.id
 	}
 	*m = fresh
+}
+
+// OnProof tells the replica whether its group is known to have had no writes so far. The caller then calls Advance.
+func (m *Machine) OnProof(isNew bool) {
+	if m.awaitsProof && isNew && m.durable.Disk == Blank {
+		m.durable.Disk = Fresh
+	}
+	m.awaitsProof = false
 }
 
 // Probes returns the questions to send now. The caller sends them again at each tick.
@@ -319,9 +331,10 @@ func (m *Machine) Advance(log Log) {
 func (m *Machine) advanceFounding() {
 	if m.durable.Disk < Founding && m.allPeersReached(Blank) {
 		m.proven = m.durable.Disk == Fresh || len(m.peersWhere(func(p peer) bool { return p.disk > Blank })) > 0
-		m.durable.Disk = Lost
 		if m.proven {
 			m.durable.Disk = Founding
+		} else if !m.awaitsProof {
+			m.durable.Disk = Lost
 		}
 	}
 	if m.durable.Disk == Founding && m.allPeersReached(Founding) {

@@ -8,6 +8,8 @@ const (
 	NotWaiting Cause = iota
 	// AwaitsFounding says that the group is new, and some of its members have yet to join it.
 	AwaitsFounding
+	// AwaitsProof says that all the replicas are blank, and have yet to be told whether the group is new.
+	AwaitsProof
 	// AwaitsAnswers says that some peers have not answered.
 	AwaitsAnswers
 	// TooManyLost says that this replica and some peers have all lost their disks.
@@ -31,6 +33,8 @@ func (m *Machine) Wait(log Log) Wait {
 	lost := m.peersWhere(func(p peer) bool { return !p.excused && !p.testified && p.disk == Lost })
 	silent := m.peersWhere(func(p peer) bool { return !p.excused && !p.answered })
 	switch {
+	case m.phase == Polling && m.durable.Disk == Blank && m.awaitsProof && len(silent) == 0:
+		return Wait{Cause: AwaitsProof}
 	case m.phase == Polling && m.durable.Disk < Founded:
 		return Wait{AwaitsFounding, m.peersWhere(func(p peer) bool { return !p.answered || p.disk < Founding && m.durable.Disk == Founding })}
 	case m.phase == Polling && len(m.peersWhere(func(p peer) bool { return p.answered && p.disk == Founding })) > 0:

@@ -65,6 +65,9 @@ func (r *Replica) update(config GroupConfig) {
 	r.Move = config.Move
 	r.Preamble = config.Preamble
 	r.Origin.Pending = config.Origin.Pending
+	if !r.Origin.Pending {
+		r.recovery.OnProof(false)
+	}
 }
 
 // A mover connects a parent's replica to package handoff. It belongs to the control loop.
@@ -80,9 +83,11 @@ func (m *mover) tick() {
 	r := m.replica
 	switch {
 	case r.decision.Sealed:
+		r.host.tellSuccessors(r.decision.Move, false)
 		m.forkIntoSuccessors()
 	case r.Move.ID == 0:
 	case r.Move.ID <= r.decision.Move:
+		r.host.tellSuccessors(r.Move.ID, true)
 		if r.serving() {
 			r.host.Abandoned(r.Move.ID)
 		}
@@ -150,6 +155,8 @@ func (m *mover) receive(from uint64, message *wire.MoveProgress) {
 	now := r.host.Runtime.Now()
 	switch {
 	case message.Move != r.Move.ID:
+	case message.Unsealed:
+		r.host.tellSuccessors(r.Move.ID, true)
 	case message.CheckpointNow:
 		mustWrite := m.participant.OnCheckpointRequest(now, m.local(now))
 		if mustWrite && r.lifecycle.logReconciled() {
@@ -157,6 +164,9 @@ func (m *mover) receive(from uint64, message *wire.MoveProgress) {
 		}
 	case r.serving() && slices.Contains(r.Move.Nodes, from):
 		m.coordinator.OnReport(now, r.node.term, from, handoff.Stage(message.Stage))
+		if handoff.Stage(message.Stage) == handoff.Stalled && !r.decision.Sealed && !m.coordinator.HasProposed() {
+			m.send(from, &wire.MoveProgress{Unsealed: true})
+		}
 	}
 }
 

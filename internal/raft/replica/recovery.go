@@ -34,11 +34,13 @@ func (h *Host) markRolledBack() {
 func (r *Replica) newRecovery() recovery.Machine {
 	h := r.host
 	durable := recovery.Decode(r.log.Recovery())
-	if durable.Disk == recovery.Blank && r.Origin.mayBeNew() && !h.logWasReplaced && !r.isObserver() {
+	if durable.Disk == recovery.Blank && r.Origin.isNew() && !h.logWasReplaced && !r.isObserver() {
 		durable.Disk = recovery.Fresh
 		r.log.SetRecovery(durable.Encode())
 	}
-	config := recovery.Config{Durable: durable, Trusted: r.log.Verified() || h.TrustDisks, Mark: h.Log.MarkID(), Nonce: h.Rand.Uint64()}
+	config := recovery.Config{
+		Durable: durable, Trusted: r.log.Verified() || h.TrustDisks, AwaitsProof: r.Origin.Pending, Mark: h.Log.MarkID(), Nonce: h.Rand.Uint64(),
+	}
 	if !r.isObserver() {
 		config.Peers = r.others()
 	}
@@ -338,6 +340,8 @@ func (r *Replica) wait() Wait {
 		w.Reason = fmt.Sprintf("cannot prove that its disk holds all that it acknowledged, and nodes %v cannot vouch for it; it waits for their disks or for millrace recover", w.Nodes)
 	case state.Cause == recovery.EntriesMissing:
 		w.Reason = fmt.Sprintf("knows of log entries up to %d that no replica has now, so writes that were acknowledged may be gone; it waits for the disks of nodes %v or for millrace recover", w.Needed.Index, w.Nodes)
+	case state.Cause == recovery.AwaitsProof:
+		w.Reason = "is empty, and waits to hear from the shard's former nodes whether the shard has moved here yet"
 	case len(r.awaitedMembers) > 0 && !r.recovery.MayRun():
 		w.Nodes = r.awaitedMembers
 		w.Reason = fmt.Sprintf("cannot prove that its disk is not from before the shard moved to other nodes, and waits to hear from nodes %v", w.Nodes)

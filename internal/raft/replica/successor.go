@@ -29,8 +29,16 @@ type Origin struct {
 
 func (o Origin) hasInitialState() bool { return o.Move != 0 || o.Restored }
 
-// mayBeNew reports whether a blank replica may take its group for a new one. Otherwise the group may have had writes.
-func (o Origin) mayBeNew() bool { return o.Pending || o.Move == 0 && o.FirstDisk }
+// isNew reports whether a blank replica may take its group for one that the cluster is only now being founded with.
+func (o Origin) isNew() bool { return o.Move == 0 && o.FirstDisk }
+
+// tellSuccessors lets the blank successors of a move know whether they are new, which they are for as long as the parent
+// has not been sealed. That the move is pending is no proof, because the catalog hears of its end only later.
+func (h *Host) tellSuccessors(move uint64, areNew bool) {
+	for _, successor := range h.successors(move) {
+		successor.recovery.OnProof(areNew)
+	}
+}
 
 // uninitialized reports whether the replica still lacks the state that its group begins with. A
 // log-only replica does not count: its log continues from a later snapshot, so a fork would be no use.

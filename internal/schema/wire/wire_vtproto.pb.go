@@ -771,6 +771,16 @@ func (m *MoveProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unsealed {
+		i--
+		if m.Unsealed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.CheckpointNow {
 		i--
 		if m.CheckpointNow {
@@ -1703,6 +1713,9 @@ func (m *MoveProgress) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stage))
 	}
 	if m.CheckpointNow {
+		n += 2
+	}
+	if m.Unsealed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3883,6 +3896,26 @@ func (m *MoveProgress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CheckpointNow = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsealed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsealed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

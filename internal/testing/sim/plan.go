@@ -54,6 +54,8 @@ type plan struct {
 	// plantsRows says that a script makes replicas differ. Otherwise it is a failure if they find
 	// that they do, since their repair would hide the fault from the check at the end.
 	plantsRows bool
+	// onLoopback says that the nodes found a cluster without an operator's order.
+	onLoopback bool
 }
 
 // writeSetSeeds is the first of the seeds whose followers apply their leaders' write sets. Below it

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"container/heap"
+	"fmt"
 	"iter"
 	"math/rand/v2"
+	"runtime/debug"
 	"time"
 )
 
@@ -83,7 +85,8 @@ func newTask(f func()) *task {
 	t.next, t.stop = iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
 			if cause := recover(); cause != nil && cause != (abandoned{}) {
-				panic(cause)
+				// The panic is raised again outside the task, where its stack is gone.
+				panic(fmt.Sprintf("%v\n%s", cause, debug.Stack()))
 			}
 		}()
 		t.yield = yield

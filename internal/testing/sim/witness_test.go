@@ -213,6 +213,56 @@ func TestAShardWhoseThreeDisksAreBlankWaits(t *testing.T) {
 	}
 }
 
+// The catalog fails before it has heard of the hand-over, and so goes on calling the move pending.
+func TestASuccessorWhoseThreeDisksAreBlankWaits(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-to-6", func(t *testing.T, seed uint64) {
+		p := movingPlan(seed, 3)
+		p.replaceAfter = 0
+		mustHold(t, p, func(w *world) {
+			founders := slices.Clone(w.nodes)
+			w.revise(founders[0], 1)
+			cell := w.join(3)
+			w.awaitSuccessorOn(cell)
+			endWait := w.logFault(record.SlowDisk, "three blank disks", w.nodes, nil)
+			restart := w.stopAll(record.Kill, founders[1:]...)
+			var starts []*record.Call
+			all(w, cell, func(via *node) {
+				started := w.startRevised(via)
+				starts = append(starts, started...)
+			})
+			w.must(len(w.catalog().Moves) > 0, "the move is over")
+			w.must(len(starts) > 0, "the successor has taken no start")
+			sound := w.exchangeDisks(record.Wipe, cell, make([]*inode, len(cell)))
+			w.sleep(5 * time.Second)
+			w.mustNotDeny(cell[0], starts)
+			w.mustSay(cell[0], "has lost its data, and so have nodes")
+			w.exchangeDisks(record.Kill, cell, sound)
+			restart()
+			w.settle(settleLimit)
+			endWait()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+// awaitSuccessorOn returns as soon as a successor that is wholly on some nodes has a leader.
+func (w *world) awaitSuccessorOn(cell []*node) {
+	for end := w.now + time.Minute; ; w.sleep(10 * time.Millisecond) {
+		w.must(w.now < end, "no shard moves to %v", cell)
+		m := w.catalog()
+		for _, move := range m.Moves {
+			for _, p := range move.To {
+				nodes := w.nodesOf(m, p.Replicas)
+				if !slices.ContainsFunc(nodes, func(n *node) bool { return !slices.Contains(cell, n) }) &&
+					slices.ContainsFunc(nodes, func(n *node) bool { return n.replica(p.Id).Leading }) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // exchangeDisks restarts some nodes at once on other data folders, and returns those that they had.
 func (w *world) exchangeDisks(stop record.Kind, nodes []*node, folders []*inode) (former []*inode) {
 	var restarts []func()

@@ -40,8 +40,6 @@ type world struct {
 	byAddress map[string]*node
 	// clockFreeAt is when another clock may go wrong.
 	clockFreeAt time.Duration
-	// onLoopback is set by a script whose nodes are to found a cluster without an operator's order.
-	onLoopback bool
 	// opened says that the cluster has acknowledged something, or has grown.
 	opened bool
 	// expectsPanics is set by a script that plants a bug.
@@ -67,6 +65,7 @@ type world struct {
 // something fails. Logs are written only if there is somewhere to write them.
 func simulate(t *testing.T, p plan, logs io.Writer, script func(*world)) *world {
 	w := &world{plan: p, byAddress: map[string]*node{}, sealed: map[uint64]bool{}, trace: xxhash.New()}
+	w.opened = p.onLoopback // Such nodes get no order to found.
 	w.rand = rand.New(rand.NewPCG(p.seed, 1))
 	w.logger = slog.New(electionWatch{Handler: w.newLogger(logs).Handler(), world: w})
 	w.history.Run = record.Run{Seed: p.seed, Began: w.moment(), Skew: maxSkew}
