@@ -58,6 +58,22 @@ func callKey(slot uint32, c *record.Caller) rows.Key {
 	return rows.In(tableCall).Slot(slot).Number(c.Instance).Number(c.Wait)
 }
 
+// callRow returns the row of a call: its child, or zero, and when its wait opened.
+func callRow(child uint64, c *record.Caller) []byte {
+	return append(rows.NumberValue(child), rows.NumberValue(uint64(c.OpenedAt))...)
+}
+
+func callOpenedAt(row []byte) int64 { return int64(rows.Number(row[8:])) }
+
+// callOf names the call that has started a child.
+func (ct *callTable) callOf(child *instance) *record.Caller {
+	c := callerRecord(child.Caller)
+	if row := ct.rows.Get(callKey(callSlot(ct.Salt, c), c)); row != nil {
+		c.OpenedAt = callOpenedAt(row)
+	}
+	return c
+}
+
 func callerRecord(c process.Caller) *record.Caller {
 	return &record.Caller{
 		Instance: c.Instance, Wait: c.Wait, Element: c.Element, Depth: c.Depth, HasDeadline: c.HasDeadline, HasIndirectDeadline: c.HasIndirectDeadline,
@@ -80,6 +96,7 @@ func (ct *callTable) callEnvelope(call *record.Call) *record.Envelope {
 func (ct *callTable) open(inst *process.Instance, w *process.Wait) {
 	caller, binding, variables := ct.runner.Call(inst, w)
 	m := ct.callEnvelope(&record.Call{Caller: callerRecord(caller), BusinessId: inst.BusinessID, Variables: bytes.Clone(variables)})
+	m.Call.Caller.OpenedAt = w.OpenedAt
 	m.Call.AfterLoss = ct.latestLoss() != 0
 	m.Binding = bindingOf(inst, record.Binding_PROCESS, w.Name, binding)
 	if ct.meta.BarrierPaths&record.ByCall != 0 {
@@ -116,7 +133,7 @@ func (ct *callTable) onCall(slot uint32, call *record.Call, bound bool, definiti
 	}
 	switch row := ct.rows.Get(key); {
 	case row == nil && call.Cancelled:
-		ct.rows.Insert(key, rows.NumberValue(0))
+		ct.rows.Insert(key, callRow(0, call.Caller))
 		ct.forgetCallLater(key)
 	case row == nil && ct.trees.isCancelled(top):
 		// The parent needs no answer, because it is about to be terminated.
@@ -124,11 +141,13 @@ func (ct *callTable) onCall(slot uint32, call *record.Call, bound bool, definiti
 		ct.reportLostChild(call.Caller)
 	case row == nil:
 		child = ct.startChild(slot, call, definitions)
-		ct.rows.Insert(key, rows.NumberValue(child))
+		ct.rows.Insert(key, callRow(child, call.Caller))
 	case call.Cancelled:
 		if i := ct.instances.activeAndCaughtUp(rows.Number(row)); i != nil {
 			ct.terminateChild(i, call)
 		}
+	case areOtherCalls(call.Caller.OpenedAt, callOpenedAt(row)):
+		ct.reportLostChild(call.Caller)
 	default:
 		child = rows.Number(row)
 		if call.AfterLoss && !ct.willAnswer(call.Caller, child) {
@@ -175,7 +194,7 @@ func (ct *callTable) childEnded(child *instance) {
 	if sample := ct.treeSampleKey(child.Key, child.Caller.Top); sample != nil {
 		ct.rows.Delete(sample)
 	}
-	update := &record.ChildUpdate{Caller: callerRecord(child.Caller), Child: child.Key, Completed: child.State == api.State_COMPLETED}
+	update := &record.ChildUpdate{Caller: ct.callOf(child), Child: child.Key, Completed: child.State == api.State_COMPLETED}
 	if update.Completed {
 		update.Variables = bytes.Clone(child.Variables(nil))
 	} else {
@@ -214,6 +233,10 @@ func (ct *callTable) openCaller(c *record.Caller, child uint64, last bool) *inst
 
 // onChildUpdate applies a child's update to its parent.
 func (ct *callTable) onChildUpdate(update *record.ChildUpdate) {
+	if ct.isForgotten(update.Caller, update.Child) {
+		// This may have replaced the failure of the present call in its sender's outbox.
+		update = lostChild(update.Caller)
+	}
 	parent := ct.openCaller(update.Caller, update.Child, isLast(update))
 	cause := process.Cause{Time: ct.meta.Now}
 	ct.returning = update.Caller

@@ -25,7 +25,7 @@ func (ph *processHost) Throw(inst *process.Instance, waitID uint64, thrown proce
 // throwUp passes a throw from an instance to its parent.
 func (ct *callTable) throwUp(from *instance, t *record.Throw) {
 	ct.outbox.send(&record.Envelope{Slot: keys.Slot(from.Caller.Instance), BarrierInstance: ct.barriers.keyForExit(from), Throw: &record.Throw{
-		Thrower: t.Thrower, Wait: t.Wait, From: from.Key, To: callerRecord(from.Caller),
+		Thrower: t.Thrower, Wait: t.Wait, From: from.Key, To: ct.callOf(from),
 		Escalation: t.Escalation, Code: t.Code, Message: t.Message, Variables: t.Variables,
 	}})
 }
@@ -39,6 +39,8 @@ func (ct *callTable) onThrow(t *record.Throw) {
 		if i := ct.instances.activeAndCaughtUp(t.Thrower); i != nil && i.Wait(t.Wait) != nil && i.Wait(t.Wait).Kind == process.ParentWait {
 			ct.instances.record(i, ct.runner.ThrowReturned(i.Instance, cause, t.Wait, t.Message))
 		}
+		return
+	} else if ct.isForgotten(t.To, t.From) {
 		return
 	}
 	i := ct.openCaller(t.To, t.From, false)

@@ -30,7 +30,7 @@ import (
 //  5. The walk of step 3 also asks about each open call. One whose child or result is gone gets an incident.
 //
 // An instance that has gone back gives the ids of its forgotten waits to new ones. So an envelope reaches a wait only
-// if that is of the right kind; see awaitsOffer and awaitsChild.
+// if that is of the right kind; see awaitsOffer and awaitsChild. A call that meets the child of a forgotten one fails.
 //  5. A broadcast from before the loss asks again for its shards' results when it is repeated, since those may be gone.
 type lossRepair struct {
 	*state
@@ -270,8 +270,21 @@ func (ct *callTable) willAnswer(c *record.Caller, child uint64) bool {
 }
 
 // reportLostChild fails a call. A parent that has had the result meanwhile ignores that.
-func (ct *callTable) reportLostChild(c *record.Caller) {
-	ct.tellParent(&record.ChildUpdate{Caller: c, Failure: "its instance or its result was among the writes whose loss an operator accepted"}, 0)
+func (ct *callTable) reportLostChild(c *record.Caller) { ct.tellParent(lostChild(c), 0) }
+
+func lostChild(c *record.Caller) *record.ChildUpdate {
+	return &record.ChildUpdate{Caller: c, Failure: "its instance or its result was among the writes whose loss an operator accepted"}
+}
+
+// areOtherCalls reports whether two calls with one id were made at different times. Zero stands for any.
+func areOtherCalls(openedAt, other int64) bool {
+	return openedAt != 0 && other != 0 && openedAt != other
+}
+
+// isForgotten reports whether a child belongs to a call that its parent has lost, and whose id a later call has taken.
+func (ct *callTable) isForgotten(c *record.Caller, child uint64) bool {
+	parent := ct.instances.activeAndCaughtUp(c.Instance)
+	return parent != nil && awaitsChild(parent.Wait(c.Wait), child) && areOtherCalls(c.OpenedAt, parent.Wait(c.Wait).OpenedAt)
 }
 
 // remindAfterLoss asks the shards that have logged a signal for their results, if a loss has been accepted since it was sent.

@@ -248,6 +248,39 @@ func TestACallWhoseChildOrResultIsLostGetsAnIncident(t *testing.T) {
 	}
 }
 
+// The instance calls again, with other variables and under the id of the call that it has forgotten.
+func TestACallTakesNothingFromTheChildOfAForgottenCall(t *testing.T) {
+	for _, ending := range []string{"endEvent", "endEvent; error E"} {
+		for name, childEndsFirst := range map[string]bool{"later": false, "first": true} {
+			t.Run(ending+" "+name, func(t *testing.T) {
+				c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nfailed: boundaryEvent; on call; error E\nstart -> pack -> call -> end")
+				parent, childShard := c.beginCall()
+				c.deploy("child", "work: serviceTask; job work\nlast: "+ending+"\nstart -> work -> last")
+				c.lose(1, func() {
+					c.must("forgotten", "", complete(c.latestJob(parent), []byte(`{"amount":1}`)))
+					c.settle()
+				})
+				c.now += second
+				child := c.shards[childShard-1]
+				finishChild := func() { c.must("child", "", complete(c.latestJob(child.listAll()[0]), nil)) }
+				c.must("again", "", complete(c.latestJob(parent), []byte(`{"amount":2}`)))
+				if childEndsFirst {
+					finishChild()
+					for _, m := range child.outbox() {
+						c.commit(child, c.deliver(m))
+					}
+				} else {
+					c.settle()
+					require.Equal(t, "INCIDENT_RAISED", c.lastEvent(parent).Type)
+					finishChild()
+				}
+				c.settle()
+				require.Equal(t, "INCIDENT_RAISED", c.lastEvent(parent).Type)
+			})
+		}
+	}
+}
+
 // The instance takes another path the second time, so the id of its forgotten wait goes to a job.
 func TestAnEnvelopeForAForgottenWaitDoesNotReachTheOneThatHasItsID(t *testing.T) {
 	for name, wait := range map[string]string{"message": "receiveTask; message item k2", "call": "callActivity; call child"} {

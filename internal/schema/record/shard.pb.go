@@ -1745,8 +1745,10 @@ type Caller struct {
 	TopWait     uint64 `protobuf:"varint,7,opt,name=top_wait,json=topWait,proto3" json:"top_wait,omitempty"`
 	// A timer elsewhere in the tree of calls may end the call.
 	HasIndirectDeadline bool `protobuf:"varint,8,opt,name=has_indirect_deadline,json=hasIndirectDeadline,proto3" json:"has_indirect_deadline,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// When the wait opened, or zero if that is not said. It tells the call from one with the same id whose loss was accepted.
+	OpenedAt      int64 `protobuf:"varint,15,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Caller) Reset() {
@@ -1833,6 +1835,13 @@ func (x *Caller) GetHasIndirectDeadline() bool {
 		return x.HasIndirectDeadline
 	}
 	return false
+}
+
+func (x *Caller) GetOpenedAt() int64 {
+	if x != nil {
+		return x.OpenedAt
+	}
+	return 0
 }
 
 // Call asks for a child instance, or says that its parent no longer waits for it.
@@ -6222,7 +6231,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rSIGNAL_STARTS\x10\x1e\"8\n" +
 	"\x06Decide\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\x04R\x04wait\"\xfd\x01\n" +
+	"\x04wait\x18\x02 \x01(\x04R\x04wait\"\x9a\x02\n" +
 	"\x06Caller\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x18\n" +
@@ -6231,7 +6240,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fhas_deadline\x18\x05 \x01(\bR\vhasDeadline\x12!\n" +
 	"\ftop_instance\x18\x06 \x01(\x06R\vtopInstance\x12\x19\n" +
 	"\btop_wait\x18\a \x01(\x04R\atopWait\x122\n" +
-	"\x15has_indirect_deadline\x18\b \x01(\bR\x13hasIndirectDeadline\"\xfe\x01\n" +
+	"\x15has_indirect_deadline\x18\b \x01(\bR\x13hasIndirectDeadline\x12\x1b\n" +
+	"\topened_at\x18\x0f \x01(\x03R\bopenedAt\"\xfe\x01\n" +
 	"\x04Call\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x01(\bR\tcancelled\x12\x1f\n" +
