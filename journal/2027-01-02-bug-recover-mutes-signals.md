@@ -8,4 +8,4 @@
 
 **Test.** The tests in `internal/shard/loss_repair_test.go`, and `TestSignalsAndMessagesReachTheirWaitsAfterALoss` and `TestSeedsWithAnAcceptedLoss` in `internal/testing/sim/recover_test.go`, fail without the fix. In the original reproduction no wait is missed now.
 
-**Cost.** After a loss, every shard reads all its instances once, in sweeps. Until all shards have registered again, a signal is unknown while any shard is down. If the catalog does not answer within 3 s, the node notes the loss on its disk and goes on, and the repair begins only when the catalog is back. New fields in the catalog, the commands and the rows.
+**Cost.** After a loss, every shard reads all its instances once, in sweeps. Until all shards have registered again, a signal is unknown while any shard is down. A shard [waits for the catalog](2027-01-02-bug-recover-without-catalog.md) before it goes on. New fields in the catalog, the commands and the rows.

@@ -14,6 +14,8 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 )
 
+const catalogComesFirst = "A shard serves again only once the catalog has recorded its loss, so the catalog must be running.\n"
+
 func init() { root.AddCommand(recoverCommand()) }
 
 func recoverCommand() *cobra.Command {
@@ -108,7 +110,7 @@ func acceptLoss(ctx context.Context, r *remote, shard uint64) error {
 		return err
 	}
 	return r.report(accepted, func(w io.Writer) {
-		fmt.Fprintf(w, "This node's replica of shard %d no longer waits. Do the same on each other node that waits.\n", shard)
+		fmt.Fprintf(w, "This node's replica of shard %d no longer waits. Do the same on each other node that waits.\n%s", shard, catalogComesFirst)
 		if len(accepted.WipeBeforeRestart) > 0 {
 			fmt.Fprintf(w, "Empty the data folders of nodes %v before starting them again.\n", accepted.WipeBeforeRestart)
 		}

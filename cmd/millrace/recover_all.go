@@ -67,7 +67,7 @@ then be wiped before it is started again`)
 		return err
 	}
 	if !r.asJSON {
-		fmt.Fprintf(r.out, "%d shards no longer wait. Empty the data folder of each node that is shown as down before you start it again.\n", len(shards))
+		fmt.Fprintf(r.out, "%d shards no longer wait. Empty the data folder of each node that is shown as down before you start it again.\n%s", len(shards), catalogComesFirst)
 	}
 	return nil
 }

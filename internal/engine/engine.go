@@ -383,10 +383,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	})
 	e.dispatcher = dispatch.New(dispatch.Config{Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Map: e.catalog.Map})
 	e.makeParts()
-	e.losses = &losses{membership: e.membership, rand: e.rand, fs: e.FS, path: e.FS.PathJoin(dir, "losses")}
-	if err := e.losses.load(); err != nil {
-		return err
-	}
+	e.losses = &losses{membership: e.membership, rand: e.rand}
 	mesh.Handle(e.mesh, mesh.Report, e.surveyor.receiveReport)
 
 	e.holdings.arrange()

@@ -1,17 +1,10 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/errors/oserror"
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -19,46 +12,26 @@ import (
 )
 
 const (
-	// recordLossWithin is how long a shard's recovery waits for the catalog, which may be recovering too.
-	recordLossWithin = 3 * time.Second
-	pollLossEvery    = 20 * time.Millisecond
+	// answerOrderWithin is how long the answer to an operator waits for the catalog, which may be recovering too.
+	answerOrderWithin = 3 * time.Second
+	pollLossEvery     = 20 * time.Millisecond
 )
 
 // losses has the catalog record each loss that an operator accepts on this node, so that all shards
 // repair what the losing shard has forgotten of them; see shard/loss_repair.go.
 //
-//  1. The node asks the catalog to record the loss, and only then lets its replica go on.
-//  2. A shard must be able to recover while the catalog is down. So after a while the node writes the
-//     loss to its own disk instead, and goes on asking.
+//  1. The node asks the catalog to record the loss, and only then lets its replica go on. Until the shard has
+//     heard of its loss, it would hand out keys again, and let signals miss the subscribers that it has forgotten.
+//  2. While the catalog is down, the node goes on asking. The order lapses if the node stops or the wait ends.
 //  3. The catalog's leader asks all shards how far they are, and records when all have registered again.
 type losses struct {
 	*membership
 	rand *rand.Rand
-	fs   vfs.FS
-	path string
 
 	// unrecorded has the losses that the node's cache of the catalog does not show yet.
 	unrecorded []*record.Loss
-	// waitUntil is when the oldest of those stops waiting for the catalog. Later ones wait no longer.
+	// waitUntil is when the answer for the oldest of those stops waiting for the catalog. Later ones wait no longer.
 	waitUntil time.Duration
-}
-
-// load reads the losses that an earlier run may have left unrecorded.
-func (l *losses) load() error {
-	file, err := l.fs.Open(l.path)
-	if oserror.IsNotExist(err) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	text, err := io.ReadAll(file)
-	var saved record.Losses
-	if protojson.Unmarshal(text, &saved) != nil {
-		// A damaged file may have named any slots.
-		saved.Accepted = []*record.Loss{{Id: xxhash.Sum64(text), LastSlot: allSlots.Last}}
-	}
-	l.unrecorded = saved.Accepted
-	return errors.Join(err, file.Close())
 }
 
 // accept lets a waiting replica go on, and tells done for which nodes it waited.
@@ -72,35 +45,22 @@ func (l *losses) accept(group uint64, done func(silent []uint64, err error)) {
 	}
 	l.forgetRecorded()
 	if len(l.unrecorded) == 0 {
-		l.waitUntil = l.runtime.Now() + recordLossWithin
+		l.waitUntil = l.runtime.Now() + answerOrderWithin
 	}
 	loss := &record.Loss{Id: l.rand.Uint64(), FirstSlot: m.Placement(group).FirstSlot, LastSlot: m.Placement(group).LastSlot}
 	l.unrecorded = append(l.unrecorded, loss)
-	l.makeDurable(loss, func(err error) {
-		if err != nil {
-			done(nil, fmt.Errorf("neither the catalog nor this node's disk can record the loss: %w", err))
-			return
-		}
-		_, _ = l.host.AcceptLoss(group) // It fails only if the wait has ended meanwhile.
-		done(replicas[at].Wait.GivenUp(), nil)
-	})
+	l.host.AcceptLossWhen(group, func() bool { return l.catalog.Map().HasLoss(loss.Id) })
+	l.awaitRecord(loss, func() { done(replicas[at].Wait.GivenUp(), nil) })
 }
 
-// makeDurable calls done once the catalog has a loss, or else this node's disk.
-func (l *losses) makeDurable(loss *record.Loss, done func(error)) {
-	switch {
-	case l.catalog.Map().HasLoss(loss.Id):
-		done(nil)
-	case l.runtime.Now() < l.waitUntil:
-		l.report(loss)
-		l.loop.After(pollLossEvery, func() { l.makeDurable(loss, done) })
-	default:
-		text, _ := protojson.Marshal(&record.Losses{Accepted: l.unrecorded})
-		l.background.Post(func() {
-			err := replaceFile(l.fs, l.path, string(text))
-			l.loop.Post(func() { done(err) })
-		})
+// awaitRecord calls done once the catalog has a loss, or has had its time.
+func (l *losses) awaitRecord(loss *record.Loss, done func()) {
+	if l.catalog.Map().HasLoss(loss.Id) || l.runtime.Now() >= l.waitUntil {
+		done()
+		return
 	}
+	l.report(loss)
+	l.loop.After(pollLossEvery, func() { l.awaitRecord(loss, done) })
 }
 
 func (l *losses) report(loss *record.Loss) {

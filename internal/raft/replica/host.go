@@ -278,7 +278,7 @@ func (h *Host) Status() []Status {
 		s.Panics = r.breaker.total
 		s.Scrubbed = r.scrub.verified
 		s.Verified = r.verified()
-		s.Wait = r.wait()
+		s.Wait = r.openWait()
 		if rn := r.node; rn != nil {
 			s.Term = rn.term
 			s.Leading = rn.serving

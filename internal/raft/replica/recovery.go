@@ -184,6 +184,7 @@ func (rn *raftNode) noticesFork(m *raftpb.Message) bool {
 }
 
 func (r *Replica) tickRecovery() {
+	r.obeyDeferredOrder()
 	if !r.lifecycle.logReconciled() || r.isObserver() {
 		return
 	}
@@ -368,7 +369,7 @@ func (h *Host) Verified(id uint64) bool {
 // be wiped before it comes back.
 func (h *Host) AcceptLoss(id uint64) ([]uint64, error) {
 	r := h.byID[id]
-	if r == nil || r.wait().Reason == "" {
+	if r == nil || r.openWait().Reason == "" {
 		return nil, errors.New("this node has no replica of that shard that waits for others")
 	}
 	awaited := r.wait().GivenUp()
@@ -387,4 +388,22 @@ func (h *Host) AcceptLoss(id uint64) ([]uint64, error) {
 	r.recovery.AcceptLoss(r.recoveryLog())
 	r.saveRecovery()
 	return awaited, nil
+}
+
+// AcceptLossWhen is AcceptLoss for a replica that waits, as soon as due returns true. The order lapses if the wait ends first.
+func (h *Host) AcceptLossWhen(id uint64, due func() bool) { h.byID[id].deferredOrder = due }
+
+func (r *Replica) obeyDeferredOrder() {
+	if r.deferredOrder != nil && r.lifecycle.logReconciled() && (r.wait().Reason == "" || r.deferredOrder()) {
+		r.deferredOrder = nil
+		_, _ = r.host.AcceptLoss(r.ID) // It fails only if the wait has ended.
+	}
+}
+
+// openWait is the replica's wait, unless an operator has dealt with that already.
+func (r *Replica) openWait() Wait {
+	if r.deferredOrder != nil {
+		return Wait{}
+	}
+	return r.wait()
 }

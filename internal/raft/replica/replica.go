@@ -38,6 +38,8 @@ type Replica struct {
 
 	// These find out whether the disk and the rows can be trusted.
 	recovery recovery.Machine
+	// deferredOrder, if set, says when an operator's order to accept a loss takes effect.
+	deferredOrder func() bool
 	// awaitedMembers has the nodes that a group's only replica has asked for a later catalog, and waits for.
 	awaitedMembers []uint64
 	scrub          scrubSchedule
@@ -150,6 +152,8 @@ func (r *Replica) whyNotReady() string {
 		return r.breaker.whyNotReady()
 	case !r.lifecycle.logReconciled():
 		return "opening its store"
+	case r.deferredOrder != nil:
+		return "goes on once the catalog has recorded the loss that an operator has accepted"
 	case wait.Reason != "":
 		return wait.Reason
 	case r.node == nil:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,8 +128,37 @@ func TestSignalsAndMessagesReachTheirWaitsAfterALoss(t *testing.T) {
 	}
 }
 
-// The nodes that accepted the loss are restarted before the catalog is back.
-func TestALossThatIsAcceptedWithoutTheCatalogIsRecordedLater(t *testing.T) {
+// A shard that went on before the catalog had told all of its loss would trust its list of subscribers.
+func TestAShardDoesNotGoOnUntilItsLossIsRecorded(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 6), func(w *world) {
+			groups := w.groups()
+			hasQuorumOfCatalog := func(g group) bool {
+				return len(slices.DeleteFunc(slices.Clone(groups[0].nodes), func(n *node) bool { return slices.Contains(g.nodes, n) })) < 2
+			}
+			cell := slices.DeleteFunc(slices.Clone(groups), hasQuorumOfCatalog)[0].nodes
+			signals := append(w.freshSignals(), w.freshSignals()...)
+			w.loseWrites(cell, func() { w.openLookouts(signals) })
+			restart := w.stopAll(record.Kill, w.others(cell...)...)
+			w.recoverGroups(func(group uint64) bool { return group != 0 })
+			w.sleep(3 * time.Second)
+			all(w, signals, func(signal string) {
+				c := w.call(cell[2], w.identify(record.Request{Op: record.Signal, Name: signal}))
+				w.must(!c.OK(), "a signal is acknowledged without the subscribers that are down")
+			})
+			w.must(slices.ContainsFunc(groups, func(g group) bool {
+				return strings.Contains(cell[0].replica(g.id).Trouble, "once the catalog has recorded")
+			}), "no replica says what it waits for")
+			restart()
+			w.awaitReady()
+			w.must(w.eventually(30*time.Second, func() bool { return w.catalog().Losses().GetRepaired() > 0 }), "no loss is repaired")
+		})
+	})
+}
+
+// The nodes that accepted the loss are restarted before the catalog is back, and so need the order again.
+func TestAnOrderThatLapsesBeforeItIsRecordedLeavesNoLossUnrepaired(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
 		mustRecover(t, plainPlan(seed, 3), func(w *world) {
@@ -137,6 +167,8 @@ func TestALossThatIsAcceptedWithoutTheCatalogIsRecordedLater(t *testing.T) {
 			w.stopAll(record.Kill, w.nodes...)()
 			w.sleep(5 * time.Second)
 			w.recoverGroups(func(group uint64) bool { return group == 0 })
+			w.mustSay(w.nodes[0], "or for millrace recover")
+			w.recoverGroups(anyGroup)
 			w.must(w.eventually(30*time.Second, func() bool { return w.catalog().Losses().GetRepaired() > 0 }), "no loss is repaired")
 			w.awaitReady()
 		})
