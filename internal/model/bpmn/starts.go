@@ -87,7 +87,7 @@ func isTime(kind TriggerKind, value feel.Value) bool {
 	var err error
 	switch value := value.(type) {
 	case feel.DateTime:
-		return kind == Date
+		return kind == Date && feel.SuitsTimers(value.Instant())
 	case interface{ Period() feel.Period }:
 		return kind == Duration
 	case string:

@@ -2,8 +2,8 @@ package feel
 
 import "time"
 
-// Dates keep to the years that ISO 8601 writes with four digits. A result outside them is null.
-const minYear, maxYear = 0, 9999
+// A year has at most nine digits, as in DMN. A result outside those years is null.
+const minYear, maxYear = -999_999_999, 999_999_999
 
 // Date is a day of the calendar.
 type Date struct{ midnight time.Time }
@@ -28,6 +28,9 @@ func inRange(t time.Time) bool {
 	year := t.Year()
 	return minYear <= year && year <= maxYear
 }
+
+// SuitsTimers reports whether a time is within the years 0 to 9999, which RFC 3339 can write.
+func SuitsTimers(t time.Time) bool { return 0 <= t.Year() && t.Year() <= 9999 }
 
 func daysIn(year int, month time.Month) int {
 	return time.Date(year, month+1, 0, 0, 0, 0, 0, time.UTC).Day()

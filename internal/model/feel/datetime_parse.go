@@ -7,18 +7,18 @@ import (
 )
 
 // ParseDateTime reads an ISO 8601 date and time. The zone may be absent, an offset, a name
-// (@Europe/Berlin), or both (+01:00[Europe/Berlin]).
+// (@Europe/Berlin), or both (+01:00[Europe/Berlin]). The year must suit timers.
 func ParseDateTime(s string) (DateTime, error) {
 	d, ok := parseDateTime(s)
-	if !ok {
+	if !ok || !SuitsTimers(d.t) {
 		return DateTime{}, fmt.Errorf("%.64q is not a date and time: write it like 2027-03-01T09:30:00Z or 2027-03-01T09:30:00@Europe/Berlin", s)
 	}
 	return d, nil
 }
 
 func parseDateTime(s string) (DateTime, bool) {
-	const split = len(dateLayout)
-	if len(s) <= split || s[split] != 'T' {
+	split := strings.IndexByte(s, 'T')
+	if split < 0 {
 		return DateTime{}, false
 	}
 	date, dateOK := parseDate(s[:split])
@@ -41,13 +41,24 @@ func parseDateTime(s string) (DateTime, bool) {
 }
 
 func parseDate(s string) (Date, bool) {
-	if len(s) != len(dateLayout) || skipDigits(s, 0) != 4 {
+	year, rest, yearOK := cutYear(s)
+	month, rest, monthOK := cutField(rest, '-')
+	day, rest, dayOK := cutField(rest, '-')
+	if !yearOK || !monthOK || !dayOK || rest != "" {
 		return Date{}, false
 	}
-	month, rest, monthOK := cutField(s[4:], '-')
-	day, _, dayOK := cutField(rest, '-')
-	date, valid := newDate(int(digitsValue(s[:4])), month, day)
-	return date, monthOK && dayOK && valid
+	return newDate(year, month, day)
+}
+
+// cutYear takes an optional minus and four digits from the start of s, or more if the first is not zero.
+func cutYear(s string) (year int, rest string, ok bool) {
+	s, negative := strings.CutPrefix(s, "-")
+	end := skipDigits(s, 0)
+	year = int(digitsValue(s[:end]))
+	if negative {
+		year = -year
+	}
+	return year, s[end:], end == 4 || end > 4 && s[0] != '0'
 }
 
 func parseTime(s string) (Time, bool) {

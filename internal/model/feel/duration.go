@@ -8,11 +8,11 @@ import (
 	"github.com/cockroachdb/apd/v3"
 )
 
-// Durations reach to some thirty million years, far enough inside int64 that sums need no
+// Durations reach from the first date to the last, and are far enough inside int64 that sums need no
 // overflow checks.
 const (
-	maxSeconds     = 1e15
-	maxMonths      = 4e8
+	maxSeconds     = 1e17
+	maxMonths      = 24e9
 	nanosPerSecond = 1e9
 )
 
@@ -55,7 +55,7 @@ func elapsed(from, to time.Time) DayTimeDuration {
 	return d
 }
 
-// inSeconds is exact: a duration has at most 25 digits.
+// inSeconds is exact: a duration has at most 27 digits.
 func (d DayTimeDuration) inSeconds() Number {
 	fraction := integer(d.nanos)
 	fraction.d.Exponent = -9

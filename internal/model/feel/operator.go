@@ -53,10 +53,10 @@ type duration interface{ Period() Period }
 func shift(v Value, by duration) Value {
 	switch v := v.(type) {
 	case DateTime:
-		t, ok := by.Period().AddTo(v.t)
+		t, ok := by.Period().addTo(v.t)
 		return orNull(DateTime{t, v.zone}, ok)
 	case Date:
-		t, ok := by.Period().AddTo(v.midnight)
+		t, ok := by.Period().addTo(v.midnight)
 		return orNull(dateOf(t), ok)
 	case Time:
 		if d, ok := by.(DayTimeDuration); ok {

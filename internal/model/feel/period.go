@@ -23,9 +23,14 @@ func ParsePeriod(s string) (Period, error) {
 }
 
 // AddTo adds months and days by the calendar of t's zone, and then the rest as elapsed time.
-// A month after 31 January is the last day of February. It reports whether the result is within
-// the years 0 to 9999.
+// A month after 31 January is the last day of February. It reports whether the result suits timers.
 func (p Period) AddTo(t time.Time) (time.Time, bool) {
+	t, ok := p.addTo(t)
+	return t, ok && SuitsTimers(t)
+}
+
+// addTo is AddTo for any year that a date can have.
+func (p Period) addTo(t time.Time) (time.Time, bool) {
 	if p.months != 0 || p.days != 0 {
 		wall := addMonths(wallClock(t), int(p.months))
 		wall = time.Unix(wall.Unix()+p.days*secondsPerDay, int64(wall.Nanosecond())).UTC()
