@@ -6,6 +6,6 @@
 
 **Fix.** That search now leaves out the younger instances, and takes them off the index's count. If there are more than 256 pages of them, it counts only what it has found, which is a lower bound.
 
-**Test.** `TestATotalLeavesOutTheInstancesBeyondTheBlockLimit` in `internal/view/exact_test.go` fails if the limit is ignored. The bug was seen once, and has no script.
+**Test.** `TestABatchTotalLeavesOutTheInstancesThatStartLater` in `internal/testing/sim/batch_operations_test.go` reads a total of 100 for 50 instances without the fix. The bug had been seen once, and had no script.
 
 **Cost.** The search for each slice reads up to 256 more pages of the index.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shardhost"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -250,5 +251,28 @@ func TestACancelledBatchOperationChangesNoMore(t *testing.T) {
 		w.must(b.State == api.Batch_CANCELED && resolved == int(b.Completed) && resolved < len(stuck), "%d were resolved after %v", resolved, b)
 		response := w.command(&api.Request{Op: &api.Request_SteerBatch{SteerBatch: &api.SteerBatch{BatchKey: key, State: api.Batch_ACTIVE}}})
 		w.must(response.Code == api.Code_INVALID_STATE, "resuming it gave %v", response)
+	})
+}
+
+func TestABatchTotalLeavesOutTheInstancesThatStartLater(t *testing.T) {
+	t.Parallel()
+	runScript(t, movingPlan(1, 3), func(w *world) {
+		steerViews := func(order shardhost.ViewOrder) {
+			for _, n := range w.nodes {
+				for _, shard := range w.layout().Shards {
+					if n.process != nil {
+						n.process.engine.SteerView(uint64(shard.ID), order, func(shardhost.ViewStatus, error) {})
+					}
+				}
+			}
+		}
+		w.deploy(sketched("waiting", "wait: serviceTask; job unserved\nstart -> wait -> end"))
+		steerViews(shardhost.PauseView) // The first slices have to wait.
+		w.startMany("waiting", 50)
+		key := w.createBatch("suspend", planFor(api.BatchPlan_SUSPEND_PROCESS_INSTANCE, "waiting"))
+		w.startMany("waiting", 50)
+		steerViews(shardhost.ResumeView)
+		b := w.mustComplete(key, 50, 0)
+		w.must(b.Expected == 50, "the total is %d", b.Expected)
 	})
 }
