@@ -15,7 +15,8 @@ import (
 // with the cluster.
 const (
 	nearest = 8
-	// Beyond maxTypes, a node hears only of workers for types that it has jobs or workers of.
+	// Beyond maxTypes, a node hears only of workers for types that it has jobs or workers of, and it
+	// forgets a type as soon as its last poll has ended.
 	maxTypes = 65_536
 	// Demand is valid for demandLife, and is renewed well before that.
 	demandLife, renewEvery = 8 * time.Second, 2 * time.Second

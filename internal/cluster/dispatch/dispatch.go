@@ -284,7 +284,7 @@ func (d *Dispatcher) tick() {
 	}
 	d.tickGossip(now)
 	d.all = slices.DeleteFunc(d.all, func(t *typeState) bool {
-		unused := len(t.polls)+len(t.supplies)+len(t.demand) == 0 && now-t.idleAt > demandLife &&
+		unused := len(t.polls)+len(t.supplies)+len(t.demand) == 0 && (now-t.idleAt > demandLife || len(d.types) > maxTypes) &&
 			!slices.ContainsFunc(t.sources, func(s *source) bool { return s.fetches > 0 })
 		if unused {
 			delete(d.types, t.jobType)
