@@ -8,4 +8,4 @@
 
 **Test.** `TestAFloodIsRefusedBeforeItReachesTheControlLoop` and `TestAWaitThatFindsNoRoomIsTriedEverMoreSlowly` in `internal/engine/admission_test.go` fail without the fix. The original reproduction now holds.
 
-**Cost.** Waits beyond 30,000 on one node are refused. One beyond a shard's 10,000 may learn of the end up to 3 s late.
+**Cost.** Waits beyond 30,000 on one node are refused, and those that start nothing beyond 25,000. One beyond a shard's 10,000 may learn of the end up to 3 s late.

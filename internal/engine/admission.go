@@ -10,8 +10,9 @@ import (
 // there before it has been weighed. A request that is one call to a shard is weighed as that call. These
 // bound the others, in the units of weigh. Those that go on to make reads leave a part of maxReadLoad to the rest.
 const (
-	// maxAwaitLoad bounds the requests that wait for an instance's end.
-	maxAwaitLoad = 30_000
+	// maxAwaitLoad bounds the requests that wait for an instance's end. Reads are refused from maxAwaitLoadForReads
+	// on, so that the role read cannot have all starts refused that await their result.
+	maxAwaitLoad, maxAwaitLoadForReads = 30_000, 25_000
 	// maxGatherLoad bounds the reads of many shards or nodes.
 	maxGatherLoad = 20_000
 	// maxQueuedPolls bounds the polls that the control loop has not come to yet.

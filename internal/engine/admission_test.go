@@ -81,3 +81,15 @@ func TestAWaitThatFindsNoRoomIsTriedEverMoreSlowly(t *testing.T) {
 	l.Advance(time.Minute)
 	require.Less(t, l.timers, 30)
 }
+
+func TestReadersLeaveRoomForStartsThatAwaitTheirResult(t *testing.T) {
+	f, _ := stalledFrontend(t)
+	f.parking = &parking{core: f.core, load: &f.calls.load}
+	for range maxAwaitLoad {
+		f.submit(context.Background(), awaitRequest(), func(*api.Response) {})
+	}
+	start := &api.Start{ProcessId: "order", Await: &api.Await{Timeout: time.Hour.Milliseconds()}}
+	f.submit(context.Background(), &api.Request{Op: &api.Request_Start{Start: start}}, func(response *api.Response) {
+		t.Errorf("the start got %s", response.Code)
+	})
+}

@@ -56,8 +56,10 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, done func(*api.
 	deadline := f.runtime.Now() + router.Timeout
 	done = f.logIfUnrecorded(req, done)
 	switch {
-	case req.Awaits():
+	case req.GetStart().GetAwait() != nil:
 		done = f.awaits.admitUntilDone(req, maxAwaitLoad, done)
+	case req.Awaits():
+		done = f.awaits.admitUntilDone(req, maxAwaitLoadForReads, done)
 	case req.GetGetBackup() != nil, req.GetGetCluster() != nil:
 		done = f.calls.gatherings.admitUntilDone(req, maxGatherLoad, done)
 	}
