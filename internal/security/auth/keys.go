@@ -42,6 +42,9 @@ func parseKeys(document []byte) (*keySet, error) {
 	if err := json.Unmarshal(document, &listed); err != nil {
 		return nil, err
 	}
+	if listed.Keys == nil {
+		return nil, errors.New("the answer to the request for the keys has no list of keys")
+	}
 	set := &keySet{document: string(document)}
 	for _, text := range listed.Keys {
 		var key jose.JSONWebKey
