@@ -34,7 +34,7 @@ func countValues(text []byte) (values int) {
 			end := endOfString(text, i)
 			name = text[i+1 : end]
 			i = end
-		case char == '{' && (inVariables > 0 || string(name) == "variables"):
+		case char == '{' && (inVariables > 0 || bytes.EqualFold(name, []byte("variables"))):
 			inVariables++
 		case char == '}' && inVariables > 0:
 			inVariables--
