@@ -40,10 +40,9 @@ func (Codec) Marshal(v any) (mem.BufferSlice, error) {
 		_, err := m.MarshalToSizedBufferVT(buf)
 		return mem.BufferSlice{mem.SliceBuffer(buf)}, err
 	}
-	pool := mem.DefaultBufferPool()
-	buf := pool.Get(size)
+	buf := Buffers.Get(size)
 	_, err := m.MarshalToSizedBufferVT(*buf)
-	return mem.BufferSlice{mem.NewBuffer(buf, pool)}, err
+	return mem.BufferSlice{mem.NewBuffer(buf, Buffers)}, err
 }
 
 // Unmarshal implements encoding.CodecV2.

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// readBufferBytes is the size of gRPC's own read buffer, which an accountedConn replaces.
-	readBufferBytes = 32 << 10
+	// readBufferBytes is the size of gRPC's own read buffer, which an accountedConn replaces. A stranger gets a smaller one.
+	readBufferBytes, strangersBufferBytes = 32 << 10, 1 << 10
 	// openHeadersBytes is what a call's headers can take while they are parsed. Compression lets a few bytes stand for all of it.
 	openHeadersBytes = 2 * maxHeaderBytes
 	// evictionGrace is how long an evicted client has to take its answers, and then again to hang up.
@@ -43,10 +43,11 @@ func (c accountingCredentials) ServerHandshake(socket net.Conn) (net.Conn, crede
 		return nil, nil, err
 	}
 	accounted := &accountedConn{
-		Conn: conn, socket: socket, in: bufio.NewReaderSize(conn, readBufferBytes), unread: clientPrefaceBytes, calls: map[uint32]*call{},
+		Conn: conn, socket: socket, in: bufio.NewReaderSize(conn, strangersBufferBytes), unread: clientPrefaceBytes, calls: map[uint32]*call{},
 	}
 	accounted.account = c.pool.Open(func() { go accounted.evict() })
-	accounted.headers = c.strangers.Open(func() { go accounted.evict() })
+	accounted.asStranger = c.strangers.Open(func() { go accounted.evict() })
+	accounted.headers = accounted.asStranger
 	return accounted, connInfo{info, accounted}, nil
 }
 
@@ -60,16 +61,17 @@ func connOf(ctx context.Context) *accountedConn {
 type accountedConn struct {
 	net.Conn
 	// socket is the connection below TLS.
-	socket  net.Conn
-	account *memory.Account
-	// headers pays for headers that span several frames, whose sender is not known until the last.
-	headers *memory.Account
+	socket net.Conn
+	// account is in the clients' pool, and asStranger in the strangers'.
+	account, asStranger *memory.Account
 
 	// These belong to the goroutine that reads. current is the frame that gRPC has last begun to read, and
 	// unread is what is left of it.
-	in           *bufio.Reader
-	current      frame
-	unread       int
+	in      *bufio.Reader
+	current frame
+	unread  int
+	// headers is the account that pays for headers that span several frames, and holdsHeaders says that it does so now.
+	headers      *memory.Account
 	holdsHeaders bool
 	// out belongs to the goroutine that writes.
 	out frameFollower
@@ -110,13 +112,29 @@ func (c *accountedConn) nextFrame() error {
 			_, err := c.in.Discard(frameHeaderBytes + c.current.length)
 			return err
 		}
+		padding, err := c.padding()
+		if err != nil {
+			return err
+		}
 		c.account.WaitForRoom()
-		c.callOn(c.current.stream).hold(c.current.length)
+		c.callOn(c.current.stream).read(c.current, padding)
 	case resetFrame:
 		c.callOn(c.current.stream).closeStream()
 	}
 	c.unread = frameHeaderBytes + c.current.length
 	return nil
+}
+
+// padding returns how many bytes of the current DATA frame are not data.
+func (c *accountedConn) padding() (int, error) {
+	if c.current.flags&paddedFlag == 0 || c.current.length == 0 {
+		return 0, nil
+	}
+	begun, err := c.in.Peek(frameHeaderBytes + 1)
+	if err != nil {
+		return 0, err
+	}
+	return 1 + int(begun[frameHeaderBytes]), nil
 }
 
 func (c *accountedConn) chargeHeaders(open bool) {
@@ -128,6 +146,16 @@ func (c *accountedConn) chargeHeaders(open bool) {
 	c.holdsHeaders = open
 }
 
+// recognize stops treating the client as a stranger, once it has shown a valid token. Strangers could
+// otherwise fill their pool, and have it evicted for its next long headers.
+func (c *accountedConn) recognize() {
+	if c.in.Size() < readBufferBytes {
+		c.chargeHeaders(false)
+		c.headers = c.account
+		c.in = bufio.NewReaderSize(c.in, readBufferBytes)
+	}
+}
+
 func (c *accountedConn) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
 	c.out.follow(p[:n], c.wrote)
@@ -137,7 +165,7 @@ func (c *accountedConn) Write(p []byte) (int, error) {
 func (c *accountedConn) wrote(f frame) {
 	switch {
 	case f.kind == dataFrame:
-		c.callOn(f.stream).hold(-f.length)
+		c.callOn(f.stream).wrote(f)
 	case f.endsCall():
 		c.callOn(f.stream).closeStream()
 	}
@@ -196,7 +224,7 @@ func (c *accountedConn) owesAnswers() bool {
 
 func (c *accountedConn) Close() error {
 	c.account.Close()
-	c.headers.Close()
+	c.asStranger.Close()
 	if !c.hungUp.Load() {
 		return c.Conn.Close()
 	}

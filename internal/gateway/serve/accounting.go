@@ -43,7 +43,8 @@ type call struct {
 	decoded atomic.Int64
 
 	// The connection's mutex guards the rest.
-	held int
+	held              int
+	requests, replies backlog
 	// taken says that the call has reached its handler, so it may have had an effect.
 	taken                           bool
 	handling, streamClosed, settled bool
@@ -60,6 +61,7 @@ func noMemory() error { return status.Error(codes.ResourceExhausted, gateway.NoM
 
 // openCall admits the call whose headers gRPC has just read. It runs on the goroutine that reads.
 func (c *accountedConn) openCall(ctx context.Context, header metadata.MD, end context.CancelCauseFunc) (context.Context, error) {
+	c.recognize()
 	opened := &call{conn: c, stream: c.current.stream, end: end, overhead: callBytes}
 	for name, values := range header {
 		for _, value := range values {
@@ -76,12 +78,23 @@ func (c *accountedConn) openCall(ctx context.Context, header metadata.MD, end co
 }
 
 // hold charges the account, or refunds it if bytes is negative.
-func (c *call) hold(bytes int) {
-	c.update(func() {
-		c.held += bytes
-		c.conn.account.Hold(bytes)
-	})
+func (c *call) hold(bytes int) { c.update(func() { c.charge(bytes) }) }
+
+// charge is hold for a caller that is within update.
+func (c *call) charge(bytes int) {
+	c.held += bytes
+	c.conn.account.Hold(bytes)
 }
+
+// read charges for a frame that has arrived. Its padding is no part of any message.
+func (c *call) read(f frame, padding int) {
+	if f.length > padding {
+		c.update(func() { c.charge(c.requests.add(f.length-padding, max(f.length, leastFrameBytes))) })
+	}
+}
+
+// wrote gives back the replies that end in a frame.
+func (c *call) wrote(f frame) { c.update(func() { c.charge(-c.replies.pass(f.length)) }) }
 
 func (c *call) closeStream() {
 	c.update(func() {
@@ -141,9 +154,10 @@ func (callAccounting) HandleRPC(ctx context.Context, event stats.RPCStats) {
 			size = sizeOf(request)
 		}
 		call.decoded.Add(int64(size))
-		call.hold(size - event.WireLength)
+		call.update(func() { call.charge(size - call.requests.pass(event.WireLength)) })
 	case *stats.OutPayload:
-		callOf(ctx).hold(event.WireLength)
+		call := callOf(ctx)
+		call.update(func() { call.charge(call.replies.add(event.WireLength, max(event.WireLength, leastReplyBytes))) })
 	case *stats.End:
 		call := callOf(ctx)
 		call.update(func() { call.handling = false })

@@ -3,6 +3,7 @@ package serve
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"io"
 	"net"
 	"strings"
@@ -25,8 +26,8 @@ import (
 
 const patience = 20 * time.Second
 
-// A testService has three methods. Idle sends its headers and reads nothing, Leave returns when it is told to, and
-// Write stands for a write that is stored and not yet confirmed.
+// A testService has four methods. Idle sends its headers and reads nothing, Leave returns when it is told to, Echo
+// answers each message, and Write stands for a write that is stored and not yet confirmed.
 type testService struct {
 	listener        net.Listener
 	pool, strangers *memory.Pool
@@ -46,6 +47,17 @@ func startTestService(t *testing.T, budget int) *testService {
 		<-s.leave
 		return nil
 	}
+	echo := func(_ any, rpc grpc.ServerStream) error {
+		for {
+			message := new(wrapperspb.BytesValue)
+			if err := rpc.RecvMsg(message); err != nil {
+				return err
+			}
+			if err := rpc.SendMsg(message); err != nil {
+				return err
+			}
+		}
+	}
 	write := func(_ any, ctx context.Context, _ func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
 		return intercept(ctx, nil, nil, func(ctx context.Context, _ any) (any, error) {
 			s.stored <- struct{}{}
@@ -57,10 +69,11 @@ func startTestService(t *testing.T, budget int) *testService {
 	s.strangers = memory.NewPool(budget, 0)
 	rules.Memory = s.pool
 	rules.Strangers = s.strangers
-	roles := map[string]api.Role{"/Test/Idle": api.RoleRead, "/Test/Leave": api.RoleRead, "/Test/Write": api.RoleRead}
+	roles := map[string]api.Role{"/Test/Idle": api.RoleRead, "/Test/Leave": api.RoleRead, "/Test/Echo": api.RoleRead, "/Test/Write": api.RoleRead}
 	server := grpc.NewServer(append(rules.GRPC(roles), grpc.StaticStreamWindowSize(8<<20), grpc.StaticConnWindowSize(8<<20))...)
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Test", Methods: []grpc.MethodDesc{{MethodName: "Write", Handler: write}}, Streams: []grpc.StreamDesc{
 		{StreamName: "Idle", Handler: idle, ClientStreams: true, ServerStreams: true}, {StreamName: "Leave", Handler: leave, ClientStreams: true},
+		{StreamName: "Echo", Handler: echo, ClientStreams: true, ServerStreams: true},
 	}}, nil)
 	go server.Serve(s.listener)
 	t.Cleanup(server.Stop)
@@ -83,26 +96,37 @@ func withToken(t *testing.T) context.Context {
 	return metadata.AppendToOutgoingContext(t.Context(), "authorization", "good")
 }
 
-// sendUnfinished opens stream 1 and sends 64 KiB on it. It returns once the server has read that.
-func (s *testService) sendUnfinished(t *testing.T, method, token string) *http2.Framer {
+// openStream opens stream 1 of a new connection.
+func (s *testService) openStream(t *testing.T, method, token string, settings ...http2.Setting) *http2.Framer {
 	conn := say(t, s.listener, http2.ClientPreface)
 	frames := http2.NewFramer(conn, conn)
-	require.NoError(t, frames.WriteSettings())
+	require.NoError(t, frames.WriteSettings(settings...))
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
 	for _, h := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":authority", "a"}, {":path", method}, {"content-type", "application/grpc"}, {"authorization", token}} {
 		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: h[0], Value: h[1]}))
 	}
 	require.NoError(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true}))
+	return frames
+}
+
+// sendUnfinished opens a stream and sends 64 KiB on it. It returns once the server has read that.
+func (s *testService) sendUnfinished(t *testing.T, method, token string) *http2.Framer {
+	frames := s.openStream(t, method, token)
 	for range 4 {
 		require.NoError(t, frames.WriteData(1, false, make([]byte, 16<<10)))
 	}
+	waitUntilRead(t, frames)
+	return frames
+}
+
+func waitUntilRead(t *testing.T, frames *http2.Framer) {
 	require.NoError(t, frames.WritePing(false, [8]byte{}))
 	for {
 		f, err := frames.ReadFrame()
 		require.NoError(t, err)
 		if ping, ok := f.(*http2.PingFrame); ok && ping.IsAck() {
-			return frames
+			return
 		}
 	}
 }
@@ -129,6 +153,36 @@ func TestCallsThatAreOverHoldNothing(t *testing.T) {
 	})
 }
 
+// gRPC takes over 40 bytes for a frame that has one.
+func TestAMessageInTinyFramesIsChargedForEachUntilItIsWhole(t *testing.T) {
+	const length = 1000
+	s := startTestService(t, 1<<20)
+	frames := s.openStream(t, "/Test/Echo", "good")
+	// Each pair of bytes sets a field that the message does not have.
+	message := append(binary.BigEndian.AppendUint32([]byte{0}, length), bytes.Repeat([]byte{2 << 3, 0}, length/2)...)
+	last := len(message) - 1
+	for i := range last {
+		require.NoError(t, frames.WriteDataPadded(1, false, message[i:i+1], make([]byte, i%3)))
+	}
+	waitUntilRead(t, frames)
+	require.Greater(t, s.used(), int64(40*length))
+
+	require.NoError(t, frames.WriteData(1, false, message[last:]))
+	// The decoded message stays on the call's account.
+	require.Eventually(t, func() bool { return s.used() == length }, patience, time.Millisecond)
+}
+
+func TestTinyRepliesAreChargedForEachUntilTheyAreWritten(t *testing.T) {
+	const replies, emptyMessageBytes = 100, 5
+	s := startTestService(t, 1<<20)
+	frames := s.openStream(t, "/Test/Echo", "good", http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+	require.NoError(t, frames.WriteData(1, false, make([]byte, replies*emptyMessageBytes)))
+	require.Eventually(t, func() bool { return s.used() == replies*leastReplyBytes }, patience, time.Millisecond)
+
+	require.NoError(t, frames.WriteWindowUpdate(1, replies*emptyMessageBytes))
+	require.Eventually(t, func() bool { return s.used() == 0 }, patience, time.Millisecond)
+}
+
 func TestUnfinishedHeadersOfCallsAreBoundedTogether(t *testing.T) {
 	const room, strangers = 2, 8
 	s := startTestService(t, room*openHeadersBytes)
@@ -151,6 +205,25 @@ func TestUnfinishedHeadersOfCallsAreBoundedTogether(t *testing.T) {
 		_, evictions := s.strangers.Stats()
 		return evictions >= strangers-room
 	}, patience, time.Millisecond)
+}
+
+func TestStrangersCannotHaveAKnownClientEvictedForItsLongHeaders(t *testing.T) {
+	const budget = 1 << 20
+	s := startTestService(t, budget)
+	conn := s.dial(t)
+	open := func(ctx context.Context) {
+		rpc, err := conn.NewStream(ctx, bothWays, "/Test/Idle")
+		require.NoError(t, err)
+		header, _ := rpc.Header()
+		require.NotNil(t, header)
+	}
+	open(withToken(t))
+	for range budget / maxHeaderBytes {
+		s.strangers.Open(func() {}).Hold(maxHeaderBytes)
+	}
+	open(metadata.AppendToOutgoingContext(withToken(t), "long", strings.Repeat("~", 40<<10)))
+	_, evictions := s.strangers.Stats()
+	require.Zero(t, evictions)
 }
 
 func TestIdleCallsAreRefusedBeyondTheirBudget(t *testing.T) {

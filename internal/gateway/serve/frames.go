@@ -14,6 +14,7 @@ const (
 
 	endStreamFlag  = 1
 	endHeadersFlag = 4
+	paddedFlag     = 8
 )
 
 // A frame is the header of an HTTP/2 frame.

@@ -10,11 +10,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/millrace-io/millrace/internal/gateway/exchange"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -38,7 +40,7 @@ func (r Rules) GRPC(roles map[string]api.Role) []grpc.ServerOption {
 	}
 	return []grpc.ServerOption{
 		grpc.Creds(accountingCredentials{transport, r.Memory, r.Strangers}), grpc.StatsHandler(callAccounting{}), grpc.ChainUnaryInterceptor(admitUnary),
-		grpc.ForceServerCodecV2(boundedCodec{pool: r.Memory}), grpc.ReadBufferSize(0),
+		grpc.ForceServerCodecV2(boundedCodec{pool: r.Memory}), grpc.ReadBufferSize(0), experimental.BufferPool(exchange.Buffers),
 		//lint:ignore SA1019 Its replacement is one decompressor for the whole process, clients included.
 		grpc.RPCDecompressor(deferredGzip{}),
 		// Unlike an interceptor, this refuses an unauthenticated caller before the request is read.
