@@ -457,6 +457,7 @@ func (w world) heal(up ...int) (bool, error) {
 		contact = Quiet
 	}
 	for range 8 {
+		before := w
 		for _, i := range up {
 			for _, j := range up {
 				if i != j {
@@ -468,6 +469,10 @@ func (w world) heal(up ...int) (bool, error) {
 		}
 		if done, err := w.leadAll(up); done || err != nil {
 			return done, err
+		}
+		w.renumber()
+		if w == before {
+			break
 		}
 	}
 	return false, nil
