@@ -5,8 +5,8 @@
 **Cause.** A dialog was drawn from the live instance, which the first attempt had changed. Its fields changed with it, and other content got another request id.
 
 **Fix.** A dialog is drawn once, apart from the page, and stays even if its button goes. `console/src/writer.ts` keeps the write that was first confirmed, and runs that again under its id.
-Before a modification is first sent, the console checks that the instance is still at the element to terminate. That is a read of its own, so an instance that moves on in the milliseconds between still gets the activation.
+The engine [refuses a modification](2027-01-02-bug-late-modification-doubles.md) of an instance that has left the element to terminate.
 
 **Test.** `console/test/resend.spec.ts` loses the reply to each kind of write, presses the button again, and compares the two requests and the journal. The cases of the three reproductions fail without the fix, and the reproductions now hold.
 
-**Cost.** One more read for a modification.
+**Cost.** None.

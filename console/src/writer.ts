@@ -8,8 +8,7 @@ import { useMemo, useRef, useState } from "preact/hooks";
 import { newRequestId, outcomeUnknown } from "./api";
 import { refresh } from "./hooks";
 
-/** A Write is told whether an earlier attempt may have taken effect. */
-type Write = (requestId: string, inDoubt: boolean) => Promise<unknown>;
+type Write = (requestId: string) => Promise<unknown>;
 
 interface Intention {
   requestId: string;
@@ -45,7 +44,7 @@ export function useWriter(purpose = ""): Writer {
     intentions.set(content, intention);
     show({ busy: true });
     try {
-      await intention.write(intention.requestId, !!intention.doubt);
+      await intention.write(intention.requestId);
       intentions.clear();
       show({});
     } catch (error) {

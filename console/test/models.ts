@@ -7,6 +7,13 @@ const extensions = (xml: string) => `<extensionElements>${xml}</extensionElement
 
 export const job = (id: string, type = id) => element("serviceTask", id, extensions(`<zeebe:taskDefinition type="${type}"/>`));
 
+/** manyJobs has so many jobs at once. */
+export function manyJobs(id: string, count: number) {
+  const items = extensions(`<zeebe:loopCharacteristics inputCollection="=for n in 1..${count} return n"/>`);
+  const loop = `<multiInstanceLoopCharacteristics>${items}</multiInstanceLoopCharacteristics>`;
+  return element("serviceTask", id, extensions(`<zeebe:taskDefinition type="${id}"/>`) + loop);
+}
+
 export const userTask = (id: string, formId?: string) =>
   element("userTask", id, extensions(`<zeebe:userTask/>${formId ? `<zeebe:formDefinition formId="${formId}"/>` : ""}`));
 

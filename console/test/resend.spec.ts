@@ -1,7 +1,7 @@
 // These tests lose the reply to each kind of write that the console can make, and press its button again.
 import { expect, type Locator, type Page, type Request, type Route } from "@playwright/test";
 import { button, heading, shape, test, type Programs } from "./cluster";
-import { awaits, awaitsSignal, job, model, timer, userTask } from "./models";
+import { awaits, awaitsSignal, job, manyJobs, model, timer, userTask } from "./models";
 
 const isWrite = (request: Request) => "idempotency-key" in request.headers();
 
@@ -77,10 +77,10 @@ async function inDialog(
 }
 
 /** onPage sends a write twice from a page that cannot read in between, and so keeps its button. */
-async function onPage(page: Page, name: string) {
+async function onPage(page: Page, name: string, meanwhile?: () => Promise<void>) {
   await expect(button(page, name)).toBeEnabled();
   network.deaf = true;
-  await pressTwice(page, button(page, name));
+  await pressTwice(page, button(page, name), meanwhile);
   network.deaf = false;
 }
 
@@ -255,7 +255,73 @@ test("batch operations, although their lists have emptied", async ({ page, progr
   expect(await operations(programs)).toBe(before + 2);
 });
 
-/** openBatch shows a batch operation that never ends. A real one would end at some moment of the test, so this stands in for the node. */
+/** A Cancellation is a batch operation with the instances that it is to cancel. */
+class Cancellation {
+  constructor(
+    private readonly programs: Programs,
+    readonly key: string,
+    readonly instances: string[],
+  ) {}
+
+  /** suspended begins one and suspends it half way. If it has ended by then, a longer one takes its place. */
+  static async suspended(page: Page, programs: Programs, processDefinitionId: string) {
+    await programs.deployText(`${processDefinitionId}.bpmn`, model(processDefinitionId, [manyJobs("load", 500)]));
+    for (let count = 32; ; count *= 2) {
+      const instances: string[] = [];
+      while (instances.length < count)
+        instances.push(await programs.start(processDefinitionId, `${count}-${instances.length}`, {}));
+      const { batchOperationKey } = await programs.call("/v2/process-instances/cancellation", {
+        filter: { processDefinitionId },
+      });
+      await page.request.post(`/v2/batch-operations/${batchOperationKey}/suspension`);
+      const cancellation = new Cancellation(programs, batchOperationKey, instances);
+      if ((await cancellation.read()).state === "SUSPENDED") return cancellation;
+    }
+  }
+
+  read = () => this.programs.read(`/v2/batch-operations/${this.key}`);
+
+  reaches = (state: string) => expect.poll(async () => (await this.read()).state).toBe(state);
+
+  /** inJournals counts the instances whose journals end with its cancellation. */
+  async inJournals() {
+    let count = 0;
+    for (const key of this.instances) {
+      const { journalVersion } = await this.programs.read(`/v2/process-instances/${key}`);
+      const [last] = (await this.programs.read(`/api/v1/instances/${key}/journal?from=${journalVersion}`)).events;
+      if (last.type === "INSTANCE_TERMINATED" && last.requestId === `batch-${this.key}`) count++;
+    }
+    return count;
+  }
+}
+
+test("the resumption of a batch operation, which has ended in between", async ({ page, programs }) => {
+  const batch = await Cancellation.suspended(page, programs, "resumed");
+  await page.goto(`/#/batches/${batch.key}`);
+  await onPage(page, "Resume", () => batch.reaches("COMPLETED"));
+  expect(await batch.inJournals()).toBe(batch.instances.length);
+});
+
+test("the cancellation of a batch operation", async ({ page, programs }) => {
+  const batch = await Cancellation.suspended(page, programs, "dropped");
+  const { operationsCompletedCount } = await batch.read();
+  await page.goto(`/#/batches/${batch.key}`);
+  await onPage(page, "Cancel the rest", () => batch.reaches("CANCELED"));
+  expect(await batch.inJournals()).toBe(operationsCompletedCount);
+});
+
+test("the suspension of a batch operation, which somebody has resumed in between", async ({ page, programs }) => {
+  const batch = await Cancellation.suspended(page, programs, "paused");
+  // An active operation would end before the page is drawn. So the page reads the state from before the suspension above.
+  const earlier = { ...(await batch.read()), state: "ACTIVE" };
+  await page.route(`**/v2/batch-operations/${batch.key}`, (route) => route.fulfill({ json: earlier }));
+  await page.goto(`/#/batches/${batch.key}`);
+  await onPage(page, "Suspend", () => programs.call(`/v2/batch-operations/${batch.key}/resumption`, {}));
+  await batch.reaches("COMPLETED");
+  expect(await batch.inJournals()).toBe(batch.instances.length);
+});
+
+/** openBatch shows a batch operation that never ends, for a series of orders that a real one would not outlast. It stands in for the node. */
 async function openBatch(page: Page) {
   const batch = {
     batchOperationType: "CANCEL_PROCESS_INSTANCE",

@@ -100,6 +100,17 @@ test("an instance that has moved on behind the dialog is not modified", async ({
   expect(await programs.events(key, "INSTANCE_MODIFIED")).toEqual([]);
 });
 
+test("nor is one that moves on while the modification is on its way", async ({ page, programs }) => {
+  const key = await programs.run("overtaken", [job("pack"), job("send")]);
+  await page.goto(`/#/instances/${key}`);
+  await page.route("**/modification", (route) => programs.work("pack", 1, "completion").then(() => route.continue()));
+  await button(page, "Modify").click();
+  await page.getByLabel("Activate").selectOption("send");
+  await button(page, "Modify it").click();
+  await expect(page.getByRole("alert")).toContainText("has left pack");
+  expect((await programs.read(`/api/v1/instances/${key}`)).waits).toMatchObject([{ elementId: "send" }]);
+});
+
 test("the editor keeps what was typed when the instance gets another variable", async ({ page, programs }) => {
   const key = await programs.run("edited", [job("check")]);
   await page.goto(`/#/instances/${key}`);

@@ -22,6 +22,9 @@ func (r *Runner) Modify(inst *Instance, c Cause, req *api.Modify) ([]byte, *Refu
 		if refusal != nil {
 			return nil, refusal
 		}
+		if refusal := r.inst.requireReplaceable(req); refusal != nil {
+			return nil, refusal
+		}
 		placed, refusal := r.placeAll(req.Activate)
 		if refusal != nil {
 			return nil, refusal
@@ -322,6 +325,27 @@ func (inst *Instance) terminations(instructions []*api.Termination) (toTerminate
 		}
 	}
 	return toTerminate, nil
+}
+
+// requireReplaceable refuses a modification that would activate something although the instance has left an element
+// that it is to terminate. Its sender has seen an older state, and would get a second token where one was to be moved.
+func (inst *Instance) requireReplaceable(req *api.Modify) *Refusal {
+	if len(req.Activate) == 0 || len(req.Terminate) == 0 {
+		return nil
+	}
+	active := map[*bpmn.Element]bool{}
+	for _, t := range inst.tokens {
+		active[t.element] = active[t.element] || !t.termination.begun
+	}
+	for _, instruction := range req.Terminate {
+		if id := instruction.ElementId; id != "" && !active[inst.Model.Element(id)] {
+			return refuse(api.Code_INVALID_ARGUMENT, "instance %d has left %s, or has not reached it, so nothing was terminated or activated: look at the instance again", inst.Key, id)
+		}
+		if key := instruction.ElementInstanceKey; instruction.ElementId == "" && inst.named(key).termination.begun {
+			return refuse(api.Code_INVALID_ARGUMENT, "element instance %d is being terminated already, so nothing was activated in its place: look at the instance again", key)
+		}
+	}
+	return nil
 }
 
 // terminateAll also terminates each scope that is left with nothing to do.

@@ -52,6 +52,11 @@ func (d dice) modification(inst *Instance) *api.Modify {
 	}
 	if d.IntN(2) == 0 {
 		m.Terminate = append(m.Terminate, &api.Termination{ElementInstanceKey: max(1, d.key(inst, 0))}, &api.Termination{ElementId: d.elementID(inst.Model)})
+		// An element that is not active would have most modifications refused before they activate anything.
+		e := inst.Model.Element(m.Terminate[1].ElementId)
+		if e != nil && len(m.Activate) > 0 && !slices.ContainsFunc(inst.tokens, func(t *token) bool { return t.element == e }) {
+			m.Terminate = m.Terminate[:1]
+		}
 	}
 	return &m
 }

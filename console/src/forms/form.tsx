@@ -74,7 +74,7 @@ interface FormProps {
   dangerous?: boolean;
   /** cancel gives a form that is not in a dialog a way out. */
   cancel?: () => void;
-  submit: (entries: Entries, requestId: string, inDoubt: boolean) => Promise<unknown>;
+  submit: (entries: Entries, requestId: string) => Promise<unknown>;
   children: Children;
 }
 
@@ -84,7 +84,7 @@ export function Form({ verb, dangerous, cancel, submit, children }: FormProps) {
   const send = (event: Event) => {
     event.preventDefault();
     const entries = new Entries(new FormData(event.currentTarget as HTMLFormElement));
-    writer.send(String(entries), (requestId, inDoubt) => submit(entries, requestId, inDoubt));
+    writer.send(String(entries), (requestId) => submit(entries, requestId));
   };
   return (
     <form class="form" onSubmit={send}>

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { definitions, get, write } from "../api";
+import { definitions, write } from "../api";
 import { useRead } from "../hooks";
 import { useModel, type Model, type ModelElement } from "../model";
 import { Empty, Loaded } from "../parts/states";
@@ -15,24 +15,14 @@ const option = ({ id, name }: ModelElement) => [id, name === id ? id : `${name} 
 
 const elementsOf = (model: Model, ids: string[]) => [...new Set(ids)].flatMap((id) => model.elements.get(id) ?? []);
 
-/** requireActive throws if an instance has left an element. The engine would then terminate nothing, and still activate another. */
-async function requireActive({ processInstanceKey }: Instance, id: string) {
-  const now = await get<Instance>(`api/v1/instances/${processInstanceKey}`).catch((error) => {
-    throw new Error(`nothing was sent, because ${error.message}`);
-  });
-  if (!now.elements.some((element) => element.elementId === id))
-    throw new Error(`the instance has left ${id}: close this, and look again`);
-}
-
 export function ModifyForm({ of, close }: Props) {
   const model = useModel(of);
-  async function modify(entries: Entries, requestId: string, inDoubt: boolean) {
+  async function modify(entries: Entries, requestId: string) {
     const [from, to] = [entries.text("from"), entries.text("to")];
     const body = {
       terminateInstructions: from ? [{ elementId: from }] : [],
       activateInstructions: to ? [{ elementId: to, variableInstructions: [{ variables: entries.variables() }] }] : [],
     };
-    if (from && !inDoubt) await requireActive(of, from);
     await write("POST", `v2/process-instances/${of.processInstanceKey}/modification`, body, requestId);
     close();
   }
