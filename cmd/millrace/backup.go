@@ -1,13 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/node"
@@ -58,7 +58,10 @@ func takeBackup(ctx context.Context, r *remote, _ []string) error {
 }
 
 func verifyBackup(cmd *cobra.Command, args []string) error {
-	place, err := node.BackupPlace(cmp.Or(args[0], "."))
+	if err := refuseEmpty(args, cmd.Flags(), new(pflag.FlagSet)); err != nil {
+		return err
+	}
+	place, err := node.BackupPlace(args[0])
 	if err != nil {
 		return err
 	}

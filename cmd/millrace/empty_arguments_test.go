@@ -54,6 +54,10 @@ func TestAnEmptyArgumentIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "--business-id is empty")
 }
 
+func TestAnEmptyFolderNameIsNoBackup(t *testing.T) {
+	require.ErrorContains(t, verifyBackup(new(cobra.Command), []string{""}), "argument 1 is empty")
+}
+
 func TestAFilterFlagCountsAlsoWithItsZeroValue(t *testing.T) {
 	for flag, field := range map[string]string{"--incident=false": api.FieldHasIncident, "--ended-ago=0s": api.FieldEndDate} {
 		seen, err := requestsOf(t, "batch", "create", "erase", "--yes", flag)

@@ -47,6 +47,9 @@ export class Filling {
   private draft = new Draft({}, {});
   /** touched has the elements of the fields that the user has pressed or typed in. */
   private readonly touched = new Set<Element>();
+  /** settled has the elements of the fields that have been drawn, and have dropped what was not among their first options. */
+  private readonly settled = new WeakSet<Element>();
+  private readonly drawings = new MutationObserver(() => this.noteDrawn());
 
   constructor(private readonly container: HTMLElement) {
     // With its usual delay, form-js erases what has just been typed whenever it draws the form again. Its types lack the option.
@@ -66,6 +69,7 @@ export class Filling {
     for (const type of ["pointerdown", "click", "keydown", "input", "change"]) {
       this.container.addEventListener(type, (event) => this.noteTouch(event), { capture: true });
     }
+    this.drawings.observe(this.container, { childList: true, subtree: true });
     await this.form.importSchema(JSON.parse(schema), forFormJS(variables));
     await this.redraw();
   }
@@ -87,6 +91,7 @@ export class Filling {
   }
 
   destroy() {
+    this.drawings.disconnect();
     this.form.destroy();
   }
 
@@ -113,6 +118,12 @@ export class Filling {
     return fieldElement(this.container.querySelector(`[id="${input}"]`) ?? this.container.querySelector(`[id^="${input}-"]`));
   }
 
+  /** noteDrawn waits until after the next frame, as the fields do, and so comes just after them. */
+  private noteDrawn() {
+    const drawn = this.container.querySelectorAll(".fjs-form-field");
+    requestAnimationFrame(() => setTimeout(() => drawn.forEach((element) => this.settled.add(element))));
+  }
+
   private noteTouch({ type, target, isTrusted }: Event) {
     // The calendar of a date field makes up events whenever it is given a value.
     if (!isTrusted && (target as Element).matches(".flatpickr-input")) return;
@@ -130,9 +141,9 @@ export class Filling {
   /** changesByItself is true of a field that the user has left alone, unless it is meant to follow other fields. */
   private changesByItself(instance: FieldInstance) {
     const { type, valuesKey, valuesExpression } = this.fieldOf(instance);
-    if (type === "expression" || type === "dynamiclist" || ((valuesKey || valuesExpression) && this.touched.size > 0))
-      return false;
     const element = this.elementOf(instance);
-    return !!element && !this.touched.has(element);
+    if (type === "expression" || type === "dynamiclist" || !element) return false;
+    const hasNewOptions = (valuesKey || valuesExpression) && this.touched.size > 0 && this.settled.has(element);
+    return !hasNewOptions && !this.touched.has(element);
   }
 }

@@ -193,3 +193,27 @@ test("a value outside a field's options is kept although the user types as soon 
   const key = await openTask(page, programs, "hasty", fields, '{"berth": "none"}');
   expect(await complete(page, programs, key)).toEqual({ berth: '"none"', note: '"new"' });
 });
+
+test("a field that appears later keeps a value outside its options, and one whose options change does not", async ({
+  page,
+  programs,
+}) => {
+  const conditional = { hide: "=not(abroad)" };
+  const fields = [
+    { type: "checkbox", key: "abroad", label: "Abroad" },
+    { type: "select", key: "berth", label: "Berth", valuesExpression: '=["north"]', conditional },
+    { type: "taglist", key: "papers", label: "Papers", valuesExpression: '=["visa"]', conditional },
+    { type: "select", key: "port", label: "Port", valuesExpression: '=if abroad then ["Kiel"] else ["Oslo"]' },
+  ];
+  const variables = '{"abroad": false, "berth": "none", "papers": ["visa", "permit"], "port": "Oslo"}';
+  const key = await openTask(page, programs, "revealed", fields, variables);
+  await page.evaluate(() => new Promise((settled) => requestAnimationFrame(() => setTimeout(settled))));
+  await page.getByLabel("Abroad").check();
+  await expect(page.getByText("Berth", { exact: true })).toBeVisible();
+  expect(await complete(page, programs, key)).toEqual({
+    abroad: "true",
+    berth: '"none"',
+    papers: '["visa","permit"]',
+    port: "null",
+  });
+});

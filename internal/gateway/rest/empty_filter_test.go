@@ -126,6 +126,10 @@ func TestASearchForOneOfNoValuesAsksForNothing(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, status)
 }
 
+func TestTheWordNullIsNoKey(t *testing.T) {
+	require.Empty(t, cancelAs("", `{"processDefinitionId":"s","processInstanceKey":{"$neq":"null"}}`))
+}
+
 func TestAnEmptyTimeDoesNotFireATimer(t *testing.T) {
 	status, _, seen := post("/api/v1/instances/5/timers", `{"elementId": "hold", "dueAt": ""}`)
 	require.Empty(t, seen)

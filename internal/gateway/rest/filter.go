@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -184,7 +185,8 @@ func (c *call) operand(field string, datatype api.Datatype, value json.RawMessag
 			operand.Number = 1
 		}
 	default:
-		err = json.Unmarshal(bytes.Trim(value, `"`), &operand.Number)
+		// Unmarshal would take "null" for zero, and that is what a client makes of a key that it lacks.
+		operand.Number, err = strconv.ParseInt(string(bytes.Trim(value, `"`)), 10, 64)
 	}
 	if err != nil {
 		c.invalid("filter.%s must be %s", field, datatypes[datatype].expected)
