@@ -1,14 +1,17 @@
 # The repeat of an awaited start got 504 for ever once its instance was gone
 
 **How it showed.** A start with `awaitCompletion` got 200. After the instance had been erased, or had passed a short retention, every repeat was told
-that there was no result yet.
+that there was no result yet. The repeats for a cancelled instance got 504 for ever too.
 
-**Cause.** The node took an instance that it could not find for one that was still running.
+**Cause.** The node took an instance that it could not find for one that was still running, and had no final answer for one without a result.
 
-**Fix.** Such a repeat gets 200 with the key and the definition. The variables were deleted with the instance, so it has none. So that a cancelled
-instance does not look completed, the start's row notes a termination when the journal is deleted, and that repeat gets the answer that it had before.
+**Fix.** The result of an awaited start now outlasts a short retention until its request id is forgotten, so a repeat gets the first answer. If the instance has been
+cancelled or erased, the shard refuses a repeat with 409 and the instance's key (`shard/start_awaited.go`). A call that may itself have stored the start gets 504 instead.
 
-**Test.** `TestTheRepeatOfAnAwaitedStartKeepsItsOutcomeOnceTheInstanceIsErased` in `internal/testing/sim/families_test.go`, which fails without
-the fix. In both original reproductions the repeats now get 200.
+**Test.** `TestTheResultOfAnAwaitedStartOutlastsAShortRetention` in `internal/shard/start_test.go`, and `TestTheRepeatOfAnAwaitedStartGetsAFinalAnswerOnceThereCanBeNoResult`
+and `TestTheCallThatHasStoredAnAwaitedStartIsNotRefused` in `internal/testing/sim/families_test.go`. They fail without the fix. Both original reproductions now hold.
 
-**Cost.** One more field in a start's row. The repeat lacks the first answer's variables.
+**Cost.** One more field in a start's row. With a retention shorter than the dedup window, the variables of awaited instances stay on disk for that window, unless they are erased.
+
+**Review.** The first fix answered 200 with no variables, which a client could not tell from a true result, and left a cancelled instance at 504. The review replaced it
+with the one above. After an erasure the first answer cannot be given again; see [erased-result](2027-01-02-bug-erased-result.md).

@@ -45,24 +45,20 @@ func (f *frontend) getInstance(ctx context.Context, op *api.GetInstance, done fu
 }
 
 // thenAwait wraps the callback of a start, so that it gets the instance's result instead. By then the
-// start is stored, so whatever goes wrong is UNKNOWN and not a refusal.
+// start is stored, so whatever goes wrong is UNKNOWN and not a refusal. If there will never be a result, the shard refuses the next repeat.
 func (f *frontend) thenAwait(ctx context.Context, await *api.Await, done func(*api.Response)) func(*api.Response) {
 	until := f.runtime.Now() + time.Duration(await.Timeout)*time.Millisecond
 	return func(started *api.Response) {
-		if started.Code != api.Code_OK {
+		if started.Code != api.Code_OK || started.GetInstance() != nil {
 			done(started)
 			return
 		}
 		rest := &api.Await{Timeout: (until - f.runtime.Now()).Milliseconds(), FetchVariables: await.FetchVariables}
 		f.getInstance(ctx, &api.GetInstance{InstanceKey: started.Key, Await: rest}, func(response *api.Response) {
-			if response.Code == api.Code_NOT_FOUND {
-				done(started) // The instance has ended and been deleted, and its variables with it.
-				return
-			}
 			switch response.GetInstance().GetSummary().GetState() {
 			case api.State_COMPLETED:
 			case api.State_TERMINATED:
-				response = api.CancelledWithoutResult(started.Key)
+				response = api.Failure(api.Code_UNKNOWN, "instance %d was started, and was cancelled before it had a result", started.Key)
 			default:
 				response = api.Failure(api.Code_UNKNOWN,
 					"instance %d was started, and has no result yet: repeat this with the same request id to wait longer", started.Key)

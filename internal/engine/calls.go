@@ -143,6 +143,8 @@ func (c *call) replied(reply *wire.Reply) {
 			c.caller.shedder.Refused(c.Group(), ticket.Flow.Source, flow.Refusal(reply.Reason), c.caller.runtime.Now())
 		}
 		response = overloaded(c.isWrite(), c.groupName(), reply.Reason)
+	case c.WasInDoubt && c.receipt.GetRefusesRepeat():
+		response = &api.Response{Code: api.Code_UNKNOWN, Detail: response.Detail, Key: response.Key}
 	case response == nil && c.Kind == wire.Call_READ:
 		response = api.Failure(api.Code_UNAVAILABLE, "%s had no answer in time: it has no leader, or has not reached the version asked for; try again", c.groupName())
 	case response == nil:

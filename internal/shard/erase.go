@@ -33,6 +33,10 @@ func (e *eraser) apply(cmd *record.Command) Result {
 		return Result{}
 	case fingerprint != 0:
 		return reused(id)
+	case i == nil && e.rows.Get(annex(key, annexResult)) != nil:
+		e.rows.Delete(annex(key, annexResult))
+		e.rows.Put(receiptKey(key, key, id), rows.NumberValue(cmd.Fingerprint))
+		return Result{}
 	case i == nil:
 		return notFound(noun, key)
 	case i.State == api.State_ACTIVE:

@@ -78,6 +78,7 @@ const (
 	annexPage          = 'p' // a process.PageKey; see pageRows
 	annexAlias         = 'x' // block of keys
 	annexReceipt       = 'y' // target, request id → fingerprint
+	annexResult        = 'z' // → what an awaited start is told once the journal has gone
 	annexTook          = 't' // wait → its answer to the last offer that it accepted, while it stays open
 	annexThrow         = 'e' // thrower, wait
 	annexBarrierCounts = 'h' // → its barrierCounts

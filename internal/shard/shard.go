@@ -73,6 +73,8 @@ type Result struct {
 	Definition *api.Definition
 	// Started answers an evaluation of conditional start events.
 	Started *api.StartedInstances
+	// Ended answers the repeat of an awaited start whose instance has passed its retention.
+	Ended *api.Instance
 	// Barrier, if set, is a key that must appear in Effects.Released before the
 	// result may be passed on.
 	Barrier uint64

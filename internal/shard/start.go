@@ -83,7 +83,7 @@ func (st *startTable) start(cmd *record.Command, op *api.Start) Result {
 		st.instances.cache.drop(inst.Key)
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
-	answer := &record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.definition.Key}
+	answer := &record.Answer{Key: inst.Key, Fingerprint: cmd.Fingerprint, RequestId: requestID, Definition: m.definition.Key, Awaited: op.Await != nil}
 	if latest != nil {
 		answer.Earlier = latest.Earlier + 1
 		latest.Earlier = 0
@@ -141,9 +141,10 @@ func (st *startTable) repeatStart(cmd *record.Command, first *record.Answer) Res
 	if first.Fingerprint != cmd.Fingerprint {
 		return reused(cmd.Request.RequestId)
 	}
-	if first.Terminated && cmd.Request.GetStart().GetAwait() != nil {
-		answer := api.CancelledWithoutResult(first.Key)
-		return Result{Code: answer.Code, Detail: answer.Detail, Key: first.Key}
+	if await := cmd.Request.GetStart().GetAwait(); await != nil {
+		if result, settled := st.settledOutcome(first.Key, await); settled {
+			return result
+		}
 	}
 	return Result{Key: first.Key, Definition: st.models.definition(first.Definition), Barrier: first.Key}
 }
@@ -184,17 +185,6 @@ func (st *startTable) startRow(i *instance) rows.Key {
 		return startKey(slot, startByRequestID, i.ModelAt(1).ID, requestID)
 	}
 	return startKey(slot, startEarlier, i.ModelAt(1).ID, i.BusinessID).Text(requestID)
-}
-
-// noteTerminated marks the row that startRow named, for the repeats of a start that come when its journal is gone.
-func (st *startTable) noteTerminated(instance uint64, row rows.Key) {
-	if row[startKindAt] == startEarlier && st.rows.Get(row) == nil {
-		_, row = businessKeys(row)
-	}
-	if answer := rows.Load[record.Answer](st.rows, row); answer.GetKey() == instance {
-		answer.Terminated = true
-		st.rows.Put(row, st.encode(answer))
-	}
 }
 
 // businessKeys takes the key of an earlier start. It returns the prefix of all those of its business id, and the key of the latest.

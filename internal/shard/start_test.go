@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func erase(instance uint64) *api.Request {
@@ -39,4 +40,48 @@ func TestErasingARunOfABusinessIDHidesNoOther(t *testing.T) {
 			c.mustLeaveNothing()
 		})
 	}
+}
+
+func (c *cluster) awaitStart(id, businessID string, fetch ...string) Result {
+	req := start("p", businessID, []byte(`{"price":7,"item":"tea"}`))
+	cmd := c.command(id, "k1", req)
+	req.GetStart().Await = &api.Await{FetchVariables: fetch}
+	return c.submit(cmd)
+}
+
+func TestTheResultOfAnAwaitedStartOutlastsAShortRetention(t *testing.T) {
+	for _, businessID := range []string{"", "order"} {
+		c := newCluster(t)
+		c.configure(time.Hour, time.Second)
+		c.deploy("p", "start -> end")
+		started := map[string]*api.Instance{}
+		for _, id := range []string{"earlier", "latest"} {
+			started[id] = c.describe(c.awaitStart(id, businessID).Key)
+		}
+		c.now += minute
+		c.settle()
+		for _, id := range []string{"earlier", "latest"} {
+			key := started[id].Summary.InstanceKey
+			require.Nil(t, c.describe(key))
+			require.Equal(t, marshal(started[id]), marshal(c.awaitStart(id, businessID).Ended))
+			require.Equal(t, `{"price":7}`, string(c.awaitStart(id, businessID, "price", "other").Ended.Variables))
+		}
+
+		key := started["latest"].Summary.InstanceKey
+		c.must("erase", "", erase(key))
+		c.must("erase", "", erase(key))
+		repeat := c.awaitStart("latest", businessID)
+		require.Equal(t, api.Code_INVALID_STATE, repeat.Code)
+		require.Equal(t, key, repeat.Key)
+		c.mustLeaveNothing()
+	}
+}
+
+// An erasure promises to delete the variables, and a repeat is promised the first answer, which has them.
+func TestTheRepeatOfAnAwaitedStartGetsItsFirstAnswerAfterAnErasure(t *testing.T) {
+	c := newCluster(t)
+	c.deploy("p", "start -> end")
+	c.must("erase", "", erase(c.awaitStart("one", "").Key))
+	repeat := c.awaitStart("one", "")
+	knownissue.Expect(t, "erased-result", func(t testing.TB) { require.Contains(t, string(repeat.Ended.GetVariables()), "price") })
 }

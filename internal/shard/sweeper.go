@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -141,7 +140,11 @@ func (sp *sweeper) forgetJournal(key uint64) {
 		sp.rows.Delete(erasedKey(key)) // It has been erased or set aside.
 		return
 	}
-	sp.deleteJournal(i, i.EndedAt+sp.idLife())
+	idsEnd := i.EndedAt + sp.idLife()
+	if idsEnd > sp.meta.Passed {
+		sp.starts.keepResult(i)
+	}
+	sp.deleteJournal(i, idsEnd)
 }
 
 // deleteJournal deletes an ended instance, and keeps its request ids until idsEnd.
@@ -152,9 +155,6 @@ func (sp *sweeper) deleteJournal(i *instance, idsEnd int64) {
 	if idsEnd <= sp.meta.Passed {
 		sp.sweep(sweepIDs, ids)
 	} else {
-		if i.State == api.State_TERMINATED {
-			sp.starts.noteTerminated(key, ids[8:])
-		}
 		sp.instances.fileReceipts(key, i.tail())
 		sp.sweeps.at(idsEnd, sweepIDs, ids)
 		if i.head.chunked > 0 {

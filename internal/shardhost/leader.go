@@ -168,6 +168,8 @@ func replyTo(r shard.Result) *wire.Reply {
 		response.Result = &api.Response_Definition{Definition: r.Definition}
 	} else if r.Started != nil {
 		response.Result = &api.Response_StartedInstances{StartedInstances: r.Started}
+	} else if r.Ended != nil {
+		response.Result = &api.Response_Instance{Instance: r.Ended}
 	}
 	return &wire.Reply{Response: response, Receipt: r.Receipt}
 }

@@ -1,7 +1,6 @@
 package zeebe
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -50,9 +49,9 @@ func (s *server) CreateProcessInstanceWithResult(ctx context.Context, in *zeebep
 		return nil, err
 	}
 	ended := resp.GetInstance()
-	d := cmp.Or(ended.GetSummary().GetDefinition(), resp.GetDefinition()) // The instance may no longer be kept.
+	d := ended.GetSummary().GetDefinition()
 	result := &zeebepb.Result{
-		DefinitionKey: d.GetKey(), ProcessId: d.GetProcessId(), Version: d.GetVersion(), InstanceKey: cmp.Or(ended.GetSummary().GetInstanceKey(), resp.Key),
+		DefinitionKey: d.GetKey(), ProcessId: d.GetProcessId(), Version: d.GetVersion(), InstanceKey: ended.GetSummary().GetInstanceKey(),
 		BusinessId: in.Start.GetBusinessId(), Tags: in.Start.GetTags(), Variables: camunda.Object(ended.GetVariables()), Tenant: camunda.DefaultTenant,
 	}
 	if size := result.SizeVT(); size > stockReplyLimit {

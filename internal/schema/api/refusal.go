@@ -23,8 +23,3 @@ func RefuseForNow(code Code, format string, args ...any) *Response {
 func NoEarlierAttempt(refusal *Response) *Response {
 	return &Response{Code: refusal.Code, Detail: strings.TrimSuffix(refusal.Detail, notLookedFor) + noneFound}
 }
-
-// CancelledWithoutResult answers a start that awaits an instance which was terminated. It is no refusal, because the start is stored.
-func CancelledWithoutResult(instance uint64) *Response {
-	return Failure(Code_UNKNOWN, "instance %d was started, and was cancelled before it had a result", instance)
-}

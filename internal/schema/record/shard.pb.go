@@ -2407,6 +2407,8 @@ type Receipt struct {
 	Crowded bool `protobuf:"varint,161,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// Answers a batch operation: the slot after the last of the shard that has logged it.
 	BatchSlotsEnd uint32 `protobuf:"varint,170,opt,name=batch_slots_end,json=batchSlotsEnd,proto3" json:"batch_slots_end,omitempty"`
+	// This refuses the repeat of a request that is stored. It must not be passed on to the call that stored it.
+	RefusesRepeat bool `protobuf:"varint,190,opt,name=refuses_repeat,json=refusesRepeat,proto3" json:"refuses_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2558,6 +2560,13 @@ func (x *Receipt) GetBatchSlotsEnd() uint32 {
 		return x.BatchSlotsEnd
 	}
 	return 0
+}
+
+func (x *Receipt) GetRefusesRepeat() bool {
+	if x != nil {
+		return x.RefusesRepeat
+	}
+	return false
 }
 
 // SignalBacklog is a shard's estimate for one name, in microseconds.
@@ -4003,8 +4012,8 @@ type Answer struct {
 	Definition uint64 `protobuf:"varint,4,opt,name=definition,proto3" json:"definition,omitempty"`
 	// In the row of a business id: how many of its other starts have rows of their own.
 	Earlier uint64 `protobuf:"varint,5,opt,name=earlier,proto3" json:"earlier,omitempty"`
-	// The instance was terminated, and its journal has been deleted.
-	Terminated    bool `protobuf:"varint,6,opt,name=terminated,proto3" json:"terminated,omitempty"`
+	// The start awaited its instance's result.
+	Awaited       bool `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4074,9 +4083,9 @@ func (x *Answer) GetEarlier() uint64 {
 	return 0
 }
 
-func (x *Answer) GetTerminated() bool {
+func (x *Answer) GetAwaited() bool {
 	if x != nil {
-		return x.Terminated
+		return x.Awaited
 	}
 	return false
 }
@@ -6293,7 +6302,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
 	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x14\n" +
-	"\x05plain\x18\x04 \x01(\bR\x05plain\"\x98\x05\n" +
+	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xc0\x05\n" +
 	"\aReceipt\x123\n" +
 	"\x04past\x18\x01 \x01(\v2\x1f.millrace.record.v1.PastSignalsR\x04past\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x06R\x06signal\x12\x12\n" +
@@ -6315,7 +6324,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"lossRepair\x12<\n" +
 	"\abacklog\x18\xa0\x01 \x01(\v2!.millrace.record.v1.SignalBacklogR\abacklog\x12\x19\n" +
 	"\acrowded\x18\xa1\x01 \x01(\bR\acrowded\x12'\n" +
-	"\x0fbatch_slots_end\x18\xaa\x01 \x01(\rR\rbatchSlotsEnd\"K\n" +
+	"\x0fbatch_slots_end\x18\xaa\x01 \x01(\rR\rbatchSlotsEnd\x12&\n" +
+	"\x0erefuses_repeat\x18\xbe\x01 \x01(\bR\rrefusesRepeat\"K\n" +
 	"\rSignalBacklog\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\x03R\x04wait\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x03R\x04cost\x12\x12\n" +
@@ -6465,7 +6475,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x15signals_refused_until\x18\xa0\x01 \x01(\x03R\x13signalsRefusedUntil\x12&\n" +
 	"\x0edelivery_speed\x18\xa1\x01 \x01(\x03R\rdeliverySpeed\x12(\n" +
 	"\x0foverdue_through\x18\xbb\x01 \x01(\x03R\x0eoverdueThroughJ\x04\b\n" +
-	"\x10\v\"\xb5\x01\n" +
+	"\x10\v\"\xaf\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1d\n" +
@@ -6474,10 +6484,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"definition\x18\x04 \x01(\x04R\n" +
 	"definition\x12\x18\n" +
-	"\aearlier\x18\x05 \x01(\x04R\aearlier\x12\x1e\n" +
-	"\n" +
-	"terminated\x18\x06 \x01(\bR\n" +
-	"terminated\"\xfa\x02\n" +
+	"\aearlier\x18\x05 \x01(\x04R\aearlier\x12\x18\n" +
+	"\aawaited\x18\x06 \x01(\bR\aawaited\"\xfa\x02\n" +
 	"\x15ConditionalEvaluation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
 	"\n" +

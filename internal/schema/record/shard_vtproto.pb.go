@@ -2168,6 +2168,18 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefusesRepeat {
+		i--
+		if m.RefusesRepeat {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.BatchSlotsEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchSlotsEnd))
 		i--
@@ -3574,9 +3586,9 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Terminated {
+	if m.Awaited {
 		i--
-		if m.Terminated {
+		if m.Awaited {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -6269,6 +6281,9 @@ func (m *Receipt) SizeVT() (n int) {
 	if m.BatchSlotsEnd != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BatchSlotsEnd))
 	}
+	if m.RefusesRepeat {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6789,7 +6804,7 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Earlier != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Earlier))
 	}
-	if m.Terminated {
+	if m.Awaited {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -13255,6 +13270,26 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesRepeat", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusesRepeat = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16542,7 +16577,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Terminated", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -16559,7 +16594,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Terminated = bool(v != 0)
+			m.Awaited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -282,7 +282,7 @@ func TestAStartAwaitsItsResultThroughAFailover(t *testing.T) {
 	})
 }
 
-func TestTheRepeatOfAnAwaitedStartKeepsItsOutcomeOnceTheInstanceIsErased(t *testing.T) {
+func TestTheRepeatOfAnAwaitedStartGetsAFinalAnswerOnceThereCanBeNoResult(t *testing.T) {
 	t.Parallel()
 	w := simulate(t, reliablePlan(*firstSeed, 3), logs(), func(w *world) {
 		w.open()
@@ -290,23 +290,49 @@ func TestTheRepeatOfAnAwaitedStartKeepsItsOutcomeOnceTheInstanceIsErased(t *test
 		w.deploy(sketched("quick", "start -> end"), sketched("slow", "work: serviceTask; job work\nstart -> work"))
 		for _, businessID := range []string{"", "order"} {
 			for n, process := range []string{"quick", "slow"} {
-				want := []api.Code{api.Code_OK, api.Code_UNKNOWN}[n]
 				start := func() *api.Response {
 					op := &api.Start{ProcessId: process, BusinessId: businessID, Await: &api.Await{Timeout: 1000}}
 					_, response := w.exchange(w.nodes[0], &api.Request{RequestId: "one", Op: &api.Request_Start{Start: op}})
 					return response
 				}
-				key := start().Key
-				w.cancelInstance(key)
 				first := start()
-				erased := w.command(&api.Request{Op: &api.Request_Erase{Erase: &api.Erase{InstanceKey: key}}})
-				w.must(first.Code == want && erased.Code == api.Code_OK, "a start got %v, and its erasure %v", first, erased)
+				w.must(first.Code == []api.Code{api.Code_OK, api.Code_UNKNOWN}[n], "a start got %v", first)
+				w.cancelInstance(first.Key)
 				repeat := start()
-				w.must(repeat.Code == want && repeat.Key == key && repeat.Detail == first.Detail, "a start got %v, and its repeat %v", first, repeat)
+				w.must(repeat.Code == []api.Code{api.Code_OK, api.Code_INVALID_STATE}[n] && repeat.Key == first.Key, "a start got %v, and its repeat %v", first, repeat)
+				erased := w.command(&api.Request{Op: &api.Request_Erase{Erase: &api.Erase{InstanceKey: first.Key}}})
+				repeat = start()
+				w.must(repeat.Code == api.Code_INVALID_STATE && repeat.Key == first.Key, "an erasure got %v, and the repeat of the start %v", erased, repeat)
 			}
 		}
 	})
 	require.Empty(t, w.failures)
+}
+
+// Each instance is terminated in its first step, and the loss of a node has the others send their starts twice.
+func TestTheCallThatHasStoredAnAwaitedStartIsNotRefused(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
+			w.open()
+			w.awaitReady()
+			w.deploy(sketched("brief", "first: task\nwork: serviceTask; job work\nstart -> first -> work"))
+			stopped := false
+			w.meanwhile(0, func() {
+				w.sleep(100 * time.Millisecond)
+				w.stop(record.Kill, w.nodes[1])()
+				stopped = true
+			})
+			all(w, strings.Split("abcdefghijklmnopqrstuvwxyz", ""), func(client string) {
+				for n := 0; !stopped && n < 100; n++ {
+					op := &api.Start{ProcessId: "brief", TerminateAfter: []string{"first"}, Await: &api.Await{Timeout: 1000}}
+					_, response := w.exchange(w.nodes[0], &api.Request{RequestId: fmt.Sprint(client, n), Op: &api.Request_Start{Start: op}})
+					w.must(response.Code != api.Code_INVALID_STATE, "a start got %v", response)
+				}
+			})
+		})
+		require.Empty(t, w.failures)
+	})
 }
 
 func TestAMessageWithoutAKeyMeetsAWaitForTheEmptyKey(t *testing.T) {

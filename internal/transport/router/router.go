@@ -51,6 +51,8 @@ type Request struct {
 	Done func(*wire.Reply)
 	// InDoubt says that an attempt other than the one answered may take effect.
 	InDoubt bool
+	// WasInDoubt says that the reply has settled such a doubt, so that it may be the answer to a repeat.
+	WasInDoubt bool
 	// Deadline is by the runtime's clock. Send sets it if it is zero.
 	Deadline time.Duration
 
@@ -246,6 +248,7 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 		}
 		r.Send(req)
 	case wire.Reply_DONE:
+		req.WasInDoubt = req.InDoubt
 		req.InDoubt = false // See step 5 in the package's comment.
 		r.recordTiming(req, reply.Timing)
 		req.Done(reply)
