@@ -12,5 +12,7 @@ could then reach two instances of the new process.
 **Test.** `TestAnInstanceTakesEachMessageOnceAcrossMigrations`, with envelopes in random order, and the two tests after it in
 `internal/shard/message_repairs_test.go`. They fail without the fix. In both original reproductions each message now arrives once.
 
-**Cost.** One small row for each instance that takes a message from a mailbox, which is deleted with that message. Once it has gone, a day
-or more after the message expired, the mailbox errs against repeats: a migrated instance is not offered anything older either.
+**Cost.** One small row for each instance that takes a message from a mailbox. It is deleted with that message if the mailbox is then empty, and otherwise once the instance is no longer kept.
+
+**Review.** The rows were at first always deleted with their messages, and one position stood in for them all, which [hid older messages](2027-01-02-bug-older-message-hidden.md). That is mended.
+The original reproductions were run again and hold.

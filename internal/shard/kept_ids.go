@@ -75,6 +75,9 @@ func (ki *keptIDs) review(row rows.Key) {
 		if id.GetHasStatus() {
 			ki.rows.Delete(keptStatusKey(id.Key))
 		}
+		for _, lastTaken := range id.GetLastTakenRows() {
+			ki.rows.Delete(lastTaken)
+		}
 		ki.rows.Delete(row)
 		return
 	}

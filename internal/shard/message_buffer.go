@@ -49,6 +49,9 @@ func (mb *mailboxTable) addBuffered(b *mailbox, buffered *record.BufferedMessage
 		b.OlderCount++
 		b.LongestLife = max(b.LongestLife, older.TimeToLive, buffered.TimeToLive)
 	}
+	if b.Last == 0 {
+		b.FirstMessage = buffered.Message
+	}
 	if b.Last%segmentLength == 0 {
 		b.LatestExpiry = 0
 		b.SegmentLife = 0
@@ -325,7 +328,7 @@ func (mb *mailboxTable) deleteUnlessOffered(b *mailbox, key uint64, msg *record.
 	if b.offering(msg) || b.StartsDue {
 		return false
 	}
-	mb.keepID(b, key, msg)
+	id := &record.KeptID{Key: key, Fingerprint: mb.bufferedWithID(b, msg.MessageId).GetFingerprint()}
 	if msg.FirstPosition != 0 || b.Newest.GetMessage() != key {
 		mb.rows.Delete(messageIDKey(b, msg.MessageId))
 	}
@@ -333,18 +336,19 @@ func (mb *mailboxTable) deleteUnlessOffered(b *mailbox, key uint64, msg *record.
 		mb.removeBuffered(b, msg.FirstPosition)
 	}
 	mb.removeBuffered(b, msg.Position)
-	mb.forgetLastTaken(b, msg)
+	id.LastTakenRows = mb.forgetLastTaken(b, msg)
+	mb.keepID(id, msg)
 	mb.rows.Delete(rows.In(tableMessage).Key(key))
 	mb.save(b)
 	return true
 }
 
 // keepID leaves the id of a message that is being deleted to keptIDs. One that nobody has taken can safely be published again.
-func (mb *mailboxTable) keepID(b *mailbox, key uint64, msg *record.Message) {
+func (mb *mailboxTable) keepID(id *record.KeptID, msg *record.Message) {
 	if len(msg.Deliveries) == 0 {
 		return
 	}
-	id := &record.KeptID{Key: key, Fingerprint: mb.bufferedWithID(b, msg.MessageId).GetFingerprint()}
+	key := id.Key
 	for _, d := range msg.Deliveries {
 		id.Instances = append(id.Instances, d.InstanceKey)
 	}

@@ -32,19 +32,16 @@ func (mb *mailboxTable) carryOver(b *mailbox, consumer *record.Consumer, t *reco
 	if len(formerProcessIDs) == 0 {
 		return
 	}
-	recorded := mb.recordedTaken(b, consumer, t.Instance)
-	forgotten := uint64(0)
+	t.TakenBefore = mb.recordedTaken(b, consumer, t.Instance)
 	var stays []*record.Stay
 	for _, former := range b.Consumers {
 		if slices.Contains(formerProcessIDs, former.ProcessId) {
-			recorded = max(recorded, mb.recordedTaken(b, former, t.Instance))
-			forgotten = max(forgotten, former.ForgottenTaken)
+			t.TakenBefore = max(t.TakenBefore, mb.recordedTaken(b, former, t.Instance))
 			for _, stay := range mb.instanceStays(b, former, t) {
 				stays = joined(stays, stay.Since, stay.Until)
 			}
 		}
 	}
-	t.TakenBefore = cmp.Or(recorded, forgotten)
 	noteSkipped(consumer, t.TakenBefore)
 	if len(stays) > 0 {
 		mb.addStays(b, consumer, t, stays)

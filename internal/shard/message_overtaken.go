@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -18,7 +17,8 @@ import (
 // The steps:
 //
 //  1. A consumer keeps a row for each instance that takes a message, with the
-//     last position taken. The row is deleted together with the message at that position.
+//     last position taken. The row is deleted together with the message at that position, unless
+//     the mailbox has others, which may be older. It then stays for as long as the instance is kept.
 //  2. A departure that extends skipped messages moves the cursor back to them (message_extension.go).
 //  3. If the first subscription has overtaken the message at the cursor, or has no claim to it, the cursor
 //     stays there. The offer then goes to the first subscription that may take a skipped message. If none may, it
@@ -132,8 +132,9 @@ func noteSkipped(consumer *record.Consumer, position uint64) {
 	consumer.SearchFrom = nil
 }
 
+// lastTakenKey includes the first message, because a row can outlast its mailbox, and the positions of the next begin again.
 func lastTakenKey(b *mailbox, consumer *record.Consumer, instance uint64) rows.Key {
-	return b.key.Under(tableLastTaken).Text(consumer.ProcessId).Key(instance)
+	return b.key.Under(tableLastTaken).Text(consumer.ProcessId).Key(instance).Key(b.FirstMessage)
 }
 
 // lastTaken returns a position up to which a subscription may be offered no message, because its instance may have taken a later one.
@@ -141,7 +142,7 @@ func (mb *mailboxTable) lastTaken(b *mailbox, consumer *record.Consumer, t *reco
 	if consumer.SkippedThrough == 0 {
 		return 0 // No message has been overtaken.
 	}
-	return max(t.TakenBefore, cmp.Or(mb.recordedTaken(b, consumer, t.Instance), consumer.ForgottenTaken))
+	return max(t.TakenBefore, mb.recordedTaken(b, consumer, t.Instance))
 }
 
 // recordedTaken returns the position in an instance's row, or zero if it has none.
@@ -166,13 +167,19 @@ func (mb *mailboxTable) noteStarted(b *mailbox, consumer *record.Consumer, insta
 	}
 }
 
-// forgetLastTaken deletes the rows that name a message which is being deleted.
-func (mb *mailboxTable) forgetLastTaken(b *mailbox, msg *record.Message) {
+// forgetLastTaken deletes the rows that name a message which has just left the buffer. If any other message is
+// left, it returns their keys instead.
+func (mb *mailboxTable) forgetLastTaken(b *mailbox, msg *record.Message) (kept [][]byte) {
 	for _, delivery := range msg.Deliveries {
 		consumer := b.consumer(delivery.ProcessId)
-		if last := mb.recordedTaken(b, consumer, delivery.InstanceKey); last != 0 && (last == msg.Position || last == msg.FirstPosition) {
-			mb.rows.Delete(lastTakenKey(b, consumer, delivery.InstanceKey))
-			consumer.ForgottenTaken = max(consumer.ForgottenTaken, last)
+		last := mb.recordedTaken(b, consumer, delivery.InstanceKey)
+		switch key := lastTakenKey(b, consumer, delivery.InstanceKey); {
+		case last == 0 || last != msg.Position && last != msg.FirstPosition:
+		case b.Newest == nil && b.OlderCount == 0:
+			mb.rows.Delete(key)
+		default:
+			kept = append(kept, bytes.Clone(key))
 		}
 	}
+	return kept
 }

@@ -385,3 +385,49 @@ func TestInstancesThatShareAKeyTakeMessagesOnceAndInOrderAcrossRepairs(t *testin
 		c.mustLeaveNothing()
 	}
 }
+
+// A message lives for a week. A later one is taken, and is deleted after the dedup window.
+func TestTheDeletionOfALaterMessageHidesNoOlderOne(t *testing.T) {
+	const once = "take: receiveTask; message item k2\nwork: serviceTask; job work\nstart -> take -> work"
+	const idle = "idle: serviceTask; job work\ntake: receiveTask; message item k2\nstart -> idle -> take -> take"
+	t.Run("from another instance", func(t *testing.T) {
+		c := newDayLongCluster(t)
+		older := c.publishMany("older", 1, 7*24*hour)
+		c.deploy("p", startedByItem+"\nbegin: startEvent\nbegin -> take")
+		later := c.publishMany("later", 1, 0)
+		started := c.messageStatus(later[0]).Deliveries[0].InstanceKey
+		c.now += 48 * hour
+		c.settle()
+		require.Nil(t, c.messageStatus(later[0]))
+		other := c.must("other", "k1", start("p", "", nil))
+		c.settle()
+		require.Equal(t, older, c.messagesTakenBy(other))
+		require.Equal(t, later, c.messagesTakenBy(started))
+		c.mustLeaveNothing()
+	})
+	t.Run("from a migrated instance", func(t *testing.T) {
+		c := newDayLongCluster(t)
+		c.deploy("p", once)
+		older := c.publishMany("older", 1, 7*24*hour)
+		later := c.publishMany("later", 1, hour)
+		c.must("first", "k1", start("p", "", nil))
+		c.settle()
+		overtaker := c.must("second", "k1", start("p", "", nil))
+		c.settle()
+		c.deploy("p", idle)
+		newcomer := c.must("third", "k1", start("p", "", nil))
+		c.now += 48 * hour
+		c.settle()
+		require.Nil(t, c.messageStatus(later[0]))
+
+		c.deploy("q", workingLoop)
+		c.must("migrate", "", c.migrationTo("q", overtaker, "work"))
+		c.finishTurn(overtaker, second)
+		require.Equal(t, later, c.messagesTakenBy(overtaker), "it gets nothing older than it has taken")
+		c.deploy("q", idle)
+		c.must("migrate", "", c.migrationTo("q", newcomer, "idle"))
+		c.finishTurn(newcomer, second)
+		require.Equal(t, older, c.messagesTakenBy(newcomer))
+		c.mustLeaveNothing()
+	})
+}

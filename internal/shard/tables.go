@@ -23,7 +23,7 @@ const (
 	tableBroadcast   = 10 // signal
 	tableMessage     = 11 // message
 	tableInstance    = 12 // instance
-	tableLastTaken   = 13 // mailbox, process, instance
+	tableLastTaken   = 13 // mailbox, process, instance, first message
 	tableStays       = 14 // mailbox, process, instance
 	tableKeptID      = 15 // slot, kind, name, ...
 	tableCall        = 30 // slot, parent, wait

@@ -4272,7 +4272,9 @@ type KeptID struct {
 	// The instances that it started, or that took the message, and that may still be kept.
 	Instances []uint64 `protobuf:"fixed64,3,rep,packed,name=instances,proto3" json:"instances,omitempty"`
 	// The message's status is kept in another row.
-	HasStatus     bool `protobuf:"varint,4,opt,name=has_status,json=hasStatus,proto3" json:"has_status,omitempty"`
+	HasStatus bool `protobuf:"varint,4,opt,name=has_status,json=hasStatus,proto3" json:"has_status,omitempty"`
+	// The rows which say that this is the last message that one of the instances has taken from its mailbox.
+	LastTakenRows [][]byte `protobuf:"bytes,5,rep,name=last_taken_rows,json=lastTakenRows,proto3" json:"last_taken_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4333,6 +4335,13 @@ func (x *KeptID) GetHasStatus() bool {
 		return x.HasStatus
 	}
 	return false
+}
+
+func (x *KeptID) GetLastTakenRows() [][]byte {
+	if x != nil {
+		return x.LastTakenRows
+	}
+	return nil
 }
 
 // InstanceQuery asks for how long an instance is kept, on behalf of the KeptID in a row.
@@ -4408,6 +4417,8 @@ type Mailbox struct {
 	LongestLife int64 `protobuf:"varint,8,opt,name=longest_life,json=longestLife,proto3" json:"longest_life,omitempty"`
 	// The offers that have Offer.awaited, and have been neither confirmed nor declined.
 	AwaitedOffers []*AwaitedOffer `protobuf:"bytes,6,rep,name=awaited_offers,json=awaitedOffers,proto3" json:"awaited_offers,omitempty"`
+	// The key of the message that had position 1. It tells this mailbox from an earlier one of the same name and key.
+	FirstMessage  uint64 `protobuf:"fixed64,190,opt,name=first_message,json=firstMessage,proto3" json:"first_message,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4503,6 +4514,13 @@ func (x *Mailbox) GetAwaitedOffers() []*AwaitedOffer {
 		return x.AwaitedOffers
 	}
 	return nil
+}
+
+func (x *Mailbox) GetFirstMessage() uint64 {
+	if x != nil {
+		return x.FirstMessage
+	}
+	return 0
 }
 
 // AwaitedOffer is an offer of the messages from position first to position last.
@@ -4734,10 +4752,8 @@ type Consumer struct {
 	SkippedThrough uint64 `protobuf:"varint,23,opt,name=skipped_through,json=skippedThrough,proto3" json:"skipped_through,omitempty"`
 	// The latest departure that extends the messages up to skipped_through.
 	SkippedExtendedAt int64 `protobuf:"varint,24,opt,name=skipped_extended_at,json=skippedExtendedAt,proto3" json:"skipped_extended_at,omitempty"`
-	// The highest last taken position whose row has been deleted. It stands in for all such rows.
-	ForgottenTaken uint64 `protobuf:"varint,25,opt,name=forgotten_taken,json=forgottenTaken,proto3" json:"forgotten_taken,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Consumer) Reset() {
@@ -4941,13 +4957,6 @@ func (x *Consumer) GetSkippedThrough() uint64 {
 func (x *Consumer) GetSkippedExtendedAt() int64 {
 	if x != nil {
 		return x.SkippedExtendedAt
-	}
-	return 0
-}
-
-func (x *Consumer) GetForgottenTaken() uint64 {
-	if x != nil {
-		return x.ForgottenTaken
 	}
 	return 0
 }
@@ -6504,16 +6513,17 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"definition\x18\x01 \x01(\x04R\n" +
 	"definition\x12\x18\n" +
-	"\aelement\x18\x02 \x01(\rR\aelement\"y\n" +
+	"\aelement\x18\x02 \x01(\rR\aelement\"\xa1\x01\n" +
 	"\x06KeptID\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x1c\n" +
 	"\tinstances\x18\x03 \x03(\x06R\tinstances\x12\x1d\n" +
 	"\n" +
-	"has_status\x18\x04 \x01(\bR\thasStatus\"=\n" +
+	"has_status\x18\x04 \x01(\bR\thasStatus\x12&\n" +
+	"\x0flast_taken_rows\x18\x05 \x03(\fR\rlastTakenRows\"=\n" +
 	"\rInstanceQuery\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x10\n" +
-	"\x03row\x18\x02 \x01(\fR\x03row\"\x8b\x03\n" +
+	"\x03row\x18\x02 \x01(\fR\x03row\"\xb1\x03\n" +
 	"\aMailbox\x12\x1e\n" +
 	"\n" +
 	"starts_due\x18\x8c\x01 \x01(\bR\tstartsDue\x12\x12\n" +
@@ -6525,7 +6535,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rlatest_expiry\x18\x05 \x01(\x03R\flatestExpiry\x12!\n" +
 	"\fsegment_life\x18n \x01(\x03R\vsegmentLife\x12!\n" +
 	"\flongest_life\x18\b \x01(\x03R\vlongestLife\x12G\n" +
-	"\x0eawaited_offers\x18\x06 \x03(\v2 .millrace.record.v1.AwaitedOfferR\rawaitedOffers\"h\n" +
+	"\x0eawaited_offers\x18\x06 \x03(\v2 .millrace.record.v1.AwaitedOfferR\rawaitedOffers\x12$\n" +
+	"\rfirst_message\x18\xbe\x01 \x01(\x06R\ffirstMessage\"h\n" +
 	"\fAwaitedOffer\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x14\n" +
@@ -6543,7 +6554,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fsegment_life\x18n \x01(\x03R\vsegmentLife\x12\x18\n" +
 	"\arenewal\x18\a \x01(\bR\arenewal\x12 \n" +
 	"\ftime_to_live\x18\b \x01(\x03R\n" +
-	"timeToLive\"\xab\b\n" +
+	"timeToLive\"\x82\b\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -6574,8 +6585,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"searchFrom\x12\x1c\n" +
 	"\tsearching\x18, \x01(\bR\tsearching\x12'\n" +
 	"\x0fskipped_through\x18\x17 \x01(\x04R\x0eskippedThrough\x12.\n" +
-	"\x13skipped_extended_at\x18\x18 \x01(\x03R\x11skippedExtendedAt\x12'\n" +
-	"\x0fforgotten_taken\x18\x19 \x01(\x04R\x0eforgottenTakenJ\x04\b\x12\x10\x16\"^\n" +
+	"\x13skipped_extended_at\x18\x18 \x01(\x03R\x11skippedExtendedAtJ\x04\b\x12\x10\x16\"^\n" +
 	"\rInstanceStays\x12.\n" +
 	"\x05stays\x18\x01 \x03(\v2\x18.millrace.record.v1.StayR\x05stays\x12\x1d\n" +
 	"\n" +

@@ -3824,6 +3824,15 @@ func (m *KeptID) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LastTakenRows) > 0 {
+		for iNdEx := len(m.LastTakenRows) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LastTakenRows[iNdEx])
+			copy(dAtA[i:], m.LastTakenRows[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastTakenRows[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.HasStatus {
 		i--
 		if m.HasStatus {
@@ -3933,6 +3942,14 @@ func (m *Mailbox) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstMessage != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstMessage))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.StartsDue {
 		i--
@@ -4264,13 +4281,6 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xd0
-	}
-	if m.ForgottenTaken != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenTaken))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xc8
 	}
 	if m.SkippedExtendedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedExtendedAt))
@@ -6897,6 +6907,12 @@ func (m *KeptID) SizeVT() (n int) {
 	if m.HasStatus {
 		n += 2
 	}
+	if len(m.LastTakenRows) > 0 {
+		for _, b := range m.LastTakenRows {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6957,6 +6973,9 @@ func (m *Mailbox) SizeVT() (n int) {
 	}
 	if m.StartsDue {
 		n += 3
+	}
+	if m.FirstMessage != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7087,9 +7106,6 @@ func (m *Consumer) SizeVT() (n int) {
 	}
 	if m.SkippedExtendedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedExtendedAt))
-	}
-	if m.ForgottenTaken != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenTaken))
 	}
 	if m.OfferAwaited {
 		n += 3
@@ -17166,6 +17182,38 @@ func (m *KeptID) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasStatus = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTakenRows", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastTakenRows = append(m.LastTakenRows, make([]byte, postIndex-iNdEx))
+			copy(m.LastTakenRows[len(m.LastTakenRows)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17531,6 +17579,16 @@ func (m *Mailbox) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StartsDue = bool(v != 0)
+		case 190:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstMessage", wireType)
+			}
+			m.FirstMessage = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstMessage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18297,25 +18355,6 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SkippedExtendedAt |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 25:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenTaken", wireType)
-			}
-			m.ForgottenTaken = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ForgottenTaken |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
