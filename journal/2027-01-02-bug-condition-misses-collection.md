@@ -9,3 +9,6 @@
 **Test.** The last model of `internal/process/testdata/scenarios/conditional_events`, which fails without the fix. The original reproduction now holds.
 
 **Cost.** A condition on the collection is checked after each item.
+
+**Review.** A condition that only the last item made true was still missed, because the body completed before the check. The body's conditions are now checked first,
+and the same scenario has that case.

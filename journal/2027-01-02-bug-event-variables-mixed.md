@@ -9,3 +9,6 @@
 **Test.** `TestAPauseChangesNothingThatAPathSees` in `internal/process/backlog_test.go` and `TestThePathsOfAWideSignalDoNotSeeTheVariablesOfTheNext` in `internal/shard/batches_test.go`. They and `TestAnInterruptingSignalDoesNotCutOffThePathsOfAnEarlierOne` fail without the fix, and both original reproductions now hold. `TestASuspensionChangesNoOutcomeOfARandomModel` compares random instances with suspended copies.
 
 **Cost.** Three new events, and new fields in snapshots. A postponed result's variables are journalled twice, and cannot be read from the instance until its turn. Beside a long run of elements, its path begins up to 32 steps later. A wide instance is saved after 256 KiB of journal at the latest, because a large backlog would otherwise make loading it take a whole budget.
+
+**Review.** Paths through [a decision or a form](2027-01-02-bug-decision-sees-later-variables.md) still saw later variables, and
+[start listeners and ad-hoc instructions](2027-01-02-bug-listener-overtakes-result.md) overtook the backlog. Both are mended. The original reproductions hold.

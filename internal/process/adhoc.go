@@ -84,14 +84,21 @@ func (r *Runner) beginPath(subprocess *token, element *bpmn.Element, doc []byte)
 	if !locals.empty() {
 		r.write([]write{{path, locals.document()}})
 	}
-	r.emit(&event{kind: adHocPathBegun, element: element, subject: path.id})
+	e := event{kind: adHocPathBegun, element: element, subject: path.id}
+	r.postponeIfBehind(&e, nil)
+	r.emit(&e)
 }
 
-func (inst *Instance) applyPath(path *token, element *bpmn.Element) bool {
+func (inst *Instance) applyPath(path *token, element *bpmn.Element, to destination) bool {
 	if path.element.Kind != bpmn.AdHocPath || element.Scope != path.element || element.Entry == nil {
 		return false
 	}
-	inst.addArrival(path, element.Entry)
+	if to.postpones() {
+		path.postponedAt = inst.Version
+		inst.backlog.add(postponed{version: inst.Version, token: path.id, element: element, destination: toBacklog})
+	} else {
+		inst.addArrival(path, element.Entry)
+	}
 	return true
 }
 

@@ -71,9 +71,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 	case resultsDiscarded:
 		return inst.backlog.discard(e.number)
 	case executionResumed:
-		if !inst.backlog.empty() {
-			inst.backlog.waited = min(inst.backlog.waited+1, maxWaitedSteps)
-		}
+		inst.backlog.noteStep()
 		return inst.applyToWait(inst.pause, e)
 	default:
 		t := inst.token(e.subject)
@@ -154,8 +152,11 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 	case adHocInstructed:
 		return t.element.AdHoc != nil
 	case adHocPathBegun:
-		return inst.applyPath(t, e.element)
-	case scriptEvaluated, childCompleted, decisionEvaluated, pathResumed:
+		return inst.applyPath(t, e.element, e.destination)
+	case decisionEvaluated:
+		inst.backlog.noteStep()
+		inst.applyResult(t, e.destination, e.variables)
+	case scriptEvaluated, childCompleted, pathResumed:
 		inst.applyResult(t, e.destination, e.variables)
 	case incidentRaised:
 		inst.applyIncident(t, e, now)

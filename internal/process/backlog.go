@@ -14,6 +14,7 @@ import (
 //
 // The problem: an instance that is paused or suspended cannot refuse a message, a signal or a job's result. If it
 // wrote their variables at once, the paths that it has yet to run would see those of later events.
+// The same holds while a path waits for the catalog to name a decision or a form, which reads the variables only then.
 //
 // The invariant: results are written, and their elements left, in the order of the journal, and each only once the
 // instance has done all that the earlier ones led to. So a pause changes neither what a path sees nor the outcome.
@@ -22,7 +23,7 @@ import (
 //
 //  1. While the instance is behind, an event that brings a result is journalled and ends its wait as usual. But its
 //     variables go to the backlog, and its token is postponed: it stays in its element.
-//  2. When a step has nothing else to do, it resumes the first result.
+//  2. When a step has nothing else to do, and no path waits for the catalog, it resumes the first result.
 //  3. A write that cannot wait, such as an operator's, is made at once. If an earlier result would undo it, it
 //     joins the backlog too, and is made again in its turn.
 //  4. A termination cannot wait either. It writes the results of the postponed tokens that it ends.
@@ -35,7 +36,7 @@ type backlog struct {
 	bytes int
 	// load counts the tokens that non-interrupting events have added, and that have not had their turn.
 	load int
-	// waited counts the steps that have gone on from a pause since the instance last caught up.
+	// waited counts the steps that have gone on from a pause or a decision since the instance last caught up.
 	waited int
 }
 
@@ -43,7 +44,7 @@ type backlog struct {
 type postponed struct {
 	// version is that of the event that brought the result, and token the ID of the token that it is for.
 	version, token uint64
-	// element is the token's. It is nil for a write that is to be made again, whose token is the scope.
+	// element is the token's, or the one at which an ad-hoc path begins. It is nil for a write that is to be made again, whose token is the scope.
 	element *bpmn.Element
 	doc     []byte
 	// destination is the event's.
@@ -116,7 +117,23 @@ func (b *backlog) removeFirst() {
 // another wait has found any deferred condition and any message in the inbox already.
 func (inst *Instance) isBehind(c *Cause) bool {
 	mayHaveChecks := inst.paused() && !c.Repeat && (inst.Awaits(ConditionWait) || len(inst.inbox) > 0)
-	return len(inst.arrivals) > 0 || !inst.backlog.empty() || mayHaveChecks
+	return len(inst.arrivals) > 0 || !inst.backlog.empty() || mayHaveChecks || inst.awaitsCatalog()
+}
+
+func (inst *Instance) awaitsCatalog() bool { return inst.Awaits(DecisionWait) || inst.Awaits(FormWait) }
+
+// answersCatalog is called in a step that goes on with a path which has waited for the catalog. The backlog waits for that
+// path, and not the path for the backlog. Only a suspension keeps it from running.
+func (r *Runner) answersCatalog() { r.behind = r.inst.Suspended() && len(r.inst.arrivals) > 0 }
+
+func (r *Runner) mayResumeResult() bool {
+	return !r.inst.backlog.empty() && (r.overdue || !r.inst.awaitsCatalog())
+}
+
+func (b *backlog) noteStep() {
+	if !b.empty() {
+		b.waited = min(b.waited+1, maxWaitedSteps)
+	}
 }
 
 // PauseBefore returns the timer of the instance's pause, if that is due and the event that w waits for would
@@ -124,7 +141,7 @@ func (inst *Instance) isBehind(c *Cause) bool {
 func (inst *Instance) PauseBefore(w *Wait, now int64) *Wait {
 	endsScope := !w.StaysOpen() && w.token.children > 0
 	hasPaths := len(inst.arrivals) > 0 || inst.HasBacklog()
-	if endsScope && hasPaths && !inst.Suspended() && inst.pause.DueAt <= now {
+	if endsScope && hasPaths && inst.paused() && !inst.Suspended() && inst.pause.DueAt <= now {
 		return inst.pause
 	}
 	return nil
@@ -182,8 +199,10 @@ func (r *Runner) resumeResult() {
 	switch {
 	case results[0].element == nil:
 		r.emitWithWrites(t, &event{kind: resultResumed, variables: doc}, []write{{t, doc}})
-	case t.listeners.stage.isLeaving():
-		r.resumeEndListener(t, doc)
+	case t.element.Kind == bpmn.AdHocPath:
+		r.emitAbout(t, &event{kind: resultResumed, destination: nowhere})
+	case t.isListenerPostponed():
+		r.resumeListener(t, doc)
 	default:
 		id := t.id
 		r.deliver(t, &event{kind: resultResumed, variables: r.unlessRedundant(t.element, t, doc)})
@@ -192,15 +211,21 @@ func (r *Runner) resumeResult() {
 	}
 }
 
-func (r *Runner) resumeEndListener(t *token, doc []byte) {
+// isListenerPostponed reports whether what t has in the backlog is the result of an execution listener, and not of its element.
+func (t *token) isListenerPostponed() bool {
+	at := t.listeners.stage
+	return t.postponedAt != 0 && (at.isLeaving() || at == startingScope || at == starting && !t.finished)
+}
+
+func (r *Runner) resumeListener(t *token, doc []byte) {
 	writes := r.listenerWrites(t, doc)
 	if !r.inst.fits(writes, 0) {
 		r.emitAbout(t, &event{kind: resultResumed, destination: nowhere})
-		r.emitAbout(t, r.withKeys(t, r.raised(resultDropped(), true)))
+		r.emitAbout(t, r.withKeys(t, r.raised(resultDropped(), t.listeners.stage.isLeaving())))
 		return
 	}
 	r.emitWithWrites(t, &event{kind: resultResumed, variables: doc}, writes)
-	r.depart(t)
+	r.goOnAfterListener(t)
 }
 
 func (inst *Instance) applyResumption(t *token, e *event) bool {
@@ -208,7 +233,8 @@ func (inst *Instance) applyResumption(t *token, e *event) bool {
 	if b.empty() || b.results[0].token != t.id {
 		return false
 	}
-	if b.results[0].element != nil {
+	element := b.results[0].element
+	if element != nil {
 		t.postponedAt = 0
 	}
 	if len(inst.arrivals) == 0 {
@@ -216,7 +242,7 @@ func (inst *Instance) applyResumption(t *token, e *event) bool {
 	}
 	b.removeFirst()
 	inst.put(t, e.destination, e.variables)
-	return true
+	return element == nil || t.element.Kind != bpmn.AdHocPath || inst.applyPath(t, element, nowhere)
 }
 
 func (b *backlog) discard(count uint64) bool {
@@ -318,7 +344,7 @@ func (r *Runner) appendPostponed(tokens []*token, t, except *token) []*token {
 func (r *Runner) writeResult(t *token, doc []byte) {
 	var writes []write
 	switch {
-	case t.listeners.stage.isLeaving():
+	case t.isListenerPostponed():
 		writes = r.listenerWrites(t, doc)
 	case len(t.element.Outputs) == 0:
 		writes = r.spread(t, doc)

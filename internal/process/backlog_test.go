@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/model/dmn"
+	"github.com/millrace-io/millrace/internal/model/dmn/dmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
@@ -178,7 +180,7 @@ func (w *Wait) isPostponable() bool {
 	case ConditionWait, FormWait, ParentWait:
 		return false
 	case JobWait:
-		return t.listeners.stage.isLeaving() || t.element.AdHoc == nil && !t.hasListenerJob()
+		return t.hasListenerJob() && !t.listeners.stage.changesTask() || t.element.AdHoc == nil && !t.hasListenerJob()
 	}
 	// A process may be about to stop listening, which the suspended copy cannot know.
 	return w.StaysOpen() && t.parent != nil || t.children == 0
@@ -241,4 +243,101 @@ func TestALargePostponedResultOfAnItemStaysLocal(t *testing.T) {
 	h.must(end(h.waitAt("work"), nil))
 	h.must(end(h.waitAt("news"), bulk("a")))
 	require.Empty(t, h.finalVariables("a"))
+}
+
+// answerAll gives each decision the depot that it sees, and each user task its form, until nothing is left to do.
+func (h *harness) answerAll() {
+	graph, err := dmn.Parse("sketch.dmn", dmntest.Sketch("file", "where: =depot"))
+	require.NoError(h.t, err)
+	for {
+		h.catchUp()
+		n := slices.IndexFunc(h.live.waits, func(w *Wait) bool { return w.Kind == DecisionWait || w.Kind == FormWait })
+		if n < 0 {
+			return
+		}
+		w := *h.live.waits[n]
+		h.must(func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
+			if w.Kind == FormWait {
+				return inst, r.BindForm(inst, c, w.ID, 1), nil
+			}
+			return inst, r.Decide(inst, c, w.ID, 1, 1, graph.Decision("where")), nil
+		})
+	}
+}
+
+const decideDepot = "businessRuleTask; with calledDecision decisionId where resultVariable chosen"
+
+func TestADecisionAndAFormSeeTheVariablesOfTheirOwnPath(t *testing.T) {
+	const model = `
+gate: serviceTask; job gate
+travel: serviceTask; job travel
+scan: boundaryEvent; on travel; message scan k; non-interrupting
+decide: ` + decideDepot + `
+log: scriptTask; script route =append(route, [chosen, depot])
+check: userTask; with userTask; with assignmentDefinition assignee =depot; with formDefinition formId check
+start -> gate -> travel
+scan -> decide -> log -> check`
+	for _, how := range []string{"in a row", "in a suspension", "from the inbox"} {
+		t.Run(how, func(t *testing.T) {
+			h, _ := started(t, model, `{"route":[]}`)
+			if how != "from the inbox" {
+				h.must(end(h.waitAt("gate"), nil))
+			}
+			if how == "in a suspension" {
+				h.must(suspend(false))
+			}
+			depots := []string{"Leeds", "Hull", "Kiel"}
+			for _, depot := range depots {
+				h.must(request((*Runner).Send, &api.SendMessage{Name: "scan", Variables: fmt.Appendf(nil, `{"depot":%q}`, depot)}))
+			}
+			if how == "from the inbox" {
+				h.must(end(h.waitAt("gate"), nil))
+			}
+			if how == "in a suspension" {
+				h.must(suspend(true))
+			}
+			h.answerAll()
+			require.Equal(t, `[["Leeds","Leeds"],["Hull","Hull"],["Kiel","Kiel"]]`, string(h.live.root.lookup("route")))
+			var assignees []string
+			for _, token := range h.live.tokens {
+				if token.task != "" {
+					assignees = append(assignees, decodeTask(token.task).Assignee)
+				}
+			}
+			require.Equal(t, depots, assignees)
+		})
+	}
+}
+
+func TestAnEndlessLoopOfDecisionsDoesNotStarveTheBacklog(t *testing.T) {
+	h, _ := started(t, "spin: "+decideDepot+"\nstop: intermediateCatchEvent; signal stop\nquit: endEvent; terminate\nstart -> spin -> spin\nstart -> stop -> quit", "")
+	h.must(end(h.waitAt("stop"), nil))
+	h.answerAll()
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+}
+
+func TestAStartListenerDoesNotOvertakeAPostponedResult(t *testing.T) {
+	h, _ := started(t, "scan: serviceTask; job scan\nlog: scriptTask; listen start prepare; script route =[depot]\nstart -> scan -> end\nstart -> log\nstart -> other\nother: serviceTask; job other\nother -> end", "")
+	h.must(suspend(false))
+	h.must(end(h.waitAt("other"), nil))
+	h.must(end(h.waitAt("scan"), []byte(`{"depot":"Hull"}`)))
+	h.must(end(h.waitAt("log"), nil))
+	require.Equal(t, `{"route":["Hull"]}`, h.finalVariables("route"))
+}
+
+func TestAnAdHocJobDoesNotOvertakeAPostponedResult(t *testing.T) {
+	h, _ := started(t, `
+other: serviceTask; job other
+scan: serviceTask; job scan
+agent: adHocSubProcess; job think
+  log: scriptTask; script route =[depot]
+start -> other -> end
+start -> scan -> end
+start -> agent`, "")
+	h.must(suspend(false))
+	h.must(end(h.waitAt("other"), nil))
+	h.must(end(h.waitAt("scan"), []byte(`{"depot":"Hull"}`)))
+	instruction := &api.AdHocInstruction{Activate: []*api.AdHocActivation{{ElementId: "log"}}}
+	h.must(request((*Runner).CompleteJob, &api.CompleteJob{JobKey: h.waitAt("agent").JobKey, AdHoc: instruction}))
+	require.Equal(t, `{"route":["Hull"]}`, h.finalVariables("route"))
 }

@@ -143,9 +143,36 @@ func (r *Runner) checkNextCondition() {
 	}
 	w := r.inst.Wait(c.due[0])
 	c.due = c.due[1:]
-	if w == nil {
-		return
+	if w != nil {
+		r.checkCondition(w)
 	}
+}
+
+// isInterruptedByLastItem checks the conditions of a multi-instance body whose items have all ended, because it is about
+// to complete and no flow lies between. It reports whether one of those events has terminated the body.
+func (r *Runner) isInterruptedByLastItem(body *token) bool {
+	id := body.id
+	changes := r.conditions.changes[id]
+	if changes == nil || body.loop.begun == 0 {
+		return false
+	}
+	delete(r.conditions.changes, id)
+	var due []uint64
+	for w := body.waits; w != nil; w = w.next {
+		if w.Kind == ConditionWait && isAffected(w.element.Trigger.Condition, changes) {
+			due = append(due, w.ID)
+		}
+	}
+	slices.Sort(due)
+	for _, waitID := range due {
+		if w := r.inst.Wait(waitID); w != nil {
+			r.checkCondition(w)
+		}
+	}
+	return r.inst.running(id) == nil
+}
+
+func (r *Runner) checkCondition(w *Wait) {
 	if w.deferred {
 		r.emit(&event{kind: conditionResumed, element: w.element, subject: w.ID})
 	}

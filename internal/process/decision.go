@@ -31,6 +31,7 @@ func (r *Runner) Decide(inst *Instance, c Cause, waitID, key, fileKey uint64, de
 	t := w.token
 	id := w.Name
 	r.beginUnasked(inst, &c, waitID)
+	r.answersCatalog()
 	if result, f := r.decide(t, id, decision); f != nil {
 		r.emitAbout(t, &event{kind: decisionFailed, key: key, number: fileKey, name: id})
 		r.raiseToEnterAgain(t, f)

@@ -19,7 +19,8 @@
 //   - Every event raises the version by one. A token's or a wait's ID is the version of the event
 //     that created it, so IDs are unique and ascending.
 //   - The tokens form a tree under the root, and every wait belongs to a live token.
-//   - An instance has arrivals or a backlog only while it is paused, and no tokens or waits once it has ended.
+//   - An instance has arrivals only while it is paused, and a backlog only then or while it waits for a decision
+//     or a form. It has no tokens or waits once it has ended.
 //
 // Variables are not copied. An instance keeps slices of the documents, journals and snapshots that
 // it is given, which must not change afterwards, and what it returns may alias them.

@@ -40,8 +40,8 @@ func (r *Runner) checkStep() {
 		broken = "a wait is newer than the journal"
 	case len(inst.arrivals) > 0 && !inst.paused():
 		broken = "arrivals are left, but no timer will resume them"
-	case !inst.backlog.empty() && !inst.paused():
-		broken = "results are postponed, but no timer will resume them"
+	case !inst.backlog.empty() && !inst.paused() && !inst.awaitsCatalog():
+		broken = "results are postponed, but nothing will resume them"
 	case inst.State == api.State_ACTIVE && inst.root.children <= 0 && !inst.paused():
 		broken = "the instance is active with nothing to do"
 	case inst.localBytes < 0 || inst.incidents < 0 || inst.outlook.pending < 0:

@@ -157,19 +157,23 @@ func (inst *Instance) applyListenerJob(t *token, e *event, now int64) bool {
 // completeExecutionListener writes a listener's variables, and goes on entering or leaving its element.
 func (r *Runner) completeExecutionListener(inst *Instance, c Cause, t *token, req *api.CompleteJob) ([]byte, *Refusal) {
 	r.begin(inst, &c)
-	at := t.listeners.stage
 	writes := r.listenerWrites(t, req.Variables)
 	if !inst.accepts(writes) {
 		return nil, tooLarge()
 	}
 	e := event{kind: jobCompleted, key: req.JobKey, variables: req.Variables}
-	if at.isLeaving() && r.behind {
+	if r.behind {
 		r.postponeIfBehind(&e, req.Variables)
 		r.emitAbout(t, &e)
 		return r.finish(), nil
 	}
 	r.emitRequest(t, &e, writes)
-	switch at {
+	r.goOnAfterListener(t)
+	return r.finish(), nil
+}
+
+func (r *Runner) goOnAfterListener(t *token) {
+	switch t.listeners.stage {
 	case starting:
 		r.enter(t)
 	case startingScope:
@@ -177,7 +181,6 @@ func (r *Runner) completeExecutionListener(inst *Instance, c Cause, t *token, re
 	default:
 		r.depart(t)
 	}
-	return r.finish(), nil
 }
 
 // listenerWrites returns the writes that the variables of t's execution listener turn into.

@@ -119,7 +119,10 @@ func (r *Runner) drainInbox() {
 	}
 	if receiver != nil {
 		r.noteServedFromInbox(receiver)
+		behind := r.behind
+		r.behind = behind || r.inst.awaitsCatalog()
 		r.trigger(receiver, &event{kind: messageConsumed, name: receiver.Name}, oldest.variables, inboxSize(receiver.Name, oldest.variables))
+		r.behind = behind
 		r.inboxDue = true
 	}
 }

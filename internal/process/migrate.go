@@ -122,7 +122,7 @@ func (t *token) listens() bool {
 			}
 		}
 	}
-	if t.listeners.stage == starting && t.hasListenerJob() {
+	if t.listeners.stage == starting && (t.hasListenerJob() || t.postponedAt != 0) {
 		return false
 	}
 	return !t.finished && (t.incident == nil || t.waits != nil || t.job.key != 0)

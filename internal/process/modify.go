@@ -180,6 +180,8 @@ func (r *Runner) place(a *api.Activation) *Refusal {
 			return refuse(api.Code_INVALID_STATE, "%q around it has incident %d: resolve that first", t.element.ID, t.incident.key)
 		case t.hasListenerJob():
 			return refuse(api.Code_INVALID_STATE, "%q around it waits for its listener's job %d: complete that first", t.element.ID, t.job.key)
+		case t.postponedAt != 0 && !t.finished:
+			return refuse(api.Code_INVALID_STATE, "%q around it has not been entered yet: try again when the instance has caught up", t.element.ID)
 		case t.postponedAt != 0:
 			return refuse(api.Code_INVALID_STATE, "%q around it is completing: give an ancestor further out, to get a new scope", t.element.ID)
 		case r.inst.isEndingUnheard(t):

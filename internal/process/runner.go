@@ -259,7 +259,7 @@ func (r *Runner) run() {
 }
 
 func (r *Runner) hasWork() bool {
-	return len(r.inst.arrivals) > 0 || r.conditions.outstanding() || r.resuming != 0 || r.mayDrainInbox() || !r.inst.backlog.empty()
+	return len(r.inst.arrivals) > 0 || r.conditions.outstanding() || r.resuming != 0 || r.mayDrainInbox() || r.mayResumeResult()
 }
 
 func (r *Runner) mayDrainInbox() bool { return r.inboxDue || r.inboxNeedsRoom && !r.inst.overfull() }

@@ -68,7 +68,9 @@ func (r *Runner) settle(scope *token) {
 	case len(scope.joined) > 0:
 		r.openJoins(scope)
 	case scope.children == 0 && scope.parent != nil && !scope.awaitsActivations():
-		r.depart(scope)
+		if scope.loop == nil || !r.isInterruptedByLastItem(scope) {
+			r.depart(scope)
+		}
 	}
 }
 
