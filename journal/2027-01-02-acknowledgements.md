@@ -22,12 +22,12 @@ is not waited for. That is plain reachability, and it errs only towards waiting.
 - Messages that are published while a wait is known are not acknowledged, so the acknowledged ones that it can owe are finitely many. A busy key therefore holds up no other request to its instance.
 - A message never waits for a job, so a worker can publish to its own instance.
 - A step that leaves nothing to do is answered at once, whatever else its instance is waiting for.
-- A thrown signal waits only for what its receivers do for themselves. Otherwise a child that signals to its parent would wait for the parent, which waits for the child.
+- A thrown signal waits only for the envelopes that lie further down a chain of signals than its own (`shard/barrier_depth.go`). Otherwise a child that signals to its parent would wait for the parent, which waits for the child.
 
 ## Where the barrier still ends
 
 - A wait that a timer opens has no request to hold. A message that is published before the mailbox has heard of it is acknowledged at once. It is not lost, but a later request can overtake it.
-- The children, parents and further signals of a thrown signal's receivers are not followed. Nor is a signal that an instance throws after it was paused, because a loop can throw for ever.
+- A chain of thrown signals is followed for six links, and a paused instance's throws for 64 steps, because both can go on for ever. See [that bug](2027-01-02-bug-thrown-signal-chain.md).
 
 Both are listed among the README's known issues.
 

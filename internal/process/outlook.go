@@ -52,6 +52,9 @@ func (w *Wait) Leads() bpmn.Goals { return w.element.Leads }
 // HasPending reports whether any wait is Pending.
 func (inst *Instance) HasPending() bool { return inst.outlook.pending > 0 }
 
+// Pause returns the timer with which the instance goes on with the work that its last step has left, or nil.
+func (inst *Instance) Pause() *Wait { return inst.pause }
+
 // HeadsFor reports whether the instance has unfinished work of its own that may lead to one of the
 // goals.
 func (inst *Instance) HeadsFor(goals bpmn.Goals) bool {
@@ -61,7 +64,6 @@ func (inst *Instance) HeadsFor(goals bpmn.Goals) bool {
 	if inst.Suspended() {
 		return false // The request that resumes it waits for the rest.
 	}
-	goals &^= bpmn.ToThrow // A loop can throw for ever, so no barrier follows the throws of a paused instance.
 	if inst.paused() && inst.root.children == 0 && goals&bpmn.ToParent != 0 {
 		return true // A suspension has put off its completion.
 	}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -21,6 +20,7 @@ import (
 //   - every signal wait that it has led to is open,
 //   - every message wait that it has led to is known to its mailbox, and has been offered all the
 //     acknowledged messages that it may take,
+//   - every child whose call it has ended is terminated, wherever calls are followed,
 //   - every signal that it has sent, or has made an instance throw, has been delivered, and
 //   - a message that it has published has been taken by every process that the mailbox knew to be waiting.
 //
@@ -49,9 +49,11 @@ import (
 //     that depends only on answers to offers, which are sent at once.
 //   - A parent that waits for its call must not wait for a child that is waiting for the parent to
 //     confirm its end or its throw. So the child's last update removes the call from the outbox, and
-//     a throw that arrives early is answered at once and repeated as an echo (see call_throw.go).
-//   - A thrown signal can reach its own thrower, or an instance that throws one back. So its fan-out waits
-//     only for what its receivers do for themselves (blocksItself), and no barrier follows the signals that they throw.
+//     a throw that arrives early is answered at once and repeated as an echo (see call_throw.go). So is a last
+//     update, if the parent goes on waiting for other envelopes of that child.
+//   - The cancellation of a call waits only for the cancellations that it leads to, further down.
+//   - A thrown signal can reach its own thrower, or an instance that throws one back. So it waits only for
+//     the envelopes that lie further down a chain of signals than its own; see barrier_depth.go.
 type ackBarriers struct {
 	*state
 	instances *instanceTable
@@ -62,22 +64,22 @@ type ackBarriers struct {
 	reviews []uint64
 	// raised counts the envelopes that were sent with a barrier. Only differences are the same on all replicas.
 	raised int
-	// ignoreThrows is set during the steps whose thrown signals no barrier follows.
-	ignoreThrows bool
+	// cause says what has set off the steps that are running.
+	cause stepCause
 }
 
-// forCaller is added to a child's key to name the barrier of its call, which echoes do not block. No
+// forCaller is added to the name of a child's barrier to name that of its call, which echoes do not block. No
 // key has this bit.
 const forCaller = 1 << 63
 
 // HasBarrier reports whether a Result.Barrier still stands. It is for use between commits.
 func (s *Shard) HasBarrier(key uint64) bool {
 	defer s.instances.cache.release()
-	if key&forCaller != 0 {
-		return s.barriers.blocksCall(s.instances.get(key &^ forCaller))
+	if i := s.instances.get(instanceOfBarrier(key)); i != nil {
+		return s.barriers.stands(i, key)
 	}
-	if i := s.instances.get(key); i != nil {
-		return s.barriers.blocks(i)
+	if key != instanceOfBarrier(key) {
+		return false
 	}
 	if msg := s.mailboxes.message(key); msg != nil {
 		return s.mailboxes.loadFor(key, msg).barrierStands(key, msg)
@@ -100,13 +102,12 @@ func (ab *ackBarriers) followsExit(inst *process.Instance) bool {
 	return inst.StartCorrelationKey != "" && ab.meta.BarrierPaths&record.BySuccession != 0
 }
 
-// keyForExit returns the barrier that the envelope of an instance's end or throw is to block, or
-// zero.
-func (ab *ackBarriers) keyForExit(i *instance) uint64 {
+// sendExit sends the envelope of an instance's end or throw.
+func (ab *ackBarriers) sendExit(i *instance, m *record.Envelope) {
 	if ab.followsExit(i.Instance) {
-		return i.Key
+		ab.attach(i, m)
 	}
-	return 0
+	ab.outbox.send(m)
 }
 
 // isBusy reports whether an instance has work of its own left that may open a wait, in it or in another instance.
@@ -120,6 +121,9 @@ func (ab *ackBarriers) isBusy(i *instance) bool {
 	}
 	if ab.followsExit(i.Instance) {
 		goals |= bpmn.ToParent
+	}
+	if i.Pause() != nil && ab.load(i.Key).pausedSteps >= maxPausedSteps {
+		goals &^= bpmn.ToThrow
 	}
 	return i.HeadsFor(goals)
 }
@@ -145,59 +149,30 @@ func (ab *ackBarriers) keySince(mark barrierMark, i *instance) uint64 {
 	if i == nil || i.Version > mark.version && ab.raised == mark.raised && !ab.isBusy(i) {
 		return 0
 	}
-	return i.Key
+	return ab.await(i.Key, ab.cause.depth)
 }
 
-// blocks reports whether an instance's barrier stands. The answer is right only while no local
-// envelope is waiting to be received. i may be nil, here and in the next two.
-func (ab *ackBarriers) blocks(i *instance) bool {
-	return i != nil && (ab.isBusy(i) || ab.countsOf(i.Key) != barrierCounts{})
-}
+// blocks reports whether an instance's barrier stands for a request. i may be nil.
+func (ab *ackBarriers) blocks(i *instance) bool { return i != nil && ab.stands(i, i.Key) }
 
-// blocksCall is like blocks, but ignores the echoes of throws.
-func (ab *ackBarriers) blocksCall(i *instance) bool {
+// stands reports whether the barrier of some name stands in its instance, which may be nil. The answer is right only
+// while no local envelope is waiting to be received.
+func (ab *ackBarriers) stands(i *instance, name uint64) bool {
 	if i == nil {
 		return false
 	}
-	counts := ab.countsOf(i.Key)
-	return ab.isBusy(i) || counts[ownEnvelopes] > 0 || counts[onwardEnvelopes] > 0
+	row := ab.load(i.Key)
+	if name == cancellationsOf(i.Key) {
+		return row.cancellations > 0
+	}
+	return row.blocks(name) || ab.isBusy(i)
 }
 
-// blocksItself is like blocks, but ignores all that depends on the barrier of another instance.
-func (ab *ackBarriers) blocksItself(i *instance) bool {
-	return i != nil && (ab.isBusy(i) || ab.countsOf(i.Key)[ownEnvelopes] > 0)
-}
-
-// barrierCounts are an instance's unconfirmed envelopes that block its barrier, by kind.
-type barrierCounts [3]uint32
-
-const (
-	// ownEnvelopes are the updates of message waits, and onwardEnvelopes those that move other instances.
-	ownEnvelopes = iota
-	onwardEnvelopes
-	echoEnvelopes
-)
-
-func (ab *ackBarriers) countsOf(instance uint64) (counts barrierCounts) {
-	if row := ab.rows.Get(annex(instance, annexBarrierCounts)); row != nil {
-		for kind := range counts {
-			counts[kind] = binary.BigEndian.Uint32(row[4*kind:])
-		}
-	}
-	return counts
-}
-
-func (ab *ackBarriers) saveCounts(instance uint64, counts barrierCounts) {
-	key := annex(instance, annexBarrierCounts)
-	if counts == (barrierCounts{}) {
-		ab.rows.Delete(key)
-		return
-	}
-	row := make([]byte, 0, 4*len(counts))
-	for _, count := range counts {
-		row = binary.BigEndian.AppendUint32(row, count)
-	}
-	ab.rows.Put(key, row)
+// movesOthers reports whether an instance has unconfirmed envelopes for other instances that block its barrier.
+func (ab *ackBarriers) movesOthers(instance uint64) bool {
+	row := ab.load(instance)
+	row.waits = 0
+	return row.blocks(instance | forCaller)
 }
 
 // countEnvelope records that an envelope has entered or left the outbox, if a barrier depends on it.
@@ -206,23 +181,18 @@ func (ab *ackBarriers) countEnvelope(m *record.Envelope, entered bool) {
 	if instance == 0 {
 		return
 	}
-	kind := onwardEnvelopes
-	if m.Wait != nil {
-		kind = ownEnvelopes
-	} else if m.Throw.GetEcho() {
-		kind = echoEnvelopes
-	}
-	counts := ab.countsOf(instance)
+	row := ab.load(instance)
+	count := row.countOf(m)
 	if entered {
-		counts[kind]++
-		ab.saveCounts(instance, counts)
+		*count++
+		ab.save(instance, row)
 		return
 	}
-	if counts[kind] > 0 { // Otherwise the counts have been swept with their instance.
-		counts[kind]--
-		ab.saveCounts(instance, counts)
+	if *count > 0 { // Otherwise the row has been swept with its instance.
+		*count--
+		ab.save(instance, row)
 	}
-	if counts[kind] == 0 {
+	if *count == 0 {
 		ab.reviews = append(ab.reviews, instance)
 	}
 }
@@ -245,21 +215,33 @@ func (ab *ackBarriers) review() {
 
 func (ab *ackBarriers) reviewInstance(key uint64) {
 	i := ab.instances.get(key)
-	if (i == nil || i.Caller.Instance != 0) && !ab.blocksCall(i) {
-		ab.effects.Released = append(ab.effects.Released, key|forCaller)
+	row := ab.load(key)
+	busy := i != nil && ab.isBusy(i)
+	hasEnded := func(name uint64) bool { return i == nil || !busy && !row.blocks(name) }
+	mayBeChild := i == nil || i.Caller.Instance != 0
+	if mayBeChild && (i == nil || row.cancellations == 0) {
+		ab.effects.Released = append(ab.effects.Released, cancellationsOf(key))
 	}
-	if !ab.blocks(i) {
-		ab.effects.Released = append(ab.effects.Released, key)
-		ab.fanouts.onBarrierEnded(key, func(*fanout) bool { return true })
-	} else if !ab.blocksItself(i) {
-		ab.fanouts.onBarrierEnded(key, func(f *fanout) bool { return f.Signal.Thrown })
+	for depth := range row.deepest + 1 {
+		name := barrierName(key, depth)
+		if mayBeChild && hasEnded(name|forCaller) {
+			ab.effects.Released = append(ab.effects.Released, name|forCaller)
+		}
+		if hasEnded(name) {
+			ab.effects.Released = append(ab.effects.Released, name)
+		}
 	}
-}
-
-// whileIgnoringThrows runs steps whose thrown signals no barrier follows, if ignore is set.
-func (ab *ackBarriers) whileIgnoringThrows(ignore bool, steps func()) {
-	outer := ab.ignoreThrows
-	ab.ignoreThrows = ignore
-	steps()
-	ab.ignoreThrows = outer
+	if hasEnded(barrierName(key, maxDepth)) { // Otherwise it stands at every depth.
+		ab.fanouts.onBarrierEnded(key, func(f *fanout) bool { return hasEnded(barrierName(key, f.Signal.Depth)) })
+	}
+	tidied := row
+	if hasEnded(key) {
+		tidied.deepest = 0
+	}
+	if i == nil || i.Pause() == nil {
+		tidied.pausedSteps = 0
+	}
+	if tidied != row {
+		ab.save(key, tidied)
+	}
 }

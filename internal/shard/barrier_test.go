@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // inManyOrders runs a story several times, with the envelopes in another order each time.
@@ -41,16 +42,18 @@ func TestAnAcknowledgedMessageIsNotOvertakenByAJobsResult(t *testing.T) {
 func TestASendersNextMessageFindsTheWaitThatItsLastOneLedTo(t *testing.T) {
 	const waits = "paid: receiveTask; message paid k2\nsent: receiveTask; message sent k3\nstart -> paid\n"
 	for name, model := range map[string]string{
-		"directly":                waits + "paid -> sent",
-		"through a thrown signal": waits + "cry: endEvent; signal s3\nhear: intermediateCatchEvent; signal s3\npaid -> cry\nstart -> hear -> sent",
-		"through a signal start":  "paid: receiveTask; message paid k2\ncry: endEvent; signal s2\nstart -> paid -> cry",
-		"in a child":              "paid: receiveTask; message paid k2\ncall: callActivity; call child\nstart -> paid -> call",
-		"after a child":           "call: callActivity; call payer\nsent: receiveTask; message sent k3\nstart -> call -> sent",
-		"after a pause":           waits + "long: scriptTask; script n =count(for i in 1..4000 return i); each x =[1,2,3,4]; sequential\npaid -> long -> sent",
+		"directly":                      waits + "paid -> sent",
+		"through a thrown signal":       waits + "cry: endEvent; signal s3\nhear: intermediateCatchEvent; signal s3\npaid -> cry\nstart -> hear -> sent",
+		"through a signal start":        "paid: receiveTask; message paid k2\ncry: endEvent; signal s2\nstart -> paid -> cry",
+		"in a child":                    "paid: receiveTask; message paid k2\ncall: callActivity; call child\nstart -> paid -> call",
+		"after a child":                 "call: callActivity; call payer\nsent: receiveTask; message sent k3\nstart -> call -> sent",
+		"through a child's last signal": "paid: receiveTask; message paid k2\ncall: callActivity; call crier\nstart -> paid -> call",
+		"after a pause":                 waits + "long: " + longScript + "\npaid -> long -> sent",
 	} {
 		t.Run(name, func(t *testing.T) {
 			inManyOrders(t, func(t *testing.T, c *impatientClient) {
 				c.deploy("child", "sent: receiveTask; message sent k3\nstart -> sent")
+				c.deploy("crier", "cry: endEvent; signal s2\nstart -> cry")
 				c.deploy("payer", "paid: receiveTask; message paid k2\nstart -> paid")
 				c.deploy("started", "start: startEvent; signal s2\nsent: receiveTask; message sent k3\nstart -> sent")
 				c.deploy("p", model)
@@ -58,6 +61,125 @@ func TestASendersNextMessageFindsTheWaitThatItsLastOneLedTo(t *testing.T) {
 				c.then("paid", publish("paid", "k2", 0, nil))
 				sent := c.then("sent", publish("sent", "k3", 0, nil))
 				require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(sent).State)
+			})
+		})
+	}
+}
+
+const longScript = "scriptTask; script n =count(for i in 1..4000 return i); each x =[1,2,3,4]; sequential"
+
+// relay is a process that throws a signal when it gets another.
+func relay(from, to int) string {
+	return fmt.Sprintf("hear: intermediateCatchEvent; signal link%d\ncry: endEvent; signal link%d\nstart -> hear -> cry", from, to)
+}
+
+func TestARequestWaitsForWhatItsThrownSignalLeadsTo(t *testing.T) {
+	const (
+		hear = "hear: intermediateCatchEvent; signal link1\nstart -> hear\n"
+		sent = "sent: receiveTask; message sent k3\n"
+		call = "call: callActivity; call child\n"
+	)
+	for name, catcher := range map[string]string{
+		"a child":                       hear + call + "hear -> call",
+		"a parent":                      sent + "call: callActivity; call hearer\nstart -> call -> sent",
+		"a parent's handler":            sent + "call: callActivity; call failer\ncaught: boundaryEvent; on call; error E\nstart -> call\ncaught -> sent",
+		"a further signal":              hear + "cry: endEvent; signal s2\nhear -> cry",
+		"a child's signal":              hear + "call: callActivity; call crier\nhear -> call",
+		"a child after a pause":         hear + call + "long: " + longScript + "\nhear -> long -> call",
+		"a signal after a pause":        hear + "cry: endEvent; signal s2\nlong: " + longScript + "\nhear -> long -> cry",
+		"a child after a decision":      hear + call + "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\nhear -> rule -> call",
+		"a child after a kept message":  hear + call + "take: receiveTask; message kept k2\nhear -> take -> call",
+		"a signal back to the thrower":  hear + "cry: endEvent; signal back\nhear -> cry",
+		"a signal after a kept message": hear + "cry: endEvent; signal s2\ntake: receiveTask; message kept k2\nhear -> take -> cry",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inManyOrders(t, func(t *testing.T, c *impatientClient) {
+				c.deployDecisions("one: =1")
+				c.deploy("child", sent+"start -> sent")
+				c.deploy("hearer", hear)
+				c.deploy("failer", hear+"fail: endEvent; error E\nhear -> fail")
+				c.deploy("crier", "cry: endEvent; signal s2\nstart -> cry")
+				c.deploy("started", "start: startEvent; signal s2\n"+call+"start -> call")
+				c.deploy("catcher", catcher)
+				c.deploy("p", "paid: receiveTask; message paid k2\ncry: endEvent; signal link1\nback: intermediateCatchEvent; signal back\n"+call+
+					"start -> paid -> cry\nstart -> back -> call")
+				c.then("kept", publish("kept", "k2", hour, nil))
+				c.then("catcher", start("catcher", "", nil))
+				c.then("r", start("p", "", nil))
+				c.then("paid", publish("paid", "k2", 0, nil))
+				sent := c.then("sent", publish("sent", "k3", 0, nil))
+				require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(sent).State)
+			})
+		})
+	}
+}
+
+// waitIsOpenBehind starts an instance that throws the signal link1, and reports whether the wait behind some later link
+// was open when that was acknowledged.
+func waitIsOpenBehind(t *testing.T, thrower string, links int) bool {
+	c := newImpatientClient(newDayLongCluster(t), 1)
+	for n := 1; n < links; n++ {
+		c.deploy("relay", relay(n, n+1))
+		c.then(fmt.Sprint("relay", n), start("relay", "", nil))
+	}
+	c.deploy("last", fmt.Sprintf("hear: intermediateCatchEvent; signal link%d\nsent: receiveTask; message sent k3\nstart -> hear -> sent", links))
+	last := c.then("last", start("last", "", nil))
+	c.deploy("p", thrower)
+	barrier := c.submit(c.command("r", "k1", start("p", "", nil))).Barrier
+	for steps := 0; c.shards[0].HasBarrier(barrier); steps++ {
+		require.Less(t, steps, 20_000)
+		if !c.carryOneFollowed() {
+			c.step()
+		}
+	}
+	return c.hasEvent(last, "MESSAGE_WAIT_OPENED")
+}
+
+// carryOneFollowed confirms one envelope, if any can be, but none of a signal that nothing waits for.
+func (c *cluster) carryOneFollowed() bool {
+	for _, r := range c.shards {
+		for _, m := range r.outbox() {
+			if m.Signal.GetDepth() == unfollowed || m.BroadcastRequest.GetDepth() == unfollowed {
+				continue
+			}
+			if confirmation := c.deliver(m); confirmation != nil {
+				c.commit(r, confirmation)
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func TestARequestFollowsAChainOfThrownSignals(t *testing.T) {
+	require.True(t, waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> cry", maxDepth))
+}
+
+func TestARequestFollowsEveryThrownSignal(t *testing.T) {
+	for name, isOpen := range map[string]bool{
+		"in a long chain": waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> cry", maxDepth+1),
+		"after many pauses": waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> long -> cry\n"+
+			"long: scriptTask; script n =count(for i in 1..4000 return i); each x =for i in 1..400 return i; sequential", 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.Expect(t, "thrown-signal-chain", func(t testing.TB) { require.True(t, isOpen) })
+		})
+	}
+}
+
+func TestTheChildrenOfAnInterruptedCallTakeNoLaterMessage(t *testing.T) {
+	for _, called := range []string{"child", "middle"} {
+		t.Run(called, func(t *testing.T) {
+			inManyOrders(t, func(t *testing.T, c *impatientClient) {
+				c.deploy("child", "sent: receiveTask; message sent k3\nstart -> sent")
+				c.deploy("middle", "call: callActivity; call child\nstart -> call")
+				c.deploy("p", "call: callActivity; call "+called+"\nretry: boundaryEvent; on call; message retry k2\nstart -> call\nretry -> call")
+				parent := c.then("r", start("p", "", nil))
+				c.then("retry", publish("retry", "k2", 0, nil))
+				c.then("sent", publish("sent", "k3", 0, nil))
+				c.settle()
+				require.Equal(t, api.State_COMPLETED, c.describe(parent).Summary.State)
 			})
 		})
 	}
@@ -97,13 +219,20 @@ func TestEveryStartIsAcknowledged(t *testing.T) {
 		"two that answer each other": "cry: intermediateThrowEvent; signal s2\nhear: intermediateCatchEvent; signal s3\nstart -> cry -> hear -> cry",
 		"a child that signals to its parent": "call: callActivity; call crier\nhear: boundaryEvent; on call; signal s3; non-interrupting\n" +
 			"take: receiveTask; message item k2\nstart -> call\nhear -> take",
-		"an endless loop":           "add: scriptTask; script n =1\ntake: receiveTask; message item k2\nstart -> add -> add\nstart -> take",
-		"an endless loop of throws": "cry: intermediateThrowEvent; signal s1\nstart -> cry -> cry",
+		"an endless loop": "add: scriptTask; script n =1\ntake: receiveTask; message item k2\nstart -> add -> add\nstart -> take",
+		"an endless loop that may throw": "add: scriptTask; script n =1\nchoice: exclusiveGateway\ncry: endEvent; signal s1\n" +
+			"start -> add -> choice\nchoice -> cry if =n > 1\nchoice -> add by default",
+		"a parent and a child that answer each other": "call: callActivity; call ping\nhear: boundaryEvent; on call; signal ping; non-interrupting\n" +
+			"cry: endEvent; signal pong\nstart -> call\nhear -> cry",
+		"a signal that starts its own thrower": "cry: endEvent; signal again\nstart -> cry",
+		"an endless loop of throws":            "cry: intermediateThrowEvent; signal s1\nstart -> cry -> cry",
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newImpatientClient(newDayLongCluster(t), 1)
 			c.deploy("echo", "hear: intermediateCatchEvent; signal s2\ncry: intermediateThrowEvent; signal s3\nstart -> hear -> cry -> hear")
 			c.deploy("crier", "cry: intermediateThrowEvent; signal s3\ntake: receiveTask; message item k3\nstart -> cry -> take")
+			c.deploy("ping", "cry: intermediateThrowEvent; signal ping\nhear: intermediateCatchEvent; signal pong\nstart -> cry -> hear -> cry")
+			c.deploy("again", "start: startEvent; signal again\ncall: callActivity; call p\nstart -> call")
 			c.deploy("p", model)
 			c.then("echo", start("echo", "", nil))
 			c.then("r", start("p", "", nil))

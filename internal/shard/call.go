@@ -44,6 +44,8 @@ type callTable struct {
 	returning *record.Caller
 	// tooLate is the call whose child has just been heard from, while its parent is being timed out.
 	tooLate *record.Caller
+	// calledOff is the child that is being terminated because its call is over.
+	calledOff uint64
 }
 
 // callSlot returns the slot in which a call's child starts.
@@ -100,7 +102,7 @@ func (ct *callTable) open(inst *process.Instance, w *process.Wait) {
 	m.Call.AfterLoss = ct.latestLoss() != 0
 	m.Binding = bindingOf(inst, record.Binding_PROCESS, w.Name, binding)
 	if ct.meta.BarrierPaths&record.ByCall != 0 {
-		m.BarrierInstance = inst.Key
+		ct.barriers.attach(ct.instances.cache.get(inst.Key), m)
 	}
 	ct.outbox.send(m)
 }
@@ -117,10 +119,15 @@ func (ct *callTable) cancel(inst *process.Instance, w *process.Wait) {
 		return
 	}
 	caller := process.Caller{Instance: inst.Key, Wait: w.ID, HasDeadline: w.CallHasDeadline, Top: inst.Caller.TopCall()}
-	ct.outbox.persist(ct.callEnvelope(&record.Call{
+	m := ct.callEnvelope(&record.Call{
 		Caller: callerRecord(caller), Cancelled: true, TimedOut: w.TimedOut(),
 		TopCancelled: caller.Top.Instance == 0 || ct.trees.isCancelled(caller.Top),
-	}))
+	})
+	if ct.meta.BarrierPaths&record.ByCall != 0 {
+		m.BarrierInstance = inst.Key
+		ct.barriers.raised++
+	}
+	ct.outbox.persist(m)
 }
 
 // onCall starts or terminates the child of a call. definitions holds the definition to start, and is
@@ -143,7 +150,8 @@ func (ct *callTable) onCall(slot uint32, call *record.Call, bound bool, definiti
 		child = ct.startChild(slot, call, definitions)
 		ct.rows.Insert(key, callRow(child, call.Caller))
 	case call.Cancelled:
-		if i := ct.instances.activeAndCaughtUp(rows.Number(row)); i != nil {
+		child = rows.Number(row)
+		if i := ct.instances.activeAndCaughtUp(child); i != nil {
 			ct.terminateChild(i, call)
 		}
 	case areOtherCalls(call.Caller.OpenedAt, callOpenedAt(row)):
@@ -157,24 +165,38 @@ func (ct *callTable) onCall(slot uint32, call *record.Call, bound bool, definiti
 	return child
 }
 
+func terminatesChild(m *record.Envelope) bool { return m.Call.GetCancelled() && !m.Call.Ended }
+
+// barrierOfCall returns the barrier that the reply to a Call has to wait for, or zero. child may be zero.
+func (ct *callTable) barrierOfCall(m *record.Envelope, child uint64) uint64 {
+	switch {
+	case m.BarrierInstance == 0 || child == 0:
+		return 0
+	case terminatesChild(m):
+		return cancellationsOf(child)
+	default:
+		return ct.barriers.await(child, m.BarrierDepth) | forCaller
+	}
+}
+
 // startChild returns the child's key, or zero if it could not be started.
 func (ct *callTable) startChild(slot uint32, call *record.Call, definitions []uint64) uint64 {
 	update := &record.ChildUpdate{Caller: call.Caller, Failure: "no such version of it is deployed"}
 	if len(definitions) == 0 {
-		ct.tellParent(update, 0)
+		ct.tellParent(update)
 		return 0
 	}
 	m := ct.models.process(definitions[0])
 	if m.NoneStart == nil {
 		update.Failure = "it has no none start event"
-		ct.tellParent(update, 0)
+		ct.tellParent(update)
 		return 0
 	}
 	c := call.Caller
 	top := callerOf(c).Top
 	if ct.treeIsFull(top) {
 		update.Failure = "the instance at the top has too many active instances below it, as when a process calls itself without end"
-		ct.tellParent(update, 0)
+		ct.tellParent(update)
 		return 0
 	}
 	child := ct.instances.blank(slot, m)
@@ -184,7 +206,7 @@ func (ct *callTable) startChild(slot uint32, call *record.Call, definitions []ui
 	ct.starts.createWithoutRequest(child, ct.runner.StartByCall(child.Instance, m.definition.Key, process.Cause{Time: ct.meta.Now},
 		callerOf(c), call.BusinessId, call.Variables))
 	if child.State == api.State_ACTIVE {
-		ct.tellParent(&record.ChildUpdate{Caller: c, Child: child.Key}, 0)
+		ct.tellParent(&record.ChildUpdate{Caller: c, Child: child.Key})
 	}
 	return child.Key
 }
@@ -200,11 +222,18 @@ func (ct *callTable) childEnded(child *instance) {
 	} else {
 		update.Failure = "its instance was terminated"
 	}
-	ct.tellParent(update, ct.barriers.keyForExit(child))
+	if child.Key == ct.calledOff {
+		ct.tellParent(update) // This moves the parent no further, so no barrier follows it.
+		return
+	}
+	update.Unconfirmed = ct.barriers.followsExit(child.Instance) && ct.barriers.movesOthers(child.Key)
+	ct.barriers.sendExit(child, toParent(update))
 }
 
-func (ct *callTable) tellParent(update *record.ChildUpdate, barrier uint64) {
-	ct.outbox.send(&record.Envelope{Slot: keys.Slot(update.Caller.Instance), Child: update, BarrierInstance: barrier})
+func (ct *callTable) tellParent(update *record.ChildUpdate) { ct.outbox.send(toParent(update)) }
+
+func toParent(update *record.ChildUpdate) *record.Envelope {
+	return &record.Envelope{Slot: keys.Slot(update.Caller.Instance), Child: update}
 }
 
 // pendingCall returns the envelope of a call if it is still in the outbox, or nil.
@@ -237,7 +266,14 @@ func (ct *callTable) onChildUpdate(update *record.ChildUpdate) {
 		// This may have replaced the failure of the present call in its sender's outbox.
 		update = lostChild(update.Caller)
 	}
+	var call *record.Envelope
+	if update.Unconfirmed {
+		call = ct.pendingCall(update.Caller)
+	}
 	parent := ct.openCaller(update.Caller, update.Child, isLast(update))
+	if parent != nil && waitsForChild(call) {
+		ct.followEndedChild(call)
+	}
 	cause := process.Cause{Time: ct.meta.Now}
 	ct.returning = update.Caller
 	switch {
@@ -248,6 +284,14 @@ func (ct *callTable) onChildUpdate(update *record.ChildUpdate) {
 		ct.instances.record(parent, ct.runner.CallFailed(parent.Instance, cause, update.Caller.Wait, update.Failure))
 	}
 	ct.returning = nil
+}
+
+// followEndedChild replaces a Call that blocked its parent's barrier with one that can start nothing.
+func (ct *callTable) followEndedChild(call *record.Envelope) {
+	m := ct.callEnvelope(&record.Call{Caller: call.Call.Caller, Cancelled: true, Ended: true})
+	m.BarrierInstance = call.BarrierInstance
+	m.BarrierDepth = call.BarrierDepth
+	ct.outbox.persist(m)
 }
 
 // isLast reports whether the child will send nothing after this update.
@@ -283,5 +327,7 @@ func (ct *callTable) terminateChild(child *instance, call *record.Call) {
 	if call.TimedOut {
 		terminate = ct.runner.TimeOut
 	}
+	ct.calledOff = child.Key
 	ct.instances.record(child, terminate(child.Instance, process.Cause{Time: ct.meta.Now}))
+	ct.calledOff = 0
 }

@@ -24,7 +24,7 @@ func (ph *processHost) Throw(inst *process.Instance, waitID uint64, thrown proce
 
 // throwUp passes a throw from an instance to its parent.
 func (ct *callTable) throwUp(from *instance, t *record.Throw) {
-	ct.outbox.send(&record.Envelope{Slot: keys.Slot(from.Caller.Instance), BarrierInstance: ct.barriers.keyForExit(from), Throw: &record.Throw{
+	ct.barriers.sendExit(from, &record.Envelope{Slot: keys.Slot(from.Caller.Instance), Throw: &record.Throw{
 		Thrower: t.Thrower, Wait: t.Wait, From: from.Key, To: ct.callOf(from),
 		Escalation: t.Escalation, Code: t.Code, Message: t.Message, Variables: t.Variables,
 	}})
@@ -68,16 +68,27 @@ func (ct *callTable) answerThrow(m *record.Envelope) Result {
 	switch t := m.Throw; {
 	case m.BarrierInstance == 0:
 		return Result{}
-	case !t.Echo && ct.pendingCall(t.To).GetBarrierInstance() != 0:
+	case !t.Echo && waitsForChild(ct.pendingCall(t.To)):
 		return Result{Receipt: &record.Receipt{Early: true}}
 	default:
-		return Result{Barrier: t.To.Instance}
+		return Result{Barrier: ct.barriers.await(t.To.Instance, m.BarrierDepth)}
 	}
 }
 
-// echo sends a throw once more. The parent does not act on it. Its reply waits for the parent's
+// waitsForChild reports whether the reply to a Call, which may be nil, waits for all that its child does.
+func waitsForChild(m *record.Envelope) bool {
+	return m.GetBarrierInstance() != 0 && !terminatesChild(m)
+}
+
+// echo sends a throw once more, or an empty one in place of a child's last update. The parent does not act on it. Its reply waits for the parent's
 // barrier, and blocks the child's barrier for everybody but the call.
 func (ct *callTable) echo(m *record.Envelope) {
 	t := m.Throw
-	ct.outbox.send(&record.Envelope{Slot: m.Slot, BarrierInstance: m.BarrierInstance, Throw: &record.Throw{Thrower: t.Thrower, Wait: t.Wait, From: t.From, To: t.To, Echo: true}})
+	if update := m.Child; update != nil {
+		t = &record.Throw{Thrower: update.Child, From: update.Child, To: update.Caller}
+	}
+	ct.outbox.send(&record.Envelope{
+		Slot: m.Slot, BarrierInstance: m.BarrierInstance, BarrierDepth: m.BarrierDepth,
+		Throw: &record.Throw{Thrower: t.Thrower, Wait: t.Wait, From: t.From, To: t.To, Echo: true},
+	})
 }

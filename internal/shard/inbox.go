@@ -29,6 +29,12 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 	if !ib.addresseeIsCaughtUp(m) {
 		return putOff
 	}
+	ib.barriers.causedBy(causeOf(m), func() { result = ib.passOn(m, cmd) })
+	return result
+}
+
+// passOn gives an envelope to the part that it concerns.
+func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result) {
 	definitions := cmd.GetDefinitions()
 	switch {
 	case m.Wait != nil:
@@ -69,11 +75,12 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 	case m.Decide != nil:
 		result.Provisional = ib.decisions.decide(m.Decide, definitions)
 	case m.Call != nil:
-		if child := ib.calls.onCall(m.Slot, m.Call, m.Binding != nil, definitions); m.BarrierInstance != 0 && child != 0 {
-			result.Barrier = child | forCaller
-		}
+		result.Barrier = ib.calls.barrierOfCall(m, ib.calls.onCall(m.Slot, m.Call, m.Binding != nil, definitions))
 	case m.Child != nil:
 		result.Barrier = ib.barrierAfter(m, m.Child.Caller.Instance, func() { ib.calls.onChildUpdate(m.Child) })
+		if m.Child.Unconfirmed && waitsForChild(ib.calls.pendingCall(m.Child.Caller)) {
+			result = Result{Receipt: &record.Receipt{Early: true}}
+		}
 	case m.Throw != nil:
 		ib.calls.onThrow(m.Throw)
 		result = ib.calls.answerThrow(m)
@@ -141,7 +148,8 @@ func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 		ib.fanouts.onResultConfirmed(m.FanoutResult)
 	case m.Child != nil:
 		ib.calls.onChildUpdateConfirmed(m.Child)
-	case receipt.GetEarly():
+	}
+	if receipt.GetEarly() {
 		ib.calls.echo(m)
 	}
 }

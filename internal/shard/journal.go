@@ -69,21 +69,21 @@ const (
 
 // The kinds of row in an instance's annex, with the rest of each key and, after the arrow, the value.
 const (
-	annexChunk         = 'c' // last version → first version, steps
-	annexDeferredPath  = 'd' // holder, version → variables; see deferred_paths.go
-	annexPathHolder    = 'f' // scope, element → holder
-	annexGrowth        = 'g' // → its bucket; see diskGuard
-	annexOverdue       = 'l' // rank, due time, wait; see overdueTimers
-	annexSnapshot      = 's' // → its core
-	annexPage          = 'p' // a process.PageKey; see pageRows
-	annexAlias         = 'x' // block of keys
-	annexReceipt       = 'y' // target, request id → fingerprint
-	annexResult        = 'z' // → what an awaited start is told once the journal has gone
-	annexTook          = 't' // wait → its answer to the last offer that it accepted, while it stays open
-	annexThrow         = 'e' // thrower, wait
-	annexBarrierCounts = 'h' // → its barrierCounts
-	annexSetAside      = 'q' // → the instance's row, once an operator has set it aside
-	annexTask          = 'u' // user task → the task as it ended
+	annexChunk        = 'c' // last version → first version, steps
+	annexDeferredPath = 'd' // holder, version → variables; see deferred_paths.go
+	annexPathHolder   = 'f' // scope, element → holder
+	annexGrowth       = 'g' // → its bucket; see diskGuard
+	annexOverdue      = 'l' // rank, due time, wait; see overdueTimers
+	annexSnapshot     = 's' // → its core
+	annexPage         = 'p' // a process.PageKey; see pageRows
+	annexAlias        = 'x' // block of keys
+	annexReceipt      = 'y' // target, request id → fingerprint
+	annexResult       = 'z' // → what an awaited start is told once the journal has gone
+	annexTook         = 't' // wait → its answer to the last offer that it accepted, while it stays open
+	annexThrow        = 'e' // thrower, wait
+	annexBarriers     = 'h' // → its barrierRow
+	annexSetAside     = 'q' // → the instance's row, once an operator has set it aside
+	annexTask         = 'u' // user task → the task as it ended
 )
 
 // annex returns the prefix of an instance's annex rows of one kind.
@@ -266,10 +266,6 @@ func (it *instanceTable) record(i *instance, step []byte) {
 	}
 	it.changes.addStep(i)
 
-	if i.unsettled {
-		it.barriers.reviews = append(it.barriers.reviews, i.Key)
-	}
-	i.unsettled = i.HeadsFor(bpmn.AllGoals)
 	if i.State != api.State_ACTIVE {
 		it.sweeps.at(it.meta.Now+it.meta.Settings.Retention, sweepJournal, rows.NumberValue(i.Key))
 		it.mailboxes.reportStartedInstanceEnded(i)
@@ -277,6 +273,7 @@ func (it *instanceTable) record(i *instance, step []byte) {
 			it.calls.childEnded(i)
 		}
 	}
+	it.barriers.noteStep(i)
 }
 
 // moveBookmark brings the bookmark up to date after a step. An instance that has ended gets none,

@@ -270,7 +270,7 @@ func (ct *callTable) willAnswer(c *record.Caller, child uint64) bool {
 }
 
 // reportLostChild fails a call. A parent that has had the result meanwhile ignores that.
-func (ct *callTable) reportLostChild(c *record.Caller) { ct.tellParent(lostChild(c), 0) }
+func (ct *callTable) reportLostChild(c *record.Caller) { ct.tellParent(lostChild(c)) }
 
 func lostChild(c *record.Caller) *record.ChildUpdate {
 	return &record.ChildUpdate{Caller: c, Failure: "its instance or its result was among the writes whose loss an operator accepted"}

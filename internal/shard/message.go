@@ -465,7 +465,7 @@ func (mb *mailboxTable) recordDelivery(consumer *record.Consumer, key, instance 
 // running the instance.
 func (mb *mailboxTable) reportStartedInstanceEnded(i *instance) {
 	if i.StartCorrelationKey != "" {
-		mb.outbox.send(&record.Envelope{Slot: keys.Slot(i.Key), BarrierInstance: mb.barriers.keyForExit(i), StartedInstanceEnded: &record.StartedInstanceEnded{
+		mb.barriers.sendExit(i, &record.Envelope{Slot: keys.Slot(i.Key), StartedInstanceEnded: &record.StartedInstanceEnded{
 			Name: i.StartMessage, CorrelationKey: i.StartCorrelationKey, ProcessId: i.ModelAt(1).ID, Instance: i.Key, Since: mb.meta.Now,
 		}})
 	}
@@ -489,7 +489,7 @@ func (mb *mailboxTable) onStartedInstanceEnded(m *record.Envelope) Result {
 	case consumer.Started == 0: // A start may yet follow the answer to an offer.
 		return askAgainIfOwing(consumer)
 	default:
-		return Result{Barrier: consumer.Started}
+		return Result{Barrier: mb.barriers.await(consumer.Started, m.BarrierDepth)}
 	}
 }
 

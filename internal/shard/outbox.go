@@ -175,8 +175,8 @@ func (ob *outbox) isStillHeld(h heldEnvelope) bool {
 	if h.envelope.Wait != nil {
 		return ob.mailboxes.isUnanswered(h.envelope)
 	}
-	i := ob.instances.get(h.result.Barrier)
-	return i == nil || ob.barriers.blocks(i)
+	i := ob.instances.get(instanceOfBarrier(h.result.Barrier))
+	return i == nil || ob.barriers.stands(i, h.result.Barrier)
 }
 
 // Confirmation returns what the sender of an envelope is to log once the receiver has committed it.

@@ -14,6 +14,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // An impatientClient sends one request at a time, and the next as soon as that is acknowledged. Meanwhile its
@@ -35,6 +36,18 @@ func newImpatientClient(c *cluster, seed uint64) *impatientClient {
 		}
 	}
 	return client
+}
+
+// limitBudgets gives half of all later entries a budget that their first step uses up.
+func (c *impatientClient) limitBudgets() {
+	c.committing = func(r *replica) {
+		budget := Budget
+		if c.random.IntN(2) == 0 {
+			budget.Work = 200 << c.random.IntN(6)
+		}
+		r.meter = rows.NewMeter(r.runner, budget)
+		r.rows.Meter = r.meter
+	}
 }
 
 // step moves one envelope, or does one small batch of a shard's own work.
@@ -110,8 +123,11 @@ func (m *sequenceModeller) message() string {
 	return fmt.Sprintf("message m%d k%d", m.IntN(2), 1+m.IntN(3))
 }
 
-func (m *sequenceModeller) process(id string, depth int) {
+// process draws a sequence that leads from "start" to "end". head may declare those two. Some sequences
+// can be sent back to their beginning.
+func (m *sequenceModeller) process(id string, depth int, head string) {
 	var sketch strings.Builder
+	sketch.WriteString(head)
 	last := "start"
 	for n := range 2 + m.IntN(6-2*depth) {
 		e := fmt.Sprint(id, "-", n)
@@ -119,18 +135,24 @@ func (m *sequenceModeller) process(id string, depth int) {
 		sketch.WriteString(strings.ReplaceAll(m.element(e, id, depth), "@", e))
 		last = e + "-out"
 	}
+	if m.IntN(2) == 0 {
+		fmt.Fprintf(&sketch, "%s-last: serviceTask; job %[1]s-last\nagain: boundaryEvent; on %[1]s-last; %s\n", id, m.message())
+		fmt.Fprintf(&sketch, "%s-turn: serviceTask; job %[1]s-turn\nagain -> %[1]s-turn -> %[1]s-0-in\n%s -> %[1]s-last\n", id, last)
+		last = id + "-last"
+	}
 	m.ids = append(m.ids, id)
-	m.sketches = append(m.sketches, sketch.String())
+	m.sketches = append(m.sketches, sketch.String()+last+" -> end\n")
 }
 
 // element returns the part of a sketch that leads from @-in to @-out.
 func (m *sequenceModeller) element(id, process string, depth int) string {
 	const through = "@-in -> @ -> @-out\n"
+	// P3 leaves open whether a signal reaches a wait that it has itself led to, in another instance.
 	signal := fmt.Sprint("signal s", 1+m.IntN(3))
 	if depth > 0 {
-		signal = "signal " + process // P3 leaves open whether a signal reaches a wait that it has itself led to, in another instance.
+		signal = "signal " + process
 	}
-	switch kind := m.IntN(12); {
+	switch kind := m.IntN(17); {
 	case kind == 0:
 		return "@: intermediateCatchEvent; " + signal + "\n" + through
 	case kind == 1:
@@ -142,16 +164,26 @@ func (m *sequenceModeller) element(id, process string, depth int) string {
 	case kind == 4:
 		return "@: serviceTask; job @\n" + through
 	case kind == 5: // It takes several steps.
-		return "@: scriptTask; script n =count(for i in 1..4000 return i); each x =[1,2,3,4]; sequential\n" + through
+		return "@: " + longScript + "\n" + through
 	case kind == 6:
 		return "@: businessRuleTask; with calledDecision decisionId one resultVariable n\n" + through
 	case kind == 7 && depth < 2:
-		m.process(id+"c", depth+1)
+		m.process(id+"c", depth+1, "")
 		return "@: callActivity; call @c\n" + through
 	case kind == 8: // The token goes on through a signal that the instance throws to itself.
-		return "@-fork: parallelGateway\n@: receiveTask; " + m.message() + "\n@-gate: serviceTask; job @-gate\n@-cry: endEvent; signal @\n" +
-			"@-hear: intermediateCatchEvent; signal @\n@-next: receiveTask; " + m.message() + "\n@-stop: serviceTask; job @-stop\n" +
-			"@-in -> @-fork -> @-gate -> @ -> @-cry\n@-fork -> @-hear -> @-next -> @-stop -> @-out\n"
+		return "@-fork: parallelGateway\n@-take: receiveTask; " + m.message() + "\n@-gate: serviceTask; job @-gate\n@-cry: endEvent; signal @\n" +
+			"@-hear: intermediateCatchEvent; signal @\n@-in -> @-fork -> @-gate -> @-take -> @-cry\n@-fork -> @-hear -> @-out\n"
+	case kind == 9 && depth < 2: // It goes on in an instance that a signal starts, and comes back by another signal.
+		m.process(id+"c", depth+1, "start: startEvent; signal "+id+"\nend: endEvent; signal "+id+"-back\n")
+		return "@-fork: parallelGateway\n@-gate: serviceTask; job @-gate\n@-cry: endEvent; signal @\n" +
+			"@-hear: intermediateCatchEvent; signal @-back\n@-in -> @-fork -> @-gate -> @-cry\n@-fork -> @-hear -> @-out\n"
+	case kind == 10 && depth < 2:
+		thrown := []string{"error E", "escalation E"}[m.IntN(2)]
+		m.process(id+"c", depth+1, "end: endEvent; "+thrown+"\n")
+		return "@: callActivity; call @c\n@-b: boundaryEvent; on @; " + thrown + "\n@-b -> @-out\n" + through
+	case kind == 11 && depth == 0: // A message can interrupt the call. No child waits for that one.
+		m.process(id+"c", depth+1, "")
+		return "@: callActivity; call @c\n@-b: boundaryEvent; on @; message stop k1\n@-b -> @-out\n" + through
 	default:
 		return "@: receiveTask; " + m.message() + "\n" + through
 	}
@@ -171,80 +203,168 @@ func (c *cluster) openJobs() map[string]uint64 {
 	return jobs
 }
 
-// inputs lists what each process's only instance has received.
-func (c *cluster) inputs() map[string][]string {
-	inputs := map[string][]string{}
+// inputs lists what each instance has received.
+func (c *cluster) inputs() string {
+	var inputs []string
 	for _, key := range c.allInstances() {
-		id := c.home(key).instances.get(key).Model.ID
+		var history strings.Builder
 		for _, e := range c.journal(key, 1) {
 			switch {
-			case e.Type == "SIGNAL_RECEIVED" && e.RequestId[0] == '~':
-				inputs[id] = append(inputs[id], "a thrown signal at "+e.ElementId)
+			case strings.HasPrefix(e.RequestId, "~"):
+				fmt.Fprintln(&history, "a thrown signal at", e.ElementId)
 			case e.RequestId != "" || e.Type == "INSTANCE_COMPLETED":
-				inputs[id] = append(inputs[id], fmt.Sprint(e.Type, " ", e.RequestId, " at ", e.ElementId, " ", string(e.Variables)))
+				fmt.Fprintln(&history, e.Type, e.RequestId, "at", e.ElementId, string(e.Variables))
 			}
 		}
+		inputs = append(inputs, c.processOf(key)+":\n"+history.String())
 	}
-	return inputs
+	slices.Sort(inputs)
+	return strings.Join(inputs, "\n")
 }
 
-// One cluster has a single shard, and finishes all its work after each request. The other has many shards and an
-// impatient client. The same requests must leave the same histories in both.
+func (c *cluster) processOf(key uint64) string { return c.home(key).instances.get(key).Model.ID }
+
+// instanceWith returns the instance that has an open job.
+func (c *cluster) instanceWith(job string) uint64 {
+	key := c.openJobs()[job]
+	instance, _ := c.home(key).instances.owner(key)
+	return instance
+}
+
+// twinClusters get the same requests. One has a single shard, and finishes all its work after each request. The other has
+// many shards and an impatient client.
+type twinClusters struct {
+	*rand.Rand
+	one    *cluster
+	many   *impatientClient
+	models *sequenceModeller
+	// unstarted has the processes that a request is yet to start, and suspended an instance in each cluster, or none.
+	unstarted []string
+	suspended map[*cluster]uint64
+	requests  int
+}
+
+func newTwinClusters(t *testing.T, seed uint64) *twinClusters {
+	w := &twinClusters{Rand: rand.New(rand.NewPCG(seed, 0)), one: newCluster(t), many: newImpatientClient(newCluster(t), seed), suspended: map[*cluster]uint64{}}
+	w.one.shards = []*replica{newReplica(t, keys.Range{Last: keys.Slots - 1}, 64<<20)}
+	w.models = &sequenceModeller{Rand: w.Rand}
+	w.unstarted = []string{"p", "q"}[:1+w.IntN(2)]
+	for _, id := range w.unstarted {
+		w.models.process(id, 0, "")
+	}
+	if w.IntN(2) == 0 {
+		w.models.process("r", 1, "start: startEvent; message go\n")
+	}
+	for _, c := range []*cluster{w.one, w.many.cluster} {
+		c.configure(24*time.Hour, 24*time.Hour)
+		c.deployDecisions("one: =1")
+		for n, id := range w.models.ids {
+			c.deploy(id, w.models.sketches[n])
+		}
+		c.everywhere(&record.Command{BarrierPaths: c.barrierPaths})
+	}
+	if w.IntN(2) == 0 {
+		w.many.limitBudgets()
+	}
+	return w
+}
+
+// both sends a request to each cluster, and demands the same answer.
+func (w *twinClusters) both(req func(*cluster) *api.Request) {
+	w.requests++
+	id := fmt.Sprint("r", w.requests)
+	expected := w.one.submit(w.one.command(id, id, req(w.one)))
+	w.one.settle()
+	sent := req(w.many.cluster)
+	result := w.many.ask(id, id, sent)
+	require.Equal(w.one.t, expected.Code, result.Code, "%v: %s", sent, result.Detail)
+}
+
+// act sends a request of any kind.
+func (w *twinClusters) act() {
+	jobs := slices.Sorted(maps.Keys(w.one.openJobs()))
+	var op *api.Request
+	switch kind := w.IntN(24); {
+	case len(w.unstarted) > 0 && kind < 8:
+		op = start(w.unstarted[0], "", nil)
+		w.unstarted = w.unstarted[1:]
+	case len(jobs) > 0 && kind < 8:
+		w.actOnJob(jobs[w.IntN(len(jobs))])
+	case kind == 8 || kind == 9:
+		names := append([]string{"s1", "s2", "s3"}, w.models.ids...)
+		op = broadcast(names[w.IntN(len(names))], nil)
+	case kind == 10 && w.IntN(3) == 0:
+		w.many.splitAtRandom()
+	case kind == 11:
+		op = publish("go", "k1", []int64{0, hour}[w.IntN(2)], nil)
+	case kind == 12: // If it were kept, it would race with the next child.
+		op = publish("stop", "k1", 0, nil)
+	case len(w.suspended) > 0 && kind < 15:
+		w.resume()
+	default:
+		op = publish(fmt.Sprint("m", w.IntN(2)), fmt.Sprint("k", 1+w.IntN(3)), []int64{0, 0, 0, hour}[w.IntN(4)], numbered(w.requests))
+	}
+	if op != nil {
+		w.both(func(*cluster) *api.Request { return &api.Request{Op: op.Op} })
+	}
+}
+
+func (w *twinClusters) resume() {
+	if len(w.suspended) > 0 {
+		w.both(func(c *cluster) *api.Request { return suspension(w.suspended[c], true) })
+		clear(w.suspended)
+	}
+}
+
+// actOnJob completes a job, or has an operator step in where it is.
+func (w *twinClusters) actOnJob(job string) {
+	w.many.stepUntil("job "+job, func() bool { return w.many.openJobs()[job] != 0 })
+	process := w.one.processOf(w.one.instanceWith(job))
+	isOnlyToken := !strings.HasSuffix(job, "-gate")
+	switch kind := w.IntN(10); {
+	case kind == 0 && len(w.suspended) == 0:
+		w.both(func(c *cluster) *api.Request {
+			w.suspended[c] = c.instanceWith(job)
+			return suspension(w.suspended[c], false)
+		})
+	case kind == 1 && isOnlyToken:
+		target := fmt.Sprint(process, "-", w.IntN(2), "-in")
+		w.both(func(c *cluster) *api.Request { return moveToken(c.instanceWith(job), job, target) })
+	case kind == 2 && isOnlyToken && !strings.Contains(w.sketchOf(process), "start: startEvent"):
+		elements := []string{job}
+		if strings.Contains(w.sketchOf(process), job+"-b:") && w.IntN(2) == 0 {
+			elements = append(elements, job+"-b") // Otherwise its wait is closed and opened again.
+		}
+		w.both(func(c *cluster) *api.Request {
+			c.deploy(process, w.sketchOf(process))
+			return c.migrationTo(process, c.instanceWith(job), elements...)
+		})
+	default:
+		w.both(func(c *cluster) *api.Request { return complete(c.openJobs()[job], nil) })
+	}
+}
+
+func (w *twinClusters) sketchOf(process string) string {
+	return w.models.sketches[slices.Index(w.models.ids, process)]
+}
+
+// The same requests must leave the same histories in both clusters.
 func FuzzPlacementChangesNoHistory(f *testing.F) {
 	for seed := range uint64(150) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
-		random := rand.New(rand.NewPCG(seed, 0))
-		one := newCluster(t)
-		one.shards = []*replica{newReplica(t, keys.Range{Last: keys.Slots - 1}, 64<<20)}
-		many := newImpatientClient(newCluster(t), seed)
-		models := &sequenceModeller{Rand: random}
-		tops := []string{"p", "q", "r"}[:1+random.IntN(3)]
-		for _, id := range tops {
-			models.process(id, 0)
+		w := newTwinClusters(t, seed)
+		t.Log(strings.Join(w.models.sketches, "\n"))
+		for range 120 {
+			w.act()
+			w.one.now += 10 * second
+			w.many.now = w.one.now
 		}
-		for _, c := range []*cluster{one, many.cluster} {
-			c.configure(24*time.Hour, 24*time.Hour)
-			c.deployDecisions("one: =1")
-			for n, id := range models.ids {
-				c.deploy(id, models.sketches[n])
-			}
-			c.everywhere(&record.Command{BarrierPaths: c.barrierPaths})
-		}
-
-		for n := range 80 {
-			id := fmt.Sprint("r", n)
-			both := func(req func(*cluster) *api.Request) {
-				one.must(id, id, req(one))
-				one.settle()
-				require.Equal(t, api.Code_OK, many.ask(id, id, req(many.cluster)).Code, "%s: %v", id, req(many.cluster))
-			}
-			jobs := slices.Sorted(maps.Keys(one.openJobs()))
-			switch kind := random.IntN(20); {
-			case len(tops) > 0 && kind < 8:
-				both(func(*cluster) *api.Request { return start(tops[0], "", nil) })
-				tops = tops[1:]
-			case len(jobs) > 0 && kind < 5:
-				job := jobs[random.IntN(len(jobs))]
-				many.stepUntil("job "+job, func() bool { return many.openJobs()[job] != 0 })
-				both(func(c *cluster) *api.Request { return complete(c.openJobs()[job], nil) })
-			case kind == 8 || kind == 9:
-				names := append([]string{"s1", "s2", "s3"}, models.ids...)
-				name := names[random.IntN(len(names))]
-				both(func(*cluster) *api.Request { return broadcast(name, nil) })
-			case kind == 10 && random.IntN(3) == 0:
-				many.splitAtRandom()
-			default:
-				op := publish(fmt.Sprint("m", random.IntN(2)), fmt.Sprint("k", 1+random.IntN(3)), []int64{0, 0, 0, hour}[random.IntN(4)], numbered(n)).Op
-				both(func(*cluster) *api.Request { return &api.Request{Op: op} })
-			}
-			one.now += 10 * second
-			many.now = one.now
-		}
-		many.settle()
-		require.Equal(t, one.inputs(), many.inputs(), "%s", strings.Join(models.sketches, "\n"))
-		many.mustLeaveNothing()
+		w.resume()
+		w.many.settle()
+		require.Equal(t, w.one.inputs(), w.many.inputs())
+		w.many.mustLeaveNothing()
 	})
 }

@@ -294,8 +294,8 @@ func (s *Shard) work(batch *record.Work) {
 	earlier := len(s.effects.Jobs)
 	s.meta.DeliverySpeed = cmp.Or(batch.DeliverySpeed, s.meta.DeliverySpeed)
 	s.inSlice(int(cmp.Or(batch.Slice, int64(Budget.Work))), func() {
-		// No request waits for a timer. Nor can one wait for all that a paused instance throws, because a loop would never let it go.
-		s.barriers.whileIgnoringThrows(true, func() { s.timers.runBatch(batch) })
+		// No request waits for a timer.
+		s.barriers.causedBy(stepCause{depth: unfollowed}, func() { s.timers.runBatch(batch) })
 		s.fanouts.runBatch(int(batch.Deliveries))
 	})
 	s.sweeper.runBatch(int(batch.Sweeps))

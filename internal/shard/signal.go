@@ -136,7 +136,7 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 		}
 	}
 	key := sd.newKey(slot)
-	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: sd.meta.Now, Thrown: op.Thrower != 0, Repeatable: op.Thrower != 0, StartsDue: cmd.GetPostponeStarts()}
+	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: sd.meta.Now, Depth: op.Depth, Repeatable: op.Thrower != 0, StartsDue: cmd.GetPostponeStarts()}
 	b.AfterLoss = sd.latestLoss()
 	sd.charge(b, directory)
 	for _, interest := range directory {
@@ -147,7 +147,7 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 	}
 	b.Shards = uint32(len(b.Delivering))
 	divide(b, sd.Slots.First) // After a split too, this shard must get its own envelope before the starts.
-	sd.sendToSpans(b, &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint, Costly: b.Charged, Thrown: b.Thrown}, keys.Range{Last: keys.Slots - 1})
+	sd.sendToSpans(b, &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint, Costly: b.Charged, Depth: b.Depth}, keys.Range{Last: keys.Slots - 1})
 	sd.rows.Insert(signalIDKey(op.Name, id), sd.encode(&record.Answer{Key: key, Fingerprint: op.Fingerprint}))
 	sd.saveBroadcast(key, b)
 	if len(definitions) > 0 {
@@ -167,8 +167,8 @@ func (sd *signalDirectory) broadcastResult(key uint64, b *record.Broadcast) Resu
 		return Result{Key: key, Barrier: key, Provisional: len(b.Started) > 0}
 	}
 	for _, started := range b.Started {
-		if sd.barriers.blocks(sd.instances.get(started)) {
-			return Result{Key: key, Barrier: started, Provisional: true}
+		if b.Depth != unfollowed && sd.barriers.stands(sd.instances.get(started), barrierName(started, b.Depth)) {
+			return Result{Key: key, Barrier: sd.barriers.await(started, b.Depth), Provisional: true}
 		}
 	}
 	return Result{Key: key}

@@ -342,15 +342,16 @@ func (sf *signalFanouts) deliverSignal(f *fanout, i *instance, w *process.Wait, 
 	before := sf.meter.Reading().Work
 	sf.rows.Put(signalSubscriptionKey(i.Key, w), rows.NumberValue(f.Serial))
 	mark := sf.barriers.mark(i)
-	sf.barriers.whileIgnoringThrows(f.Signal.Thrown, func() {
+	sf.barriers.causedBy(stepCause{depth: f.Signal.Depth}, func() {
 		sf.instances.record(i, sf.runner.Signal(i.Instance, cause, w.ID, f.Signal.Key, f.Variables))
-	})
-	if sf.barriers.keySince(mark, i) != 0 {
+		if f.Signal.Depth == unfollowed || sf.barriers.keySince(mark, i) == 0 {
+			return
+		}
 		if sf.open().block(f, i.Key) {
 			sf.rows.Put(fanoutBarrierKey(f, i.Key), []byte{})
 		}
 		sf.barriers.reviews = append(sf.barriers.reviews, i.Key)
-	}
+	})
 	f.Deliveries++
 	f.Work += int64(deliveryWork + sf.meter.Reading().Work - before)
 	sf.open().touch(f)

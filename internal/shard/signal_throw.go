@@ -21,9 +21,7 @@ func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte
 	signal := &record.Signal{Name: name, RequestId: api.ThrownSignalID(inst.Key, inst.Version), Fingerprint: variables.Fingerprint(doc) | 1}
 	m := ph.fallback.broadcastRequest(signal, bytes.Clone(doc))
 	m.BroadcastRequest.Thrower = inst.Key
-	if !ph.barriers.ignoreThrows {
-		m.BarrierInstance = inst.Key
-	}
+	ph.barriers.attachThrow(ph.instances.cache.get(inst.Key), m)
 	ph.outbox.send(m)
 }
 
@@ -69,7 +67,7 @@ func (sd *signalDirectory) onBroadcastRequest(m *record.Envelope, cmd *record.Co
 func (sd *signalDirectory) confirmThrow(m *record.Envelope) {
 	if a := m.BroadcastRequest; a.Thrower != 0 && !a.Confirmed {
 		sd.outbox.send(&record.Envelope{
-			Slot: m.Slot, BarrierInstance: m.BarrierInstance,
+			Slot: m.Slot, BarrierInstance: m.BarrierInstance, BarrierDepth: m.BarrierDepth,
 			BroadcastRequest: &record.BroadcastRequest{Name: a.Name, RequestId: a.RequestId, Thrower: a.Thrower, Confirmed: true},
 		})
 	}

@@ -1417,7 +1417,9 @@ type Envelope struct {
 	// reply in turn, until the consequences of the envelope are in place.
 	BarrierInstance uint64 `protobuf:"fixed64,34,opt,name=barrier_instance,json=barrierInstance,proto3" json:"barrier_instance,omitempty"`
 	// The sender's Meta.barrier_paths.
-	BarrierPaths  uint32 `protobuf:"varint,35,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
+	BarrierPaths uint32 `protobuf:"varint,35,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
+	// With barrier_instance: how many thrown signals lie between a request and this envelope.
+	BarrierDepth  uint32 `protobuf:"varint,36,opt,name=barrier_depth,json=barrierDepth,proto3" json:"barrier_depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1595,6 +1597,13 @@ func (x *Envelope) GetBarrierInstance() uint64 {
 func (x *Envelope) GetBarrierPaths() uint32 {
 	if x != nil {
 		return x.BarrierPaths
+	}
+	return 0
+}
+
+func (x *Envelope) GetBarrierDepth() uint32 {
+	if x != nil {
+		return x.BarrierDepth
 	}
 	return 0
 }
@@ -1855,6 +1864,8 @@ type Call struct {
 	TimedOut bool `protobuf:"varint,6,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
 	// The call at the top of its tree is cancelled, so every instance in the tree is going to be terminated.
 	TopCancelled bool `protobuf:"varint,7,opt,name=top_cancelled,json=topCancelled,proto3" json:"top_cancelled,omitempty"`
+	// With cancelled: the child has ended by itself, and the parent's barrier waits for the envelopes that it has left.
+	Ended bool `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
 	// A loss has been accepted, so the parent is to be told if no result is going to come. Without a binding, that is all it asks.
 	AfterLoss     bool `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1933,6 +1944,13 @@ func (x *Call) GetTopCancelled() bool {
 	return false
 }
 
+func (x *Call) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
 func (x *Call) GetAfterLoss() bool {
 	if x != nil {
 		return x.AfterLoss
@@ -1949,7 +1967,9 @@ type ChildUpdate struct {
 	Completed bool   `protobuf:"varint,3,opt,name=completed,proto3" json:"completed,omitempty"`
 	Variables []byte `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
 	// Why there will be no result.
-	Failure       string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The child has ended with envelopes unconfirmed that block its barrier, as that of a thrown signal does.
+	Unconfirmed   bool `protobuf:"varint,6,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2017,6 +2037,13 @@ func (x *ChildUpdate) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *ChildUpdate) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 // Throw takes an error or an escalation from an instance to its parent.
@@ -2385,7 +2412,7 @@ type Receipt struct {
 	// The envelope is logged, but is to be sent again, not confirmed. It answers one with skip_barrier_wait,
 	// and the update of a wait that may still be owed an acknowledged message.
 	AskAgain bool `protobuf:"varint,4,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
-	// Answers a throw whose reply could not wait for the parent's barrier, since that was waiting for the call.
+	// Answers a throw, or a child's last update, whose reply could not wait for the parent's barrier, since that was waiting for the call.
 	Early bool `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
 	// Answers a signal whose id the receiver has had with other content.
 	Declined bool `protobuf:"varint,6,opt,name=declined,proto3" json:"declined,omitempty"`
@@ -3388,8 +3415,8 @@ type Signal struct {
 	Fingerprint uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Earlier signals of the name took some time to deliver, so this one gets no first batch.
 	Costly bool `protobuf:"varint,5,opt,name=costly,proto3" json:"costly,omitempty"`
-	// An instance threw it.
-	Thrown bool `protobuf:"varint,6,opt,name=thrown,proto3" json:"thrown,omitempty"`
+	// As in BroadcastRequest.
+	Depth uint32 `protobuf:"varint,6,opt,name=depth,proto3" json:"depth,omitempty"`
 	// It is not to be delivered, and only asks for the FanoutResult again, which a loss may have taken.
 	Reminder      bool `protobuf:"varint,7,opt,name=reminder,proto3" json:"reminder,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3461,11 +3488,11 @@ func (x *Signal) GetCostly() bool {
 	return false
 }
 
-func (x *Signal) GetThrown() bool {
+func (x *Signal) GetDepth() uint32 {
 	if x != nil {
-		return x.Thrown
+		return x.Depth
 	}
-	return false
+	return 0
 }
 
 func (x *Signal) GetReminder() bool {
@@ -3484,8 +3511,10 @@ type BroadcastRequest struct {
 	Variables   []byte                 `protobuf:"bytes,4,opt,name=variables,proto3" json:"variables,omitempty"`
 	// The instance that threw it. Its id is then remembered until a second request says
 	// that the first is confirmed, and so will not be sent again.
-	Thrower       uint64 `protobuf:"fixed64,5,opt,name=thrower,proto3" json:"thrower,omitempty"`
-	Confirmed     bool   `protobuf:"varint,6,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Thrower   uint64 `protobuf:"fixed64,5,opt,name=thrower,proto3" json:"thrower,omitempty"`
+	Confirmed bool   `protobuf:"varint,6,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// Its place in a chain of thrown signals, or zero if a client sent it.
+	Depth         uint32 `protobuf:"varint,7,opt,name=depth,proto3" json:"depth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3560,6 +3589,13 @@ func (x *BroadcastRequest) GetConfirmed() bool {
 		return x.Confirmed
 	}
 	return false
+}
+
+func (x *BroadcastRequest) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
 }
 
 // SeenSignal is a shard's record of having received a signal.
@@ -5386,8 +5422,8 @@ type Broadcast struct {
 	Delivered  uint64  `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// The instances that it started.
 	Started []uint64 `protobuf:"fixed64,30,rep,packed,name=started,proto3" json:"started,omitempty"`
-	// An instance threw it.
-	Thrown bool `protobuf:"varint,34,opt,name=thrown,proto3" json:"thrown,omitempty"`
+	// As in BroadcastRequest.
+	Depth uint32 `protobuf:"varint,34,opt,name=depth,proto3" json:"depth,omitempty"`
 	// LossRepair.latest as it was when the signal was last sent.
 	AfterLoss uint64 `protobuf:"varint,35,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	// Its thrower may still repeat the BroadcastRequest.
@@ -5500,11 +5536,11 @@ func (x *Broadcast) GetStarted() []uint64 {
 	return nil
 }
 
-func (x *Broadcast) GetThrown() bool {
+func (x *Broadcast) GetDepth() uint32 {
 	if x != nil {
-		return x.Thrown
+		return x.Depth
 	}
-	return false
+	return 0
 }
 
 func (x *Broadcast) GetAfterLoss() uint64 {
@@ -6204,7 +6240,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\xd8\b\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\xfd\b\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tlast_slot\x18F \x01(\rR\blastSlot\x12\x16\n" +
@@ -6227,7 +6263,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x06decide\x18\x14 \x01(\v2\x1a.millrace.record.v1.DecideR\x06decide\x12H\n" +
 	"\x0einstance_query\x18n \x01(\v2!.millrace.record.v1.InstanceQueryR\rinstanceQuery\x12)\n" +
 	"\x10barrier_instance\x18\" \x01(\x06R\x0fbarrierInstance\x12#\n" +
-	"\rbarrier_paths\x18# \x01(\rR\fbarrierPaths\"\xb2\x02\n" +
+	"\rbarrier_paths\x18# \x01(\rR\fbarrierPaths\x12#\n" +
+	"\rbarrier_depth\x18$ \x01(\rR\fbarrierDepth\"\xb2\x02\n" +
 	"\aBinding\x124\n" +
 	"\x04kind\x18\n" +
 	" \x01(\x0e2 .millrace.record.v1.Binding.KindR\x04kind\x12\x0e\n" +
@@ -6259,7 +6296,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\ftop_instance\x18\x06 \x01(\x06R\vtopInstance\x12\x19\n" +
 	"\btop_wait\x18\a \x01(\x04R\atopWait\x122\n" +
 	"\x15has_indirect_deadline\x18\b \x01(\bR\x13hasIndirectDeadline\x12\x1b\n" +
-	"\topened_at\x18\x0f \x01(\x03R\bopenedAt\"\xfe\x01\n" +
+	"\topened_at\x18\x0f \x01(\x03R\bopenedAt\"\x94\x02\n" +
 	"\x04Call\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x01(\bR\tcancelled\x12\x1f\n" +
@@ -6267,15 +6304,17 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"businessId\x12\x1c\n" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x1b\n" +
 	"\ttimed_out\x18\x06 \x01(\bR\btimedOut\x12#\n" +
-	"\rtop_cancelled\x18\a \x01(\bR\ftopCancelled\x12\x1d\n" +
+	"\rtop_cancelled\x18\a \x01(\bR\ftopCancelled\x12\x14\n" +
+	"\x05ended\x18\b \x01(\bR\x05ended\x12\x1d\n" +
 	"\n" +
-	"after_loss\x18V \x01(\bR\tafterLossJ\x04\b\x05\x10\x06\"\xad\x01\n" +
+	"after_loss\x18V \x01(\bR\tafterLossJ\x04\b\x05\x10\x06\"\xcf\x01\n" +
 	"\vChildUpdate\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1c\n" +
 	"\tcompleted\x18\x03 \x01(\bR\tcompleted\x12\x1c\n" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure\"\xf5\x01\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure\x12 \n" +
+	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\"\xf5\x01\n" +
 	"\x05Throw\x12\x18\n" +
 	"\athrower\x18\x01 \x01(\x06R\athrower\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x12\n" +
@@ -6417,16 +6456,16 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"cheap_from\x18\v \x01(\x03R\tcheapFrom\x12\x1f\n" +
 	"\vcheap_until\x18\f \x01(\x03R\n" +
 	"cheapUntil\x12\x18\n" +
-	"\aguessed\x18\r \x01(\x03R\aguessed\"\xbb\x01\n" +
+	"\aguessed\x18\r \x01(\x03R\aguessed\"\xb9\x01\n" +
 	"\x06Signal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x16\n" +
-	"\x06costly\x18\x05 \x01(\bR\x06costly\x12\x16\n" +
-	"\x06thrown\x18\x06 \x01(\bR\x06thrown\x12\x1a\n" +
-	"\breminder\x18\a \x01(\bR\breminder\"\xbd\x01\n" +
+	"\x06costly\x18\x05 \x01(\bR\x06costly\x12\x14\n" +
+	"\x05depth\x18\x06 \x01(\rR\x05depth\x12\x1a\n" +
+	"\breminder\x18\a \x01(\bR\breminder\"\xd3\x01\n" +
 	"\x10BroadcastRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -6434,7 +6473,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12\x1c\n" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x18\n" +
 	"\athrower\x18\x05 \x01(\x06R\athrower\x12\x1c\n" +
-	"\tconfirmed\x18\x06 \x01(\bR\tconfirmed\"n\n" +
+	"\tconfirmed\x18\x06 \x01(\bR\tconfirmed\x12\x14\n" +
+	"\x05depth\x18\a \x01(\rR\x05depth\"n\n" +
 	"\n" +
 	"SeenSignal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
@@ -6623,7 +6663,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rsubscriptions\x18\a \x01(\x03R\rsubscriptions\x12 \n" +
 	"\vsubscribers\x18\b \x01(\x03R\vsubscribers\x12\x14\n" +
 	"\x05drift\x18\t \x01(\x03R\x05drift\x122\n" +
-	"\x15registered_after_loss\x18V \x01(\x04R\x13registeredAfterLoss\"\xab\x04\n" +
+	"\x15registered_after_loss\x18V \x01(\x04R\x13registeredAfterLoss\"\xa9\x04\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -6636,8 +6676,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"delivering\x18F \x03(\v2\x18.millrace.record.v1.SpanR\n" +
 	"delivering\x12\x1c\n" +
 	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x18\n" +
-	"\astarted\x18\x1e \x03(\x06R\astarted\x12\x16\n" +
-	"\x06thrown\x18\" \x01(\bR\x06thrown\x12\x1d\n" +
+	"\astarted\x18\x1e \x03(\x06R\astarted\x12\x14\n" +
+	"\x05depth\x18\" \x01(\rR\x05depth\x12\x1d\n" +
 	"\n" +
 	"after_loss\x18# \x01(\x04R\tafterLoss\x12\x1e\n" +
 	"\n" +

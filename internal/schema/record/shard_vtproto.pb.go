@@ -1280,6 +1280,13 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.BarrierDepth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierDepth))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.BarrierPaths != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierPaths))
 		i--
@@ -1705,6 +1712,16 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.Ended {
+		i--
+		if m.Ended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.TopCancelled {
 		i--
 		if m.TopCancelled {
@@ -1791,6 +1808,16 @@ func (m *ChildUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unconfirmed {
+		i--
+		if m.Unconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Failure) > 0 {
 		i -= len(m.Failure)
@@ -3074,13 +3101,8 @@ func (m *Signal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Thrown {
-		i--
-		if m.Thrown {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Depth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Depth))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -3152,6 +3174,11 @@ func (m *BroadcastRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Depth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Depth))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Confirmed {
 		i--
@@ -4885,13 +4912,8 @@ func (m *Broadcast) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.Thrown {
-		i--
-		if m.Thrown {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Depth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Depth))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -5952,6 +5974,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.BarrierPaths != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BarrierPaths))
 	}
+	if m.BarrierDepth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BarrierDepth))
+	}
 	if m.LastSlot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastSlot))
 	}
@@ -6070,6 +6095,9 @@ func (m *Call) SizeVT() (n int) {
 	if m.TopCancelled {
 		n += 2
 	}
+	if m.Ended {
+		n += 2
+	}
 	if m.AfterLoss {
 		n += 3
 	}
@@ -6100,6 +6128,9 @@ func (m *ChildUpdate) SizeVT() (n int) {
 	l = len(m.Failure)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unconfirmed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6603,8 +6634,8 @@ func (m *Signal) SizeVT() (n int) {
 	if m.Costly {
 		n += 2
 	}
-	if m.Thrown {
-		n += 2
+	if m.Depth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Depth))
 	}
 	if m.Reminder {
 		n += 2
@@ -6639,6 +6670,9 @@ func (m *BroadcastRequest) SizeVT() (n int) {
 	}
 	if m.Confirmed {
 		n += 2
+	}
+	if m.Depth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Depth))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7329,8 +7363,8 @@ func (m *Broadcast) SizeVT() (n int) {
 	if m.Contested {
 		n += 3
 	}
-	if m.Thrown {
-		n += 3
+	if m.Depth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Depth))
 	}
 	if m.AfterLoss != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterLoss))
@@ -11125,6 +11159,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierDepth", wireType)
+			}
+			m.BarrierDepth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BarrierDepth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastSlot", wireType)
@@ -11842,6 +11895,26 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TopCancelled = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ended = bool(v != 0)
 		case 86:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AfterLoss", wireType)
@@ -12045,6 +12118,26 @@ func (m *ChildUpdate) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Failure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15279,9 +15372,9 @@ func (m *Signal) UnmarshalVT(dAtA []byte) error {
 			m.Costly = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Thrown", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Depth", wireType)
 			}
-			var v int
+			m.Depth = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15291,12 +15384,11 @@ func (m *Signal) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Depth |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Thrown = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reminder", wireType)
@@ -15506,6 +15598,25 @@ func (m *BroadcastRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Confirmed = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Depth", wireType)
+			}
+			m.Depth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Depth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19811,9 +19922,9 @@ func (m *Broadcast) UnmarshalVT(dAtA []byte) error {
 			m.Contested = bool(v != 0)
 		case 34:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Thrown", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Depth", wireType)
 			}
-			var v int
+			m.Depth = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -19823,12 +19934,11 @@ func (m *Broadcast) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Depth |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Thrown = bool(v != 0)
 		case 35:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AfterLoss", wireType)

@@ -1,0 +1,199 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// This is the part of ackBarriers that follows chains of thrown signals.
+//
+// The problem: the receivers of a thrown signal can call children, end, or throw further signals, and the request
+// that began it must wait for all that. But a receiver's barrier may itself be waiting for the signal, as when a
+// child signals to its parent. And instances can answer each other for ever.
+//
+// The invariant: whatever waits at some depth waits only for envelopes of that depth or more, and the
+// envelope of a throw waits at a greater depth than its own. So no cycle of barriers goes through a signal.
+//
+// The steps:
+//
+//  1. A step's depth is the number of thrown signals between a request and the step. The envelopes that it sends
+//     have that depth, and so do the steps that they cause. A signal is one deeper than the step that throws it.
+//  2. An instance counts its unconfirmed envelopes by depth, and so has a barrier for each depth.
+//  3. A step that goes on with earlier work, such as that after a pause, cannot tell whose work that is. It takes the
+//     greatest depth at which anything waits for the instance, so that all of them see its envelopes.
+//  4. Nothing waits for a signal that is deeper than maxDepth, or that a timer has led to.
+
+const (
+	// maxDepth is the longest chain of thrown signals that a request waits for. A barrier's name has room for no more.
+	maxDepth = 6
+	// unfollowed is the depth of the steps and the signals that nothing waits for.
+	unfollowed = maxDepth + 1
+	// maxPausedSteps is for how many steps the throws of a paused instance are followed. A loop can throw for ever.
+	maxPausedSteps = 64
+)
+
+// barrierName names an instance's barrier for some depth. It is one of the keys in the instance's block.
+func barrierName(instance uint64, depth uint32) uint64 { return instance + uint64(depth) }
+
+// cancellationsOf names the barrier that stands until the children of an instance's closed calls, and theirs, are terminated.
+func cancellationsOf(instance uint64) uint64 { return barrierName(instance, maxDepth+1) }
+
+func instanceOfBarrier(name uint64) uint64 { return keys.Head(name &^ forCaller) }
+
+// A stepCause is what the barriers know about the cause of a step. It is zero for a request.
+type stepCause struct {
+	depth uint32
+	// buffered says that the step may take a message which was there before its wait. It then goes on with
+	// the work of the step that opened the wait.
+	buffered bool
+}
+
+func causeOf(m *record.Envelope) stepCause {
+	return stepCause{depth: m.BarrierDepth, buffered: m.Offer != nil && !m.Offer.NothingOwed}
+}
+
+// causedBy runs some steps.
+func (ab *ackBarriers) causedBy(cause stepCause, steps func()) {
+	outer := ab.cause
+	ab.cause = cause
+	steps()
+	ab.cause = outer
+}
+
+// await notes that something is going to wait for an instance's barrier at some depth, and returns that barrier's name.
+func (ab *ackBarriers) await(instance uint64, depth uint32) uint64 {
+	if depth == 0 {
+		return instance
+	}
+	if row := ab.load(instance); row.deepest < depth {
+		row.deepest = depth
+		ab.save(instance, row)
+		ab.reviews = append(ab.reviews, instance)
+	}
+	return barrierName(instance, depth)
+}
+
+// depthOfStep returns the depth of the step that an instance is making.
+func (ab *ackBarriers) depthOfStep(i *instance) uint32 {
+	if !i.unsettled && !ab.cause.buffered {
+		return ab.cause.depth
+	}
+	row := ab.load(i.Key)
+	if ab.cause.depth == unfollowed && 0 < row.pausedSteps && row.pausedSteps < maxPausedSteps {
+		return row.deepest
+	}
+	return max(ab.cause.depth, row.deepest)
+}
+
+// attach makes an envelope that moves another instance block the barrier of the instance whose step sends it.
+// An unfollowed step may be the end of a pause that a request is waiting for, so its envelopes count too.
+func (ab *ackBarriers) attach(i *instance, m *record.Envelope) {
+	m.BarrierInstance = i.Key
+	m.BarrierDepth = ab.depthOfStep(i)
+	if m.BarrierDepth == unfollowed {
+		m.BarrierDepth = ab.load(i.Key).deepest
+	}
+}
+
+// attachThrow is like attach for the envelope of a thrown signal, and gives the signal its depth.
+func (ab *ackBarriers) attachThrow(i *instance, m *record.Envelope) {
+	depth := ab.depthOfStep(i)
+	m.BroadcastRequest.Depth = min(depth+1, unfollowed)
+	if depth < maxDepth {
+		m.BarrierInstance = i.Key
+		m.BarrierDepth = depth
+	}
+}
+
+// noteStep is called after each step of an instance, once all its envelopes are sent.
+func (ab *ackBarriers) noteStep(i *instance) {
+	if i.unsettled {
+		ab.reviews = append(ab.reviews, i.Key)
+	}
+	i.unsettled = i.HeadsFor(bpmn.AllGoals)
+	pause := i.Pause()
+	if pause == nil || !i.HeadsFor(bpmn.ToThrow) {
+		return
+	}
+	if row := ab.load(i.Key); row.pausedSteps < maxPausedSteps {
+		row.pausedSteps++
+		if isThrottled := pause.DueAt > pause.OpenedAt; isThrottled {
+			row.pausedSteps = maxPausedSteps // A loop of throws would take a second for each step.
+		}
+		ab.save(i.Key, row)
+	}
+}
+
+// A barrierRow is what an instance's annex has about its barriers. Most often there is none.
+type barrierRow struct {
+	// waits and cancellations count the unconfirmed updates of message waits and the cancellations of calls. They depend on
+	// nothing that a signal can hold up, and block at every depth.
+	waits, cancellations uint32
+	// deepest is the greatest depth at which anything has waited since the barriers last ended.
+	deepest uint32
+	// pausedSteps counts the steps that have left the instance paused on its way to a throw.
+	pausedSteps uint32
+	byDepth     [maxDepth + 1]envelopeCounts
+}
+
+// envelopeCounts are the unconfirmed envelopes that move other instances, and the echoes of throws.
+type envelopeCounts struct{ onward, echoes uint32 }
+
+func (row *barrierRow) countOf(m *record.Envelope) *uint32 {
+	switch {
+	case m.Wait != nil:
+		return &row.waits
+	case terminatesChild(m):
+		return &row.cancellations
+	case m.Throw.GetEcho():
+		return &row.byDepth[m.BarrierDepth].echoes
+	default:
+		return &row.byDepth[m.BarrierDepth].onward
+	}
+}
+
+// blocks reports whether any envelope blocks the barrier of some name.
+func (row *barrierRow) blocks(name uint64) bool {
+	depth := name&^forCaller - instanceOfBarrier(name)
+	return row.waits > 0 || row.cancellations > 0 || slices.ContainsFunc(row.byDepth[depth:], func(counts envelopeCounts) bool {
+		return counts.onward > 0 || counts.echoes > 0 && name&forCaller == 0
+	})
+}
+
+func (row *barrierRow) fields() [4 + 2*(maxDepth+1)]*uint32 {
+	fields := [4 + 2*(maxDepth+1)]*uint32{&row.waits, &row.cancellations, &row.deepest, &row.pausedSteps}
+	for depth := range row.byDepth {
+		fields[4+2*depth] = &row.byDepth[depth].onward
+		fields[5+2*depth] = &row.byDepth[depth].echoes
+	}
+	return fields
+}
+
+func (ab *ackBarriers) load(instance uint64) (row barrierRow) {
+	stored := ab.rows.Get(annex(instance, annexBarriers))
+	for _, field := range row.fields() {
+		value, size := binary.Uvarint(stored)
+		*field = uint32(value)
+		stored = stored[size:]
+	}
+	return row
+}
+
+// save leaves out the zeros at the end of a row, which load fills in.
+func (ab *ackBarriers) save(instance uint64, row barrierRow) {
+	key := annex(instance, annexBarriers)
+	if row == (barrierRow{}) {
+		ab.rows.Delete(key)
+		return
+	}
+	ab.encoded = ab.encoded[:0]
+	for _, field := range row.fields() {
+		ab.encoded = binary.AppendUvarint(ab.encoded, uint64(*field))
+	}
+	ab.rows.Put(key, bytes.TrimRight(ab.encoded, "\x00"))
+}
