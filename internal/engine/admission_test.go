@@ -93,3 +93,17 @@ func TestReadersLeaveRoomForStartsThatAwaitTheirResult(t *testing.T) {
 		t.Errorf("the start got %s", response.Code)
 	})
 }
+
+func TestAWaitOutlastsTheTimeInWhichItsInstanceIsTooWideToRead(t *testing.T) {
+	f, l := stalledFrontend(t)
+	answer := api.Failure(api.Code_TOO_LARGE, "the answer fits no frame")
+	var result *api.Response
+	f.awaitEnd(context.Background(), awaitRequest().GetGetInstance().Await,
+		func(answered func(*api.Response)) { answered(answer) }, func(response *api.Response) { result = response })
+	l.Advance(time.Minute)
+	require.Nil(t, result)
+
+	answer = &api.Response{Result: &api.Response_Instance{Instance: &api.Instance{Summary: &api.View{State: api.State_COMPLETED}}}}
+	l.Advance(maxAwaitPause)
+	require.Same(t, answer, result)
+}

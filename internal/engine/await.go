@@ -10,25 +10,30 @@ import (
 // maxAwaitPause is the longest pause before a wait that a shard had no room for is tried again.
 const maxAwaitPause = 3 * time.Second
 
-// getInstance reads an instance, and first waits for its end if asked to. A leader holds one read for a
-// short time only, so a long wait takes many reads. Those that fail come ever more slowly, because
-// the waits that no shard has room for would otherwise keep the control loop busy.
+// getInstance reads an instance, and first waits for its end if asked to.
 func (f *frontend) getInstance(ctx context.Context, op *api.GetInstance, done func(*api.Response)) {
 	req := &api.Request{Op: &api.Request_GetInstance{GetInstance: op}}
 	if op.Await == nil {
 		f.read(req, done)
 		return
 	}
-	until := f.runtime.Now() + time.Duration(op.Await.Timeout)*time.Millisecond
+	f.awaitEnd(ctx, op.Await, func(answered func(*api.Response)) { f.read(req, answered) }, done)
+}
+
+// awaitEnd repeats a read that carries await, because a leader holds one for a short time only. Those that fail come
+// ever more slowly, because the waits that no shard has room for would otherwise keep the control loop busy. An
+// instance that is too wide to be read is waited for all the same, since it has no waits left once it has ended.
+func (f *frontend) awaitEnd(ctx context.Context, await *api.Await, read func(answered func(*api.Response)), done func(*api.Response)) {
+	until := f.runtime.Now() + time.Duration(await.Timeout)*time.Millisecond
 	pause := retryBusyAfter
 	var answered func(*api.Response)
 	readAgain := func() {
-		op.Await.Timeout = (until - f.runtime.Now()).Milliseconds()
-		f.read(req, answered)
+		await.Timeout = (until - f.runtime.Now()).Milliseconds()
+		read(answered)
 	}
 	answered = func(response *api.Response) {
 		left := (until - f.runtime.Now()).Truncate(time.Millisecond)
-		final := response.Code == api.Code_NOT_FOUND || response.Code == api.Code_TOO_LARGE || response.GetInstance().GetSummary().GetState().Ended()
+		final := response.Code == api.Code_NOT_FOUND || response.GetInstance().GetSummary().GetState().Ended()
 		switch {
 		case final || left <= 0 || ctx.Err() != nil:
 			done(response)
@@ -41,7 +46,7 @@ func (f *frontend) getInstance(ctx context.Context, op *api.GetInstance, done fu
 			f.loop.After(wait, readAgain)
 		}
 	}
-	f.read(req, answered)
+	read(answered)
 }
 
 // thenAwait wraps the callback of a start, so that it gets the instance's result instead. By then the
