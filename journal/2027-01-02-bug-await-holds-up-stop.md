@@ -9,3 +9,5 @@
 **Test.** `TestADrainingStreamRefusesNewRequestsAtOnce` in `internal/gateway/stream/stream_test.go` and `TestANodeThatStopsAnswersThoseWhoWaitForAnInstance` in `internal/node/restart_test.go` fail without the fix. The original reproduction now passes.
 
 **Cost.** None.
+
+**Review.** A second person read the fix, ran its tests repeatedly under the race detector on two cores, and ran the reproduction again. All passed.

@@ -9,3 +9,5 @@
 **Test.** `TestAskingForHugePagesDoesNotMakeTheHeapResident` in `internal/node/kernel_linux_test.go` frees the top of the heap first, and fails every time without the fix. The original reproductions, which start hundreds of nodes, now hold.
 
 **Cost.** None.
+
+**Review.** A second person saw the test fail with one large array, and ran both reproductions again. They held in over 1,500 starts.

@@ -9,3 +9,5 @@
 **Test.** `TestMembersThatAskForUniquenessOrFencingAreRefused` in `internal/gateway/rest/rest_test.go` fails without the fix. The original reproduction now holds.
 
 **Cost.** A client that sets one of them now gets 400.
+
+**Review.** A second person ran the reproduction again, which held. The newer fields of the gRPC protocol remain unexamined, because a search of the public documents did not give their numbers.

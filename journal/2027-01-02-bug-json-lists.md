@@ -9,3 +9,5 @@
 **Test.** `TestLongListsAreRefusedBeforeTheyAreDecoded` and `TestListsAreAdmittedForWhatTheyWillTake` in `internal/gateway/rest/footprint_test.go` fail without the fix. The original reproduction now holds.
 
 **Cost.** One more pass over each body.
+
+**Review.** A second person saw the test fail without the count, and sent a start, a message, a signal and a completion with 1 MiB of variables in one list, which a real cluster accepted. Only the spelling `Variables`, which the decoder takes too, was wrongly counted, and no longer is.

@@ -9,3 +9,5 @@
 **Test.** `TestAResultThatAStockClientWouldRefuseIsUnknown` in `internal/gateway/zeebe/zeebe_test.go` gets `RESOURCE_EXHAUSTED` without the fix. The finding had no script.
 
 **Cost.** A client that has raised its own limit must also fetch fewer variables for such a result.
+
+**Review.** A second person only read the fix, and found nothing wrong.

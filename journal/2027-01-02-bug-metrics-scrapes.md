@@ -9,3 +9,5 @@
 **Test.** `TestScrapesThatArriveTogetherAreMadeOnce` in `internal/node/scrapes_test.go` fails without the fix. The original reproduction now holds.
 
 **Cost.** A scrape straight after another waits for up to 200 ms. Only the text format is served.
+
+**Review.** A second person read the fix and ran the reproduction again, which held. The sharing of `/readyz` was only read, and has no test.

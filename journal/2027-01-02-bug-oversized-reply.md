@@ -9,3 +9,5 @@
 **Test.** `TestAnAnswerThatFitsNoFrameIsRefused` in `internal/shardhost/reply_size_test.go` fails without the fix. The original reproduction now holds.
 
 **Cost.** Such an instance cannot be read whole through its leader's node either.
+
+**Review.** The reproduction holds, but the 413 also ended a wait for such an instance at once, although its result would fit. The wait now goes on (`TestAWaitOutlastsTheTimeInWhichItsInstanceIsTooWideToRead`), as it did on a real cluster with 22,000 leased jobs.

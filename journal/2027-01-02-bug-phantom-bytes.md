@@ -9,3 +9,5 @@
 **Test.** `TestCallsThatAreOverHoldNothing` in `internal/gateway/serve/accounting_test.go` fails without the fix, for a refused call, a cancelled one and one whose handler returned early. The original reproduction now holds. `TestAConnectionFullOfUnfinishedMessagesIsClosed` had passed only through this bug, because gRPC refused its calls for lack of `:authority`. It now sends that.
 
 **Cost.** A map entry and about ten uncontended locks for each call.
+
+**Review.** A second person saw the test fail without the refund, and the reproduction holds. Comparing the charges with the heap showed the opposite fault, which is mended as [grpc-buffers-undercharged](2027-01-02-bug-grpc-buffers-undercharged.md).

@@ -9,3 +9,5 @@
 **Test.** `TestARestartedNodeHoldsRequestsWhileItOpensItsReplicas` in `internal/node/restart_test.go` holds up the opening of the log, and gets 503 without the fix. The finding had no script.
 
 **Cost.** A node that takes over 5 s to open its replicas refuses calls after that, so that their clients go elsewhere.
+
+**Review.** A second person read the fix, and saw the test fail without it. The wait blocks only the goroutine of the client that asks.

@@ -9,3 +9,5 @@
 **Test.** `TestStatisticsHoldOnePageOfAJournalAtATime` in `internal/gateway/rest/footprint_test.go` is evicted without the fix. The finding had no script.
 
 **Cost.** None.
+
+**Review.** A second person only read the fix, and found nothing wrong.

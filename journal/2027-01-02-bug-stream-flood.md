@@ -9,3 +9,5 @@
 **Test.** `TestAFloodIsRefusedBeforeItReachesTheControlLoop` in `internal/engine/admission_test.go` fails without the fix. Both original reproductions now hold.
 
 **Cost.** A node has at most 20,000 reads of shards under way for searches and counts, where it had 40,000 before shards went missing.
+
+**Review.** A second person read the other ways by which a request is posted to the control loop, and ran both reproductions again, which held. The job types that polls leave behind had no bound, which is mended as [polled-types-unbounded](2027-01-02-bug-polled-types-unbounded.md).

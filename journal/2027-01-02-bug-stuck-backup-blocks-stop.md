@@ -9,3 +9,5 @@
 **Test.** `TestBackupStorageThatHangsHoldsUpNeitherARequestNorAStop` in `internal/node/restart_test.go` fails on both counts without the fix. The original reproduction now holds.
 
 **Cost.** A backup's compressed data is copied once more. An abandoned write can leave a temporary file, as a crash does.
+
+**Review.** A second person read the fix and ran the reproduction again, which held.

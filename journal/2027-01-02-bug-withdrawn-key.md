@@ -9,3 +9,5 @@
 **Test.** `TestATokenOfAWithdrawnKeyIsRefusedOnceTheKeysAreFetched` and `TestAWithdrawnKeyIsNoticedWithoutANewToken` in `internal/security/auth/guard_test.go` fail without the fix. The original reproduction now holds.
 
 **Cost.** One request to the provider from each node each minute.
+
+**Review.** A second person saw the test fail with a cache that outlives its keys, and the reproduction holds. An answer of 200 without a list of keys, as a proxy may give, withdrew every key at the next fetch. It now counts as a failed fetch (`TestAnAnswerWithoutAListOfKeysWithdrawsNone`).

@@ -9,3 +9,5 @@
 **Test.** `TestSteeringABatchOperationNeedsTheRoleThatCreatesIt` in `internal/node/batch_roles_test.go` fails without the fix. Both original reproductions now hold.
 
 **Cost.** None.
+
+**Review.** A second person read the fix, saw the test fail without the check, and ran both reproductions again. They held.
