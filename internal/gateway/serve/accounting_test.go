@@ -22,6 +22,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const patience = 20 * time.Second
@@ -224,6 +225,15 @@ func TestStrangersCannotHaveAKnownClientEvictedForItsLongHeaders(t *testing.T) {
 	open(metadata.AppendToOutgoingContext(withToken(t), "long", strings.Repeat("~", 40<<10)))
 	_, evictions := s.strangers.Stats()
 	require.Zero(t, evictions)
+}
+
+func TestStrangersConnectionsAreChargedForTheirBuffers(t *testing.T) {
+	s := startTestService(t, 1<<20)
+	s.sendUnfinished(t, "/Test/Idle", "bad")
+	knownissue.Expect(t, "strangers-connections", func(t testing.TB) {
+		used, _ := s.strangers.Stats()
+		require.Positive(t, used)
+	})
 }
 
 func TestIdleCallsAreRefusedBeyondTheirBudget(t *testing.T) {
