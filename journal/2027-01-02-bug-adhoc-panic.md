@@ -9,3 +9,5 @@
 **Test.** The last three models of `internal/process/testdata/scenarios/ad_hoc_subprocesses`, which panic or differ without the fix. Both original reproductions now hold.
 
 **Cost.** None.
+
+**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

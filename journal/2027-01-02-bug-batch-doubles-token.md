@@ -9,3 +9,5 @@
 **Test.** `TestABatchDoesNotMoveATokenThatIsTerminating` in `internal/testing/sim/batch_operations_test.go`, which fails without the fix. The original reproduction now holds.
 
 **Cost.** None.
+
+**Review.** A second person read the fix, and ran the original reproduction again, which holds.

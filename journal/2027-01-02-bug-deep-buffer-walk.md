@@ -13,3 +13,5 @@ also those that have no cursor from which a later entry could go on. The work st
 for a start, and fails without the fix. The original reproduction now passes.
 
 **Cost.** One more field in a buffered message's row.
+
+**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

@@ -11,3 +11,5 @@ and the repeat of the first start created a new instance.
 without the fix. In both original reproductions the repeat now gets its first answer.
 
 **Cost.** One more field in the row of a business id that has been used twice.
+
+**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

@@ -11,3 +11,5 @@ goes on with it if the entry's budget runs out. No wait is confirmed meanwhile.
 In the original reproduction the message is now delivered.
 
 **Cost.** The search begins again whenever more messages are skipped, or skipped ones are extended.
+
+**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

@@ -9,3 +9,5 @@
 **Test.** "A running compensation handler stays one" in `internal/process/testdata/scenarios/migration`, which fails without the fix. The original reproduction now holds.
 
 **Cost.** None.
+
+**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

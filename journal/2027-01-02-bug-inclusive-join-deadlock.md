@@ -9,3 +9,5 @@
 **Test.** The last two models of `internal/process/testdata/scenarios/inclusive_gateways`, which stand still without the fix. The original reproduction now holds.
 
 **Cost.** A join that may have to wait walks the model twice.
+
+**Review.** A second person read the fix, saw a test fail with each of its two rules removed, and ran the original reproduction again, which holds.

@@ -9,3 +9,5 @@
 **Test.** The last model of `internal/process/testdata/scenarios/inclusive_gateways`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** The first test passed without the fix, because creating a listener's job tries the joins anyway. The new last model, whose event gets an incident instead, fails without it.

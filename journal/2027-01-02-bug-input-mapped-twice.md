@@ -9,3 +9,5 @@
 **Test.** `TestResolvingAnIncidentMapsTheInputsFromWhatTheyWere` in `internal/process/mapping_test.go`, which fails without the fix. The original reproduction now holds.
 
 **Cost.** A new event, a new field in snapshots, and a few bytes in the journal for each input of these elements.
+
+**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

@@ -9,3 +9,6 @@
 **Test.** `TestAnInterruptionOfASuspendedInstanceLetsEarlierPathsRun` in `internal/process/backlog_test.go`, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** Two more designs were thought through and not built. Terminating only the waiting elements at once would let a join open for a path that should have
+waited for them, and running the earlier paths first would enter elements in a suspended instance.

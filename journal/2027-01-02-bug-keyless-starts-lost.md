@@ -13,3 +13,5 @@ the rest to a sweep, whichever command led to it.
 with ones that need several entries. It fails without the fix. In the original reproduction all 240 instances now start.
 
 **Cost.** None.
+
+**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

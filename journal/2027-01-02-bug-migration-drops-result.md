@@ -9,3 +9,5 @@
 **Test.** The last model of `internal/process/testdata/scenarios/migration`, and `TestMappingsThatAMigrationAddsReadAHeldResult` in `internal/process/mapping_test.go`. Both fail without the fix. The original reproduction now holds.
 
 **Cost.** A new destination in the journal, a new field in snapshots, and one more pass over the names of a result that has output mappings.
+
+**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

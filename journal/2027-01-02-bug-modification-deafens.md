@@ -9,3 +9,5 @@
 **Test.** The last three models of `internal/process/testdata/scenarios/modification`, which fail without the fix. The original reproduction now holds.
 
 **Cost.** A process with event subprocesses cannot be moved back once its end listeners have begun.
+
+**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

@@ -9,3 +9,5 @@
 **Test.** The last model of `internal/process/testdata/scenarios/modification`, which fails without the fix. `FuzzRandomRepairs` has the seed 5388, which showed it.
 
 **Cost.** None.
+
+**Review.** A second person read the fix, and saw its test fail with the heart of the fix removed.

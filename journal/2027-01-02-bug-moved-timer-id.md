@@ -9,3 +9,5 @@
 **Test.** The last model of `internal/process/testdata/scenarios/timers`, which fails without the fix. The harness checks the same for every moved timer of the random models.
 
 **Cost.** A new kind of event in the stored journal.
+
+**Review.** A second person read the fix, and saw its test fail with the heart of the fix removed.

@@ -9,3 +9,5 @@
 **Test.** `TestDeferredItemsRunWhenTheOthersAreTerminated` in `internal/process/limits_test.go`, which fails without the fix. The original reproduction now holds.
 
 **Cost.** A new event.
+
+**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

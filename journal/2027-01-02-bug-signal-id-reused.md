@@ -13,3 +13,5 @@ delivered at all follows from P3, which has each shard deliver without the name'
 original reproduction both repeats now get 409.
 
 **Cost.** None.
+
+**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

@@ -12,3 +12,5 @@ the other half, so the envelope went there first.
 original reproduction now passes.
 
 **Cost.** None.
+
+**Review.** A second person only ran the original reproduction again, which holds.

@@ -12,3 +12,5 @@ instances can still take the older message.
 In the original reproduction the instance now has only the second message.
 
 **Cost.** One small row for each instance that a message with a correlation key starts.
+
+**Review.** Once the starting message had been deleted, the older one was [hidden from other instances too](2027-01-02-bug-older-message-hidden.md), which is mended. The test fails without the fix, and the original reproduction holds.

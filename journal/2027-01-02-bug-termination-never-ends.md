@@ -9,3 +9,5 @@
 **Test.** "A scope that stays behind" in `internal/process/testdata/scenarios/canceling_listeners`, which stands still without the fix. The original reproduction now holds.
 
 **Cost.** None.
+
+**Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.

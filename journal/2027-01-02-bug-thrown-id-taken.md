@@ -10,3 +10,5 @@
 reproduction the client now gets 400, and the listener gets the thrown signal.
 
 **Cost.** One form of id is closed to clients' signals.
+
+**Review.** A second person read the fix, and ran the original reproduction again, which holds.
