@@ -10,4 +10,5 @@ An endless loop of decisions holds a result up for 32 of them at most.
 
 **Test.** `TestADecisionAndAFormSeeTheVariablesOfTheirOwnPath` in `internal/process/backlog_test.go`. Its three cases fail without the fix.
 
-**Cost.** A result that arrives during such a wait is journalled twice, and its path waits for the decision or the form, which is normally one commit. A migration is refused meanwhile.
+**Cost.** A result that arrives during such a wait is journalled twice, and its path waits for the decision or the form, which is normally one commit. Its acknowledgement
+may wait for that too, and a migration is refused meanwhile.

@@ -11,4 +11,5 @@
 **Cost.** Three new events, and new fields in snapshots. A postponed result's variables are journalled twice, and cannot be read from the instance until its turn. Beside a long run of elements, its path begins up to 32 steps later. A wide instance is saved after 256 KiB of journal at the latest, because a large backlog would otherwise make loading it take a whole budget.
 
 **Review.** Paths through [a decision or a form](2027-01-02-bug-decision-sees-later-variables.md) still saw later variables, and
-[start listeners and ad-hoc instructions](2027-01-02-bug-listener-overtakes-result.md) overtook the backlog. Both are mended. The original reproductions hold.
+[start listeners and ad-hoc instructions](2027-01-02-bug-listener-overtakes-result.md) overtook the backlog. Both are mended. The original reproductions hold, and so does the
+comparison with suspended copies for 12,000 random models.
