@@ -381,7 +381,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	e.gossip = catalog.NewGossip(catalog.GossipConfig{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Cache: e.catalog, Bootstrap: e.bootstrap, Forked: e.stopOnFork,
 	})
-	e.dispatcher = dispatch.New(dispatch.Config{Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Map: e.catalog.Map})
+	e.dispatcher = dispatch.New(dispatch.Config{Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Map: e.catalog.Map, FirstFetch: e.rand.Uint64()})
 	e.makeParts()
 	e.losses = &losses{membership: e.membership, rand: e.rand}
 	mesh.Handle(e.mesh, mesh.Report, e.surveyor.receiveReport)

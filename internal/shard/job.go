@@ -105,12 +105,12 @@ func (s *Shard) Job(instance, job uint64, fetch []string) *api.Job {
 	return described
 }
 
-// JobTypes returns the types that have jobs, at the cost of one seek for each.
-func (s *Shard) JobTypes() []string {
+// JobTypes returns the first types that have jobs, up to a limit, at the cost of one seek for each.
+func (s *Shard) JobTypes(limit int) []string {
 	var types []string
 	for from := rows.In(tableJob); ; {
 		found := s.rows.FirstKeys(from, rows.In(tableJob).End(), 1)
-		if len(found) == 0 {
+		if len(found) == 0 || len(types) == limit {
 			return types
 		}
 		prefix := found[0][:rows.SkipText(found[0], 1)]

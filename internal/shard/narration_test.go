@@ -193,7 +193,7 @@ func (s *script) status(name string) {
 
 func (s *script) jobs(r *replica) {
 	var queue []string
-	for _, jobType := range r.JobTypes() {
+	for _, jobType := range r.JobTypes(1000) {
 		r.Jobs(jobType, JobPlace{}, func(place JobPlace, instance uint64) bool {
 			job := r.Job(instance, place.Key, nil)
 			queue = append(queue, fmt.Sprintf("%s (%s of %s)", s.names[job.Key], job.Type, job.Definition.ProcessId))

@@ -193,7 +193,7 @@ func (m *sequenceModeller) element(id, process string, depth int) string {
 func (c *cluster) openJobs() map[string]uint64 {
 	jobs := map[string]uint64{}
 	for _, r := range c.shards {
-		for _, jobType := range r.JobTypes() {
+		for _, jobType := range r.JobTypes(1000) {
 			r.Jobs(jobType, JobPlace{}, func(place JobPlace, _ uint64) bool {
 				jobs[jobType] = place.Key
 				return false

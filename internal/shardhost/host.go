@@ -97,7 +97,7 @@ type Host struct {
 
 	// leases has the leased jobs by key. It outlives a term, because an election may bring the same leader
 	// back.
-	leases  map[uint64]lease
+	leases  *leaseTable
 	sources sourceCache
 	// leader is nil on a follower.
 	leader *leaderState
@@ -114,7 +114,7 @@ func Open(env replica.Env, config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Config: config, env: env, loop: env.Loop(), shard: state, view: view.Open(state, env.Store()), leases: map[uint64]lease{}}
+	h := &Host{Config: config, env: env, loop: env.Loop(), shard: state, view: view.Open(state, env.Store()), leases: newLeaseTable()}
 	state.NewJudge = h.view.NewJudge
 	h.scheduleView()
 	h.inheritLeases()
@@ -255,7 +255,7 @@ func (h *Host) TakeIndexDelta() []byte { return h.view.TakeIndexDelta() }
 
 // WriteSetApplied implements replica.WriteSetSource.
 func (h *Host) WriteSetApplied(delta []byte) {
-	clear(h.leases) // The shard has had another leader, and this replica no longer hears which jobs end.
+	h.leases.clear() // The shard has had another leader, and this replica no longer hears which jobs end.
 	h.shard.Reload()
 	h.view.ApplyIndexDelta(delta)
 	h.scheduleView()

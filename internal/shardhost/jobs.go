@@ -1,6 +1,7 @@
 package shardhost
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -14,10 +15,10 @@ import (
 )
 
 const (
-	// maxLeases bounds the leader's memory. Jobs beyond it wait on disk.
-	maxLeases = 200_000
 	// These bound one activation.
 	maxJobs, maxJobBytes = 512, 2 << 20
+	// abandonedFor is longer than a call can be on its way.
+	abandonedFor = time.Minute
 )
 
 // A jobLeaser leases a shard's queued jobs to workers. Leases are not logged, so a job is promised to one
@@ -29,6 +30,13 @@ type jobLeaser struct {
 	// nextExpiry is no later than the end of any lease.
 	nextExpiry time.Duration
 	electedAt  time.Duration
+	// abandonedAt has the activations that their nodes have lately given up. One that arrives after that gets no jobs.
+	abandonedAt map[uint64]time.Duration
+
+	// overfull says that queues may lack a type that is not in wantedAt; see job_types.go.
+	overfull   bool
+	wantedAt   map[string]time.Duration
+	nextReview time.Duration
 }
 
 // A jobQueue is the leader's cursor into the stored jobs of one type.
@@ -44,24 +52,16 @@ type jobQueue struct {
 	withheld  bool
 }
 
-// A lease reserves a job for one worker until a time on the runtime's clock.
-type lease struct {
-	jobType string
-	place   shard.JobPlace
-	until   time.Duration
-	// worker is the name that it gave, if any. It is empty too for a lease that a renewal has restored.
-	worker string
-}
-
 func newJobLeaser(l *leaderState) *jobLeaser {
 	j := &jobLeaser{leaderState: l, queues: map[string]*jobQueue{}, electedAt: l.Runtime.Now()}
-	for _, jobType := range l.shard.JobTypes() {
-		j.offer(jobType, shard.JobPlace{})
-	}
+	j.abandonedAt = map[uint64]time.Duration{}
+	j.wantedAt = map[string]time.Duration{}
+	j.listTypes()
 	return j
 }
 
 func (j *jobLeaser) end() {
+	j.setOverfull(false)
 	for _, jobType := range slices.Sorted(maps.Keys(j.queues)) {
 		j.Node.Supply(j.ID, jobType, false)
 	}
@@ -69,11 +69,17 @@ func (j *jobLeaser) end() {
 
 // offer records that the job at a place has no lease.
 func (j *jobLeaser) offer(jobType string, place shard.JobPlace) {
-	if q := j.queues[jobType]; q == nil {
+	switch q := j.queues[jobType]; {
+	case q != nil:
+		if place.Compare(q.from) < 0 {
+			q.from = place
+		}
+	case j.admits(jobType):
+		if j.overfull {
+			place = shard.JobPlace{} // Earlier jobs of the type may have been left out.
+		}
 		j.queues[jobType] = &jobQueue{from: place, offeredAt: j.Runtime.Now(), askedAt: j.electedAt}
 		j.Node.Supply(j.ID, jobType, true)
-	} else if place.Compare(q.from) < 0 {
-		q.from = place
 	}
 }
 
@@ -89,8 +95,8 @@ func (h *Host) jobsChanged(changes []shard.JobChange) {
 			h.leader.jobs.renew(c)
 		default:
 			h.leader.jobs.offer(c.Type, c.Place)
-			if c.Batch != nil && h.leader.timers.isOfBurst(c.Batch) {
-				h.leader.jobs.limitRate(h.leader.jobs.queues[c.Type])
+			if q := h.leader.jobs.queues[c.Type]; q != nil && c.Batch != nil && h.leader.timers.isOfBurst(c.Batch) {
+				h.leader.jobs.limitRate(q)
 			}
 		}
 	}
@@ -99,34 +105,51 @@ func (h *Host) jobsChanged(changes []shard.JobChange) {
 // endLease drops the lease of a job that has left a place in its queue. A lease for another place stays, because
 // a replica that has been reopened replays the failures that came before the leases that it holds.
 func (h *Host) endLease(place shard.JobPlace) {
-	if h.leases[place.Key].place == place {
-		delete(h.leases, place.Key)
+	if h.leases.byJob[place.Key].place == place {
+		h.leases.remove(place.Key)
 	}
 }
 
 // renew sets a lease's timeout as its worker has asked. It also restores a lease that was lost with an
 // earlier leader.
 func (j *jobLeaser) renew(c shard.JobChange) {
-	if earlier, leased := j.leases[c.Place.Key]; leased || len(j.leases) < maxLeases {
+	if earlier, leased := j.leases.byJob[c.Place.Key]; leased || j.leases.roomFor(c.Type) > 0 {
 		until := j.Runtime.Now() + time.Duration(*c.Lease)*time.Millisecond
-		j.leases[c.Place.Key] = lease{c.Type, c.Place, until, earlier.worker}
+		j.leases.put(lease{c.Type, c.Place, until, earlier.worker, earlier.fetch})
 		j.nextExpiry = min(j.nextExpiry, until)
 	}
 }
 
-// lease serves a LEASE call, which gives jobs back, asks for jobs, or both.
+// lease serves a LEASE call.
 func (j *jobLeaser) lease(req *wire.Lease) *wire.Reply {
-	for _, key := range req.Release {
-		j.release(key)
+	j.abandon(req.Abandoned)
+	for _, jobType := range req.Wanted {
+		j.want(jobType)
 	}
 	found := new(api.Jobs)
-	if ask := req.Activate; ask != nil && j.onOffer(ask.Type) {
-		found.Jobs = j.activate(ask, j.queues[ask.Type])
+	if _, abandoned := j.abandonedAt[req.Fetch]; !abandoned && req.Activate != nil && j.onOffer(req.Activate.Type) {
+		found.Jobs = j.activate(req.Activate, req.Fetch)
 	}
 	return &wire.Reply{
 		Response: &api.Response{Result: &api.Response_Jobs{Jobs: found}},
 		More:     len(found.Jobs) > 0 && j.onOffer(req.Activate.Type),
 	}
+}
+
+// abandon ends the leases that some activations have got.
+func (j *jobLeaser) abandon(fetches []uint64) {
+	if len(fetches) == 0 {
+		return
+	}
+	now := j.Runtime.Now()
+	maps.DeleteFunc(j.abandonedAt, func(_ uint64, at time.Duration) bool { return now-at > abandonedFor })
+	for _, fetch := range fetches {
+		j.abandonedAt[fetch] = now
+	}
+	j.release(func(l lease) bool {
+		_, abandoned := j.abandonedAt[l.fetch]
+		return abandoned
+	})
 }
 
 func (j *jobLeaser) onOffer(jobType string) bool {
@@ -135,17 +158,18 @@ func (j *jobLeaser) onOffer(jobType string) bool {
 }
 
 // activate leases the first free jobs of a queue, and drops the queue if none is left.
-func (j *jobLeaser) activate(ask *api.ActivateJobs, q *jobQueue) (found []*api.Job) {
+func (j *jobLeaser) activate(ask *api.ActivateJobs, fetch uint64) (found []*api.Job) {
+	q := j.queues[ask.Type]
 	until := j.Runtime.Now() + time.Duration(ask.Timeout)*time.Millisecond
 	q.askedAt = j.Runtime.Now()
 	deadline := j.env.Now() + ask.Timeout
-	limit := min(int(ask.MaxJobs), j.allowance(q), maxLeases-len(j.leases))
+	limit := min(int(ask.MaxJobs), j.allowance(q), j.leases.roomFor(ask.Type))
 
 	var instances []uint64
 	var places []shard.JobPlace
 	drained := true
 	j.shard.Jobs(ask.Type, q.from, func(place shard.JobPlace, instance uint64) bool {
-		if l, leased := j.leases[place.Key]; leased && l.place == place {
+		if l, leased := j.leases.byJob[place.Key]; leased && l.place == place {
 			return true
 		}
 		drained = len(places) < limit
@@ -176,7 +200,7 @@ func (j *jobLeaser) activate(ask *api.ActivateJobs, q *jobQueue) (found []*api.J
 		job.Deadline = deadline
 		found = append(found, job)
 		size += job.SizeVT()
-		j.leases[place.Key] = lease{ask.Type, place, until, ask.Worker}
+		j.leases.put(lease{ask.Type, place, until, ask.Worker, fetch})
 		j.nextExpiry = min(j.nextExpiry, until)
 	}
 	if drained {
@@ -192,36 +216,34 @@ func (j *jobLeaser) activate(ask *api.ActivateJobs, q *jobQueue) (found []*api.J
 func (j *jobLeaser) showHolders(instance *api.Instance) {
 	now := j.Runtime.Now()
 	for _, w := range instance.GetWaits() {
-		if l, leased := j.leases[w.Key]; leased && w.Kind == "JOB" && l.until > now {
+		if l, leased := j.leases.byJob[w.Key]; leased && w.Kind == "JOB" && l.until > now {
 			w.Worker = l.worker
 			w.LeasedUntil = j.env.Now() + (l.until - now).Milliseconds()
 		}
 	}
 }
 
-func (j *jobLeaser) release(key uint64) {
-	if l, ok := j.leases[key]; ok {
-		delete(j.leases, key)
-		j.offer(l.jobType, l.place)
-	}
-}
-
-// expire offers again the jobs whose leases have timed out.
-func (j *jobLeaser) expire(now time.Duration) {
-	if now < j.nextExpiry {
-		return
-	}
+// release offers again the jobs whose leases have ended.
+func (j *jobLeaser) release(hasEnded func(lease) bool) {
 	j.nextExpiry = math.MaxInt64
-	var ended []uint64
-	for key, l := range j.leases {
-		if l.until <= now {
-			ended = append(ended, key)
+	var ended []lease
+	for _, l := range j.leases.byJob {
+		if hasEnded(l) {
+			ended = append(ended, l)
 		} else {
 			j.nextExpiry = min(j.nextExpiry, l.until)
 		}
 	}
-	slices.Sort(ended)
-	for _, key := range ended {
-		j.release(key)
+	slices.SortFunc(ended, func(a, b lease) int { return cmp.Compare(a.place.Key, b.place.Key) })
+	for _, l := range ended {
+		j.leases.remove(l.place.Key)
+		j.offer(l.jobType, l.place)
+	}
+}
+
+// expire ends the leases that have timed out.
+func (j *jobLeaser) expire(now time.Duration) {
+	if now >= j.nextExpiry {
+		j.release(func(l lease) bool { return l.until <= now })
 	}
 }

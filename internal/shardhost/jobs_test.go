@@ -6,6 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
 )
 
@@ -16,9 +20,72 @@ func TestReplayingAJobsEarlierFailureDoesNotEndItsLease(t *testing.T) {
 	r.clock.Advance(midnight + time.Second)
 	require.Equal(t, 1, r.work(time.Millisecond))
 
-	for _, l := range r.host.leases {
+	for _, l := range r.host.leases.byJob {
 		earlier := shard.JobPlace{Since: l.place.Since - 1, Key: l.place.Key}
 		r.host.jobsChanged([]shard.JobChange{{Type: l.jobType, Place: earlier}, {Type: l.jobType, Place: l.place, Queued: true}})
 	}
 	require.Zero(t, r.work(time.Millisecond))
+}
+
+// fetch makes a LEASE call, and returns the keys of the jobs that it gets.
+func (r *rig) fetch(lease *wire.Lease) (jobs []uint64) {
+	body, _ := lease.MarshalVT()
+	r.host.Query(&wire.Call{Kind: wire.Call_LEASE, Body: body}, func(reply *wire.Reply) {
+		for _, job := range reply.Response.GetJobs().Jobs {
+			jobs = append(jobs, job.Key)
+		}
+	})
+	return jobs
+}
+
+func activation(jobType string, fetch uint64) *wire.Lease {
+	return &wire.Lease{Activate: &api.ActivateJobs{Type: jobType, MaxJobs: 1, Timeout: time.Hour.Milliseconds()}, Fetch: fetch}
+}
+
+func TestAbandoningAFetchEndsItsLeasesAndNoOthers(t *testing.T) {
+	r := newRig(t)
+	r.store(2)
+	r.clock.Advance(midnight + time.Second)
+	lost := r.fetch(activation("release", 1))
+	require.Len(t, r.fetch(activation("release", 2)), 1)
+
+	r.fetch(&wire.Lease{Abandoned: []uint64{1, 3}})
+	require.Empty(t, r.fetch(activation("release", 3)), "it was overtaken by its abandonment")
+	require.Equal(t, lost, r.fetch(activation("release", 4)))
+	r.fetch(&wire.Lease{Abandoned: []uint64{1}})
+	require.Empty(t, r.fetch(activation("release", 5)), "the repeat has ended another worker's lease")
+}
+
+func TestTheLeasesOfOneTypeLeaveRoomForOthers(t *testing.T) {
+	r := newRig(t)
+	r.store(1)
+	r.clock.Advance(midnight + time.Second)
+	for n := range uint64(maxLeases) {
+		r.host.leases.put(lease{jobType: "export", place: shard.JobPlace{Key: 1<<62 + n}, until: 1000 * time.Hour})
+	}
+	require.Zero(t, r.host.leases.roomFor("export"))
+	require.Len(t, r.fetch(activation("release", 1)), 1)
+}
+
+func TestALeaderKeepsTrackOfOnlySoManyJobTypes(t *testing.T) {
+	r := newRig(t)
+	r.log(&record.Command{Model: &record.Model{
+		Definition: &api.Definition{Key: 2, ProcessId: "many", Version: 1},
+		Xml:        bpmntest.Sketch("many", "work: serviceTask; job =string(n); each n =for i in 1..3000 return i\nstart -> work"),
+	}})
+	start := &api.Request{RequestId: "r", Op: &api.Request_Start{Start: &api.Start{Variables: []byte("{}")}}}
+	r.log(&record.Command{Request: start, Fingerprint: 1, Definitions: []uint64{2}})
+	r.clock.Advance(5 * time.Second)
+	// The first leader has seen the jobs being created, and the second finds them in the store.
+	for _, jobType := range []string{"2999", "2998"} {
+		require.Len(t, r.host.leader.jobs.queues, maxUnwanted)
+		require.True(t, r.supplied[AnyJobType])
+		require.False(t, r.supplied[jobType], jobType)
+		r.fetch(&wire.Lease{Wanted: []string{jobType}})
+		require.True(t, r.supplied[jobType])
+		require.Len(t, r.fetch(activation(jobType, 1)), 1)
+
+		r.host.Follow()
+		r.host.Lead()
+	}
 }

@@ -104,6 +104,7 @@ func (l *leaderState) tick() {
 	l.readAhead.poll()
 	l.outbox.tick()
 	l.jobs.expire(now)
+	l.jobs.reviewTypes(now)
 	l.versionWaiters.expire(now)
 	l.endWaiters.expire(now)
 	l.batches.poll()

@@ -1,7 +1,6 @@
 package shardhost
 
 import (
-	"maps"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 // It also keeps them while the replica is reopened, since a leader whose store is rebuilt may be elected again at once.
 type LeaseHandoff struct {
 	// leases is set by the seal, and current by each opening of the replica.
-	leases, current atomic.Pointer[map[uint64]lease]
+	leases, current atomic.Pointer[leaseTable]
 }
 
 // resumeLeases takes over the leases that this replica had before it was reopened.
@@ -22,9 +21,10 @@ func (h *Host) resumeLeases() {
 	if h.Leaves == nil {
 		return
 	}
-	leases := h.leases
-	if earlier := h.Leaves.current.Swap(&leases); earlier != nil {
-		maps.Copy(leases, *earlier)
+	if earlier := h.Leaves.current.Swap(h.leases); earlier != nil {
+		for _, l := range earlier.byJob {
+			h.leases.put(l)
+		}
 	}
 }
 
@@ -33,17 +33,16 @@ func (h *Host) inheritLeases() {
 	if h.Inherits == nil || h.Inherits.leases.Load() == nil {
 		return
 	}
-	for job, l := range *h.Inherits.leases.Load() {
+	for job, l := range h.Inherits.leases.Load().byJob {
 		if h.Shard.Slots.Contains(keys.Slot(job)) {
-			h.leases[job] = l
+			h.leases.put(l)
 		}
 	}
 }
 
 // Seal implements replica.StateMachine.
 func (h *Host) Seal() {
-	leases := h.leases
-	h.Leaves.leases.Store(&leases)
+	h.Leaves.leases.Store(h.leases)
 }
 
 // A successor begins with all its predecessor's rows. It deletes those of other slots gradually, at most

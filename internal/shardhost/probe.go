@@ -1,6 +1,8 @@
 package shardhost
 
 import (
+	"math"
+
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -30,7 +32,7 @@ func (h *Host) Probe(done func(Pending)) {
 			nextTimer = min(nextTimer, q.Next)
 		}
 		busy := !applied || h.shard.Backlog().Delivering || nextTimer <= h.shard.Time() || h.hasEnvelopes() || h.leader.schedules.behind()
-		done(Pending{Busy: busy, NextTimer: nextTimer, JobTypes: h.shard.JobTypes()})
+		done(Pending{Busy: busy, NextTimer: nextTimer, JobTypes: h.shard.JobTypes(math.MaxInt)})
 	})
 }
 

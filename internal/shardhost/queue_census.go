@@ -80,7 +80,7 @@ func (c *queueCensus) takeTurn(jobType string, q *jobQueue) int {
 	c.leader.shard.Jobs(jobType, count.cursor, func(place shard.JobPlace, _ uint64) bool {
 		count.cursor = place
 		rows++
-		if _, leased := c.leader.leases[place.Key]; !leased && rows <= rowsPerTurn {
+		if _, leased := c.leader.leases.byJob[place.Key]; !leased && rows <= rowsPerTurn {
 			count.oldest = cmp.Or(count.oldest, place.Since)
 			count.soFar++
 		}

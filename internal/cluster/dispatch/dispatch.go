@@ -8,7 +8,8 @@
 //  3. A node that has a hint and a waiting poll fetches jobs from that shard, until the shard has no more.
 //
 // The invariant is that a job is leased only for a worker that is waiting at that moment. Hints may be
-// lost or stale. That costs time only, because they are repeated.
+// lost or stale. That costs time only, because they are repeated. If the jobs of a fetch do not reach its
+// worker, the node has the shard end their leases (abandon.go).
 package dispatch
 
 import (
@@ -21,6 +22,7 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/shardhost"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
@@ -30,8 +32,9 @@ const (
 	// defaultWait is the wait of a poll that names none, and shortWait that of a poll that asks not to wait.
 	// The latter is long enough for other nodes to hear of the poll and answer.
 	defaultWait, shortWait = 10 * time.Second, 300 * time.Millisecond
-	// fetchTimeout bounds how long a shard without a leader keeps a worker from other shards.
-	fetchTimeout = time.Second
+	// fetchTimeout bounds how long a shard without a leader keeps a worker from other shards. It doubles up to
+	// maxFetchTimeout for a shard whose answers come too late, as they do over slow links.
+	fetchTimeout, maxFetchTimeout = time.Second, 4 * time.Second
 	// maxFetches bounds the fetches under way from one shard for one type.
 	maxFetches = 32
 	// maxPolls bounds the polls that wait on this node.
@@ -46,6 +49,8 @@ type Config struct {
 	Mesh    *mesh.Mesh
 	Router  *router.Router
 	Map     func() *catalog.Map
+	// FirstFetch is a random number, so that no two nodes, and no two runs of one, give their fetches the same names.
+	FirstFetch uint64
 }
 
 // A Dispatcher is one node's part in job dispatch. It belongs to its loop.
@@ -59,6 +64,14 @@ type Dispatcher struct {
 	ticking bool
 	gossip  gossipBatch
 	workers workerList
+
+	fetches uint64
+	// timeouts has the shards whose fetches get longer than fetchTimeout.
+	timeouts map[uint64]time.Duration
+	// abandoned has the fetches that their shards are yet to be told of.
+	abandoned []*abandonment
+	// overfull has the shards led from here that offer only the types that they are told of; see wanted.go.
+	overfull []*overfullShard
 
 	hintsReceived uint64
 }
@@ -111,6 +124,7 @@ type supply struct {
 // New returns a dispatcher with no workers.
 func New(config Config) *Dispatcher {
 	d := &Dispatcher{Config: config, types: map[string]*typeState{}, workers: workerList{polledAt: map[workerID]time.Duration{}}}
+	d.timeouts = map[uint64]time.Duration{}
 	mesh.Handle(d.Mesh, mesh.Demand, d.receiveDemand)
 	mesh.Handle(d.Mesh, mesh.Supply, d.receiveSupply)
 	return d
@@ -122,12 +136,16 @@ func (d *Dispatcher) typeState(jobType string) *typeState {
 		t = &typeState{jobType: jobType}
 		d.types[jobType] = t
 		d.all = append(d.all, t)
-		if !d.ticking {
-			d.ticking = true
-			d.Loop.After(tick, d.tick)
-		}
+		d.keepTicking()
 	}
 	return t
+}
+
+func (d *Dispatcher) keepTicking() {
+	if !d.ticking {
+		d.ticking = true
+		d.Loop.After(tick, d.tick)
+	}
 }
 
 // Activate answers a worker's poll with jobs, or with none once it has waited enough.
@@ -169,6 +187,10 @@ func (d *Dispatcher) answer(p *poll, jobs *api.Jobs) {
 
 // Supply says whether a shard led from this node has jobs without a lease.
 func (d *Dispatcher) Supply(shard uint64, jobType string, available bool) {
+	if jobType == shardhost.AnyJobType {
+		d.setOverfull(shard, available)
+		return
+	}
 	t := d.typeState(jobType)
 	t.supplies = slices.DeleteFunc(t.supplies, func(s supply) bool { return s.shard == shard })
 	if !available {
@@ -218,8 +240,16 @@ func (d *Dispatcher) match(t *typeState) {
 func (d *Dispatcher) fetch(t *typeState, s *source, p *poll) {
 	s.fetches++
 	hints := s.hints
-	d.call(s.shard, &wire.Lease{Activate: p.ask}, func(reply *wire.Reply) {
+	d.fetches++
+	id := d.FirstFetch + d.fetches
+	slots := d.slotsOf(s.shard)
+	sentAt := d.Runtime.Now()
+	d.call(s.shard, &wire.Lease{Activate: p.ask, Fetch: id}, max(fetchTimeout, d.timeouts[s.shard]), func(reply *wire.Reply, inDoubt bool) {
 		s.fetches--
+		d.adaptTimeout(s.shard, d.Runtime.Now()-sentAt, inDoubt)
+		if inDoubt {
+			d.abandon(slots, id)
+		}
 		jobs := reply.GetResponse().GetJobs()
 		if reply.GetMore() {
 			s.width = min(2*s.width, maxFetches)
@@ -234,7 +264,7 @@ func (d *Dispatcher) fetch(t *typeState, s *source, p *poll) {
 			t.polls = slices.Insert(t.polls, 0, p)
 			d.expire(t)
 		case p.ctx.Err() != nil:
-			d.release(s.shard, jobs)
+			d.abandon(slots, id)
 			d.answer(p, new(api.Jobs))
 		default:
 			d.answer(p, jobs)
@@ -243,18 +273,21 @@ func (d *Dispatcher) fetch(t *typeState, s *source, p *poll) {
 	})
 }
 
-// release gives back jobs whose worker left before it got them.
-func (d *Dispatcher) release(shard uint64, jobs *api.Jobs) {
-	lease := new(wire.Lease)
-	for _, job := range jobs.Jobs {
-		lease.Release = append(lease.Release, job.Key)
+// adaptTimeout is given how long a fetch took, and whether it may have been served without its answer arriving.
+func (d *Dispatcher) adaptTimeout(shard uint64, took time.Duration, unanswered bool) {
+	if unanswered {
+		d.timeouts[shard] = min(2*max(fetchTimeout, d.timeouts[shard]), maxFetchTimeout)
+	} else if took < fetchTimeout/2 {
+		delete(d.timeouts, shard)
 	}
-	d.call(shard, lease, func(*wire.Reply) {})
 }
 
-func (d *Dispatcher) call(shard uint64, lease *wire.Lease, done func(*wire.Reply)) {
-	body, _ := lease.MarshalVT()
-	d.Router.Send(&router.Request{To: router.Shard(shard), Kind: wire.Call_LEASE, Body: body, Done: done, Deadline: d.Runtime.Now() + fetchTimeout})
+// call makes a LEASE call. done is told whether it may have had an effect that the reply, if any, does not show.
+func (d *Dispatcher) call(shard uint64, lease *wire.Lease, timeout time.Duration, done func(reply *wire.Reply, inDoubt bool)) {
+	req := &router.Request{To: router.Shard(shard), Kind: wire.Call_LEASE, Deadline: d.Runtime.Now() + timeout}
+	req.Body, _ = lease.MarshalVT()
+	req.Done = func(reply *wire.Reply) { done(reply, req.InDoubt) }
+	d.Router.Send(req)
 }
 
 // expire answers the polls that are over, with no jobs.
@@ -283,6 +316,8 @@ func (d *Dispatcher) tick() {
 		d.match(t)
 	}
 	d.tickGossip(now)
+	d.sendAbandoned()
+	d.sendWanted(now)
 	d.all = slices.DeleteFunc(d.all, func(t *typeState) bool {
 		unused := len(t.polls)+len(t.supplies)+len(t.demand) == 0 && (now-t.idleAt > demandLife || len(d.types) > maxTypes) &&
 			!slices.ContainsFunc(t.sources, func(s *source) bool { return s.fetches > 0 })
@@ -291,7 +326,7 @@ func (d *Dispatcher) tick() {
 		}
 		return unused
 	})
-	d.ticking = len(d.all) > 0
+	d.ticking = len(d.all) > 0 || len(d.abandoned) > 0
 	if d.ticking {
 		d.Loop.After(tick, d.tick)
 	}

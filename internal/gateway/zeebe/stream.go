@@ -98,7 +98,7 @@ func (w *window) full(ctx context.Context) bool {
 	return len(w.samples) == maxSamples
 }
 
-// isOver reports whether a sampled job has ended. It is also true if the instance cannot be read,
+// isOver reports whether a sampled job has ended or lost its lease. It is also true if the instance cannot be read,
 // so that a shard that is down does not keep the worker from the jobs of the others.
 func (w *window) isOver(ctx context.Context, s sample) bool {
 	if time.Now().After(s.leasedUntil) {
@@ -107,5 +107,7 @@ func (w *window) isOver(ctx context.Context, s sample) bool {
 	ctx, cancel := context.WithTimeout(ctx, lastPause)
 	defer cancel()
 	resp, _ := w.server.ask(ctx, &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: s.instance}}})
-	return !slices.ContainsFunc(resp.GetInstance().GetWaits(), func(wait *api.Wait) bool { return wait.Key == s.job && wait.Retries == s.retries })
+	return !slices.ContainsFunc(resp.GetInstance().GetWaits(), func(wait *api.Wait) bool {
+		return wait.Key == s.job && wait.Retries == s.retries && wait.LeasedUntil != 0
+	})
 }

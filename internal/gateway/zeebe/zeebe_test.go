@@ -197,12 +197,16 @@ type backlog struct {
 	leased    atomic.Uint64
 	// The jobs up to finished are done, but for the one that is stuck.
 	finished, stuck atomic.Uint64
+	// backingOff says that the worker has failed all the others, and left their retries as they were.
+	backingOff atomic.Bool
 }
 
 func (b *backlog) Submit(_ context.Context, req *api.Request, done func(*api.Response)) {
 	if key := req.GetGetInstance().GetInstanceKey(); key != 0 {
 		instance := new(api.Instance)
 		if key > b.finished.Load() || key == b.stuck.Load() {
+			instance.Waits = []*api.Wait{{Kind: "JOB", Key: key, LeasedUntil: 1}}
+		} else if b.backingOff.Load() {
 			instance.Waits = []*api.Wait{{Kind: "JOB", Key: key}}
 		}
 		done(&api.Response{Result: &api.Response_Instance{Instance: instance}})
@@ -249,6 +253,10 @@ func TestAStreamLeasesNoMoreThanItsWorkerFinishes(t *testing.T) {
 		require.EqualValues(t, full+2*streamBatch, leasedAfter(10*time.Second), "one slow job holds up only its own share")
 
 		require.EqualValues(t, 2*full, leasedAfter(15*time.Second), "a job whose lease has run out no longer counts")
+
+		jobs.backingOff.Store(true)
+		jobs.finished.Store(2 * full)
+		require.EqualValues(t, 3*full, leasedAfter(2*time.Second), "nor does one that waits out a back-off")
 	})
 }
 

@@ -315,7 +315,7 @@ func (a *applier) query(queries []query) {
 // releasesLeases reports whether a call gives jobs back, which is worth doing however late.
 func releasesLeases(call *wire.Call) bool {
 	var lease wire.Lease
-	return lease.UnmarshalVT(call.Body) == nil && len(lease.Release) > 0
+	return lease.UnmarshalVT(call.Body) == nil && len(lease.Abandoned) > 0
 }
 
 // maintain runs once in each maintainEvery.

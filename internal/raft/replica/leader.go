@@ -8,8 +8,8 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
-// leaseStaleAfter is how long a call for jobs may wait for the apply loop. Its sender gives up after twice
-// as long, and jobs that were leased to it then would reach no worker until their leases had run out.
+// leaseStaleAfter is how long a call for jobs may wait for the apply loop. Its sender may give up after twice
+// as long, and would then only have to end the leases again.
 const leaseStaleAfter = 500 * time.Millisecond
 
 // leadership is all that a leader forgets at the end of its term.

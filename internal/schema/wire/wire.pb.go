@@ -640,8 +640,12 @@ func (x *Timing) GetApply() uint32 {
 type Lease struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Activate *api.ActivateJobs      `protobuf:"bytes,1,opt,name=activate,proto3" json:"activate,omitempty"`
-	// Jobs whose worker left before it got them.
-	Release       []uint64 `protobuf:"varint,2,rep,packed,name=release,proto3" json:"release,omitempty"`
+	// Names this activation, and the leases that it gets.
+	Fetch uint64 `protobuf:"fixed64,2,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	// Earlier activations whose jobs have reached no worker, and never will.
+	Abandoned []uint64 `protobuf:"fixed64,3,rep,packed,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// Job types for which workers wait, for a leader that has more types than it keeps track of.
+	Wanted        []string `protobuf:"bytes,4,rep,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,9 +687,23 @@ func (x *Lease) GetActivate() *api.ActivateJobs {
 	return nil
 }
 
-func (x *Lease) GetRelease() []uint64 {
+func (x *Lease) GetFetch() uint64 {
 	if x != nil {
-		return x.Release
+		return x.Fetch
+	}
+	return 0
+}
+
+func (x *Lease) GetAbandoned() []uint64 {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
+func (x *Lease) GetWanted() []string {
+	if x != nil {
+		return x.Wanted
 	}
 	return nil
 }
@@ -1941,10 +1959,12 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06Timing\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\rR\x05total\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\rR\x06commit\x12\x14\n" +
-	"\x05apply\x18\x03 \x01(\rR\x05apply\"X\n" +
+	"\x05apply\x18\x03 \x01(\rR\x05apply\"\x8a\x01\n" +
 	"\x05Lease\x125\n" +
-	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x18\n" +
-	"\arelease\x18\x02 \x03(\x04R\arelease\"\xdc\x05\n" +
+	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x14\n" +
+	"\x05fetch\x18\x02 \x01(\x06R\x05fetch\x12\x1c\n" +
+	"\tabandoned\x18\x03 \x03(\x06R\tabandoned\x12\x16\n" +
+	"\x06wanted\x18\x04 \x03(\tR\x06wanted\"\xdc\x05\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
 // A zone's nodes usually stand in a row on the ring of ids, and a cell has one of each zone.
@@ -38,6 +39,93 @@ func TestAWorkerGetsEveryJobAlthoughItsNeighboursAreDead(t *testing.T) {
 			got += len(response.GetJobs().GetJobs())
 		}
 		w.must(got == jobs, "the worker got %d of %d jobs", got, jobs)
+	})
+	require.Empty(t, w.failures)
+}
+
+// pollFor polls a node with leases of an hour, until it has so many jobs or the time is up. It returns how many it got.
+func (w *world) pollFor(via *node, jobType string, jobs int, limit time.Duration) int {
+	got := map[uint64]bool{}
+	for until := w.now + limit; len(got) < jobs && w.now < until; w.sleep(10 * time.Millisecond) {
+		_, response := w.exchange(via, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
+			Type: jobType, MaxJobs: 4, Timeout: time.Hour.Milliseconds(), RequestTimeout: 1000,
+		}}})
+		for _, job := range response.GetJobs().GetJobs() {
+			got[job.Key] = true
+		}
+	}
+	return len(got)
+}
+
+func TestNoJobIsLeasedToNobody(t *testing.T) {
+	t.Parallel()
+	for name, disturb := range map[string]func(w *world, via *node){
+		"slow links": func(w *world, via *node) {
+			via.lag = 700 * time.Millisecond
+			w.sleep(50 * time.Second)
+			via.lag = 0
+		},
+		"lost replies": func(w *world, via *node) {
+			for range 20 {
+				w.sleep(w.between(50*time.Millisecond, 150*time.Millisecond))
+				w.block(record.OneWay, w.others(via), []*node{via}, 300*time.Millisecond)
+			}
+		},
+		"paused leaders": func(w *world, via *node) {
+			for range 5 {
+				w.sleep(w.between(50*time.Millisecond, 150*time.Millisecond))
+				w.pause(w.others(via)[0], 700*time.Millisecond)
+			}
+		},
+	} {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			const jobs = 100
+			w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
+				w.awaitReady()
+				w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
+				for range jobs {
+					w.command(startOf("long"))
+				}
+				via := w.nodes[2]
+				faults := taskGroup{scheduler: &w.scheduler}
+				faults.spawn(func() { disturb(w, via) })
+				got := w.pollFor(via, "long", jobs, 2*time.Minute)
+				w.must(got == jobs, "the worker got %d of %d jobs", got, jobs)
+				w.eventually(time.Minute, faults.idle)
+			})
+			require.Empty(t, w.failures)
+		})
+	}
+}
+
+func TestAWorkerGetsItsJobBesideVeryManyJobTypes(t *testing.T) {
+	t.Parallel()
+	w := simulate(t, reliablePlan(*firstSeed, 3), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("many", `work: serviceTask; job ="a"+name+string(n); each n =for i in 1..1100 return i`+"\nstart -> work"),
+			sketched("plain", "work: serviceTask; job =name\nstart -> work"))
+		for n := range 12 {
+			w.startWith("many", fmt.Sprintf(`{"name":"%d-"}`, n))
+		}
+		w.sleep(5 * time.Second)
+		startPlain := func(jobType string) {
+			for range 6 {
+				w.startWith("plain", fmt.Sprintf(`{"name":%q}`, jobType))
+			}
+		}
+		mustGet := func(jobType string, jobs int) {
+			got := w.pollFor(w.nodes[0], jobType, jobs, 5*time.Second)
+			w.must(got == jobs, "the worker got %d of %d jobs of type %s", got, jobs, jobType)
+		}
+		for range 2 { // The second jobs find their type wanted already.
+			startPlain("before")
+			mustGet("before", 6)
+		}
+		startPlain("after")
+		w.nodes[1].kill()
+		w.sleep(5 * time.Second)
+		mustGet("after", 6)
+		mustGet("a11-999", 1)
 	})
 	require.Empty(t, w.failures)
 }
