@@ -108,6 +108,21 @@ func (m *Mesh) sampleClock(node uint64, c *clockBounds, wall, from, to time.Dura
 	}
 }
 
+// samplePeerClock is sampleClock for a peer. A clock that is read for the first time may have jumped together with
+// ours, unseen. So if it is as far ahead as would put ours on probation, it shares what is left of that probation.
+func (m *Mesh) samplePeerClock(p *peer, wall, from, to time.Duration) {
+	first := !p.clock.known
+	m.sampleClock(p.id, &p.clock, wall, from, to)
+	if !first {
+		return
+	}
+	m.readOwnClock(to)
+	if m.clock.onProbation(to) && p.clock.low-m.clock.trusted > maxStep {
+		p.clock.trusted = m.clock.trusted
+		p.clock.probationEnds = m.clock.probationEnds
+	}
+}
+
 // readOwnClock is given a moment just before the call.
 func (m *Mesh) readOwnClock(before time.Duration) time.Duration {
 	wall := time.Duration(m.Runtime.Wall().UnixNano())

@@ -164,6 +164,23 @@ func TestAJumpOfAllClocksIsBelievedOnlyOnceItHasLasted(t *testing.T) {
 	}
 }
 
+// After a move or an election, a leader reads clocks that it has never read before.
+func TestAClockThatIsFirstReadAfterAJumpDoesNotConfirmIt(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, unnoticed := range []time.Duration{0, time.Second} {
+		r := newRig(time.Millisecond)
+		r.Advance(time.Second)
+		for _, id := range everyone {
+			r.nodes[id].skew = year
+		}
+		r.Advance(unnoticed)
+		requireNotAhead(t, r, everyone, maxProbation-2*time.Second)
+		r.chat(3 * time.Second)
+		_, _, ok := r.nodes[1].Time(everyone)
+		require.True(t, ok, "the jump has lasted")
+	}
+}
+
 func TestAClockThatIsPutRightCountsAtOnceBesideOneThatWasRight(t *testing.T) {
 	for _, wrong := range []uint64{1, 2} {
 		r := newRig(time.Millisecond)

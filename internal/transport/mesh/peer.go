@@ -134,7 +134,7 @@ func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
 	p.heardAt = now
 	if h.echoBoot == m.Boot && h.echo <= p.lastSent {
 		if first != nil {
-			m.sampleClock(p.id, &p.clock, first.wall, h.echo+h.held, now)
+			m.samplePeerClock(p, first.wall, h.echo+h.held, now)
 			p.roundTrips.add(max(0, now-h.echo-h.held))
 		}
 		if h.echo > p.echoed {
