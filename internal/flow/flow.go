@@ -87,6 +87,8 @@ type Ticket struct {
 	Late bool
 	// DiskBehind says that the disk is not keeping up, so that only a light process may take on more instances.
 	DiskBehind bool
+	// NeedsRoom says that it is a client's request, and none of those that stop an instance or give its space back.
+	NeedsRoom bool
 }
 
 // Usage is what one process's instances did in one log entry.

@@ -14,8 +14,9 @@ import (
 const (
 	commandRequest, commandDefinitions, commandEnvelope = 1, 4, 5
 
-	requestTag, requestID, requestProbablyNew = 1, 2, 90
-	requestPublish, requestBroadcast          = 4, 8
+	requestTag, requestID, requestProbablyNew   = 1, 2, 90
+	requestPublish, requestBroadcast            = 4, 8
+	requestCancel, requestErase, requestSuspend = 10, 173, 176
 	// The name is the first field of both of those. In a request to an instance, the key is.
 	nameField, keyField = 1, 1
 
@@ -37,9 +38,11 @@ func Classify(command []byte) flow.Ticket {
 	for number, value := range messageFields(command) {
 		switch number {
 		case commandDefinitions:
-			return classifyStart(value)
+			start := classifyStart(value)
+			start.NeedsRoom = ticket.NeedsRoom
+			return start
 		case commandRequest:
-			ticket.Flow.Source, ticket.Subject = classifyRequest(value)
+			ticket = classifyRequest(value)
 		case commandEnvelope:
 			ticket.Flow.Source = classifyEnvelope(value)
 		}
@@ -64,21 +67,24 @@ func liveSource(part, kind protowire.Number, bucket uint64) uint64 {
 	return uint64(part)<<48 | uint64(kind)<<16 | bucket
 }
 
-// classifyRequest also returns the key that the request addresses, or zero.
-func classifyRequest(request []byte) (source, key uint64) {
+func classifyRequest(request []byte) flow.Ticket {
+	ticket := flow.Ticket{Flow: flow.ID{Class: flow.Live}}
 	for kind, op := range messageFields(request) {
 		switch kind {
 		case requestTag, requestID, requestProbablyNew:
+			continue
 		case requestPublish, requestBroadcast:
-			return liveSource(commandRequest, kind, bucketOf(op, nameField)), 0
+			ticket.Flow.Source = liveSource(commandRequest, kind, bucketOf(op, nameField))
 		default:
 			if number, wireType, size := protowire.ConsumeTag(op); number == keyField && wireType == protowire.VarintType {
-				key, _ = protowire.ConsumeVarint(op[size:])
+				ticket.Subject, _ = protowire.ConsumeVarint(op[size:])
 			}
-			return liveSource(commandRequest, kind, 0), key
+			ticket.Flow.Source = liveSource(commandRequest, kind, 0)
 		}
+		ticket.NeedsRoom = kind != requestCancel && kind != requestErase && kind != requestSuspend
+		break
 	}
-	return 0, 0
+	return ticket
 }
 
 func classifyEnvelope(envelope []byte) uint64 {

@@ -82,3 +82,15 @@ func TestTheSourceCacheForgetsAKeyRatherThanConfuseTwo(t *testing.T) {
 	cache.note(rival, 400)
 	require.Zero(t, cache.lookUp(first))
 }
+
+func TestOnlyTheRequestsThatStopOrDeleteNeedNoRoom(t *testing.T) {
+	ops := new(api.Request).ProtoReflect().Descriptor().Oneofs().ByName("op").Fields()
+	for i := range ops.Len() {
+		req := &api.Request{RequestId: "id"}
+		req.ProtoReflect().Mutable(ops.Get(i))
+		want := !slices.Contains([]protoreflect.Name{"cancel", "erase", "suspend"}, ops.Get(i).Name())
+		require.Equal(t, want, Classify(encoded(&record.Command{Request: req})).NeedsRoom, req)
+		require.Equal(t, want, Classify(encoded(&record.Command{Request: req, Definitions: []uint64{1}})).NeedsRoom, req)
+	}
+	require.False(t, Classify(encoded(&record.Command{Envelope: &record.Envelope{Signal: &record.Signal{}}})).NeedsRoom)
+}

@@ -1,11 +1,13 @@
 package shardhost
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -88,4 +90,20 @@ func TestALeaderKeepsTrackOfOnlySoManyJobTypes(t *testing.T) {
 		r.host.Follow()
 		r.host.Lead()
 	}
+}
+
+func TestOneActivationParsesFewModels(t *testing.T) {
+	const versions = 6
+	r := newRig(t)
+	padding := strings.Repeat("x", shard.SliceParseWork/bpmn.ByteWork)
+	for range versions {
+		r.start(r.deploy("large", "release: serviceTask; job release\nunused: serviceTask; job unused; header text "+padding+"\nstart -> release"), 1)
+	}
+	r.clock.Advance(roundTrip)
+	r.open() // A new replica has nothing cached.
+
+	lease := activation("release", 1)
+	lease.Activate.MaxJobs = versions
+	require.Len(t, r.fetch(lease), 1)
+	require.Equal(t, versions-1, r.work(time.Second))
 }

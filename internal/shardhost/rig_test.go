@@ -62,9 +62,7 @@ func newRig(t *testing.T) *rig {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, rows.Close()) })
 	r := &rig{t: t, clock: new(looptest.Manual), rows: rows, latency: roundTrip, supplied: map[string]bool{}, models: map[uint64]*record.Model{}}
-	r.host, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Counters: new(Counters)})
-	require.NoError(t, err)
-	r.host.Lead()
+	r.open()
 	r.log(&record.Command{Model: &record.Model{
 		Definition: &api.Definition{Key: 1, ProcessId: "parcel", Version: 1},
 		Xml: bpmntest.Sketch("parcel", `
@@ -73,6 +71,14 @@ func newRig(t *testing.T) *rig {
 			start -> midnight -> release`),
 	}})
 	return r
+}
+
+// open makes a new leader on the rig's rows.
+func (r *rig) open() {
+	var err error
+	r.host, err = Open(r, Config{Shard: shard.Config{Slots: r.Owner(0)}, Node: r, Runtime: r.clock, Counters: new(Counters)})
+	require.NoError(r.t, err)
+	r.host.Lead()
 }
 
 func (r *rig) log(cmd *record.Command) {

@@ -12,6 +12,9 @@ const (
 	// The disk is nearly full when less than reserveBytes, and less than one reserveShare-th of it, would
 	// be free if the stores wrote all that they hold in memory.
 	reserveBytes, reserveShare = 1 << 30, 10
+	// lastAllowance is what may still be stored once only a quarter of the reserve is left. So a dip, as during
+	// a compaction, refuses nothing on a quiet node.
+	lastAllowance = 4 << 20
 	// measureAfterBytes is how much may be logged before the free space is looked at again.
 	measureAfterBytes = 1 << 20
 	// idleAfter is how long after its last write the log counts as idle.
@@ -40,6 +43,8 @@ type diskWatch struct {
 	// room is the bytes that were free beyond the reserve at the last look, and unwritten the bytes of the
 	// rows that await a checkpoint. Any loop may change them.
 	room, reserve, unwritten atomic.Int64
+	// storedAtTheEnd is the bytes of the rows that were added since only a quarter of the reserve is left.
+	storedAtTheEnd atomic.Int64
 }
 
 func (d *diskWatch) wrote(took time.Duration) {
@@ -73,7 +78,16 @@ func (d *diskWatch) addUnwritten(bytes int) {
 	room := d.room.Load()
 	d.nearlyFull.Store(unwritten > room)
 	d.critical.Store(unwritten-d.reserve.Load()/2 > room)
+	if unwritten-d.reserve.Load()/4*3 > room {
+		d.storedAtTheEnd.Add(int64(max(0, bytes)))
+	} else {
+		d.storedAtTheEnd.Store(0)
+	}
 }
+
+// exhausted reports whether the room that is left must be kept for the requests that give space back. Small
+// writes can fill a disk too, and on a full one not even a deletion can be logged.
+func (d *diskWatch) exhausted() bool { return d.storedAtTheEnd.Load() > lastAllowance }
 
 // logged runs on the sync loop. The log can use up the whole reserve in less than the second between two looks.
 func (h *Host) logged(bytes int64) {

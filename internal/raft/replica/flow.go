@@ -97,16 +97,17 @@ func (f *flowControl) admitsUrgentRead() bool { return f.delay() <= urgentReadDe
 func (rn *raftNode) admit(call *wire.Call, reply Reply) {
 	r := rn.replica
 	isStart := call.Kind == wire.Call_START
-	switch {
-	case r.vitals.backedUp && len(call.Body) > largeWrite:
+	var ticket flow.Ticket
+	if r.classifier != nil {
+		ticket = r.classifier.Classify(call.Body)
+	}
+	isLarge := len(call.Body) > largeWrite
+	switch disk := &r.host.disk; {
+	case isLarge && r.vitals.backedUp:
 		refuse(reply, flow.DiskBehind)
-	case isStart && r.host.disk.nearlyFull.Load(), len(call.Body) > largeWrite && r.host.disk.critical.Load():
+	case isStart && disk.nearlyFull.Load(), isLarge && disk.critical.Load(), ticket.NeedsRoom && disk.exhausted():
 		refuse(reply, "its disk is nearly full")
 	default:
-		var ticket flow.Ticket
-		if r.classifier != nil {
-			ticket = r.classifier.Classify(call.Body)
-		}
 		ticket.InDoubt = !isStart
 		ticket.DiskBehind = r.vitals.backedUp || r.vitals.L0Sublevels > startSublevels
 		rn.enqueue(ticket, call.Body, reply)

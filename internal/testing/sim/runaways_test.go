@@ -122,3 +122,41 @@ func TestLargeWritesAreRefusedOnceHalfOfTheDisksReserveIsGone(t *testing.T) {
 		require.Empty(t, w.failures)
 	})
 }
+
+func TestTheLastOfADiskIsKeptForGivingSpaceBack(t *testing.T) {
+	t.Parallel()
+	const listeners, signals, size = 12, 40, 20_000
+	w := simulate(t, reliablePlan(*firstSeed, 3), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("listener", "pack: serviceTask; job pack\nnews: boundaryEvent; on pack; non-interrupting; signal news\nstart -> pack\nnews -> end"))
+		var instances []uint64
+		for range listeners {
+			instances = append(instances, w.startWith("listener", "{}"))
+		}
+		signal := func() *api.Response {
+			_, response := w.exchange(w.anyNode(), broadcastOf("news", fmt.Appendf(nil, `{"document":%q}`, w.fresh(strings.Repeat("x", size)))))
+			return response
+		}
+		for _, n := range w.nodes {
+			n.space.scarce = true
+		}
+		w.sleep(2 * time.Second)
+		accepted := 0
+		for accepted < signals && signal().Code == api.Code_OK {
+			accepted++
+		}
+		w.must(accepted > 0 && accepted < signals, "%d signals were accepted", accepted)
+		refusal := signal()
+		w.must(strings.Contains(refusal.Detail, "its disk is nearly full"), "a further signal got %v", refusal)
+		for _, key := range instances {
+			w.command(&api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key}}})
+			w.command(&api.Request{Op: &api.Request_Erase{Erase: &api.Erase{InstanceKey: key}}})
+		}
+		for _, n := range w.nodes {
+			n.space.scarce = false
+		}
+		w.sleep(2 * time.Second)
+		w.must(signal().Code == api.Code_OK, "a signal was refused although there is room")
+	})
+	require.Empty(t, w.failures)
+}
