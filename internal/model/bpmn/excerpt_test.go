@@ -2,6 +2,7 @@ package bpmn
 
 import (
 	"fmt"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
@@ -54,21 +55,43 @@ func checkExcerpt(t *testing.T, file []byte, whole *Process) {
 	runtime.ReadMemStats(&after)
 	require.NoError(t, err)
 	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), fixedBytes+bytesPerWork*whole.Excerpt.Work)
-	require.Equal(t, outline(whole), outline(alone))
+	alone.Excerpt = whole.Excerpt
+	require.True(t, alike(reflect.ValueOf(whole), reflect.ValueOf(alone), map[[2]uintptr]bool{}), "the excerpt gives another process:\n%.2000s", excerpt)
 }
 
-// outline lists what a journal or another part of the file can tell of a process.
-func outline(p *Process) (lines []string) {
-	for _, e := range p.Elements {
-		lines = append(lines, fmt.Sprint(e.ID, e.Kind, e.StaticName(), e.Undo != nil, len(e.Catches), len(e.Handlers)))
-		if e.Trigger != nil {
-			lines = append(lines, fmt.Sprint(e.Trigger.CorrelationKey.Static, e.Trigger.CorrelationKey.Expression))
+// alike is reflect.DeepEqual, except that it passes over the functions to which expressions are compiled.
+func alike(a, b reflect.Value, seen map[[2]uintptr]bool) bool {
+	if !a.IsValid() || !b.IsValid() || a.Type() != b.Type() {
+		return a.IsValid() == b.IsValid() && !a.IsValid()
+	}
+	each := func(count int, part func(reflect.Value, int) reflect.Value) bool {
+		for n := range count {
+			if !alike(part(a, n), part(b, n), seen) {
+				return false
+			}
 		}
+		return true
 	}
-	for _, flow := range p.Flows {
-		lines = append(lines, fmt.Sprint(flow.ID, flow.Target.ID))
+	switch a.Kind() {
+	case reflect.Func:
+		return true
+	case reflect.Pointer:
+		pair := [2]uintptr{a.Pointer(), b.Pointer()}
+		again := seen[pair]
+		seen[pair] = true
+		return again || alike(a.Elem(), b.Elem(), seen)
+	case reflect.Interface:
+		return alike(a.Elem(), b.Elem(), seen)
+	case reflect.Struct:
+		return each(a.NumField(), reflect.Value.Field)
+	case reflect.Slice, reflect.Array:
+		return a.Len() == b.Len() && each(a.Len(), reflect.Value.Index)
+	case reflect.Map:
+		keys := a.MapKeys()
+		return a.Len() == b.Len() && each(len(keys), func(m reflect.Value, n int) reflect.Value { return m.MapIndex(keys[n]) })
+	default:
+		return a.Equal(b)
 	}
-	return lines
 }
 
 func TestTheWorkOfAnExcerptCoversItsParsing(t *testing.T) {
@@ -94,6 +117,35 @@ func TestAnExcerptHasOnlyWhatItsProcessNeeds(t *testing.T) {
 	processes, err := Parse("m.bpmn", file)
 	require.NoError(t, err)
 	require.NotContains(t, string(Cut(file, processes[1].Excerpt.Offsets)), "unneeded")
+	for _, p := range processes {
+		checkExcerpt(t, file, p)
+	}
+}
+
+func TestAnExcerptIsCutRightHoweverTheFileIsWritten(t *testing.T) {
+	file := []byte(strings.ReplaceAll("\ufeff"+`<?xml version="1.0" encoding="utf-8"?>
+		<!DOCTYPE definitions [<!ENTITY unused "</b:definitions>">]><!-- <b:definitions> -->
+		<b:definitions xmlns:b="`+bpmnSpace+`" xmlns:z="`+zeebeSpace+`" xmlns:own="urn:own" name="a > b, 日本語">
+		text<![CDATA[<b:process id="first" isExecutable="true">]]><b:error id="e" errorCode="É&amp;"/><?note ?>
+		<b:process id="first" isExecutable="false"/>
+		<b:process id="first" isExecutable="true">
+			<b:startEvent id="s1"><b:messageEventDefinition messageRef="own:m"/></b:startEvent>
+			<b:endEvent id="e1"><b:errorEventDefinition errorRef="e"/></b:endEvent>
+			<b:association sourceRef="undo" targetRef="own:handler"/>
+		</b:process
+		><process xmlns="`+bpmnSpace+`" xmlns:b="urn:other" id="second" isExecutable="1">
+			<startEvent id="s2"/><b:task id="foreign"/>
+			<receiveTask id="t" messageRef="m"/><task id="handler" isForCompensation="true"/>
+			<boundaryEvent id="undo" attachedToRef="t"><compensateEventDefinition/></boundaryEvent>
+			<endEvent id="e2"><escalationEventDefinition escalationRef="up"/></endEvent>
+			<exclusiveGateway id="g"/>
+			<sequenceFlow id="f" sourceRef="g" targetRef="t"><conditionExpression><![CDATA[=a < "</process>"]]></conditionExpression></sequenceFlow>
+		</process><b:escalation id="up" escalationCode="up"
+		/><b:message id="m" name='="näme"'><b:extensionElements><z:subscription correlationKey="=key"/></b:extensionElements></b:message></b:definitions >
+		<!-- </b:definitions> -->`, "\n", "\r\n"))
+	processes, err := Parse("m.bpmn", file)
+	require.NoError(t, err)
+	require.Len(t, processes, 2)
 	for _, p := range processes {
 		checkExcerpt(t, file, p)
 	}

@@ -20,7 +20,7 @@ func wrap(body string) []byte {
 // TestParse runs testdata/parse, whose inputs are a whole file ("file") or what
 // stands inside <definitions> ("parse").
 func TestParse(t *testing.T) {
-	datadriven.RunTest(t, "testdata/parse", func(_ *testing.T, d *datadriven.TestData) (out string) {
+	datadriven.RunTest(t, "testdata/parse", func(t *testing.T, d *datadriven.TestData) (out string) {
 		xml := []byte(d.Input)
 		if d.Cmd == "parse" {
 			xml = wrap(d.Input)
@@ -33,6 +33,7 @@ func TestParse(t *testing.T) {
 			out += "warning: " + warning + "\n"
 		}
 		for _, p := range processes {
+			checkExcerpt(t, xml, p)
 			out += fmt.Sprintf("%s: %d elements, %d flows, started by %q\n", p.ID, len(p.Elements)-1, len(p.Flows), p.MessageStarts)
 		}
 		return out
