@@ -1,0 +1,11 @@
+# Small signals filled the disks to the last byte, and erasing their instances gave no space back
+
+**How it showed.** Signals of 30 KB went to 60 instances with a non-interrupting boundary event, on disks of 600 MB. All were acknowledged, even with no byte free. After every instance had been cancelled and erased, the disks stayed full.
+
+**Cause.** The mend of messages-fill-disk refused only large writes and messages without a receiver. Signals, job failures and other small requests of live instances had no bound. On a full disk no checkpoint can be written, so no deletion reaches it.
+
+**Fix.** Once only a quarter of the reserve is left, and the node has stored another 4 MiB, its leaders refuse every client's write except cancelling, suspending and erasing.
+
+**Test.** `TestTheLastOfADiskIsKeptForGivingSpaceBack` in `internal/testing/sim/runaways_test.go` fails without the fix. On real nodes the signals are now refused, and starts were taken again within seconds of the erasure in three runs of three. The work that was under way and compactions still took some of those small disks to zero for a while.
+
+**Cost.** Live instances take no messages, signals or job results on the last quarter of the reserve. P7 gives way there to P10, because a full disk would stop them a moment later, and for good. Such a request is retried, so its refusal comes only after 7 s.
