@@ -16,9 +16,13 @@ import (
 // has shown that its cache has lost nothing:
 //
 //  1. It has caught up with the catalog's group.
-//  2. If that group does not answer, a high-water mark shows that the cache is complete.
+//  2. If that group does not answer, a high-water mark shows that the cache is complete, and the node
+//     has caught up with a majority of one of its shards.
 //  3. With no mark either, all the other replicas of one of its shards have stated their versions,
 //     and it has caught up with them.
+//
+// A mark alone would not be enough, since the node may have run on another machine meanwhile. It has
+// to do only for a node that shares no shard with another.
 //
 // For the third, the word of whichever nodes answer would not be enough, since the deployment may
 // have reached none of them. So Announce counts a node as reached only if, in each of its shards,
@@ -68,18 +72,19 @@ func (g *Gossip) askCatalog() {
 }
 
 func (g *Gossip) settleWithoutCatalog() {
-	if g.Cache.verifiedByMark() {
-		g.settle()
-	}
 	s := &g.verification
 	m := g.Cache.Map()
+	shards := slices.DeleteFunc(slices.Clone(m.Shards), func(p *record.Placement) bool {
+		return len(p.Replicas) == 1 || !slices.Contains(p.Replicas, g.Self)
+	})
+	marked := g.Cache.verifiedByMark()
+	if marked && len(shards) == 0 {
+		g.settle()
+	}
 	if s.done == nil {
 		return
 	}
 	g.Loop.After(askEvery, g.settleWithoutCatalog)
-	shards := slices.DeleteFunc(slices.Clone(m.Shards), func(p *record.Placement) bool {
-		return len(p.Replicas) == 1 || !slices.Contains(p.Replicas, g.Self)
-	})
 	unsure := slices.DeleteFunc(NodesOf(shards...), func(node uint64) bool {
 		version, answered := s.answers[node]
 		return node == g.Self || answered && version <= m.Version()
@@ -90,7 +95,8 @@ func (g *Gossip) settleWithoutCatalog() {
 		g.Mesh.Send(node, mesh.Gossip, mesh.Immediate, gossip)
 	}
 	shards = slices.DeleteFunc(shards, func(p *record.Placement) bool {
-		return slices.ContainsFunc(p.Replicas, func(node uint64) bool { return slices.Contains(unsure, node) })
+		sure := slices.DeleteFunc(slices.Clone(p.Replicas), func(node uint64) bool { return slices.Contains(unsure, node) })
+		return len(sure) < len(p.Replicas) && (!marked || len(sure) <= len(p.Replicas)/2)
 	})
 	if len(shards) > 0 && !s.checking {
 		g.settleUnlessEnded(shards[s.checks%len(shards)].Id)

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -97,6 +100,60 @@ func TestAForgetfulNodeDoesNotBelieveStalePeers(t *testing.T) {
 			}
 		}
 	}
+}
+
+// returnToFormerMachine has the cell's first node get a second version on a spare machine, and stops
+// the nodes that have it. That node then goes back to the disk and the marks that it had before.
+// It returns the starts that got the first version all the same.
+func (w *world) returnToFormerMachine(o remoteCell, informed []*node) (stale []*record.Call) {
+	x := o.cell[0]
+	restartStale := w.stopAll(record.Kill, w.others(slices.Concat(o.keepers, informed)...)...)
+	restartX := w.stop(record.Wipe, x)
+	former := x.disk
+	x.disk = newDir()
+	restartX()
+	w.sleep(10 * time.Second)
+	deploy := w.revise(o.keepers[0], 2)
+	w.must(!slices.Contains(deploy.Unreached, int(w.catalog().MemberAt(x.address).Id)), "%s is named as not reached", x)
+
+	defer w.stopAll(record.Kill, slices.Concat(o.keepers, informed[1:])...)()
+	restartX = w.stop(record.Rollback, x)
+	x.disk = former
+	restartX()
+	restartStale()
+	w.sleep(15 * time.Second)
+	return slices.DeleteFunc(w.startRevised(x), func(c *record.Call) bool { return c.Version == deploy.Version })
+}
+
+func TestANodeOnItsFormerMachineDoesNotTrustItsMarkAlone(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "12-nodes", func(t *testing.T, seed uint64) {
+		p := reliablePlan(seed, 12)
+		p.joinList = p.size
+		mustHold(t, p, func(w *world) {
+			o := w.newOutpost()
+			stale := w.returnToFormerMachine(o, o.cell)
+			w.must(len(stale) == 0, "%d starts got the first version", len(stale))
+		})
+	})
+}
+
+// The only other replica that has the second version is down. The third has never heard of the spare machine.
+func TestANodeOnItsFormerMachineDoesNotBelieveAStaleMajority(t *testing.T) {
+	t.Parallel()
+	p := reliablePlan(1, 12)
+	p.joinList = p.size
+	var stale []*record.Call
+	w := simulate(t, p, logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		o := w.newOutpost()
+		stale = w.returnToFormerMachine(o, o.cell[:2])
+	})
+	require.Empty(t, w.failures)
+	knownissue.Expect(t, "former-machine-starts-older-version", func(t testing.TB) {
+		require.Zero(t, len(stale), "starts got the first version")
+	})
 }
 
 func TestANodeThatCanKnowWhatIsDeployedStartsItWithoutTheCatalog(t *testing.T) {
