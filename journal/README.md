@@ -4,6 +4,8 @@ Each entry records one decision: the problem, what was tried, and what failed. I
 decision still stands. Entries are not rewritten when the code changes, so they may name files that have moved, and many use
 [words that we have since replaced](#old-and-new-names). [Architecture](../docs/architecture.md) describes the system as it is now.
 
+[Bugs](bugs.md) lists the short entries that each describe one bug, its cause, its fix and its test.
+
 ## The overall design
 
 | Entry | Subject |
@@ -42,6 +44,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [mail](mail.md), [late-mail](late-mail.md) | Idempotent envelopes between shards, and what happens when they arrive late |
 | [message-deadlines](2027-01-01-message-deadlines.md) | When a published message may be acknowledged |
 | [message-lag](2027-01-01-message-lag.md) | Why dating message waits back by the lag between shards was removed, and four smaller fixes to deadlines and waits |
+| [acknowledgements](2027-01-02-acknowledgements.md) | One rule for when a request is acknowledged, which replaces the special cases of the entries around it |
 | [signal-detour](signal-detour.md) | The fallback broadcast, and the acknowledgement barrier |
 | [two-commit-signals](2027-01-01-two-commit-signals.md) | Acknowledging a signal before its confirmations are logged |
 | [message-takers](2027-01-01-message-takers.md) | Messages for a child under a deadline, for a wait that is reopened, and for a loop that works between its waits |

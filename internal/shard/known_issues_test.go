@@ -33,6 +33,19 @@ func TestASignalDoesNotOvertakeAMessageForAWaitThatATimerOpened(t *testing.T) {
 	knownissue.Expect(t, "timer-message-signal", func(t testing.TB) { require.True(t, c.hasEvent(instance, "SIGNAL_RECEIVED")) })
 }
 
+func TestAMessageDoesNotOvertakeAMessageForAWaitThatATimerOpened(t *testing.T) {
+	c := newDayLongCluster(t)
+	instance := c.openWaitByTimer("more: receiveTask; message shipped k2\ntake -> more")
+	for !c.acknowledged("m", publish("paid", "k2", hour, nil)) {
+		c.carryOnce()
+	}
+	c.must("n", "", publish("shipped", "k2", 0, nil))
+	c.now += second
+	c.settle()
+	require.True(t, c.hasEvent(instance, "MESSAGE_RECEIVED"))
+	knownissue.Expect(t, "timer-message-signal", func(t testing.TB) { require.True(t, c.hasEvent(instance, "INSTANCE_COMPLETED")) })
+}
+
 func TestAMessageThatWillBeDeliveredDoesNotReadExpired(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.openWaitByTimer("")

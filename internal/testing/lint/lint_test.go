@@ -132,6 +132,9 @@ func eachSource(t *testing.T, visit func(name string, source []byte)) {
 			return err
 		case entry.IsDir() && name != "." && (entry.Name()[0] == '.' || entry.Name() == "testdata" || entry.Name() == "node_modules"):
 			return fs.SkipDir
+		case name == "promise-check":
+			// That is a module of its own, which knows nothing of the engine's code.
+			return fs.SkipDir
 		case !strings.HasSuffix(name, ".go"):
 			return nil
 		}

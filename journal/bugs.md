@@ -1,0 +1,174 @@
+# Bugs
+
+Each entry says how one bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
+
+## Open, wholly or in part
+
+The README describes these as [known issues](../README.md#known-issues).
+
+| Entry | What went wrong |
+|---|---|
+| [erased-result](2027-01-02-bug-erased-result.md) | The repeat of an awaited start does not get its first answer once the instance has been erased |
+| [expired-then-delivered](2027-01-02-bug-expired-then-delivered.md) | A message's status reads EXPIRED and later DELIVERED |
+| [former-machine-starts-older-version](2027-01-02-bug-former-machine-starts-older-version.md) | A node that returned to its former machine started an older version |
+| [interruption-cuts-off-paths](2027-01-02-bug-interruption-cuts-off-paths.md) | An interrupting event in a paused instance cuts off the paths of earlier events |
+| [java-batch-refused](2027-01-02-bug-java-batch-refused.md) | Camunda's Java client could no longer begin any batch operation |
+| [late-cycles-unseen](2027-01-02-bug-late-cycles-unseen.md) | Cycles fell behind without end, and the metrics counted no late timer |
+| [lone-clock-jump](2027-01-02-bug-lone-clock-jump.md) | One second of a wrong clock stopped a one-node cluster's timers for a year |
+| [lone-founder-goes-on](2027-01-02-bug-lone-founder-goes-on.md) | A founder that returned alone with an empty or old disk served, and what it acknowledged was lost |
+| [loop-falls-behind](2027-01-02-bug-loop-falls-behind.md) | A loop is minutes behind before its sender is refused |
+| [reboot-beside-dead](2027-01-02-bug-reboot-beside-dead.md) | A rebooted replica waits for a dead third one, although a majority is up |
+| [strangers-connections](2027-01-02-bug-strangers-connections.md) | Strangers' gRPC connections take memory that no budget bounds |
+| [taken-after-time-to-live](2027-01-02-bug-taken-after-time-to-live.md) | A loop takes messages at waits that opened after their time to live |
+| [thrown-signal-chain](2027-01-02-bug-thrown-signal-chain.md) | A request did not wait for all that its thrown signal led to |
+| [timer-message-signal](2027-01-02-bug-timer-message-signal.md) | Behind a wait that a timer opened, a signal overtakes an acknowledged message |
+| [unbounded-wide-reads](2027-01-02-bug-unbounded-wide-reads.md) | Some requests read the whole of a wide instance, and the memory budget is no hard limit |
+| [unfit-signals-accepted](2027-01-02-bug-unfit-signals-accepted.md) | A signal is accepted although its deliveries cannot be made in 5 s |
+| [very-busy-name-waits](2027-01-02-bug-very-busy-name-waits.md) | While the shard of a very busy signal name is down, other shards do not deliver it |
+
+## Fixed
+
+| Entry | What went wrong |
+|---|---|
+| [acknowledged-before-taken](2027-01-02-bug-acknowledged-before-taken.md) | A message was acknowledged before it was taken, so the sender's next one expired |
+| [adhoc-panic](2027-01-02-bug-adhoc-panic.md) | One start of a small, valid model halted its shard on all replicas |
+| [alarms-multiply](2027-01-02-bug-alarms-multiply.md) | A leader's alarms multiplied, until forty ordinary processes saturated the nodes |
+| [alert-file-damaged](2027-01-02-bug-alert-file-damaged.md) | Damage that was found at start-up was not counted |
+| [alert-jobs-unserved](2027-01-02-bug-alert-jobs-unserved.md) | Jobs that no worker had ever asked for were not reported as unserved |
+| [alert-no-replica-left](2027-01-02-bug-alert-no-replica-left.md) | Nothing paged when every shard was lost and one node without replicas answered |
+| [answers-without-version](2027-01-02-bug-answers-without-version.md) | Six reads named no version |
+| [await-holds-up-stop](2027-01-02-bug-await-holds-up-stop.md) | While a node stopped, one `Await` made a Go client's other calls hang and fail |
+| [awaited-repeat](2027-01-02-bug-awaited-repeat.md) | The repeat of an awaited start got 504 for ever once its instance was gone |
+| [awaits-stall](2027-01-02-bug-awaits-stall.md) | A reader sent 12 MB once, and the cluster stopped until it hung up |
+| [barrier-second-message](2027-01-02-bug-barrier-second-message.md) | A start was acknowledged before all the signal waits that it led to were open |
+| [batch-doubles-token](2027-01-02-bug-batch-doubles-token.md) | A batch modification doubled a token that was already terminating |
+| [batch-total](2027-01-02-bug-batch-total.md) | A batch operation's total counted instances that had started after it |
+| [blank-replicas-forget](2027-01-02-bug-blank-replicas-forget.md) | A shard whose three disks were blank, or merely swapped, started again empty |
+| [blank-successor-forgets](2027-01-02-bug-blank-successor-forgets.md) | A shard that had just moved forgot its first writes when its three disks were wiped |
+| [call-takes-forgotten-child](2027-01-02-bug-call-takes-forgotten-child.md) | After `recover`, a new call took the result of a child that its parent had forgotten |
+| [campaign-reads-released-log](2027-01-02-bug-campaign-reads-released-log.md) | A follower crashed when it was handed the lead just after a checkpoint |
+| [cancel-preview](2027-01-02-bug-cancel-preview.md) | The preview of a cancellation was only a lower bound |
+| [cancel-user-tasks-halts](2027-01-02-bug-cancel-user-tasks-halts.md) | Cancelling an instance with many user tasks halted its shard |
+| [cancelled-child-takes-message](2027-01-02-bug-cancelled-child-takes-message.md) | The child of an interrupted call took a message that was sent after the interruption had been acknowledged |
+| [catalog-file-bit](2027-01-02-bug-catalog-file-bit.md) | One flipped bit in the catalog's cache made a founder forget everything |
+| [condition-misses-collection](2027-01-02-bug-condition-misses-collection.md) | A conditional event missed changes of an output collection |
+| [conditionals-fill-disk](2027-01-02-bug-conditionals-fill-disk.md) | One evaluation of conditions filled the disk and killed the node, again after a restart |
+| [console-double-click](2027-01-02-bug-console-double-click.md) | A double click on "Retry" retried the next incident too |
+| [console-editor-loses-text](2027-01-02-bug-console-editor-loses-text.md) | The variable editor lost what was typed when the instance got another variable |
+| [console-form-changes-values](2027-01-02-bug-console-form-changes-values.md) | Completing a task's form rounded ids and dropped values that the user had not touched |
+| [console-refused-after-unknown](2027-01-02-bug-console-refused-after-unknown.md) | The console said "Refused" of a start that had taken effect |
+| [console-resend-differs](2027-01-02-bug-console-resend-differs.md) | Sending a form again after a lost reply sent something else |
+| [console-retry-wider](2027-01-02-bug-console-retry-wider.md) | "Retry all matching" retried incidents that were not listed |
+| [console-stale-request-id](2027-01-02-bug-console-stale-request-id.md) | After one lost reply, a later "Suspend" was acknowledged and did nothing |
+| [console-stale-retry](2027-01-02-bug-console-stale-retry.md) | "Retry" on a stale row reset the retries of a job |
+| [console-test-fails-by-chance](2027-01-02-bug-console-test-fails-by-chance.md) | A task's form could erase what had just been typed, which failed a browser test now and then |
+| [console-timer-year](2027-01-02-bug-console-timer-year.md) | A slip in the year fired the timer that was to be postponed |
+| [dead-clock-votes](2027-01-02-bug-dead-clock-votes.md) | A dead node's last clock reading and one wrong clock made a majority |
+| [decision-sees-later-variables](2027-01-02-bug-decision-sees-later-variables.md) | A decision or a form on a message's path saw the variables of a later message |
+| [deep-buffer-walk](2027-01-02-bug-deep-buffer-walk.md) | One log entry walked a million expired messages |
+| [deploy-stops-timers](2027-01-02-bug-deploy-stops-timers.md) | One deployment stopped every timer in the cluster for half a minute |
+| [dev-keeps-messages](2027-01-02-bug-dev-keeps-messages.md) | With its clock pinned, the test engine kept messages that a cluster drops |
+| [disks-put-back-rejected](2027-01-02-bug-disks-put-back-rejected.md) | True disks that were put back after a reboot on empty folders were rejected for good |
+| [drain-reported-settled](2027-01-02-bug-drain-reported-settled.md) | A cluster said that it was settled while a drain could not end |
+| [drained-dead-node-stays](2027-01-02-bug-drained-dead-node-stays.md) | Draining a dead node did not remove it from the list of members |
+| [empty-filter-selects-all](2027-01-02-bug-empty-filter-selects-all.md) | An empty list or an empty flag made a batch operation cancel or erase every instance of the process |
+| [ended-ago-repeat](2027-01-02-bug-ended-ago-repeat.md) | `batch create --ended-ago` could not be repeated under its request id |
+| [erasure-forgets-start](2027-01-02-bug-erasure-forgets-start.md) | Erasing the latest run of a business id hid its earlier runs, and their starts took effect twice |
+| [event-variables-mixed](2027-01-02-bug-event-variables-mixed.md) | The path of a message or signal ran with a later one's variables |
+| [evicted-writes](2027-01-02-bug-evicted-writes.md) | A healthy node cut off gRPC calls that it had stored, with a code on which stock clients resend |
+| [export-across-restore](2027-01-02-bug-export-across-restore.md) | An exporter that ran through a restore left events out, and recorded no loss |
+| [extended-behind-others](2027-01-02-bug-extended-behind-others.md) | An extended message was not offered to its instance behind 128 others |
+| [false-incident](2027-01-02-bug-false-incident.md) | After a wide termination, the expression `=true` took "too long" |
+| [feed-step-too-large](2027-01-02-bug-feed-step-too-large.md) | One wide step could stop the change feed for good |
+| [feel-silent-differences](2027-01-02-bug-feel-silent-differences.md) | A name with a keyword in it gave null, and some cases of the DMN TCK differed from Camunda's library |
+| [fence-blocks-majority](2027-01-02-bug-fence-blocks-majority.md) | With the default flags, a fence kept two sound replicas from serving |
+| [first-reading-confirms-jump](2027-01-02-bug-first-reading-confirms-jump.md) | A clock that was read for the first time confirmed a jump of all clocks |
+| [former-machine-votes](2027-01-02-bug-former-machine-votes.md) | A node that returned to its former machine voted from its old disk |
+| [from-ai-memory](2027-01-02-bug-from-ai-memory.md) | One deployment of 3 MiB killed a node |
+| [grpc-buffers-undercharged](2027-01-02-bug-grpc-buffers-undercharged.md) | gRPC's buffers took many times what a client was charged for them |
+| [handler-migration](2027-01-02-bug-handler-migration.md) | A compensation handler could be migrated to a task, whose successors then ran twice |
+| [has-more-missing-shard](2027-01-02-bug-has-more-missing-shard.md) | A page that lacked a shard said that there was no more |
+| [heap-resident-at-start](2027-01-02-bug-heap-resident-at-start.md) | Now and then a node made its whole heap limit resident as it started |
+| [idle-streams](2027-01-02-bug-idle-streams.md) | A reader killed a node with idle gRPC calls |
+| [ids-forgotten](2027-01-02-bug-ids-forgotten.md) | The ids of messages, signals and conditional starts were forgotten while their instances were active |
+| [ignored-attributes](2027-01-02-bug-ignored-attributes.md) | Attributes that change a model's meaning were silently skipped |
+| [ignored-members](2027-01-02-bug-ignored-members.md) | Members that ask for uniqueness or for fencing were accepted and ignored |
+| [inclusive-join-deadlock](2027-01-02-bug-inclusive-join-deadlock.md) | An inclusive join inside a loop deadlocked an ordinary model, with no incident |
+| [inclusive-join-late](2027-01-02-bug-inclusive-join-late.md) | An inclusive join opened late behind an interrupting event with a listener |
+| [input-mapped-twice](2027-01-02-bug-input-mapped-twice.md) | Resolving an incident applied input mappings twice, so 5 euros became 50,000 cents |
+| [instruction-beats-message](2027-01-02-bug-instruction-beats-message.md) | A timer that ended an instance by a runtime instruction beat an acknowledged message |
+| [job-search-long-journal](2027-01-02-bug-job-search-long-journal.md) | A search for open jobs was wrong, and said that it was exact, once a journal had passed 4 MiB |
+| [job-stream-stalls](2027-01-02-bug-job-stream-stalls.md) | A job stream stopped although its worker held no job |
+| [jobs-stop-after-zone-loss](2027-01-02-bug-jobs-stop-after-zone-loss.md) | Jobs stopped reaching workers after a zone was lost |
+| [journal-read-kills](2027-01-02-bug-journal-read-kills.md) | One read of a journal killed two nodes of three |
+| [json-lists](2027-01-02-bug-json-lists.md) | A reader killed a node with twenty searches |
+| [keyless-starts-lost](2027-01-02-bug-keyless-starts-lost.md) | Acknowledged messages without a correlation key started nothing |
+| [large-awaited-result](2027-01-02-bug-large-awaited-result.md) | An awaited result of nearly 4 MiB gave a stock gRPC client a code on which it starts the instance again |
+| [large-writes](2027-01-02-bug-large-writes.md) | One process's large writes stopped other processes' timers and signals, and exhausted memory |
+| [late-modification-doubles](2027-01-02-bug-late-modification-doubles.md) | A modification that came too late added a token where it was to move one |
+| [lease-cap](2027-01-02-bug-lease-cap.md) | One worker's leases stopped all job types of a shard |
+| [leased-to-nobody](2027-01-02-bug-leased-to-nobody.md) | After a slow link, a pause or a partition, jobs were leased to nobody |
+| [listener-overtakes-result](2027-01-02-bug-listener-overtakes-result.md) | A start listener or an ad-hoc instruction overtook an earlier result |
+| [loop-loses-messages](2027-01-02-bug-loop-loses-messages.md) | Loops lost acknowledged messages through a child, through an operator's move, and while their worker was refused |
+| [many-flows](2027-01-02-bug-many-flows.md) | The cost of due timers grew with the square of the number of processes |
+| [many-headers](2027-01-02-bug-many-headers.md) | A stranger without a token killed a node with HTTP headers |
+| [many-job-types](2027-01-02-bug-many-job-types.md) | A process with many job types starved other workers, and kept a new leader from serving |
+| [message-overtaken](2027-01-02-bug-message-overtaken.md) | A later request overtook an acknowledged message |
+| [messages-fill-disk](2027-01-02-bug-messages-fill-disk.md) | Buffered messages filled the disks to the last byte, and the space never came back |
+| [metrics-scrapes](2027-01-02-bug-metrics-scrapes.md) | Many scrapes of `/metrics` made timers late |
+| [migrated-listener-hidden](2027-01-02-bug-migrated-listener-hidden.md) | After a migration, searches by state missed open jobs and tasks |
+| [migration-drops-result](2027-01-02-bug-migration-drops-result.md) | A migration dropped a job's acknowledged result |
+| [migration-repeats-messages](2027-01-02-bug-migration-repeats-messages.md) | An instance that was migrated to another process took its messages a second time |
+| [model-parsing-unmetered](2027-01-02-bug-model-parsing-unmetered.md) | Models were parsed on the apply loop with no meter, which made all timers half a minute late |
+| [modification-deafens](2027-01-02-bug-modification-deafens.md) | After some modifications, event subprocesses never listened |
+| [modification-enters-late](2027-01-02-bug-modification-enters-late.md) | A modification could complete a subprocess that had never been entered |
+| [moved-timer-id](2027-01-02-bug-moved-timer-id.md) | No event of a moved timer showed its request's id |
+| [multi-instance-skips-items](2027-01-02-bug-multi-instance-skips-items.md) | A multi-instance activity completed with eight of ten items never run |
+| [older-message-hidden](2027-01-02-bug-older-message-hidden.md) | The deletion of a message hid an older one that was still alive |
+| [one-timer-a-batch](2027-01-02-bug-one-timer-a-batch.md) | On a slow or cold node, each batch fired one timer |
+| [outbox-window-stalls](2027-01-02-bug-outbox-window-stalls.md) | Offers that waited at barriers blocked the envelopes that would have released them |
+| [overdue-timers-reordered](2027-01-02-bug-overdue-timers-reordered.md) | After an outage or a suspension, a later timer beat and cancelled earlier ones |
+| [oversized-reply](2027-01-02-bug-oversized-reply.md) | A wide instance could be read only through its leader's node |
+| [partial-answer-succeeds](2027-01-02-bug-partial-answer-succeeds.md) | Five commands gave a partial answer and exited with 0 |
+| [passing-read-error](2027-01-02-bug-passing-read-error.md) | A read error that passed made a node give up the only copy of a shard |
+| [phantom-bytes](2027-01-02-bug-phantom-bytes.md) | A stranger without a token had honest clients' connections closed |
+| [polled-types-unbounded](2027-01-02-bug-polled-types-unbounded.md) | Polls for ever new job types left any number of them on the control loop |
+| [position-understates](2027-01-02-bug-position-understates.md) | A search's items reflected more than its position said |
+| [queues-partial](2027-01-02-bug-queues-partial.md) | `millrace queues --json` gave a partial answer as a whole one |
+| [recover-forks-catalog](2027-01-02-bug-recover-forks-catalog.md) | After `recover` on the catalog, a new deployment was acknowledged and never took effect |
+| [recover-mutes-signals](2027-01-02-bug-recover-mutes-signals.md) | After `recover` on a shard, new signals and messages missed open waits |
+| [recover-never-ends](2027-01-02-bug-recover-never-ends.md) | `recover` reported success, but could not revive a shard that had moved and lost every copy |
+| [recover-without-catalog](2027-01-02-bug-recover-without-catalog.md) | A shard that was recovered while the catalog was down acknowledged signals that missed waits |
+| [repair-loses-message](2027-01-02-bug-repair-loses-message.md) | A migration or a modification that opened a wait again lost the message on its way to that wait |
+| [restart-refuses](2027-01-02-bug-restart-refuses.md) | A restarted node refused calls for a moment, where a rolling restart is promised to show no error |
+| [restore-newest-first](2027-01-02-bug-restore-newest-first.md) | After a restore, a search for the newest instances never reached what the backup held |
+| [restore-reuses-keys](2027-01-02-bug-restore-reuses-keys.md) | A restored cluster handed out keys again that had been used after the backup |
+| [search-by-spelling](2027-01-02-bug-search-by-spelling.md) | A filter on a variable compared how the JSON was spelled, so searches and batch operations missed equal values |
+| [search-walks-skipped-keys](2027-01-02-bug-search-walks-skipped-keys.md) | After `millrace recover`, every search went through a billion keys that did not exist |
+| [seeds-found-second-cluster](2027-01-02-bug-seeds-found-second-cluster.md) | Wiped seed nodes founded a second cluster beside their own |
+| [short-dedup-window](2027-01-02-bug-short-dedup-window.md) | With a short dedup window, a node's own retry made one call take effect twice |
+| [sign-in-starved](2027-01-02-bug-sign-in-starved.md) | A stranger kept everybody from signing in to the console |
+| [signal-id-reused](2027-01-02-bug-signal-id-reused.md) | A signal id that was reused during an outage got 504 for good |
+| [signal-overtaken](2027-01-02-bug-signal-overtaken.md) | Requests that were sent after a signal's acknowledgement overtook its deliveries |
+| [signal-twice-after-split](2027-01-02-bug-signal-twice-after-split.md) | After a split, a signal reached the instance that it had just started |
+| [slow-pair-no-leader](2027-01-02-bug-slow-pair-no-leader.md) | Two sound replicas that were 300 ms apart never elected a leader |
+| [small-writes-fill-disk](2027-01-02-bug-small-writes-fill-disk.md) | Small signals filled the disks to the last byte, and erasing their instances gave no space back |
+| [sorted-pages-skip](2027-01-02-bug-sorted-pages-skip.md) | Sorted pages skipped and repeated items, and long values were not sorted |
+| [start-overtakes-buffered](2027-01-02-bug-start-overtakes-buffered.md) | An instance took a message that was older than the one which had started it |
+| [statistics-evict-themselves](2027-01-02-bug-statistics-evict-themselves.md) | The statistics of an instance with a very long journal closed the connection with no answer |
+| [stream-flood](2027-01-02-bug-stream-flood.md) | A flood of searches or polls on the stream stopped the cluster |
+| [stuck-backup-blocks-stop](2027-01-02-bug-stuck-backup-blocks-stop.md) | Backup storage that hung kept a node from stopping |
+| [termination-never-ends](2027-01-02-bug-termination-never-ends.md) | A termination never ended beside a canceling listener and a token at a join |
+| [thrown-id-taken](2027-01-02-bug-thrown-id-taken.md) | A client's signal id could suppress a signal that an instance throws |
+| [timers-wrong-day](2027-01-02-bug-timers-wrong-day.md) | The cron weekday `0/1` matched only Sundays, and a moved cycle ignored the move |
+| [two-bad-disks-forget](2027-01-02-bug-two-bad-disks-forget.md) | A wiped disk beside a damaged or restored one forgot writes after a reboot, instead of waiting |
+| [unknown-subcommand-succeeds](2027-01-02-bug-unknown-subcommand-succeeds.md) | `millrace batch stop 5` did nothing and exited with 0 |
+| [unmetered-steps](2027-01-02-bug-unmetered-steps.md) | Fixed mappings, cron searches and FEEL literals were hardly charged, and made other processes' timers late |
+| [unreadable-small-file](2027-01-02-bug-unreadable-small-file.md) | A bad sector under one small file needed an operator |
+| [versions-share](2027-01-02-bug-versions-share.md) | A process got a share of its shard for each of its versions |
+| [wait-names-wrong-cause](2027-01-02-bug-wait-names-wrong-cause.md) | A replica said that it waited to hear from two nodes that were both answering |
+| [withdrawn-key](2027-01-02-bug-withdrawn-key.md) | A token of a withdrawn signing key stayed valid |
+| [writer-resumes-erasure](2027-01-02-bug-writer-resumes-erasure.md) | The role `write` could erase instances by resuming an admin's suspended erasure |
+| [wrong-clock-backups](2027-01-02-bug-wrong-clock-backups.md) | One wrong clock made the cluster take full backups without pause |
+| [wrong-clock-expires](2027-01-02-bug-wrong-clock-expires.md) | With one wrong clock and one node down, live messages read as expired |
+| [wrong-clock-expressions](2027-01-02-bug-wrong-clock-expressions.md) | Expressions and decisions that a client evaluated used one node's own clock |
