@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -14,8 +15,8 @@ type job struct {
 	flow     ID
 	cost     time.Duration
 	queuedAt time.Duration
-	// later is the cost of a timer that it sets, which is due a second later.
-	later time.Duration
+	// later is the cost of a timer that it sets, which is due at dueAt, or else a second later.
+	later, dueAt time.Duration
 }
 
 // A leader is a Scheduler in front of a log with a fixed commit delay and one core that applies it.
@@ -98,7 +99,7 @@ func (l *leader) finish(e loggedEntry) {
 		usage := Usage{Process: j.flow.Source, Work: Work(j.cost / 10)}
 		if j.later > 0 {
 			usage.TimersAdded = 1
-			l.timers = append(l.timers, job{flow: ID{Due, j.flow.Source}, cost: j.later, queuedAt: l.now + time.Second})
+			l.timers = append(l.timers, job{flow: ID{Due, j.flow.Source}, cost: j.later, queuedAt: cmp.Or(j.dueAt, l.now+time.Second)})
 		}
 		if j.flow.Class == Due {
 			usage.TimersAdded = -1

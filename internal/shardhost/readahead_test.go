@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/storage/store"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // evict leaves the shard's rows on the disk only.
@@ -31,4 +33,21 @@ func TestEachColdInstanceIsReadOnceShortlyBeforeItsTimer(t *testing.T) {
 	r.clock.Advance(midnight)
 	require.Equal(t, parcels/rowsPerRead, r.reads)
 	require.False(t, r.timersLeft())
+}
+
+func TestReadingAheadLeavesMostOfTheCoreToRequests(t *testing.T) {
+	// rowTime is about what a profile of a night showed for one cold row, with its two followers' reads.
+	const parcels, rowTime = 3 * maxPendingReads * rowsPerRead, 40 * time.Microsecond
+	r := newRig(t)
+	r.store(parcels)
+	r.evict()
+
+	var busiestTick time.Duration
+	for range (midnight - time.Second) / flow.Tick {
+		before := r.reads
+		r.clock.Advance(flow.Tick)
+		busiestTick = max(busiestTick, time.Duration((r.reads-before)*rowsPerRead)*rowTime)
+	}
+	require.Equal(t, parcels/rowsPerRead, r.reads, "all are read before they are due")
+	knownissue.Expect(t, "read-ahead-starves", func(t testing.TB) { require.LessOrEqual(t, busiestTick, flow.Tick/3) })
 }
