@@ -28,10 +28,11 @@ import (
 //     A mailbox holds messages for waits that it hears of late, so nothing has to wait for this.
 //  4. A mailbox repeats an offer from before the loss when it next looks at it, since the offer or its answer may be gone.
 //  5. The walk of step 3 also asks about each open call. One whose child or result is gone gets an incident.
+//  6. A broadcast from before the loss asks again for its shards' results when it is repeated, since those may be gone.
+//  7. The repeat of a broadcast that is gone gets a new key. The shards that had the first do not deliver it again.
 //
 // An instance that has gone back gives the ids of its forgotten waits to new ones. So an envelope reaches a wait only
 // if that is of the right kind; see awaitsOffer and awaitsChild. A call that meets the child of a forgotten one fails.
-//  5. A broadcast from before the loss asks again for its shards' results when it is repeated, since those may be gone.
 type lossRepair struct {
 	*state
 	instances    *instanceTable
@@ -295,6 +296,13 @@ func (sd *signalDirectory) remindAfterLoss(key uint64, b *record.Broadcast) {
 	b.AfterLoss = sd.latestLoss()
 	sd.sendToSpans(b, &record.Signal{Key: key, Name: b.Name, RequestId: b.RequestId, Reminder: true}, keys.Range{Last: keys.Slots - 1})
 	sd.saveBroadcast(key, b)
+}
+
+// repeatsLostSignal reports whether a signal is one that this shard has seen under an earlier key, and that the name's shard
+// has lost since. Only a loss leaves so wide a gap between two keys. seen may be nil.
+func (sf *signalFanouts) repeatsLostSignal(signal *record.Signal, seen *record.SeenSignal) bool {
+	return seen != nil && seen.Fingerprint == signal.Fingerprint && sf.meta.Passed < seen.At+sf.meta.Settings.DedupWindow &&
+		keys.Block(signal.Key) > keys.Block(seen.Key)+lossBlockGap/2
 }
 
 // reportAgain answers a reminder, unless the result is still to come. The count has been lost with the first answer.

@@ -325,3 +325,67 @@ func TestASignalFromBeforeALossIsAcknowledgedOnceItIsDelivered(t *testing.T) {
 		})
 	}
 }
+
+func TestASignalPassesOverTheInstanceThatItStartsWhileALossIsRepaired(t *testing.T) {
+	c := newLosingCluster(t, startsAndListens)
+	c.must("first", "", broadcast("s2", nil))
+	c.settle()
+	c.lose(3, func() {})
+	signal := c.must("second", "", broadcast("s2", nil))
+	c.settle()
+	require.Equal(t, 1, c.countEvents(c.home(signal).directory.broadcastRow(signal).Started[0], "SIGNAL_RECEIVED"))
+}
+
+const listensForEver = "wait: intermediateCatchEvent; signal s2\nstart -> wait -> wait"
+
+func TestTheRepeatOfALostSignalReachesNoCatchTwice(t *testing.T) {
+	for name, fanoutEnds := range map[string]bool{"its fan-out has ended": true, "its fan-out goes on": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newLosingCluster(t, listensForEver)
+			waiters := c.startMany("p", 3*firstBatch)
+			c.settle()
+			c.lose(2, func() {
+				c.must("g", "", broadcast("s2", nil))
+				if fanoutEnds {
+					c.settle()
+				} else {
+					c.deliver(c.shards[1].outbox()[0])
+				}
+			})
+			c.must("g", "", broadcast("s2", nil))
+			for range 5 {
+				c.carryOnce()
+			}
+			require.True(t, fanoutEnds || !c.acknowledged("g", broadcast("s2", nil)), "some deliveries are still to be made")
+			c.settle()
+			require.True(t, c.acknowledged("g", broadcast("s2", nil)))
+			for _, key := range waiters {
+				require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"))
+			}
+			c.repair()
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+func TestAnotherSignalUnderTheIDOfALostOneIsDelivered(t *testing.T) {
+	for name, second := range map[string]struct {
+		after     int64
+		variables []byte
+	}{"with other content": {0, []byte(`{"port":"Dover"}`)}, "after the dedup window": {2 * minute, nil}} {
+		t.Run(name, func(t *testing.T) {
+			c := newLosingCluster(t, listensForEver)
+			c.everywhere(&record.Command{Settings: &record.Settings{DedupWindow: minute, Retention: hour}})
+			key := c.must("r", "k1", start("p", "", nil))
+			c.settle()
+			c.lose(2, func() {
+				c.must("g", "", broadcast("s2", nil))
+				c.settle()
+			})
+			c.now += second.after
+			c.must("g", "", broadcast("s2", second.variables))
+			c.settle()
+			require.Equal(t, 2, c.countEvents(key, "SIGNAL_RECEIVED"))
+		})
+	}
+}

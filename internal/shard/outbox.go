@@ -150,7 +150,7 @@ func (ob *outbox) receiveLocal(since int) (held []heldEnvelope) {
 	for next := 0; next < len(ob.local); next++ {
 		m := ob.local[next]
 		// A signal costs little until it is delivered, and must arrive before the instances that it starts.
-		if ob.localQuota == 0 || ob.batchSpent(since) && m.Signal == nil {
+		if m.Signal == nil && (ob.localQuota == 0 || ob.batchSpent(since)) {
 			ob.persist(m)
 			continue
 		}

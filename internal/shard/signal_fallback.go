@@ -112,11 +112,13 @@ func (fb *fallbackBroadcasts) onRequestConfirmed(a *record.BroadcastRequest, key
 	}
 }
 
-// adopt makes a fallback broadcast count as this shard's delivery of a signal that now has a key.
+// adopt makes an earlier delivery count as this shard's delivery of a signal that has a new key. That was a
+// fallback broadcast, or one that the name's shard has lost.
 func (fb *fallbackBroadcasts) adopt(signal *record.Signal, seen *record.SeenSignal) {
+	former := idOf(&record.Signal{Key: seen.Key, Name: signal.Name, RequestId: signal.RequestId})
 	seen.Key = signal.Key
 	fb.rows.Put(seenSignalKey(signal.Name, signal.RequestId), fb.encode(seen))
-	if !fb.fanouts.open().giveKey(signal) {
+	if !fb.fanouts.open().giveKey(former, signal) {
 		fb.outbox.send(fb.fanouts.resultEnvelope(signal, fb.reachedCount(seen)))
 	}
 }

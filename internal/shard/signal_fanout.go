@@ -124,6 +124,10 @@ func (sf *signalFanouts) onSignal(m *record.Envelope) bool {
 		sf.fallback.adopt(signal, seen)
 		return true
 	}
+	if sf.repeatsLostSignal(signal, seen) {
+		sf.fallback.adopt(signal, seen)
+		return true
+	}
 	if sf.signalWaits.interest(signal.Name) == nil {
 		// A late copy of an old registration may have put this shard back in the directory.
 		sf.signalWaits.withdraw(signal.Name)
@@ -135,7 +139,7 @@ func (sf *signalFanouts) onSignal(m *record.Envelope) bool {
 // beginSignal records that the shard has seen a signal, and begins its fan-out.
 func (sf *signalFanouts) beginSignal(m *record.Envelope) {
 	signal := m.Signal
-	sf.rows.Put(seenSignalKey(signal.Name, signal.RequestId), sf.encode(&record.SeenSignal{Key: signal.Key, Fingerprint: signal.Fingerprint}))
+	sf.rows.Put(seenSignalKey(signal.Name, signal.RequestId), sf.encode(&record.SeenSignal{Key: signal.Key, Fingerprint: signal.Fingerprint, At: sf.meta.Now}))
 	sf.begin(&record.Fanout{Name: signal.Name, Signal: signal, Variables: m.Variables, Slot: sf.Slots.First})
 }
 

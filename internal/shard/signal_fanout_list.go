@@ -195,14 +195,13 @@ func (l *fanoutList) setCost(f *fanout, cost, estimatedAt int64) {
 	l.touch(f)
 }
 
-// giveKey gives the fan-out of a fallback broadcast its signal's key, and reports whether there is one.
-func (l *fanoutList) giveKey(signal *record.Signal) bool {
-	keyless := signalID{name: signal.Name, requestID: signal.RequestId}
-	f := l.bySignal[keyless]
+// giveKey gives a fan-out its signal's new key, and reports whether there is one.
+func (l *fanoutList) giveKey(former signalID, signal *record.Signal) bool {
+	f := l.bySignal[former]
 	if f == nil {
 		return false
 	}
-	delete(l.bySignal, keyless)
+	delete(l.bySignal, former)
 	f.Signal = signal
 	l.bySignal[idOf(signal)] = f
 	l.touch(f)

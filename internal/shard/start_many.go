@@ -66,7 +66,6 @@ func (mb *mailboxTable) continueStarts(b *mailbox, message uint64) {
 func (sd *signalDirectory) startBySignal(key uint64, op *record.BroadcastRequest, definitions []uint64) *record.Broadcast {
 	// This shard's own fan-out begins first, so that a new instance which goes on to wait for the name is
 	// not owed the signal that started it.
-	sd.outbox.localQuota += len(sd.outbox.local)
 	sd.outbox.deliverLocal()
 	b := sd.broadcastRow(key)
 	b.StartsDue = false

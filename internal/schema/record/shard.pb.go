@@ -3605,8 +3605,10 @@ type SeenSignal struct {
 	Key         uint64 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
 	Fingerprint uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The instances that a finished fallback broadcast reached. After a split, the successor with this slot reports them.
-	Reached       uint64 `protobuf:"varint,3,opt,name=reached,proto3" json:"reached,omitempty"`
-	Slot          uint32 `protobuf:"varint,70,opt,name=slot,proto3" json:"slot,omitempty"`
+	Reached uint64 `protobuf:"varint,3,opt,name=reached,proto3" json:"reached,omitempty"`
+	Slot    uint32 `protobuf:"varint,70,opt,name=slot,proto3" json:"slot,omitempty"`
+	// When the shard began to deliver it.
+	At            int64 `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3665,6 +3667,13 @@ func (x *SeenSignal) GetReached() uint64 {
 func (x *SeenSignal) GetSlot() uint32 {
 	if x != nil {
 		return x.Slot
+	}
+	return 0
+}
+
+func (x *SeenSignal) GetAt() int64 {
+	if x != nil {
+		return x.At
 	}
 	return 0
 }
@@ -6474,13 +6483,14 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x18\n" +
 	"\athrower\x18\x05 \x01(\x06R\athrower\x12\x1c\n" +
 	"\tconfirmed\x18\x06 \x01(\bR\tconfirmed\x12\x14\n" +
-	"\x05depth\x18\a \x01(\rR\x05depth\"n\n" +
+	"\x05depth\x18\a \x01(\rR\x05depth\"~\n" +
 	"\n" +
 	"SeenSignal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x18\n" +
 	"\areached\x18\x03 \x01(\x04R\areached\x12\x12\n" +
-	"\x04slot\x18F \x01(\rR\x04slot\"\xe3\x01\n" +
+	"\x04slot\x18F \x01(\rR\x04slot\x12\x0e\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\"\xe3\x01\n" +
 	"\fFanoutResult\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\x06R\x06signal\x12\x1d\n" +
 	"\n" +
