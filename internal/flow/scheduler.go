@@ -384,12 +384,12 @@ func (s *Scheduler[T]) Drain(take func(T)) {
 func (q *queue[T]) nextCost() Work { return cmp.Or(q.items[q.head].cost, q.estimate) }
 
 // nextClaim returns how much of the window the next command takes. While the flow's cost is unknown, each
-// claims twice as much as the one before. So only a few are logged until the first has shown what they cost.
+// claims four times as much as the one before. So only a few are logged until the first has shown what they cost.
 func (q *queue[T]) nextClaim() Work {
 	if q.learned || q.items[q.head].cost != 0 {
 		return q.nextCost()
 	}
-	return unknownWork + q.unapplied
+	return unknownWork + 3*q.unapplied
 }
 
 func (q *queue[T]) empty() bool { return q.head == len(q.items) }

@@ -302,3 +302,10 @@ func TestADiskThatIsBehindRefusesOnlyHeavyProcesses(t *testing.T) {
 	require.Equal(t, DiskBehind, l.Add(Ticket{Flow: heavyStarts, DiskBehind: true}, job{}, l.now))
 	require.Empty(t, l.Add(Ticket{Flow: lightStarts, DiskBehind: true}, job{}, l.now))
 }
+
+func TestOnlyAFewCommandsOfANewFlowAreLoggedBeforeTheirCostIsKnown(t *testing.T) {
+	l := newLeader()
+	l.offer(100, job{flow: ID{Class: Live, Source: 1}, cost: 50 * ms})
+	l.propose()
+	require.Equal(t, 100-5, l.Len())
+}

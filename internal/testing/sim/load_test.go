@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -279,4 +280,35 @@ start -> nap -> work -> work`))
 		w.must(!w.eventually(8*time.Second, unready), "a healthy node is not ready")
 	})
 	require.Empty(t, w.failures)
+}
+
+// Each of these models takes a slow node almost half a second to parse, and together they are more than stays paid for.
+func TestASignalToTheInstancesOfManyCostlyModels(t *testing.T) {
+	t.Parallel()
+	const processes, instancesEach = 60, 12
+	var refused int
+	w := simulate(t, slowPlan(), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("bystander", bystanderSketch))
+		for range 20 {
+			w.command(startOf("bystander"))
+		}
+		sketch := fmt.Sprintf("wait: intermediateCatchEvent; signal go\nstart -> wait -> end\nunused: scriptTask; script v =%q", strings.Repeat("x", 55_000))
+		for n := range processes {
+			w.deploy(sketched(fmt.Sprint("p", n), sketch))
+		}
+		for n := range processes * instancesEach {
+			w.command(startOf(fmt.Sprint("p", n%processes)))
+		}
+		w.sleep(10 * time.Second)
+		w.repeatedly(20, func() {
+			if _, response := w.exchange(w.anyNode(), startOf("bystander")); response.Code != api.Code_OK {
+				refused++
+			}
+		})
+		w.exchange(w.anyNode(), broadcastOf("go", nil))
+		w.must(w.eventually(time.Minute, w.storyTasks.idle), "the load does not end")
+	})
+	require.Empty(t, w.failures)
+	knownissue.Expect(t, "models-outgrow-cache", func(t testing.TB) { require.Zero(t, refused, "the bystander's starts were refused") })
 }
