@@ -35,7 +35,8 @@ func TestTheConsoleInABrowser(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := launch(t, configs[name])
-			browser := exec.CommandContext(boundedContext(t), "npx", "playwright", "test", name, "--output", "test-results/"+name)
+			// Playwright bounds each test. A whole file may take longer than hangTimeout on a slow machine.
+			browser := exec.CommandContext(t.Context(), "npx", "playwright", "test", name, "--output", "test-results/"+name)
 			browser.Dir = "../console"
 			browser.Env = append(os.Environ(), "no_proxy=*", "CLUSTER="+c.forBrowser())
 			output, err := browser.CombinedOutput()

@@ -9,3 +9,5 @@
 **Test.** `TestJobsThatTrickleInWithoutAWorkerAreUnserved` in `internal/testing/sim`, and the rules' test. Both fail without the fix, and the reproduction now holds.
 
 **Cost.** `millrace_jobs_idle_seconds` now counts from the last request, however young the jobs are. The new `millrace_jobs_unserved_seconds` has their wait. A new leader still delays the alert by up to two minutes.
+
+**Review.** A second person read the fix, ran the simulation's test with 20 seeds, and ran `make test-alerts`, in which a real Prometheus paged after 140 s. The reproduction was not run again.

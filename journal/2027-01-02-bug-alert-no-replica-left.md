@@ -9,3 +9,5 @@
 **Test.** "every shard pages when the only nodes that answer have no replica, or are blank" in `deploy/prometheus/alerts_test.yml`. It fails without the fix, and the reproduction now holds.
 
 **Cost.** None.
+
+**Review.** A second person read the rule and ran `make test-alerts`, which passes. The reproduction was not run again.

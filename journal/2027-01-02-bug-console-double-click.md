@@ -9,3 +9,5 @@
 **Test.** "the second click of a double click retries nothing" in `console/test/slips.spec.ts`. It fails without the fix, and the reproduction now holds.
 
 **Cost.** None.
+
+**Review.** A second person read the fix and ran the reproduction again, which holds.

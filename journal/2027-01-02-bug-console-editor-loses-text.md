@@ -9,3 +9,5 @@
 **Test.** "the editor keeps what was typed…" in `console/test/slips.spec.ts`. It fails without the fix.
 
 **Cost.** None.
+
+**Review.** A second person only ran the test, which passes on a busy machine too.

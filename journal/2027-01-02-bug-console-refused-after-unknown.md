@@ -9,3 +9,5 @@
 **Test.** "an outcome that was once unknown is not shown as refused" in `console/test/resend.spec.ts`. It fails without the fix, and the reproduction now holds.
 
 **Cost.** None.
+
+**Review.** A second person read the fix and ran the reproduction again, which holds.

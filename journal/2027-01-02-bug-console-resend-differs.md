@@ -10,3 +10,5 @@ The engine [refuses a modification](2027-01-02-bug-late-modification-doubles.md)
 **Test.** `console/test/resend.spec.ts` loses the reply to each kind of write, presses the button again, and compares the two requests and the journal. The cases of the three reproductions fail without the fix, and the reproductions now hold.
 
 **Cost.** None.
+
+**Review.** A second person found that the console's check before a modification left a gap, and moved it into the engine. The orders to a batch operation had been tested only against a stand-in, and now also lose their replies against a real node, with a check of the journals. Those tests fail if a repeat gets a new id, and the three reproductions still hold.

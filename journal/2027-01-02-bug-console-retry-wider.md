@@ -9,3 +9,5 @@
 **Test.** `TestAFilterOnIncidentsResolvesOnlyThoseThatMeetIt` in `internal/view`, and "all matching incidents are retried and no others" in `console/test/slips.spec.ts`. The second fails without the fix, which the first needs to compile. The reproduction now holds.
 
 **Cost.** Two more members of a filter, which Camunda does not have.
+
+**Review.** A second person read the fix and ran the reproduction again, which holds.

@@ -9,3 +9,5 @@
 **Test.** "a suspension after one whose reply was lost…" and "an order to a batch operation…" in `console/test/resend.spec.ts`. Both fail without the fix, and both reproductions now hold.
 
 **Cost.** None.
+
+**Review.** A second person read the fix, and ran both reproductions again. They hold, and so does a new test in which a suspension of a real batch operation is sent again after somebody has resumed it.

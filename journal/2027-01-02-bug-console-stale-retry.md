@@ -9,3 +9,5 @@
 **Test.** "a retry of an incident that has been resolved leaves the job as it is" in `console/test/slips.spec.ts`. It fails without the fix.
 
 **Cost.** One more request for a job without retries.
+
+**Review.** A second person only read the fix, and the refusal in the engine on which it relies. The gap between the two requests remains.

@@ -12,3 +12,5 @@ the form appeared was always lost, and never in a form without a number field.
 It now also waits for its tasks before it opens their list, which is read only once: a task with a form is created a few milliseconds after the job before it is acknowledged.
 
 **Cost.** A form's expressions are evaluated after each key.
+
+**Review.** A second person ran all the browser tests seven times on three cores of a busy machine, mostly three files at a time, and for a while beside six busy loops. None failed. But a whole file was killed after two minutes, although some took over 70 s and one test asks for three minutes, so now only each test has a limit.

@@ -9,3 +9,5 @@
 **Test.** "a slip in the year does not fire a timer" in `console/test/slips.spec.ts`. It fails without the fix, and the reproduction now holds.
 
 **Cost.** To fire a timer now, the field must be left empty.
+
+**Review.** A second person read the fix and ran the reproduction again, which holds.

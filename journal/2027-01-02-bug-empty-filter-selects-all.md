@@ -14,4 +14,4 @@ In a search, a lone empty `$in` matches nothing, and a variable without a condit
 Searches still ignore `"$or": []`, and an empty `$in` beside another operator.
 
 **Review.** A second person recorded what the real Java client sends for twenty filters, and mended its refusal, which this fix had caused. What searches ignore cannot widen an operation or a preview:
-both pass the same check before the filter is read, and the test tries those forms on all eight routes.
+both pass the same check before the filter is read, and the test tries those forms on all eight routes. Two neighbours are refused now too: the text `"null"` as a key, which counted as 0, and an empty argument of `backup verify`.

@@ -9,3 +9,5 @@
 **Test.** `TestARepeatedBatchOperationIsKnownByItsAgeAndNotByItsDate` in `internal/engine`, and `TestABatchOperationSaysWhichAgeItsDateStandsFor` in `cmd/millrace`. Both fail without the fix, and both reproductions now hold.
 
 **Cost.** One more optional member in the request and the stored plan.
+
+**Review.** A second person read the fix, saw the engine's test fail without it, and ran both reproductions again, which hold.

@@ -9,3 +9,5 @@
 **Test.** `TestQueuesThatLackAShardFail` in `cmd/millrace`. It fails without the fix, and the reproduction now holds.
 
 **Cost.** None.
+
+**Review.** A second person ran the reproduction again, which holds, and found [five more commands](2027-01-02-bug-partial-answer-succeeds.md) of the same kind.

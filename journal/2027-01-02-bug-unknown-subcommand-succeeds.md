@@ -9,3 +9,5 @@
 **Test.** `TestAnUnknownSubcommandFails` in `cmd/millrace` tries every command that has subcommands. It fails without the fix, and the reproduction now holds.
 
 **Cost.** None.
+
+**Review.** A second person saw the test fail without the fix, and ran the reproduction again, which holds.
