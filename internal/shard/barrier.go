@@ -36,6 +36,7 @@ import (
 //     barriers of their receivers have ended. See message_barrier.go and signalFanouts.
 //  5. Whatever may have ended a barrier adds the instance to reviews. The end of the commit checks
 //     those instances and releases them.
+//  6. If later requests keep a barrier standing, the earlier ones pass it all the same; see barrier_rounds.go.
 //
 // Some work never ends, such as a loop of scripts or a process that calls itself, and its start must
 // still be answered. So there is one exemption, for work that cannot open any wait. Within an instance
@@ -64,6 +65,8 @@ type ackBarriers struct {
 	reviews []uint64
 	// raised counts the envelopes that were sent with a barrier. Only differences are the same on all replicas.
 	raised int
+	// oldestOpening is the oldest Envelope.barrier_since among the current commit's updates of message waits.
+	oldestOpening uint64
 	// cause says what has set off the steps that are running.
 	cause stepCause
 }
@@ -183,16 +186,24 @@ func (ab *ackBarriers) countEnvelope(m *record.Envelope, entered bool) {
 	}
 	row := ab.load(instance)
 	count := row.countOf(m)
-	if entered {
+	inRound := row.includes(m)
+	switch {
+	case entered:
 		*count++
-		ab.save(instance, row)
-		return
-	}
-	if *count > 0 { // Otherwise the row has been swept with its instance.
+		if inRound {
+			row.left++
+		}
+	case *count > 0: // Otherwise the row has been swept with its instance.
 		*count--
-		ab.save(instance, row)
+		if inRound && row.left > 0 {
+			row.left--
+		}
 	}
-	if *count == 0 {
+	if row.envelopes() == 0 {
+		row.barrierRounds = barrierRounds{}
+	}
+	ab.save(instance, row)
+	if !entered && (*count == 0 || row.left == 0) {
 		ab.reviews = append(ab.reviews, instance)
 	}
 }
@@ -211,37 +222,46 @@ func (ab *ackBarriers) review() {
 		ab.fanouts.endUnblocked()
 		ab.outbox.deliverLocal()
 	}
+	ab.oldestOpening = 0
 }
 
 func (ab *ackBarriers) reviewInstance(key uint64) {
 	i := ab.instances.get(key)
-	row := ab.load(key)
+	stored := ab.load(key)
+	row := stored
 	busy := i != nil && ab.isBusy(i)
 	hasEnded := func(name uint64) bool { return i == nil || !busy && !row.blocks(name) }
-	mayBeChild := i == nil || i.Caller.Instance != 0
-	if mayBeChild && (i == nil || row.cancellations == 0) {
-		ab.effects.Released = append(ab.effects.Released, cancellationsOf(key))
+	if hasEnded(key) {
+		row.deepest = 0
+	} else if !busy {
+		ab.nextRound(&row)
 	}
-	for depth := range row.deepest + 1 {
-		name := barrierName(key, depth)
-		if mayBeChild && hasEnded(name|forCaller) {
-			ab.effects.Released = append(ab.effects.Released, name|forCaller)
-		}
-		if hasEnded(name) {
+	if i == nil || i.Pause() == nil {
+		row.pausedSteps = 0
+	}
+	if row != stored {
+		ab.save(key, row)
+	}
+
+	roundEnded := row.passed > stored.passed
+	announce := func(name uint64, ended bool) {
+		if ended || roundEnded {
 			ab.effects.Released = append(ab.effects.Released, name)
 		}
 	}
-	if hasEnded(barrierName(key, maxDepth)) { // Otherwise it stands at every depth.
-		ab.fanouts.onBarrierEnded(key, func(f *fanout) bool { return hasEnded(barrierName(key, f.Signal.Depth)) })
+	for depth := range uint32(stored.deepest) + 1 {
+		name := barrierName(key, depth)
+		announce(name, hasEnded(name))
+		if i == nil || i.Caller.Instance != 0 {
+			announce(name|forCaller, hasEnded(name|forCaller))
+		}
 	}
-	tidied := row
-	if hasEnded(key) {
-		tidied.deepest = 0
+	if i == nil || i.Caller.Instance != 0 {
+		announce(cancellationsOf(key), i == nil || row.cancellations == 0)
 	}
-	if i == nil || i.Pause() == nil {
-		tidied.pausedSteps = 0
-	}
-	if tidied != row {
-		ab.save(key, tidied)
+	if roundEnded || hasEnded(barrierName(key, maxDepth)) { // Otherwise it stands at every depth.
+		ab.fanouts.onBarrierEnded(key, func(b blockedFanout) bool {
+			return row.hasPassed(b.since) || hasEnded(barrierName(key, b.Signal.Depth))
+		})
 	}
 }

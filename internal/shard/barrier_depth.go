@@ -1,10 +1,6 @@
 package shard
 
 import (
-	"bytes"
-	"encoding/binary"
-	"slices"
-
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -51,6 +47,8 @@ type stepCause struct {
 	// buffered says that the step may take a message which was there before its wait. It then goes on with
 	// the work of the step that opened the wait.
 	buffered bool
+	// since is the Envelope.barrier_since of the call or the opening whose work the step continues, or zero.
+	since uint64
 }
 
 func causeOf(m *record.Envelope) stepCause {
@@ -70,8 +68,8 @@ func (ab *ackBarriers) await(instance uint64, depth uint32) uint64 {
 	if depth == 0 {
 		return instance
 	}
-	if row := ab.load(instance); row.deepest < depth {
-		row.deepest = depth
+	if row := ab.load(instance); row.deepest < uint64(depth) {
+		row.deepest = uint64(depth)
 		ab.save(instance, row)
 		ab.reviews = append(ab.reviews, instance)
 	}
@@ -85,9 +83,9 @@ func (ab *ackBarriers) depthOfStep(i *instance) uint32 {
 	}
 	row := ab.load(i.Key)
 	if ab.cause.depth == unfollowed && 0 < row.pausedSteps && row.pausedSteps < maxPausedSteps {
-		return row.deepest
+		return uint32(row.deepest)
 	}
-	return max(ab.cause.depth, row.deepest)
+	return max(ab.cause.depth, uint32(row.deepest))
 }
 
 // attach makes an envelope that moves another instance block the barrier of the instance whose step sends it.
@@ -96,7 +94,7 @@ func (ab *ackBarriers) attach(i *instance, m *record.Envelope) {
 	m.BarrierInstance = i.Key
 	m.BarrierDepth = ab.depthOfStep(i)
 	if m.BarrierDepth == unfollowed {
-		m.BarrierDepth = ab.load(i.Key).deepest
+		m.BarrierDepth = uint32(ab.load(i.Key).deepest)
 	}
 }
 
@@ -127,73 +125,4 @@ func (ab *ackBarriers) noteStep(i *instance) {
 		}
 		ab.save(i.Key, row)
 	}
-}
-
-// A barrierRow is what an instance's annex has about its barriers. Most often there is none.
-type barrierRow struct {
-	// waits and cancellations count the unconfirmed updates of message waits and the cancellations of calls. They depend on
-	// nothing that a signal can hold up, and block at every depth.
-	waits, cancellations uint32
-	// deepest is the greatest depth at which anything has waited since the barriers last ended.
-	deepest uint32
-	// pausedSteps counts the steps that have left the instance paused on its way to a throw.
-	pausedSteps uint32
-	byDepth     [maxDepth + 1]envelopeCounts
-}
-
-// envelopeCounts are the unconfirmed envelopes that move other instances, and the echoes of throws.
-type envelopeCounts struct{ onward, echoes uint32 }
-
-func (row *barrierRow) countOf(m *record.Envelope) *uint32 {
-	switch {
-	case m.Wait != nil:
-		return &row.waits
-	case terminatesChild(m):
-		return &row.cancellations
-	case m.Throw.GetEcho():
-		return &row.byDepth[m.BarrierDepth].echoes
-	default:
-		return &row.byDepth[m.BarrierDepth].onward
-	}
-}
-
-// blocks reports whether any envelope blocks the barrier of some name.
-func (row *barrierRow) blocks(name uint64) bool {
-	depth := name&^forCaller - instanceOfBarrier(name)
-	return row.waits > 0 || row.cancellations > 0 || slices.ContainsFunc(row.byDepth[depth:], func(counts envelopeCounts) bool {
-		return counts.onward > 0 || counts.echoes > 0 && name&forCaller == 0
-	})
-}
-
-func (row *barrierRow) fields() [4 + 2*(maxDepth+1)]*uint32 {
-	fields := [4 + 2*(maxDepth+1)]*uint32{&row.waits, &row.cancellations, &row.deepest, &row.pausedSteps}
-	for depth := range row.byDepth {
-		fields[4+2*depth] = &row.byDepth[depth].onward
-		fields[5+2*depth] = &row.byDepth[depth].echoes
-	}
-	return fields
-}
-
-func (ab *ackBarriers) load(instance uint64) (row barrierRow) {
-	stored := ab.rows.Get(annex(instance, annexBarriers))
-	for _, field := range row.fields() {
-		value, size := binary.Uvarint(stored)
-		*field = uint32(value)
-		stored = stored[size:]
-	}
-	return row
-}
-
-// save leaves out the zeros at the end of a row, which load fills in.
-func (ab *ackBarriers) save(instance uint64, row barrierRow) {
-	key := annex(instance, annexBarriers)
-	if row == (barrierRow{}) {
-		ab.rows.Delete(key)
-		return
-	}
-	ab.encoded = ab.encoded[:0]
-	for _, field := range row.fields() {
-		ab.encoded = binary.AppendUvarint(ab.encoded, uint64(*field))
-	}
-	ab.rows.Put(key, bytes.TrimRight(ab.encoded, "\x00"))
 }

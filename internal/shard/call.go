@@ -125,7 +125,7 @@ func (ct *callTable) cancel(inst *process.Instance, w *process.Wait) {
 	})
 	if ct.meta.BarrierPaths&record.ByCall != 0 {
 		m.BarrierInstance = inst.Key
-		ct.barriers.raised++
+		ct.barriers.raise(m)
 	}
 	ct.outbox.persist(m)
 }
@@ -249,7 +249,9 @@ func (ct *callTable) openCaller(c *record.Caller, child uint64, last bool) *inst
 	if parent == nil || !awaitsChild(parent.Wait(c.Wait), child) || ct.timeOutIfDue(parent, c) {
 		return nil
 	}
-	if m := ct.pendingCall(c); m != nil && (last || m.BarrierInstance == 0) {
+	m := ct.pendingCall(c)
+	ct.barriers.continueFrom(m)
+	if m != nil && (last || m.BarrierInstance == 0) {
 		ct.rows.Delete(OutboxKey(m))
 		ct.barriers.countEnvelope(m, false)
 	}
@@ -291,6 +293,7 @@ func (ct *callTable) followEndedChild(call *record.Envelope) {
 	m := ct.callEnvelope(&record.Call{Caller: call.Call.Caller, Cancelled: true, Ended: true})
 	m.BarrierInstance = call.BarrierInstance
 	m.BarrierDepth = call.BarrierDepth
+	m.BarrierSince = call.BarrierSince
 	ct.outbox.persist(m)
 }
 

@@ -88,7 +88,7 @@ func (ct *callTable) echo(m *record.Envelope) {
 		t = &record.Throw{Thrower: update.Child, From: update.Child, To: update.Caller}
 	}
 	ct.outbox.send(&record.Envelope{
-		Slot: m.Slot, BarrierInstance: m.BarrierInstance, BarrierDepth: m.BarrierDepth,
+		Slot: m.Slot, BarrierInstance: m.BarrierInstance, BarrierDepth: m.BarrierDepth, BarrierSince: m.BarrierSince,
 		Throw: &record.Throw{Thrower: t.Thrower, Wait: t.Wait, From: t.From, To: t.To, Echo: true},
 	})
 }

@@ -113,6 +113,7 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	if mw.answering != nil {
 		panic(fmt.Sprintf("shard: instance %d is offered a message while instance %d is taking one", i.Key, mw.answering.instance.Key))
 	}
+	mw.barriers.continueFromOpening(answer)
 	a := &offerTaking{waits: mw, instance: i, offer: o}
 	mw.answering = a
 	lastStep := a.takeRun(m)

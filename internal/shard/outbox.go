@@ -91,7 +91,7 @@ func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
 // send queues an envelope. A local one bypasses the outbox, unless a node has to look up its binding.
 func (ob *outbox) send(m *record.Envelope) {
 	if m.BarrierInstance != 0 {
-		ob.barriers.raised++
+		ob.barriers.raise(m)
 	}
 	if ob.Slots.Contains(m.Slot) && m.Binding == nil {
 		ob.local = append(ob.local, m)
@@ -109,6 +109,9 @@ func (ob *outbox) persist(m *record.Envelope) {
 	m.FollowingVariables = nil
 	m.Serial = ob.nextSerial()
 	m.BarrierPaths = ob.meta.BarrierPaths
+	if m.BarrierInstance != 0 && m.BarrierSince == 0 {
+		m.BarrierSince = m.Serial
+	}
 	ob.barriers.countEnvelope(m, true)
 	key := outboxKey(rows.In(tableOutbox), m)
 	if replaced := rows.Load[record.Envelope](ob.rows, key); replaced == nil {

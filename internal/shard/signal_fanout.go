@@ -351,8 +351,8 @@ func (sf *signalFanouts) deliverSignal(f *fanout, i *instance, w *process.Wait, 
 		if f.Signal.Depth == unfollowed || sf.barriers.keySince(mark, i) == 0 {
 			return
 		}
-		if sf.open().block(f, i.Key) {
-			sf.rows.Put(fanoutBarrierKey(f, i.Key), []byte{})
+		if sf.open().block(f, i.Key, sf.meta.Serial) {
+			sf.rows.Put(fanoutBarrierKey(f, i.Key), rows.NumberValue(sf.meta.Serial))
 		}
 		sf.barriers.reviews = append(sf.barriers.reviews, i.Key)
 	})
@@ -362,7 +362,7 @@ func (sf *signalFanouts) deliverSignal(f *fanout, i *instance, w *process.Wait, 
 }
 
 // onBarrierEnded takes an instance off the lists of the fan-outs that wait for its barrier, and for which that has ended.
-func (sf *signalFanouts) onBarrierEnded(instance uint64, ended func(*fanout) bool) {
+func (sf *signalFanouts) onBarrierEnded(instance uint64, ended func(blockedFanout) bool) {
 	for _, f := range sf.open().unblock(instance, ended) {
 		sf.rows.Delete(fanoutBarrierKey(f, instance))
 	}

@@ -30,7 +30,7 @@ type fanoutList struct {
 	bySignal map[signalID]*fanout
 	// blockedBy has the fan-outs that wait for each instance's barrier, and unblocked those that have
 	// nothing left to do since the last of their barriers ended.
-	blockedBy map[uint64][]*fanout
+	blockedBy map[uint64][]blockedFanout
 	unblocked []*fanout
 
 	// changed has the fan-outs that must be written at the end of the commit.
@@ -50,6 +50,12 @@ type fanout struct {
 	changed, stored, ended bool
 	// barriers counts its rows in tableFanoutBarrier.
 	barriers int
+}
+
+// A blockedFanout waits for an instance's barrier. since is the shard's serial at its last delivery to that instance.
+type blockedFanout struct {
+	*fanout
+	since uint64
 }
 
 // A signalID is a signal's key, or the name and request id of a fallback broadcast, which has none.
@@ -75,7 +81,7 @@ func fanoutBarrierKey(f *fanout, instance uint64) rows.Key {
 // loadFanouts is not metered, because replicas load the list at different places in the log.
 func loadFanouts(stored *rows.Store) *fanoutList {
 	l := &fanoutList{
-		byName: map[string]*fanoutQueue{}, bySerial: map[uint64]*fanout{}, bySignal: map[signalID]*fanout{}, blockedBy: map[uint64][]*fanout{},
+		byName: map[string]*fanoutQueue{}, bySerial: map[uint64]*fanout{}, bySignal: map[signalID]*fanout{}, blockedBy: map[uint64][]blockedFanout{},
 	}
 	stored.Unmetered.Scan(rows.In(tableFanout), rows.In(tableFanout).End(), func(_, value []byte) bool {
 		f := &fanout{Fanout: new(record.Fanout), stored: true}
@@ -90,8 +96,8 @@ func loadFanouts(stored *rows.Store) *fanoutList {
 	for _, q := range slices.SortedFunc(maps.Values(l.byName), byTurn) {
 		l.turns.MoveToBack(q.place)
 	}
-	stored.Unmetered.Scan(rows.In(tableFanoutBarrier), rows.In(tableFanoutBarrier).End(), func(key, _ []byte) bool {
-		l.block(l.bySerial[rows.Number(key[1:])], keys.FromAge(key[9:]))
+	stored.Unmetered.Scan(rows.In(tableFanoutBarrier), rows.In(tableFanoutBarrier).End(), func(key, since []byte) bool {
+		l.block(l.bySerial[rows.Number(key[1:])], keys.FromAge(key[9:]), rows.Number(since))
 		return true
 	})
 	return l
@@ -208,30 +214,32 @@ func (l *fanoutList) giveKey(former signalID, signal *record.Signal) bool {
 	return true
 }
 
-// block makes a fan-out wait for an instance's barrier, and reports whether it did not already. An
+// block makes a fan-out wait for an instance's barrier, and reports whether that has changed anything. An
 // instance gets its signals in order, so only its latest fan-out can be the same.
-func (l *fanoutList) block(f *fanout, instance uint64) bool {
+func (l *fanoutList) block(f *fanout, instance, since uint64) bool {
 	blocked := l.blockedBy[instance]
-	if len(blocked) > 0 && blocked[len(blocked)-1] == f {
-		return false
+	if last := len(blocked) - 1; last >= 0 && blocked[last].fanout == f {
+		changed := blocked[last].since != since
+		blocked[last].since = since
+		return changed
 	}
-	l.blockedBy[instance] = append(blocked, f)
+	l.blockedBy[instance] = append(blocked, blockedFanout{f, since})
 	f.barriers++
 	return true
 }
 
 // unblock lets go the fan-outs for which an instance's barrier has ended, and returns them.
-func (l *fanoutList) unblock(instance uint64, ended func(*fanout) bool) (freed []*fanout) {
-	var left []*fanout
+func (l *fanoutList) unblock(instance uint64, ended func(blockedFanout) bool) (freed []*fanout) {
+	var left []blockedFanout
 	for _, f := range l.blockedBy[instance] {
 		if !ended(f) {
 			left = append(left, f)
 			continue
 		}
-		freed = append(freed, f)
+		freed = append(freed, f.fanout)
 		f.barriers--
 		if f.Walked && f.barriers == 0 {
-			l.unblocked = append(l.unblocked, f)
+			l.unblocked = append(l.unblocked, f.fanout)
 		}
 	}
 	delete(l.blockedBy, instance)

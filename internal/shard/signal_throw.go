@@ -67,7 +67,7 @@ func (sd *signalDirectory) onBroadcastRequest(m *record.Envelope, cmd *record.Co
 func (sd *signalDirectory) confirmThrow(m *record.Envelope) {
 	if a := m.BroadcastRequest; a.Thrower != 0 && !a.Confirmed {
 		sd.outbox.send(&record.Envelope{
-			Slot: m.Slot, BarrierInstance: m.BarrierInstance, BarrierDepth: m.BarrierDepth,
+			Slot: m.Slot, BarrierInstance: m.BarrierInstance, BarrierDepth: m.BarrierDepth, BarrierSince: m.BarrierSince,
 			BroadcastRequest: &record.BroadcastRequest{Name: a.Name, RequestId: a.RequestId, Thrower: a.Thrower, Confirmed: true},
 		})
 	}

@@ -34,6 +34,8 @@ type heldReply struct {
 	reply replica.Reply
 	with  *wire.Reply
 	since time.Duration
+	// serial is that of the shard when the reply began to wait.
+	serial uint64
 }
 
 func (b *ackBarriers) hold(key uint64, h heldReply) {
@@ -49,6 +51,19 @@ func (b *ackBarriers) release(key uint64) {
 	delete(b.held, key)
 	for _, h := range held {
 		h.reply(h.with)
+	}
+}
+
+// releasePassed sends the oldest replies for a key, as far as they have passed its barrier.
+func (b *ackBarriers) releasePassed(key uint64, hasPassed func(key, serial uint64) bool) {
+	held := b.held[key]
+	for len(held) > 0 && hasPassed(key, held[0].serial) {
+		held[0].reply(held[0].with)
+		held = held[1:]
+	}
+	b.held[key] = held
+	if len(held) == 0 {
+		delete(b.held, key)
 	}
 }
 

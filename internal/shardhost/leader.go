@@ -127,13 +127,17 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 		case r.SkipBarrierWait:
 			reply(replyTo(shard.Result{Receipt: &record.Receipt{AskAgain: true}}))
 		default:
-			l.barriers.hold(r.Barrier, heldReply{reply, replyTo(r), l.Runtime.Now()})
+			l.barriers.hold(r.Barrier, heldReply{reply, replyTo(r), l.Runtime.Now(), l.shard.Serial()})
 			held++
 		}
 	}
 	l.env.CountReplies(len(replies), held)
 	for _, key := range effects.Released {
-		if l.barriers.holds(key) && !l.shard.HasBarrier(key) {
+		switch {
+		case !l.barriers.holds(key):
+		case l.shard.HasBarrier(key):
+			l.barriers.releasePassed(key, l.shard.HasPassedBarrier)
+		default:
 			l.barriers.release(key)
 		}
 	}

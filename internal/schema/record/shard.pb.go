@@ -1419,7 +1419,9 @@ type Envelope struct {
 	// The sender's Meta.barrier_paths.
 	BarrierPaths uint32 `protobuf:"varint,35,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
 	// With barrier_instance: how many thrown signals lie between a request and this envelope.
-	BarrierDepth  uint32 `protobuf:"varint,36,opt,name=barrier_depth,json=barrierDepth,proto3" json:"barrier_depth,omitempty"`
+	BarrierDepth uint32 `protobuf:"varint,36,opt,name=barrier_depth,json=barrierDepth,proto3" json:"barrier_depth,omitempty"`
+	// With barrier_instance: its own serial, or that of an earlier envelope whose work it continues.
+	BarrierSince  uint64 `protobuf:"varint,37,opt,name=barrier_since,json=barrierSince,proto3" json:"barrier_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1604,6 +1606,13 @@ func (x *Envelope) GetBarrierPaths() uint32 {
 func (x *Envelope) GetBarrierDepth() uint32 {
 	if x != nil {
 		return x.BarrierDepth
+	}
+	return 0
+}
+
+func (x *Envelope) GetBarrierSince() uint64 {
+	if x != nil {
+		return x.BarrierSince
 	}
 	return 0
 }
@@ -6249,7 +6258,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\xfd\b\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\xa2\t\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tlast_slot\x18F \x01(\rR\blastSlot\x12\x16\n" +
@@ -6273,7 +6282,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0einstance_query\x18n \x01(\v2!.millrace.record.v1.InstanceQueryR\rinstanceQuery\x12)\n" +
 	"\x10barrier_instance\x18\" \x01(\x06R\x0fbarrierInstance\x12#\n" +
 	"\rbarrier_paths\x18# \x01(\rR\fbarrierPaths\x12#\n" +
-	"\rbarrier_depth\x18$ \x01(\rR\fbarrierDepth\"\xb2\x02\n" +
+	"\rbarrier_depth\x18$ \x01(\rR\fbarrierDepth\x12#\n" +
+	"\rbarrier_since\x18% \x01(\x04R\fbarrierSince\"\xb2\x02\n" +
 	"\aBinding\x124\n" +
 	"\x04kind\x18\n" +
 	" \x01(\x0e2 .millrace.record.v1.Binding.KindR\x04kind\x12\x0e\n" +

@@ -1280,6 +1280,13 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.BarrierSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierSince))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.BarrierDepth != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierDepth))
 		i--
@@ -5981,6 +5988,9 @@ func (m *Envelope) SizeVT() (n int) {
 	}
 	if m.BarrierDepth != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BarrierDepth))
+	}
+	if m.BarrierSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BarrierSince))
 	}
 	if m.LastSlot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastSlot))
@@ -11182,6 +11192,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BarrierDepth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierSince", wireType)
+			}
+			m.BarrierSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BarrierSince |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
