@@ -40,9 +40,9 @@ import (
 //
 // Some work never ends, such as a loop of scripts or a process that calls itself, and its start must
 // still be answered. So there is one exemption, for work that cannot open any wait. Within an instance
-// that follows from its model (bpmn.Goals). For a call, and for the end of an instance that a message
-// started, it follows from all that is deployed. These two ways are the barrier paths, and
-// Meta.barrier_paths has those that can lead to a wait.
+// that follows from its model (bpmn.Goals). For a call it follows from all that is deployed, and
+// Meta.barrier_paths has the answer. The end of an instance that a message started is never exempt, because it frees the
+// correlation key for the next message.
 //
 // No barrier may depend on itself:
 //
@@ -88,7 +88,7 @@ func (s *Shard) HasBarrier(key uint64) bool {
 		return s.mailboxes.loadFor(key, msg).barrierStands(key, msg)
 	}
 	b := s.directory.broadcastRow(key)
-	return len(b.GetDelivering()) > 0 || b.GetContested()
+	return len(b.GetDelivering()) > 0 || b.GetContested() || s.barriers.hasEnvelopes(key)
 }
 
 // MayWaitAtBarrier reports whether the receiver of an envelope may hold its reply back.
@@ -102,7 +102,7 @@ func (ab *ackBarriers) followsExit(inst *process.Instance) bool {
 	if inst.Caller.Instance != 0 {
 		return inst.Caller.HasDeadline || ab.meta.BarrierPaths&record.ByCall != 0
 	}
-	return inst.StartCorrelationKey != "" && ab.meta.BarrierPaths&record.BySuccession != 0
+	return inst.StartCorrelationKey != ""
 }
 
 // sendExit sends the envelope of an instance's end or throw.
@@ -169,6 +169,12 @@ func (ab *ackBarriers) stands(i *instance, name uint64) bool {
 		return row.cancellations > 0
 	}
 	return row.blocks(name) || ab.isBusy(i)
+}
+
+// hasEnvelopes reports whether any unconfirmed envelope names a key as its barrier.
+func (ab *ackBarriers) hasEnvelopes(key uint64) bool {
+	row := ab.load(key)
+	return row.envelopes() > 0
 }
 
 // movesOthers reports whether an instance has unconfirmed envelopes for other instances that block its barrier.

@@ -185,6 +185,38 @@ func TestTheChildrenOfAnInterruptedCallTakeNoLaterMessage(t *testing.T) {
 	}
 }
 
+func TestAMessageFindsTheKeyThatTheLastOneLedToBeingFreed(t *testing.T) {
+	for name, element := range map[string]string{
+		"by a decision": "businessRuleTask; with calledDecision decisionId one resultVariable n",
+		"after a pause": longScript,
+		"by a child":    "callActivity; call quick",
+	} {
+		t.Run(name, func(t *testing.T) {
+			inManyOrders(t, func(t *testing.T, c *impatientClient) {
+				c.deployDecisions("one: =1")
+				c.deploy("quick", "start -> end")
+				c.deploy("p", "start: startEvent; message go\nstep: "+element+"\nstart -> step")
+				c.then("first", publish("go", "k1", 0, nil))
+				second := c.then("second", publish("go", "k1", 0, nil))
+				require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(second).State)
+			})
+		})
+	}
+}
+
+func TestASignalWaitsForTheInstanceThatItStartedAcrossASplit(t *testing.T) {
+	inManyOrders(t, func(t *testing.T, c *impatientClient) {
+		c.deploy("p", "start: startEvent; signal s2\nsent: receiveTask; message sent k3\nstart -> sent")
+		require.True(t, c.submit(c.command("g", "", broadcast("s2", nil))).Provisional)
+		for range 6 {
+			c.splitAtRandom()
+		}
+		c.then("g", broadcast("s2", nil))
+		sent := c.then("sent", publish("sent", "k3", 0, nil))
+		require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(sent).State)
+	})
+}
+
 func TestNothingOvertakesTheDeliveriesOfAnAcknowledgedSignal(t *testing.T) {
 	inManyOrders(t, func(t *testing.T, c *impatientClient) {
 		c.deploy("crowd", "hear: intermediateCatchEvent; signal s2\nstart -> hear")

@@ -216,11 +216,8 @@ func (c *cluster) addStartEvent(signal bool, name string, definitions ...uint64)
 }
 
 func (c *cluster) addBarrierPaths(p *bpmn.Process) {
-	if p.ListensAtStart() || p.ListensAfterCall() {
+	if p.ListensAtStart() || p.ListensAfterCall() || len(p.MessageStarts) > 0 && p.Leads&bpmn.ToChild != 0 {
 		c.barrierPaths |= record.ByCall
-	}
-	if p.ListensAtMessageStart() {
-		c.barrierPaths |= record.BySuccession
 	}
 }
 

@@ -26,6 +26,8 @@ type impatientClient struct {
 	slow *replica
 	// released has the barriers whose end has been announced.
 	released map[uint64]bool
+	// repeats has it repeat some requests while they wait, as it would after a change of leader or a split.
+	repeats bool
 }
 
 func newImpatientClient(c *cluster, seed uint64) *impatientClient {
@@ -87,6 +89,10 @@ func (c *impatientClient) ask(id, place string, req *api.Request) Result {
 	for {
 		result := c.submit(cmd)
 		if r := c.owner(cmd.Slot); result.Barrier != 0 && r.HasBarrier(result.Barrier) {
+			if c.repeats && c.random.IntN(8) == 0 {
+				c.interrupt()
+				continue
+			}
 			delete(c.released, result.Barrier)
 			c.stepUntil(fmt.Sprint("the reply to ", req), func() bool { return c.released[result.Barrier] })
 		} else if result.Provisional {
@@ -96,6 +102,16 @@ func (c *impatientClient) ask(id, place string, req *api.Request) Result {
 		if !result.Provisional {
 			return result
 		}
+	}
+}
+
+// interrupt lets a few envelopes move, and may then split a shard.
+func (c *impatientClient) interrupt() {
+	for range c.random.IntN(12) {
+		c.step()
+	}
+	if c.random.IntN(4) == 0 {
+		c.splitAtRandom()
 	}
 }
 
@@ -263,6 +279,7 @@ func newTwinClusters(t *testing.T, seed uint64) *twinClusters {
 		}
 		c.everywhere(&record.Command{BarrierPaths: c.barrierPaths})
 	}
+	w.many.repeats = true
 	if w.IntN(2) == 0 {
 		w.many.limitBudgets()
 	}

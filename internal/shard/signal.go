@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -166,12 +167,40 @@ func (sd *signalDirectory) broadcastResult(key uint64, b *record.Broadcast) Resu
 		sd.remindAfterLoss(key, b)
 		return Result{Key: key, Barrier: key, Provisional: len(b.Started) > 0}
 	}
+	if b.Depth == unfollowed {
+		return Result{Key: key}
+	}
+	if sd.askAboutSplitOff(key, b) {
+		return Result{Key: key, Barrier: key, Provisional: true}
+	}
 	for _, started := range b.Started {
-		if b.Depth != unfollowed && sd.barriers.stands(sd.instances.get(started), barrierName(started, b.Depth)) {
+		if sd.barriers.stands(sd.instances.get(started), barrierName(started, b.Depth)) {
 			return Result{Key: key, Barrier: sd.barriers.await(started, b.Depth), Provisional: true}
 		}
 	}
 	return Result{Key: key}
+}
+
+// askAboutSplitOff makes a broadcast's barrier wait for those of the instances that it started, and that a split has since
+// given to another shard. It reports whether any has yet to answer. The question is an echo, which changes nothing.
+func (sd *signalDirectory) askAboutSplitOff(key uint64, b *record.Broadcast) bool {
+	isSplitOff := func(instance uint64) bool { return !sd.Slots.Contains(keys.Slot(instance)) }
+	if !slices.ContainsFunc(b.Started, isSplitOff) {
+		return false
+	}
+	if b.AskedAtWidth != sd.width() {
+		b.AskedAtWidth = sd.width()
+		sd.rows.Put(rows.In(tableBroadcast).Key(key), sd.encode(b))
+		for _, started := range b.Started {
+			if isSplitOff(started) {
+				sd.outbox.send(&record.Envelope{
+					Slot: keys.Slot(started), BarrierInstance: key, BarrierDepth: b.Depth,
+					Throw: &record.Throw{Thrower: started, From: key, To: &record.Caller{Instance: started}, Echo: true},
+				})
+			}
+		}
+	}
+	return sd.barriers.hasEnvelopes(key)
 }
 
 // saveBroadcast writes a broadcast's row, and schedules its deletion once nothing is left to do.

@@ -131,30 +131,23 @@ func (m *Map) StartedByConditions() []uint64 { return m.byConditions }
 // migrated to any of them.
 func (m *Map) findBarrierPaths() (paths uint32) {
 	called := map[string]bool{}
-	startedAndCalling := false
 	for _, d := range m.definitions {
 		for _, id := range d.Calls {
 			called[id] = true
 		}
-		startedAndCalling = startedAndCalling || len(d.Calls) > 0 && len(d.MessageStarts) > 0
 	}
 	for _, d := range m.definitions {
-		if d.ListensAfterCall || d.ListensAtStart && (called[""] || called[d.Definition.GetProcessId()]) {
+		// A child can end an instance that a message started, and so free its key for the next message.
+		startedAndCalling := len(d.Calls) > 0 && len(d.MessageStarts) > 0
+		if startedAndCalling || d.ListensAfterCall || d.ListensAtStart && (called[""] || called[d.Definition.GetProcessId()]) {
 			paths |= record.ByCall
 		}
-		if d.ListensAtMessageStart {
-			paths |= record.BySuccession
-		}
-	}
-	if paths != 0 && startedAndCalling { // Either path can then lead to the other.
-		return record.ByCall | record.BySuccession
 	}
 	return paths
 }
 
 // BarrierPaths returns the ways in which one instance's step may open another instance's wait for a
-// signal, as a set of record.ByCall and record.BySuccession. The acknowledgement barrier follows
-// only these paths.
+// message or a signal: record.ByCall, or none. The acknowledgement barrier follows calls only then.
 func (m *Map) BarrierPaths() uint32 { return m.barrierPaths }
 
 // StartedBy returns the keys of the definitions that a message name starts.

@@ -59,13 +59,11 @@ func TestRelaysFollowFromWhatIsDeployed(t *testing.T) {
 		processes []*record.Deployed
 		want      uint32
 	}{
-		"a listener that nobody calls": {[]*record.Deployed{{ListensAtStart: true}, {Calls: []string{"other"}}}, 0},
-		"one that is called":           {[]*record.Deployed{{ListensAtStart: true}, {Calls: []string{"p0"}}}, record.ByCall},
-		"a wait after a call":          {[]*record.Deployed{{Calls: []string{"other"}, ListensAfterCall: true}}, record.ByCall},
-		"a wait after a message start": {[]*record.Deployed{{ListensAtMessageStart: true}, {Calls: []string{"other"}}}, record.BySuccession},
-		"a child that ends a message's instance": {
-			[]*record.Deployed{{ListensAtMessageStart: true}, {Calls: []string{"other"}, MessageStarts: []string{"m"}}}, record.ByCall | record.BySuccession,
-		},
+		"a listener that nobody calls":           {[]*record.Deployed{{ListensAtStart: true}, {Calls: []string{"other"}}}, 0},
+		"one that is called":                     {[]*record.Deployed{{ListensAtStart: true}, {Calls: []string{"p0"}}}, record.ByCall},
+		"a wait after a call":                    {[]*record.Deployed{{Calls: []string{"other"}, ListensAfterCall: true}}, record.ByCall},
+		"a message start beside a call":          {[]*record.Deployed{{MessageStarts: []string{"m"}}, {Calls: []string{"other"}}}, 0},
+		"a child that ends a message's instance": {[]*record.Deployed{{Calls: []string{"other"}, MessageStarts: []string{"m"}}}, record.ByCall},
 	} {
 		c := newCatalog(t)
 		for n, p := range test.processes {

@@ -86,7 +86,7 @@ func (m *Map) addMessageStarts(sources []*record.Source) {
 // addBarrierPaths notes the processes of a deployment that adds a barrier path. All shards must settle
 // that path before the deployment is acknowledged; see package shard.
 func (m *Map) addBarrierPaths(sources []*record.Source) {
-	mayAdd := func(p *record.Deployed) bool { return len(p.Calls) > 0 || p.ListensAtStart || p.ListensAtMessageStart }
+	mayAdd := func(p *record.Deployed) bool { return len(p.Calls) > 0 || p.ListensAtStart }
 	if !slices.ContainsFunc(sources, func(source *record.Source) bool { return slices.ContainsFunc(source.Processes, mayAdd) }) {
 		return
 	}

@@ -118,13 +118,6 @@ func markBackwards(goal Goals, moments []moment, causes map[moment][]moment) {
 // its child, without anything from outside.
 func (p *Process) ListensAtStart() bool { return p.NoneStart != nil && p.listensAfter(p.NoneStart) }
 
-// ListensAtMessageStart is like ListensAtStart for a message that starts an instance.
-func (p *Process) ListensAtMessageStart() bool {
-	return slices.ContainsFunc(p.Elements, func(e *Element) bool {
-		return e.Kind == StartEvent && e.Scope == p.Elements[0] && e.Trigger != nil && e.Trigger.Kind == Message && p.listensAfter(e)
-	})
-}
-
 // ListensAfterCall is like ListensAtStart for a child's end or throw, in its parent.
 func (p *Process) ListensAfterCall() bool {
 	return slices.ContainsFunc(p.Elements, func(e *Element) bool { return e.Kind == CallActivity && e.Leads&ToWait != 0 })

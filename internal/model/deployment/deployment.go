@@ -119,14 +119,13 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 		deployed := &record.Deployed{
 			Definition: &api.Definition{ProcessId: process.ID, ResourceName: r.Name}, VersionTag: process.VersionTag,
 			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
-			HasConditionalStarts:  len(process.ConditionalStarts) > 0,
-			MessageCatches:        process.MessageCatches(),
-			Excerpt:               process.Excerpt.Offsets,
-			ParseWork:             int64(process.Excerpt.Work),
-			IndexedVariables:      process.IndexedVariables,
-			ListensAtStart:        process.ListensAtStart(),
-			ListensAtMessageStart: process.ListensAtMessageStart(),
-			ListensAfterCall:      process.ListensAfterCall(),
+			HasConditionalStarts: len(process.ConditionalStarts) > 0,
+			MessageCatches:       process.MessageCatches(),
+			Excerpt:              process.Excerpt.Offsets,
+			ParseWork:            int64(process.Excerpt.Work),
+			IndexedVariables:     process.IndexedVariables,
+			ListensAtStart:       process.ListensAtStart(),
+			ListensAfterCall:     process.ListensAfterCall(),
 		}
 		if start := process.NoneStart; start != nil && start.StartForm != nil && start.StartForm.ID.Static != "" {
 			form := start.StartForm

@@ -719,10 +719,8 @@ type Deployed struct {
 	ListensAtStart bool `protobuf:"varint,33,opt,name=listens_at_start,json=listensAtStart,proto3" json:"listens_at_start,omitempty"`
 	// The ids of the processes that it calls. An empty id stands for an expression.
 	Calls []string `protobuf:"bytes,34,rep,name=calls,proto3" json:"calls,omitempty"`
-	// It may do so as soon as a message starts it, or as soon as a child
-	// ends or throws.
-	ListensAtMessageStart bool `protobuf:"varint,35,opt,name=listens_at_message_start,json=listensAtMessageStart,proto3" json:"listens_at_message_start,omitempty"`
-	ListensAfterCall      bool `protobuf:"varint,36,opt,name=listens_after_call,json=listensAfterCall,proto3" json:"listens_after_call,omitempty"`
+	// It may do so as soon as a child ends or throws.
+	ListensAfterCall bool `protobuf:"varint,36,opt,name=listens_after_call,json=listensAfterCall,proto3" json:"listens_after_call,omitempty"`
 	// The names of the messages that its instances can wait for. An empty name stands for an expression.
 	MessageCatches []string `protobuf:"bytes,37,rep,name=message_catches,json=messageCatches,proto3" json:"message_catches,omitempty"`
 	// The variables that its model declares as indexed.
@@ -818,13 +816,6 @@ func (x *Deployed) GetCalls() []string {
 		return x.Calls
 	}
 	return nil
-}
-
-func (x *Deployed) GetListensAtMessageStart() bool {
-	if x != nil {
-		return x.ListensAtMessageStart
-	}
-	return false
 }
 
 func (x *Deployed) GetListensAfterCall() bool {
@@ -1325,7 +1316,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
 	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xc9\x04\n" +
+	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\x90\x04\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -1337,8 +1328,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\vversion_tag\x18  \x01(\tR\n" +
 	"versionTag\x12(\n" +
 	"\x10listens_at_start\x18! \x01(\bR\x0elistensAtStart\x12\x14\n" +
-	"\x05calls\x18\" \x03(\tR\x05calls\x127\n" +
-	"\x18listens_at_message_start\x18# \x01(\bR\x15listensAtMessageStart\x12,\n" +
+	"\x05calls\x18\" \x03(\tR\x05calls\x12,\n" +
 	"\x12listens_after_call\x18$ \x01(\bR\x10listensAfterCall\x12'\n" +
 	"\x0fmessage_catches\x18% \x03(\tR\x0emessageCatches\x12,\n" +
 	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\x12\x19\n" +

@@ -838,18 +838,6 @@ func (m *Deployed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.ListensAtMessageStart {
-		i--
-		if m.ListensAtMessageStart {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x98
-	}
 	if len(m.Calls) > 0 {
 		for iNdEx := len(m.Calls) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Calls[iNdEx])
@@ -1641,9 +1629,6 @@ func (m *Deployed) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.ListensAtMessageStart {
-		n += 3
 	}
 	if m.ListensAfterCall {
 		n += 3
@@ -3958,26 +3943,6 @@ func (m *Deployed) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Calls = append(m.Calls, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 35:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ListensAtMessageStart", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ListensAtMessageStart = bool(v != 0)
 		case 36:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListensAfterCall", wireType)

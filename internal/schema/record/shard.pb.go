@@ -3823,7 +3823,7 @@ type Meta struct {
 	// How many slots it has, by which it notices a split.
 	Width uint32 `protobuf:"varint,70,opt,name=width,proto3" json:"width,omitempty"`
 	// The ways in which, by what is deployed, one instance's step may open another's wait
-	// for a message or a signal: a set of ByCall and BySuccession. It only grows.
+	// for a message or a signal: ByCall, or none. It only grows.
 	BarrierPaths uint32 `protobuf:"varint,30,opt,name=barrier_paths,json=barrierPaths,proto3" json:"barrier_paths,omitempty"`
 	// The last version of the catalog of which the shard has all start events, and the last of which it has any.
 	StartEventsVersion uint64 `protobuf:"varint,60,opt,name=start_events_version,json=startEventsVersion,proto3" json:"start_events_version,omitempty"`
@@ -5442,6 +5442,8 @@ type Broadcast struct {
 	Started []uint64 `protobuf:"fixed64,30,rep,packed,name=started,proto3" json:"started,omitempty"`
 	// As in BroadcastRequest.
 	Depth uint32 `protobuf:"varint,34,opt,name=depth,proto3" json:"depth,omitempty"`
+	// Meta.width as it was when the shard last asked about the started instances that a split had taken away.
+	AskedAtWidth uint32 `protobuf:"varint,36,opt,name=asked_at_width,json=askedAtWidth,proto3" json:"asked_at_width,omitempty"`
 	// LossRepair.latest as it was when the signal was last sent.
 	AfterLoss uint64 `protobuf:"varint,35,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	// Its thrower may still repeat the BroadcastRequest.
@@ -5557,6 +5559,13 @@ func (x *Broadcast) GetStarted() []uint64 {
 func (x *Broadcast) GetDepth() uint32 {
 	if x != nil {
 		return x.Depth
+	}
+	return 0
+}
+
+func (x *Broadcast) GetAskedAtWidth() uint32 {
+	if x != nil {
+		return x.AskedAtWidth
 	}
 	return 0
 }
@@ -6683,7 +6692,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rsubscriptions\x18\a \x01(\x03R\rsubscriptions\x12 \n" +
 	"\vsubscribers\x18\b \x01(\x03R\vsubscribers\x12\x14\n" +
 	"\x05drift\x18\t \x01(\x03R\x05drift\x122\n" +
-	"\x15registered_after_loss\x18V \x01(\x04R\x13registeredAfterLoss\"\xa9\x04\n" +
+	"\x15registered_after_loss\x18V \x01(\x04R\x13registeredAfterLoss\"\xcf\x04\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -6697,7 +6706,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"delivering\x12\x1c\n" +
 	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x18\n" +
 	"\astarted\x18\x1e \x03(\x06R\astarted\x12\x14\n" +
-	"\x05depth\x18\" \x01(\rR\x05depth\x12\x1d\n" +
+	"\x05depth\x18\" \x01(\rR\x05depth\x12$\n" +
+	"\x0easked_at_width\x18$ \x01(\rR\faskedAtWidth\x12\x1d\n" +
 	"\n" +
 	"after_loss\x18# \x01(\x04R\tafterLoss\x12\x1e\n" +
 	"\n" +

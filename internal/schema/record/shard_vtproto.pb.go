@@ -4917,6 +4917,13 @@ func (m *Broadcast) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if m.AskedAtWidth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedAtWidth))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.AfterLoss != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterLoss))
 		i--
@@ -7386,6 +7393,9 @@ func (m *Broadcast) SizeVT() (n int) {
 	}
 	if m.AfterLoss != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterLoss))
+	}
+	if m.AskedAtWidth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AskedAtWidth))
 	}
 	if len(m.Delivering) > 0 {
 		for _, e := range m.Delivering {
@@ -20010,6 +20020,25 @@ func (m *Broadcast) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterLoss |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedAtWidth", wireType)
+			}
+			m.AskedAtWidth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AskedAtWidth |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
