@@ -20,6 +20,7 @@ is not waited for. That is plain reachability, and it errs only towards waiting.
 
 - A mailbox never holds its reply to a wait. It says "ask again" while it may owe an acknowledged message. That depends only on answers to offers, which are sent at once.
 - Messages that are published while a wait is known are not acknowledged, so the acknowledged ones that it can owe are finitely many. A busy key therefore holds up no other request to its instance.
+- A reply does not wait for the envelopes of later requests, so a steady load on one instance holds up nobody for long (`shard/barrier_rounds.go`).
 - A message never waits for a job, so a worker can publish to its own instance.
 - A step that leaves nothing to do is answered at once, whatever else its instance is waiting for.
 - A thrown signal waits only for the envelopes that lie further down a chain of signals than its own (`shard/barrier_depth.go`). Otherwise a child that signals to its parent would wait for the parent, which waits for the child.

@@ -7,6 +7,6 @@
 **Fix.** While a barrier stands, its envelopes are counted in rounds (`internal/shard/barrier_rounds.go`). An envelope that continues the work of another joins that one's round. When a round ends, the replies and the signals that were waiting before it began go on.
 An instance that is always paused, or always has a decision to wait for, still holds its requests, as `docs/guarantees.md` says.
 
-**Test.** `TestABusyInstanceAcknowledgesEachRequestInItsTurn` in `internal/shard` fails without the fix, and also if a continuation does not join its round. The same two loads now have a p99 of 40 and 35 ms.
+**Test.** `TestABusyInstanceAcknowledgesEachRequestInItsTurn` in `internal/shard` fails without the fix, and also if a continuation does not join its round. `TestRepliesPassABarrierThatLaterRequestsKeepUp` in `internal/shardhost` has the leader's part. The same two loads now have a p99 of 40 and 35 ms.
 
 **Cost.** Envelopes and the barriers' rows have new fields.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -340,8 +341,13 @@ func (w *twinClusters) actOnJob(job string) {
 	isOnlyToken := !strings.HasSuffix(job, "-gate")
 	switch kind := w.IntN(10); {
 	case kind == 0 && len(w.suspended) == 0:
+		orParent := w.IntN(2) == 0
 		w.both(func(c *cluster) *api.Request {
-			w.suspended[c] = c.instanceWith(job)
+			key := c.instanceWith(job)
+			if orParent {
+				key = cmp.Or(c.home(key).instances.get(key).Caller.Instance, key)
+			}
+			w.suspended[c] = key
 			return suspension(w.suspended[c], false)
 		})
 	case kind == 1 && isOnlyToken:
