@@ -9,3 +9,5 @@
 **Test.** `TestASendersNextMessageFindsTheWaitThatItsLastOneLedTo` in `internal/shard` fails without the fix in all of its six models. The five original reproductions now hold.
 
 **Cost.** See [the rule for acknowledgements](2027-01-02-acknowledgements.md).
+
+**Review.** A second person reran the reproductions, and tried chains of signals, children and message starts. That found [thrown signals](2027-01-02-bug-thrown-signal-chain.md) and [a freed key](2027-01-02-bug-key-freed-late.md) that were not waited for. A steady load showed that [a busy instance held its replies](2027-01-02-bug-busy-instance-barrier.md).

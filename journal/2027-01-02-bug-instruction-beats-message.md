@@ -9,3 +9,5 @@
 **Test.** `TestATimerThatLeadsToARuntimeInstructionIsADeadline` in `internal/shard` fails without the fix. The original reproduction now holds.
 
 **Cost.** None of its own.
+
+**Review.** A second person reran the reproduction and read the test, and tried nothing else.

@@ -9,3 +9,5 @@
 **Test.** `TestAnAcknowledgedMessageIsNotOvertakenByAJobsResult` and `FuzzPlacementChangesNoHistory` in `internal/shard` fail without the fix. The original reproduction now holds, with and without an outage.
 
 **Cost.** Both requests take three commits instead of one, and are unknown while the other shard is down. The figures are with [the rule for acknowledgements](2027-01-02-acknowledgements.md).
+
+**Review.** A second person reran both reproductions, and added loops, suspensions, migrations, modifications, small budgets and splits to the randomized test. That found one neighbour, [the child of an interrupted call](2027-01-02-bug-cancelled-child-takes-message.md).

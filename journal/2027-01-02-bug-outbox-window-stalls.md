@@ -9,3 +9,5 @@
 **Test.** `TestOffersAtBarriersLeaveRoomForTheEnvelopesThatEndThem` in `internal/shardhost` fails without the fix. The original reproduction now holds.
 
 **Cost.** An offer of over 512 KiB whose instance is not at rest at once is sent a second time, half a second later.
+
+**Review.** A second person reran the reproduction, and read which envelopes may wait at a barrier. It held.

@@ -12,3 +12,5 @@
 
 After an accepted loss a shard's result may be gone, so a repeated broadcast asks for it again. A first attempt acknowledged such a signal early instead, and `TestFamilies` showed that this lost the next one.
 `TestASignalFromBeforeALossIsAcknowledgedOnceItIsDelivered` covers both.
+
+**Review.** A second person reran the reproduction and the flood of signals, and split shards while signals were waiting. That found [one early acknowledgement](2027-01-02-bug-signal-start-split-off.md), which is mended.

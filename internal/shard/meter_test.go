@@ -77,11 +77,15 @@ func padded(name string, size int) []byte {
 
 const nearlyMaximal = api.MaxRequestVariables - 2000
 
-// insist repeats a command, as a router does, until it has its answer.
+// insist repeats a command, as a router does, until it has its answer. Envelopes move only while a barrier waits for them.
 func (c *cluster) insist(cmd *record.Command) Result {
 	for range 10_000 {
-		if result := c.submit(cmd); !result.Provisional {
+		result := c.submit(cmd)
+		if !result.Provisional {
 			return result
+		}
+		if result.Barrier != 0 && !result.PutOff {
+			c.carryOnce()
 		}
 	}
 	c.t.Fatal("the command is put off for ever")
