@@ -94,7 +94,8 @@ func describeStake(cluster rest.Cluster, shard uint64) string {
 	at := slices.IndexFunc(cluster.Shards, func(s rest.Shard) bool { return s.ID == shard })
 	if at < 0 {
 		return `the latest deployments and the nodes that joined last,
-unless a running node has heard of them. A node that is away and has what is lost will stop, and must be wiped.`
+unless a running node has heard of them. A node that is away and has what is lost will stop, and must be wiped,
+with all the shards that it holds. So bring back every node that you can before you go on.`
 	}
 	return fmt.Sprintf(`the latest writes to keys %d to %d:
 started instances may vanish, journals may go back, messages and signals may be dropped or come again,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -92,7 +93,7 @@ func TestAForgetfulNodeAndAStaleOneAreNoQuorum(t *testing.T) {
 func (w *world) vouchFor(sound ...*node) {
 	w.sleep(3 * time.Second)
 	for _, n := range sound {
-		n.vouchForDisk()
+		n.vouchForDisk(func(r replica.Status) bool { return !r.Wait.Lost })
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
+	schema "github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -334,36 +335,46 @@ func (n *node) spoil() {
 	}
 }
 
-// attendUntilSound is the operator of a cluster in which one disk is bad. A shard needs one only if another of its
-// replicas has rebooted meanwhile. The operator then vouches for that replica, and nothing may be lost by it.
+// attendUntilSound is the operator of a cluster in which one disk is bad. A shard needs one only if it has a replica on that
+// disk, and another that has rebooted meanwhile. The operator then vouches for the latter, and nothing may be lost by it.
 func (n *node) attendUntilSound() {
 	w := n.world
 	for ; n.spoiled; w.sleep(time.Second) {
 		for _, other := range w.nodes {
 			if other.rebooted && (!other.spoiled || other.hasDiskBack) {
-				other.vouchForDisk()
+				other.vouchForDisk(func(r replica.Status) bool { return n.holds(r.Group) && (!r.Wait.Lost || other.hasDiskBack) })
 			}
 		}
 		// A rebooted replica that is sealed reports no wait, so the order has to go to the one with the bad disk.
 		peers := w.groupPeers(n)
 		if slices.ContainsFunc(peers, func(p *node) bool { return p.rebooted }) && !slices.ContainsFunc(peers, func(p *node) bool { return p.spoiled }) {
-			n.endWaits(func(wait replica.Wait) bool { return wait.AtHand })
+			n.endWaits(func(r replica.Status) bool { return r.Wait.AtHand })
 		}
 	}
 }
 
-// vouchForDisk ends the waits of the replicas that have heard from all their peers.
-func (n *node) vouchForDisk() { n.endWaits(func(wait replica.Wait) bool { return wait.Answered }) }
+// holds reports whether the catalog places a replica of a group on the node.
+func (n *node) holds(group uint64) bool {
+	m := n.world.catalog()
+	return slices.ContainsFunc(m.Groups(), func(p *schema.Placement) bool {
+		return p.Id == group && slices.Contains(n.world.nodesOf(m, p.Replicas), n)
+	})
+}
+
+// vouchForDisk ends the waits of the replicas that match and have heard from all their peers.
+func (n *node) vouchForDisk(matches func(replica.Status) bool) {
+	n.endWaits(func(r replica.Status) bool { return r.Wait.Answered && matches(r) })
+}
 
 // endWaits has some of a node's replicas accept a loss, unless a disk is about to be put back.
-func (n *node) endWaits(matches func(replica.Wait) bool) {
+func (n *node) endWaits(matches func(replica.Status) bool) {
 	p := n.process
 	health, _ := n.health()
 	if p != n.process || slices.ContainsFunc(n.world.nodes, func(other *node) bool { return other.awaitsDisk }) {
 		return
 	}
 	for _, r := range health.Replicas {
-		if matches(r.Wait) {
+		if matches(r) {
 			p.engine.AcceptLoss(r.Group, func([]uint64, error) {})
 		}
 	}

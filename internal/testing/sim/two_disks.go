@@ -150,6 +150,9 @@ func (n *inode) damageEndOfLog() {
 	const segmentHeader, recordHeader, recordMagic = 24, 48, "\xf7rec"
 	log := n.find(n.nodeDir() + "/log")
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(log.entries)), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	if len(names) == 0 {
+		return // The node has joined, and has yet to be given a replica.
+	}
 	segment := log.entries[names[len(names)-1]]
 	last := segmentHeader
 	for at := last; at+recordHeader <= len(segment.data) && string(segment.data[at:at+4]) == recordMagic; {

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// expectDenial runs a script that returns some acknowledged starts, of which a known issue makes the second node deny some.
+// It tries a few timings, since some losses depend on what the last batch of a log holds.
+func expectDenial(t *testing.T, issue string, p plan, script func(*world) []*record.Call) {
+	denied := 0
+	for p.seed = 1; p.seed <= 5 && denied == 0; p.seed++ {
+		w := simulate(t, p, logs(), func(w *world) {
+			w.open()
+			w.awaitReady()
+			all(w, script(w), func(c *record.Call) {
+				if read, _ := w.readJournal(w.nodes[1], c.Key, 1); read.Conclusive() && !read.OK() {
+					denied++
+				}
+			})
+		})
+		require.Empty(t, w.failures)
+	}
+	knownissue.Expect(t, issue, func(t testing.TB) { require.Zero(t, denied, "acknowledged instances are said not to exist") })
+}
+
+// C is down from before the copies are made, so nothing that it holds shows them to be old.
+func TestTwoRebootsOnOlderCopiesLoseNothing(t *testing.T) {
+	t.Parallel()
+	expectDenial(t, "two-older-copies", plainPlan(1, 3), func(w *world) []*record.Call {
+		pair := w.nodes[:2]
+		restartC := w.stop(record.Kill, w.nodes[2])
+		w.startWaiters()
+		older := []*inode{pair[0].backUp(), pair[1].backUp()}
+		starts := w.startWaiters()
+		w.exchangeDisks(record.Reboot, pair, older)
+		restartC()
+		w.sleep(5 * time.Second)
+		return starts
+	})
+}
+
+// A and B acknowledge a start without C. A dies, and B reboots with a flipped bit in the batch that has it.
+func TestATrustedLogWithADamagedEndLosesNothing(t *testing.T) {
+	t.Parallel()
+	p := plainPlan(1, 3)
+	p.trustDisks = true
+	expectDenial(t, "trusted-log-damaged-end", p, func(w *world) []*record.Call {
+		w.revise(w.nodes[0], 1)
+		w.startRevised(w.nodes[0])
+		restartC := w.stop(record.Kill, w.nodes[2])
+		w.sleep(5 * time.Second)
+		start := w.insist(w.identify(record.Request{Op: record.Start, Process: revised}))
+		w.stop(record.Kill, w.nodes[0])
+		restartB := w.stop(record.Reboot, w.nodes[1])
+		w.nodes[1].disk.damageEndOfLog()
+		restartB()
+		restartC()
+		w.sleep(5 * time.Second)
+		return []*record.Call{start}
+	})
+}
+
+// B's machine is set back together with its memory, which holds the high-water mark.
+func TestAMachineThatIsSetBackWithItsMarkLosesNothing(t *testing.T) {
+	t.Parallel()
+	expectDenial(t, "machine-restored-with-mark", plainPlan(1, 3), func(w *world) []*record.Call {
+		b := w.nodes[1]
+		restartB := w.stop(record.Kill, b)
+		machine := b.disk.clone()
+		restartB()
+		w.awaitReady()
+		restartC := w.stop(record.Kill, w.nodes[2])
+		starts := w.startWaiters()
+		w.stop(record.Kill, w.nodes[0])
+		restartB = w.stop(record.Rollback, b)
+		b.disk = machine
+		restartB()
+		restartC()
+		w.sleep(5 * time.Second)
+		return starts
+	})
+}
+
+// Nodes on loopback need no order to found a cluster, and the reboot has erased their notes of the first one.
+func TestWipedSeedsOnLoopbackFoundNoSecondClusterAfterAReboot(t *testing.T) {
+	t.Parallel()
+	p := movingPlan(1, 3)
+	p.joinList = 3
+	p.onLoopback = true
+	var ready bool
+	w := simulate(t, p, logs(), func(w *world) {
+		w.open()
+		w.wipeSeedsOutOfReach(record.Reboot)
+		ready = slices.ContainsFunc(w.nodes[:3], (*node).ready)
+	})
+	require.Empty(t, w.failures)
+	knownissue.Expect(t, "loopback-seeds-found-again", func(t testing.TB) { require.False(t, ready, "a second cluster serves") })
+}
+
+// The catalog is recovered out of reach of three nodes that have its lost change, and two of those hold a quorum of other shards.
+func TestRecoveringTheCatalogCostsNoOtherShardItsDisks(t *testing.T) {
+	t.Parallel()
+	w := simulate(t, reliablePlan(1, 6), logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		keepers := w.groups()[0].nodes
+		rest := w.others(keepers...)
+		var heal func()
+		w.loseWrites(keepers, func() {
+			w.revise(rest[0], 1)
+			w.revise(rest[0], 2)
+			heal = w.sever(rest, keepers)
+		})
+		w.recoverGroups(func(group uint64) bool { return group == 0 })
+		w.revise(keepers[0], 3)
+		heal()
+		w.sleep(10 * time.Second)
+	})
+	for _, failure := range w.failures {
+		require.Regexp(t, "stopped: .*that the catalog has lost", failure)
+	}
+	knownissue.Expect(t, "recover-strands-absent-nodes", func(t testing.TB) { require.Empty(t, w.failures) })
+}
