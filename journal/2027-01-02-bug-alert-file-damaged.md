@@ -9,3 +9,5 @@
 **Test.** `TestDamageThatIsFoundAtStartUpIsCounted` in `internal/testing/sim/read_errors_test.go` fails without the fix. The reproduction now sees the count.
 
 **Cost.** None.
+
+**Review.** A second person reran the reproduction, and ran the test with 30 timings. Nothing broke.

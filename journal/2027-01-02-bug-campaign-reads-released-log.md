@@ -9,3 +9,5 @@
 **Test.** `TestRaftIsToldOfEachAppliedEntryOnceEvenInTheMiddleOfABatch` in `internal/raft/replica/writeset_backlog_test.go` fails without the fix. The run that crashed passes with it, and no longer releases the log ahead of Raft.
 
 **Cost.** None.
+
+**Review.** A second person only read the fix. The crash did not recur in over 1,500 random simulations.

@@ -9,3 +9,5 @@
 **Test.** `TestAClusterOfOneSurvivesDamageToAnyFileOfItsCatalog`, `TestAFounderWhoseCatalogIsCutShortWaitsForItsCluster` and `TestSeedsOfALoneFounderWithDamage` in `internal/testing/sim/earlier_life_test.go`. They fail without the fix. In the original reproduction the cluster of one serves all its instances, and the founder waits and rejoins.
 
 **Cost.** One more file, or for a restored cluster a second copy of the backup's catalog. A cluster of one that loses both twins waits for good, and needs its backup.
+
+**Review.** A second person reran the reproduction, ran the tests with 30 timings and the random ones with new seeds, and saw a test fail when a short cache went unnoticed. Nothing broke.

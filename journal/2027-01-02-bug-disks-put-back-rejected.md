@@ -10,3 +10,5 @@ A displaced log that the mark does know is as verified as it was before.
 **Test.** `TestDisksThatArePutBackAfterARebootAreAccepted` in `internal/testing/sim/witness_test.go` fails without the fix. The reproduction now serves again with nothing lost.
 
 **Cost.** None, but both disks must be back: one that has rebooted is [no witness](2027-01-02-bug-two-bad-disks-forget.md) for one that is still empty.
+
+**Review.** A second person reran the reproduction, and ran the test with 30 timings. Nothing broke.

@@ -9,3 +9,5 @@
 **Test.** `TestAClusterIsNotSettledWhileADrainCannotEnd` in `internal/testing/sim/drain_test.go` fails without the fix. The original reproduction holds.
 
 **Cost.** None. The dead node's replicas are still not rebuilt on the draining one, until the drain is cancelled or a node is added.
+
+**Review.** A second person read the fix, reran the reproduction, and ran the test with 30 timings. Nothing broke.

@@ -9,3 +9,5 @@
 **Test.** `TestADeadNodeThatIsDrainedLeavesTheListOfMembers` in `internal/testing/sim/drain_test.go` fails without the fix. The original reproduction holds.
 
 **Cost.** None.
+
+**Review.** A second person read the fix, reran the reproduction, and ran the test with 30 timings. Nothing broke.

@@ -9,3 +9,5 @@
 **Test.** `TestARestoredClusterRefusesTheOldCursorsOfTheFeed` in `internal/testing/sim/restore_test.go` fails without the fix. In the original reproduction the exporter now stops and says why.
 
 **Cost.** Cursors are 17 characters longer. A `position` of a search still names no cluster.
+
+**Review.** A second person read the fix, reran the reproduction, and ran the test with 30 timings. Nothing broke.

@@ -9,3 +9,5 @@
 **Test.** `TestFencesAreOffByDefault` in `cmd/millrace/fence_test.go` fails without the fix. The reproduction with default flags now fires its timers on time. The one that sets `--fence-after 3s` still waits, as that flag now says.
 
 **Cost.** With the default flags, a replica that reboots or loses its disk now [waits](2027-01-02-bug-reboot-beside-dead.md) for a dead third one, however long that has been dead.
+
+**Review.** A second person reran the reproduction with default flags, and the random runs with fences on new seeds. Those held, and the reproduction with `--fence-after` still waits.

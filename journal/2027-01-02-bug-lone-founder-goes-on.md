@@ -11,3 +11,5 @@
 **Test.** `TestAWipedClusterOfOneFoundsAnotherOnlyByOrder` in `internal/testing/sim/earlier_life_test.go` fails without the fix. `TestAFounderWithADiskFromBeforeItsClusterGrewGivesNoWrongAnswer` in `founder_test.go` is expected to fail.
 
 **Cost.** That of `millrace init`.
+
+**Review.** A second person ran the tests with 30 timings, and checked the argument for the older copy, which holds.

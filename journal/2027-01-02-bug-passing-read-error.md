@@ -11,3 +11,5 @@ A node that is the whole cluster refuses to start on an unreadable log, and any 
 The reproduction now serves all its instances again.
 
 **Cost.** A shard without another copy is back up to 15 s after the errors end, plus the time to read its store. A node whose log fails a read still exits, and has to be restarted. If all nodes of a cluster start on unreadable logs, the shards wait until an operator moves those back.
+
+**Review.** A second person read the fix, reran the reproduction, ran the test with 30 timings, and saw it fail without the salvage. Nothing broke.

@@ -13,3 +13,5 @@ Only evidence from outside ends the wait: C's answer, `--trust-disks`, `millrace
 **Test.** `TestARebootedReplicaCountsBesideADeadOne` in `internal/testing/sim/witness_test.go` is expected to fail. The reproduction still shows the wait.
 
 **Cost.** None.
+
+**Review.** A second person checked the proof. It assumes no availability that the contract gives up, and its second history has only one bad disk, so it holds.

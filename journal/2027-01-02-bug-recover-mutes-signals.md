@@ -9,3 +9,5 @@
 **Test.** The tests in `internal/shard/loss_repair_test.go`, and `TestSignalsAndMessagesReachTheirWaitsAfterALoss` and `TestSeedsWithAnAcceptedLoss` in `internal/testing/sim/recover_test.go`, fail without the fix. In the original reproduction no wait is missed now.
 
 **Cost.** After a loss, every shard reads all its instances once, in sweeps. Until all shards have registered again, a signal is unknown while any shard is down. A shard [waits for the catalog](2027-01-02-bug-recover-without-catalog.md) before it goes on. New fields in the catalog, the commands and the rows.
+
+**Review.** A second person reran the reproduction, and saw the test fail without the repair. Signals still missed waits if the catalog was down, and [a call could take a forgotten child's result](2027-01-02-bug-call-takes-forgotten-child.md). Both are mended.

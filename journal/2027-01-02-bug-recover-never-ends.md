@@ -9,3 +9,5 @@
 **Test.** `TestAnOperatorCanReviveGroupsThatHaveMovedAndLostEveryCopy` in `internal/testing/sim/recover_test.go` fails without the fix. In the original reproduction the shards serve again.
 
 **Cost.** None.
+
+**Review.** A second person read the fix, reran the reproduction, and ran the test with 30 timings. Nothing broke.

@@ -9,3 +9,5 @@
 **Test.** `TestANodeWithABadSectorUnderASmallFileRecovers` in `internal/testing/sim/read_errors_test.go` fails without the fix. In the reproduction, the node now recovers.
 
 **Cost.** None.
+
+**Review.** A second person reran the reproduction, and ran the test with 30 timings. Nothing broke.
