@@ -12,3 +12,5 @@ Asking all replicas would close the gap, but then a plain restart beside a dead 
 **Test.** `TestANodeOnItsFormerMachineDoesNotTrustItsMarkAlone` in `internal/testing/sim/deployments_test.go` fails without the fix. `TestANodeOnItsFormerMachineDoesNotBelieveAStaleMajority` shows the rest, and is expected to fail.
 
 **Cost.** With the catalog down, a restarted node none of whose shards has a majority answers starts with 503.
+
+**Review.** A second person met the bug at two seeds, and wrote nearly the same fix independently. It passed both seeds, and a script with a stale majority broke it in the way that is described above.

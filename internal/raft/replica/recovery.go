@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -190,11 +191,22 @@ func (r *Replica) tickRecovery() {
 	}
 	r.advanceRecovery()
 	r.askWhoHasRows()
+	r.askForIncarnation()
 	r.sendProbes(r.recovery.FenceProbes(r.contact))
 	// Two followers may have nothing to say to each other, which must not pass for absence.
 	for _, peer := range r.others() {
 		if r.recovery.Fences(peer) || r.host.fences() && r.host.Mesh.Silence(peer) > r.host.FenceAfter/2 {
 			r.host.Mesh.Send(peer, mesh.Probe, mesh.Piggyback, &wire.Probe{Group: r.ID})
+		}
+	}
+}
+
+// askForIncarnation has each peer say once in this run which incarnation of this replica it knows. Two followers may
+// never exchange a Raft message, and a later one that only the other knows would come to light in the next failure.
+func (r *Replica) askForIncarnation() {
+	for _, peer := range r.Replicas {
+		if r.recovery.MayRun() && peer != r.host.Self && !slices.Contains(r.peersHeard, peer) && !r.host.Mesh.Suspect(peer) {
+			r.host.Mesh.Send(peer, mesh.Probe, mesh.Batched, &wire.Probe{Group: r.ID})
 		}
 	}
 }
@@ -234,6 +246,9 @@ func (r *Replica) receiveProbe(from uint64, probe *wire.Probe) {
 	}
 	r.onPeerStored(from, probe.Stored)
 	r.noteRows(from, probe.Stored > 0)
+	if !slices.Contains(r.peersHeard, from) {
+		r.peersHeard = append(r.peersHeard, from)
+	}
 	report := decodeReport(probe)
 	if r.recovery.MayRun() && r.recovery.Superseded(report) {
 		r.logger.Error("this replica has run on another disk since it was last on this one; asking the others")

@@ -38,6 +38,8 @@ type Replica struct {
 
 	// These find out whether the disk and the rows can be trusted.
 	recovery recovery.Machine
+	// peersHeard has the peers that have answered a probe since the node started.
+	peersHeard []uint64
 	// deferredOrder, if set, says when an operator's order to accept a loss takes effect.
 	deferredOrder func() bool
 	// awaitedMembers has the nodes that a group's only replica has asked for a later catalog, and waits for.

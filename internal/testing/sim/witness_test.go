@@ -190,6 +190,41 @@ func TestANodeThatReturnsToItsFormerMachineDoesNotVote(t *testing.T) {
 	})
 }
 
+// On the spare machine B claims a later incarnation, of which only C hears. B then returns to its former machine and works with A.
+func TestAnIncarnationThatOnlyOnePeerKnowsHoldsNobodyUp(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 3), func(w *world) {
+			a := w.nodes[0]
+			b := w.nodes[1]
+			c := w.nodes[2]
+			starts := w.startWaiters()
+			restartB := w.stop(record.Wipe, b)
+			former := b.disk
+			b.disk = newDir()
+			// B claims its incarnation once both have answered, and A is out of reach by then.
+			restartC := w.stop(record.Kill, c)
+			restartB()
+			w.sleep(2 * time.Second)
+			restartA := w.stop(record.Kill, a)
+			restartC()
+			w.sleep(2 * time.Second)
+			restartB = w.stop(record.Rollback, b)
+			b.disk = former
+			restartC = w.stop(record.Kill, c)
+			restartA()
+			restartB()
+			w.sleep(3 * time.Second)
+			restartC()
+			w.sleep(3 * time.Second)
+			w.awaitReady()
+			w.stop(record.Reboot, c)()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
 func TestAShardWhoseThreeDisksAreBlankWaits(t *testing.T) {
 	t.Parallel()
 	for _, stop := range []record.Kind{record.Kill, record.Reboot} {
