@@ -204,6 +204,25 @@ func TestAMessageFindsTheKeyThatTheLastOneLedToBeingFreed(t *testing.T) {
 	}
 }
 
+func TestARequestWaitsForTheSignalOfASuccessorThatHasEnded(t *testing.T) {
+	for _, limited := range []bool{false, true} {
+		inManyOrders(t, func(t *testing.T, c *impatientClient) {
+			c.deploy("p", "start: startEvent; message go\nchoice: exclusiveGateway\nwork: serviceTask; job work\ncry: endEvent; signal s2\n"+
+				"start -> choice\nchoice -> work if =n = 1\nchoice -> cry by default")
+			c.deploy("started", "start: startEvent; signal s2\nsent: receiveTask; message sent k3\nstart -> sent")
+			c.then("first", publish("go", "k1", 0, numbered(1)))
+			c.then("second", publish("go", "k1", hour, numbered(2)))
+			if limited {
+				c.repeats = true
+				c.limitBudgets()
+			}
+			c.then("j", complete(c.openJobs()["work"], nil))
+			sent := c.then("sent", publish("sent", "k3", 0, nil))
+			require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(sent).State)
+		})
+	}
+}
+
 func TestASignalWaitsForTheInstanceThatItStartedAcrossASplit(t *testing.T) {
 	inManyOrders(t, func(t *testing.T, c *impatientClient) {
 		c.deploy("p", "start: startEvent; signal s2\nsent: receiveTask; message sent k3\nstart -> sent")

@@ -482,14 +482,25 @@ func (mb *mailboxTable) onStartedInstanceEnded(m *record.Envelope) Result {
 		consumer.StartedEndedAfter = mb.lastBeforeClaim(b)
 		mb.advance(b, consumer)
 		mb.save(b)
+		mb.noteSuccessor(m, consumer.Started)
 	}
 	switch {
 	case m.BarrierInstance == 0:
 		return Result{}
+	case v.Successor != 0:
+		return Result{Barrier: mb.barriers.await(v.Successor, m.BarrierDepth)}
 	case consumer.Started == 0: // A start may yet follow the answer to an offer.
 		return askAgainIfOwing(consumer)
 	default:
 		return Result{Barrier: mb.barriers.await(consumer.Started, m.BarrierDepth)}
+	}
+}
+
+// noteSuccessor writes an instance, if any, into the envelope that has started it. The envelope is this shard's own.
+func (mb *mailboxTable) noteSuccessor(m *record.Envelope, successor uint64) {
+	m.StartedInstanceEnded.Successor = successor
+	if successor != 0 && mb.rows.Get(OutboxKey(m)) != nil {
+		mb.rows.Put(OutboxKey(m), mb.encode(m))
 	}
 }
 

@@ -3196,8 +3196,10 @@ type StartedInstanceEnded struct {
 	ProcessId      string                 `protobuf:"bytes,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	Instance       uint64                 `protobuf:"fixed64,4,opt,name=instance,proto3" json:"instance,omitempty"`
 	Since          int64                  `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The instance that its first receipt started. The reply waits for that one, which may have ended by the time of a repeat.
+	Successor     uint64 `protobuf:"fixed64,6,opt,name=successor,proto3" json:"successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartedInstanceEnded) Reset() {
@@ -3261,6 +3263,13 @@ func (x *StartedInstanceEnded) GetInstance() uint64 {
 func (x *StartedInstanceEnded) GetSince() int64 {
 	if x != nil {
 		return x.Since
+	}
+	return 0
+}
+
+func (x *StartedInstanceEnded) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
 	}
 	return 0
 }
@@ -6458,14 +6467,15 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\amessage\x18\x01 \x01(\x06R\amessage\x12\x1d\n" +
 	"\n" +
 	"message_id\x18\x02 \x01(\tR\tmessageId\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bpositionJ\x04\b\x04\x10\x05\"\xa4\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bpositionJ\x04\b\x04\x10\x05\"\xc2\x01\n" +
 	"\x14StartedInstanceEnded\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x03 \x01(\tR\tprocessId\x12\x1a\n" +
 	"\binstance\x18\x04 \x01(\x06R\binstance\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x03R\x05since\"\xf5\x02\n" +
+	"\x05since\x18\x05 \x01(\x03R\x05since\x12\x1c\n" +
+	"\tsuccessor\x18\x06 \x01(\x06R\tsuccessor\"\xf5\x02\n" +
 	"\x0eInterestUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
