@@ -255,7 +255,7 @@ func (h *Host) TakeIndexDelta() []byte { return h.view.TakeIndexDelta() }
 
 // WriteSetApplied implements replica.WriteSetSource.
 func (h *Host) WriteSetApplied(delta []byte) {
-	h.leases.clear() // The shard has had another leader, and this replica no longer hears which jobs end.
+	h.ForgetLeases() // The shard has had another leader, and this replica no longer hears which jobs end.
 	h.shard.Reload()
 	h.view.ApplyIndexDelta(delta)
 	h.scheduleView()

@@ -115,7 +115,7 @@ func (h *Host) endLease(place shard.JobPlace) {
 func (j *jobLeaser) renew(c shard.JobChange) {
 	if earlier, leased := j.leases.byJob[c.Place.Key]; leased || j.leases.roomFor(c.Type) > 0 {
 		until := j.Runtime.Now() + time.Duration(*c.Lease)*time.Millisecond
-		j.leases.put(lease{c.Type, c.Place, until, earlier.worker, earlier.fetch})
+		j.leases.put(lease{c.Type, c.Place, until, earlier.worker, 0}) // Somebody has the job, whatever became of its fetch.
 		j.nextExpiry = min(j.nextExpiry, until)
 	}
 }

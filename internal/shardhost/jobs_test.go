@@ -58,6 +58,19 @@ func TestAbandoningAFetchEndsItsLeasesAndNoOthers(t *testing.T) {
 	require.Empty(t, r.fetch(activation("release", 5)), "the repeat has ended another worker's lease")
 }
 
+// A worker whose lease has run out may still renew it, also after a fetch has got its job.
+func TestAbandoningAFetchDoesNotEndARenewedLease(t *testing.T) {
+	r := newRig(t)
+	r.store(1)
+	r.clock.Advance(midnight + time.Second)
+	held := r.host.leases.byJob[r.fetch(activation("release", 1))[0]]
+	timeout := time.Hour.Milliseconds()
+	r.host.leader.jobs.renew(shard.JobChange{Type: held.jobType, Place: held.place, Lease: &timeout})
+
+	r.fetch(&wire.Lease{Abandoned: []uint64{1}})
+	require.Empty(t, r.fetch(activation("release", 2)))
+}
+
 func TestTheLeasesOfOneTypeLeaveRoomForOthers(t *testing.T) {
 	r := newRig(t)
 	r.store(1)

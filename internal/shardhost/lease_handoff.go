@@ -40,6 +40,9 @@ func (h *Host) inheritLeases() {
 	}
 }
 
+// ForgetLeases implements replica.Leaser.
+func (h *Host) ForgetLeases() { h.leases.clear() }
+
 // Seal implements replica.StateMachine.
 func (h *Host) Seal() {
 	h.Leaves.leases.Store(h.leases)

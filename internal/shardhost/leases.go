@@ -15,10 +15,10 @@ type lease struct {
 	jobType string
 	place   shard.JobPlace
 	until   time.Duration
-	// worker is the name that it gave, if any, and fetch names the activation. Both are zero for a lease that a
-	// renewal has restored.
+	// worker is the name that it gave, if any. It is empty too for a lease that a renewal has restored.
 	worker string
-	fetch  uint64
+	// fetch names the activation, until the lease is renewed.
+	fetch uint64
 }
 
 // A leaseTable has the leased jobs of a shard.

@@ -109,9 +109,12 @@ func (d *Dispatcher) audience() []uint64 {
 	return nodes
 }
 
+// roomForTypes adds to maxTypes what the shards offer, which has its own bound. So a node that leads many still hears of workers.
+func (d *Dispatcher) roomForTypes() int { return maxTypes + d.supplies }
+
 func (d *Dispatcher) receiveDemand(_ uint64, demand *wire.Demand) {
 	for _, w := range demand.Workers {
-		if w.Node != d.Self && w.Lifetime > 0 && (len(d.types) < maxTypes || d.types[w.JobType] != nil) {
+		if w.Node != d.Self && w.Lifetime > 0 && (len(d.types) < d.roomForTypes() || d.types[w.JobType] != nil) {
 			life := time.Duration(min(w.Lifetime, demandLife.Milliseconds())) * time.Millisecond
 			d.learn(d.typeState(w.JobType), nodeDemand{w.Node, d.Runtime.Now() + life})
 		}

@@ -65,6 +65,9 @@ type Dispatcher struct {
 	gossip  gossipBatch
 	workers workerList
 
+	// supplies counts those of all types.
+	supplies int
+
 	fetches uint64
 	// timeouts has the shards whose fetches get longer than fetchTimeout.
 	timeouts map[uint64]time.Duration
@@ -192,10 +195,14 @@ func (d *Dispatcher) Supply(shard uint64, jobType string, available bool) {
 		return
 	}
 	t := d.typeState(jobType)
-	t.supplies = slices.DeleteFunc(t.supplies, func(s supply) bool { return s.shard == shard })
+	if at := slices.IndexFunc(t.supplies, func(s supply) bool { return s.shard == shard }); at >= 0 {
+		t.supplies = slices.Delete(t.supplies, at, at+1)
+		d.supplies--
+	}
 	if !available {
 		return
 	}
+	d.supplies++
 	t.supplies = append(t.supplies, supply{shard: shard, since: d.Runtime.Now()})
 	// Workers that were idle here a moment ago will be back in a moment.
 	if !t.polled || d.Runtime.Now()-t.idleAt > 5*tick {
@@ -319,7 +326,7 @@ func (d *Dispatcher) tick() {
 	d.sendAbandoned()
 	d.sendWanted(now)
 	d.all = slices.DeleteFunc(d.all, func(t *typeState) bool {
-		unused := len(t.polls)+len(t.supplies)+len(t.demand) == 0 && (now-t.idleAt > demandLife || len(d.types) > maxTypes) &&
+		unused := len(t.polls)+len(t.supplies)+len(t.demand) == 0 && (now-t.idleAt > demandLife || len(d.types) > d.roomForTypes()) &&
 			!slices.ContainsFunc(t.sources, func(s *source) bool { return s.fetches > 0 })
 		if unused {
 			delete(d.types, t.jobType)

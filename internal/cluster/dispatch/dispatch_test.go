@@ -11,14 +11,28 @@ import (
 	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
+
+func newLoneDispatcher(l *looptest.Manual) *Dispatcher {
+	alone := new(catalog.Map).With(catalog.Found(1, []*record.Member{{PeerAddress: "node", Cores: 1}}))
+	return New(Config{Self: 1, Runtime: l, Loop: l, Mesh: new(mesh.Mesh), Map: func() *catalog.Map { return alone }})
+}
+
+func TestANodeHearsOfWorkersHoweverManyTypesItsShardsOffer(t *testing.T) {
+	d := newLoneDispatcher(new(looptest.Manual))
+	for n := range uint64(maxTypes) {
+		d.Supply(1+n/1024, fmt.Sprint(n), true)
+	}
+	d.receiveDemand(2, &wire.Demand{Workers: []*wire.Workers{{JobType: "wanted", Node: 2, Lifetime: 1000}}})
+	require.NotNil(t, d.types["wanted"])
+}
 
 // Every tick walks all job types on the control loop, and a client chooses their names.
 func TestPollsForEverNewJobTypesLeaveABoundedNumberBehind(t *testing.T) {
 	l := new(looptest.Manual)
-	alone := new(catalog.Map).With(catalog.Found(1, []*record.Member{{PeerAddress: "node", Cores: 1}}))
-	d := New(Config{Self: 1, Runtime: l, Loop: l, Mesh: new(mesh.Mesh), Map: func() *catalog.Map { return alone }})
+	d := newLoneDispatcher(l)
 	d.Activate(t.Context(), &api.ActivateJobs{Type: "patient", RequestTimeout: time.Minute.Milliseconds()}, func(*api.Response) {
 		t.Error("the patient worker's poll has ended")
 	})

@@ -28,7 +28,7 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerSt
 		return err
 	}
 	ctx := rpc.Context()
-	w := window{server: s, lease: time.Duration(min(in.Timeout, gateway.MaxDuration)) * time.Millisecond}
+	w := window{server: s, worker: in.Worker, lease: time.Duration(min(in.Timeout, gateway.MaxDuration)) * time.Millisecond}
 	for w.awaitRoom(ctx) {
 		jobs, err := s.activate(ctx, &api.ActivateJobs{
 			Type: in.Type, Worker: in.Worker, Timeout: in.Timeout, MaxJobs: streamBatch,
@@ -55,6 +55,7 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerSt
 // a sample of the jobs.
 type window struct {
 	server  *server
+	worker  string
 	lease   time.Duration
 	sent    int
 	samples []sample
@@ -108,6 +109,11 @@ func (w *window) isOver(ctx context.Context, s sample) bool {
 	defer cancel()
 	resp, _ := w.server.ask(ctx, &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: s.instance}}})
 	return !slices.ContainsFunc(resp.GetInstance().GetWaits(), func(wait *api.Wait) bool {
-		return wait.Key == s.job && wait.Retries == s.retries && wait.LeasedUntil != 0
+		return wait.Key == s.job && wait.Retries == s.retries && w.holds(wait)
 	})
+}
+
+// holds reports whether a job is leased, and not to a worker of another name.
+func (w *window) holds(job *api.Wait) bool {
+	return job.LeasedUntil != 0 && (job.Worker == w.worker || job.Worker == "")
 }

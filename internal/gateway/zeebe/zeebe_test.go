@@ -199,6 +199,8 @@ type backlog struct {
 	finished, stuck atomic.Uint64
 	// backingOff says that the worker has failed all the others, and left their retries as they were.
 	backingOff atomic.Bool
+	// takenOver says that another worker has got those since.
+	takenOver atomic.Bool
 }
 
 func (b *backlog) Submit(_ context.Context, req *api.Request, done func(*api.Response)) {
@@ -206,6 +208,8 @@ func (b *backlog) Submit(_ context.Context, req *api.Request, done func(*api.Res
 		instance := new(api.Instance)
 		if key > b.finished.Load() || key == b.stuck.Load() {
 			instance.Waits = []*api.Wait{{Kind: "JOB", Key: key, LeasedUntil: 1}}
+		} else if b.takenOver.Load() {
+			instance.Waits = []*api.Wait{{Kind: "JOB", Key: key, LeasedUntil: 1, Worker: "another"}}
 		} else if b.backingOff.Load() {
 			instance.Waits = []*api.Wait{{Kind: "JOB", Key: key}}
 		}
@@ -257,6 +261,10 @@ func TestAStreamLeasesNoMoreThanItsWorkerFinishes(t *testing.T) {
 		jobs.backingOff.Store(true)
 		jobs.finished.Store(2 * full)
 		require.EqualValues(t, 3*full, leasedAfter(2*time.Second), "nor does one that waits out a back-off")
+
+		jobs.takenOver.Store(true)
+		jobs.finished.Store(3 * full)
+		require.EqualValues(t, 4*full, leasedAfter(2*time.Second), "nor one that has gone to another worker")
 	})
 }
 

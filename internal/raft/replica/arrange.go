@@ -73,8 +73,8 @@ func (h *Host) newReplica(config GroupConfig) *Replica {
 		log:         h.Log.Group(config.ID),
 		dir:         h.Store.FS.PathJoin(h.Dir, fmt.Sprint(config.ID)),
 
-		latestWrites: map[uint64]uint64{},
-		readiness:    readiness{founding: config.Origin.Fresh},
+		latestCalls: map[callSequence]uint64{},
+		readiness:   readiness{founding: config.Origin.Fresh},
 	}
 	if n := len(h.holdings.spareLoops) - 1; n >= 0 {
 		r.applyLoop = h.holdings.spareLoops[n]

@@ -195,20 +195,22 @@ func (h *Host) sharedWith(node, id uint64) *Replica {
 // answer is final, even if it is a refusal.
 //
 // To keep that, a write is taken only in the term that it names, and only if no later write of the same
-// caller has arrived first.
+// caller has arrived first. Calls for jobs follow the same rule among themselves, so that a frame which the
+// network repeats leases nothing more.
 func (h *Host) Serve(call *wire.Call, reply Reply) {
 	r := h.byID[call.Group]
-	write := call.Kind == wire.Call_WRITE || call.Kind == wire.Call_START
-	if r != nil && write {
-		if call.Id <= r.latestWrites[call.Caller] {
+	ordered := call.Kind == wire.Call_WRITE || call.Kind == wire.Call_START || call.Kind == wire.Call_LEASE
+	if r != nil && ordered {
+		from := callSequence{caller: call.Caller, ofLeases: call.Kind == wire.Call_LEASE}
+		if call.Id <= r.latestCalls[from] {
 			reply(&wire.Reply{Status: wire.Reply_NOT_YET})
 			return
 		}
-		r.latestWrites[call.Caller] = call.Id
+		r.latestCalls[from] = call.Id
 	}
 	if r != nil && r.decision.Sealed {
 		reply(&wire.Reply{Status: wire.Reply_MOVED})
-	} else if r != nil && r.serving() && (!write || call.Term == r.node.term) {
+	} else if r != nil && r.serving() && (!ordered || call.Term == r.node.term) {
 		r.node.serve(call, reply)
 	} else if r != nil && r.node != nil && r.node.leading && r.breaker.stopped() && (call.Kind == wire.Call_PING || call.Kind == wire.Call_OVERRIDE) {
 		r.node.serve(call, reply) // The operator must be able to find a leader that serves nobody else.
@@ -217,6 +219,12 @@ func (h *Host) Serve(call *wire.Call, reply Reply) {
 	} else {
 		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
 	}
+}
+
+// A callSequence is the writes of one caller, or its calls for jobs.
+type callSequence struct {
+	caller   uint64
+	ofLeases bool
 }
 
 // Leader returns the node that this one takes for a group's leader, or zero.

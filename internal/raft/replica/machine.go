@@ -28,6 +28,12 @@ type StateMachine interface {
 	Seal()
 }
 
+// A Leaser is a StateMachine that keeps what it has leased beyond its term, in case it is elected again at once.
+type Leaser interface {
+	// ForgetLeases says that another replica leads, and so is the one to hear which leases end.
+	ForgetLeases()
+}
+
 // A Reply is called once with the outcome of a call, on any loop.
 type Reply func(*wire.Reply)
 

@@ -153,6 +153,9 @@ func (rn *raftNode) observe() {
 		vote := status.GetVote()
 		rn.election.onDeposed(vote != 0 && vote != rn.host.Self)
 	}
+	if status.Lead != rn.leader && status.Lead != 0 && !leading {
+		rn.replica.applier.noteOtherLeader()
+	}
 	rn.term = status.GetTerm()
 	rn.leader = status.Lead
 	if leading && !rn.leading {

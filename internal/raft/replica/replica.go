@@ -33,8 +33,8 @@ type Replica struct {
 	replicated uint64
 	// restartLogAt, if set, is where the log is to continue once the store has been reopened.
 	restartLogAt *store.Position
-	// latestWrites has the greatest call id that each caller has sent; see Host.Serve.
-	latestWrites map[uint64]uint64
+	// latestCalls has the greatest call id that has arrived of each sequence; see Host.Serve.
+	latestCalls map[callSequence]uint64
 
 	// These find out whether the disk and the rows can be trusted.
 	recovery recovery.Machine

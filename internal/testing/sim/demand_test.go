@@ -46,6 +46,12 @@ func TestAWorkerGetsEveryJobAlthoughItsNeighboursAreDead(t *testing.T) {
 // pollFor polls a node with leases of an hour, until it has so many jobs or the time is up. It returns how many it got.
 func (w *world) pollFor(via *node, jobType string, jobs int, limit time.Duration) int {
 	got := map[uint64]bool{}
+	w.pollInto(got, via, jobType, jobs, limit)
+	return len(got)
+}
+
+// pollInto is pollFor for a worker that may have some jobs already.
+func (w *world) pollInto(got map[uint64]bool, via *node, jobType string, jobs int, limit time.Duration) {
 	for until := w.now + limit; len(got) < jobs && w.now < until; w.sleep(10 * time.Millisecond) {
 		_, response := w.exchange(via, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
 			Type: jobType, MaxJobs: 4, Timeout: time.Hour.Milliseconds(), RequestTimeout: 1000,
@@ -54,7 +60,6 @@ func (w *world) pollFor(via *node, jobType string, jobs int, limit time.Duration
 			got[job.Key] = true
 		}
 	}
-	return len(got)
 }
 
 func TestNoJobIsLeasedToNobody(t *testing.T) {
@@ -81,11 +86,7 @@ func TestNoJobIsLeasedToNobody(t *testing.T) {
 		eachSeed(t, name, func(t *testing.T, seed uint64) {
 			const jobs = 100
 			w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
-				w.awaitReady()
-				w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
-				for range jobs {
-					w.command(startOf("long"))
-				}
+				w.startLongJobs(jobs)
 				via := w.nodes[2]
 				faults := taskGroup{scheduler: &w.scheduler}
 				faults.spawn(func() { disturb(w, via) })
@@ -128,4 +129,80 @@ func TestAWorkerGetsItsJobBesideVeryManyJobTypes(t *testing.T) {
 		mustGet("a11-999", 1)
 	})
 	require.Empty(t, w.failures)
+}
+
+// startLongJobs makes jobs of the type "long" on all shards.
+func (w *world) startLongJobs(jobs int) {
+	w.awaitReady()
+	w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
+	for range jobs {
+		w.command(startOf("long"))
+	}
+}
+
+func TestAFetchThatTheNetworkRepeatsIsServedOnce(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		const jobs = 200
+		w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
+			w.startLongJobs(jobs)
+			w.baseLinkQuality = linkQuality{repeats: 0.3, reorders: 0.3, delay: 20 * time.Millisecond}
+			got := w.pollFor(w.nodes[2], "long", jobs, time.Minute)
+			w.must(got == jobs, "the worker got %d of %d jobs", got, jobs)
+			w.must(w.pollFor(w.nodes[1], "long", 1, 5*time.Second) == 0, "a job has gone to a second worker")
+		})
+		require.Empty(t, w.failures)
+	})
+}
+
+// The node names the fetch to the next leader, so the first never hears that it was given up.
+func TestALeaderThatReturnsHasNoLeasesOfFetchesThatWereGivenUp(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		const jobs = 200
+		w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
+			w.startLongJobs(jobs)
+			held := map[uint64]bool{}
+			for _, leader := range w.nodes[:2] {
+				w.pollInto(held, w.nodes[2], "long", len(held)+40, time.Minute)
+				heal := w.cut([]*node{leader}, w.others(leader))
+				w.pollInto(held, w.nodes[2], "long", len(held)+24, time.Second)
+				w.sleep(10 * time.Second)
+				heal()
+				w.sleep(time.Minute)
+			}
+			w.pollInto(held, w.nodes[2], "long", jobs, time.Minute)
+			w.must(len(held) == jobs, "the worker got %d of %d jobs", len(held), jobs)
+		})
+		require.Empty(t, w.failures)
+	})
+}
+
+func TestNoJobIsLeasedToNobodyWhileShardsSplitAndMove(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-to-5", func(t *testing.T, seed uint64) {
+		const jobs = 400
+		w := simulate(t, movingPlan(seed, 3), logs(), func(w *world) {
+			w.startLongJobs(jobs)
+			via := w.nodes[2]
+			shards := len(w.catalog().Shards)
+			growth := taskGroup{scheduler: &w.scheduler}
+			growth.spawn(func() {
+				w.join(2)
+				w.settle(2 * time.Minute)
+			})
+			held := map[uint64]bool{}
+			for !growth.idle() {
+				w.pollInto(held, via, "long", len(held)+1, time.Second)
+				heal := w.cut(w.others(via), []*node{via})
+				w.after(w.between(100*time.Millisecond, 600*time.Millisecond), heal)
+				w.pollInto(held, via, "long", len(held)+1, time.Second)
+				w.sleep(w.between(0, time.Second))
+			}
+			w.must(len(w.catalog().Shards) > shards, "no shard has split")
+			w.pollInto(held, via, "long", jobs, time.Minute)
+			w.must(len(held) == jobs, "the worker got %d of %d jobs", len(held), jobs)
+		})
+		require.Empty(t, w.failures)
+	})
 }

@@ -233,7 +233,7 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 	switch reply.Status {
 	case wire.Reply_NOT_YET:
 		req.InDoubt = true
-		r.Send(req)
+		r.retry(req)
 	case wire.Reply_IN_DOUBT:
 		req.InDoubt = true
 		fallthrough
@@ -246,7 +246,7 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 		} else {
 			r.leaderRefused(req, reply)
 		}
-		r.Send(req)
+		r.retry(req)
 	case wire.Reply_DONE:
 		req.WasInDoubt = req.InDoubt
 		req.InDoubt = false // See step 5 in the package's comment.
@@ -316,11 +316,15 @@ func (r *Router) reviewAttempts() {
 
 	for _, req := range overdue {
 		req.InDoubt = true
-		// A lease cannot be repeated: each attempt takes other jobs.
-		if req.Kind == wire.Call_LEASE {
-			req.Done(nil)
-		} else {
-			r.Send(req)
-		}
+		r.retry(req)
+	}
+}
+
+// retry makes another attempt, unless the request is a call for jobs that may have been served. Each attempt of that takes other jobs.
+func (r *Router) retry(req *Request) {
+	if req.Kind == wire.Call_LEASE && req.InDoubt {
+		req.Done(nil)
+	} else {
+		r.Send(req)
 	}
 }

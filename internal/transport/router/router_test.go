@@ -343,6 +343,14 @@ func TestALeaseIsNeverRepeatedAfterSilence(t *testing.T) {
 	r.requireNoAttempt()
 }
 
+func TestALeaseIsNeverRepeatedAfterAReplyThatLeavesItInDoubt(t *testing.T) {
+	r := newRig(t)
+	req, attempt := r.sendToLeader(wire.Call_LEASE)
+	r.router.ReceiveReply(2, &wire.Reply{Id: attempt.call.Id, Status: wire.Reply_NOT_YET})
+	require.True(t, req.done && req.InDoubt)
+	r.requireNoAttempt()
+}
+
 func TestAReplyToAnEarlierRunIsIgnored(t *testing.T) {
 	r := newRig(t)
 	req, attempt := r.sendToLeader(wire.Call_WRITE)
