@@ -67,9 +67,8 @@ type parser struct {
 	owner     element
 	byID      map[string]*Decision
 	knowledge map[string]*knowledge
-	// ambiguousInputs and ambiguousResults have the file's names with a keyword in them, the latter by their decisions' ids.
-	ambiguousInputs  []string
-	ambiguousResults map[string]string
+	// ambiguous has the names with a keyword in them that each input and each decision declares, by its id.
+	ambiguous map[string][]string
 	// functions are those that the owner requires, and the names with a keyword in them that it can read.
 	functions feel.Functions
 	problems  []problem
@@ -121,15 +120,19 @@ func (p *parser) graph(root *definitionsElement) *Graph {
 }
 
 func (p *parser) noteAmbiguousNames(root *definitionsElement) {
-	for _, e := range root.Inputs {
-		if name := cmp.Or(e.Variable.Name, e.Name); feel.IsAmbiguous(name) {
-			p.ambiguousInputs = p.withAmbiguous(e.element, p.ambiguousInputs, name)
+	p.ambiguous = map[string][]string{}
+	note := func(id, prefix, name string) {
+		if feel.IsAmbiguous(name) {
+			p.ambiguous[id] = append(p.ambiguous[id], prefix+name)
 		}
 	}
-	p.ambiguousResults = map[string]string{}
+	for _, e := range root.Inputs {
+		note(e.ID, "", cmp.Or(e.Variable.Name, e.Name))
+	}
 	for _, e := range root.Decisions {
-		if feel.IsAmbiguous(e.Variable.Name) {
-			p.ambiguousResults[e.ID] = e.Variable.Name
+		note(e.ID, "", e.Variable.Name)
+		for _, member := range e.members() {
+			note(e.ID, feel.MemberPrefix, member)
 		}
 	}
 }
@@ -137,20 +140,15 @@ func (p *parser) noteAmbiguousNames(root *definitionsElement) {
 // maxAmbiguousNames bounds those that a decision can read, since each of its cells is compiled with all of them.
 const maxAmbiguousNames = 32
 
-func (p *parser) withAmbiguous(at element, names []string, name string) []string {
-	if len(names) == maxAmbiguousNames {
-		p.refuse(at, "more than %d names have a keyword of FEEL in them, as %q has: rename some", maxAmbiguousNames, name)
-		return names
-	}
-	return append(names, p.short(at, "name", name))
-}
-
 // ambiguousNames returns the names with a keyword in them that a decision can read.
-func (p *parser) ambiguousNames(e decisionElement) []string {
-	names := slices.Clone(p.ambiguousInputs)
-	for _, r := range e.Requires {
-		if name, ok := p.ambiguousResults[strings.TrimPrefix(r.Href, "#")]; ok {
-			names = p.withAmbiguous(r.element, names, name)
+func (p *parser) ambiguousNames(e decisionElement) (names []string) {
+	for _, r := range slices.Concat(e.Inputs, e.Requires) {
+		for _, name := range p.ambiguous[strings.TrimPrefix(r.Href, "#")] {
+			if len(names) == maxAmbiguousNames {
+				p.refuse(r.element, "more than %d names have a keyword of FEEL in them, as %.64q has: rename some", maxAmbiguousNames, name)
+				return names
+			}
+			names = append(names, p.short(r.element, "name", name))
 		}
 	}
 	return names

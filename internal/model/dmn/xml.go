@@ -40,6 +40,7 @@ type (
 			Value string `xml:"value,attr"`
 		} `xml:"extensionElements>versionTag"`
 		Requires  []referenceElement `xml:"informationRequirement>requiredDecision"`
+		Inputs    []referenceElement `xml:"informationRequirement>requiredInput"`
 		Knowledge []referenceElement `xml:"knowledgeRequirement>requiredKnowledge"`
 		boxElement
 	}
@@ -127,6 +128,26 @@ type (
 
 func (b boxElement) count() int {
 	return len(b.Tables) + len(b.Literals) + len(b.Contexts) + len(b.Lists) + len(b.Relations) + len(b.Invocations) + len(b.Functions)
+}
+
+// members returns the names that a box gives to the parts of its value.
+func (b boxElement) members() (names []string) {
+	for _, table := range b.Tables {
+		for _, output := range table.Outputs {
+			names = append(names, output.Name)
+		}
+	}
+	for _, relation := range b.Relations {
+		for _, column := range relation.Columns {
+			names = append(names, column.Name)
+		}
+	}
+	for _, context := range b.Contexts {
+		for _, entry := range context.Entries {
+			names = append(append(names, entry.Variable.Name), entry.members()...)
+		}
+	}
+	return names
 }
 
 // readXML returns the root element, or an error and its line.

@@ -49,8 +49,11 @@ func CompileTests(source string) (*Expression, error) { return Functions(nil).Co
 
 // Functions names the functions that an expression may call although it does not define them. They are
 // supplied through Series.Bind, and hide built-in functions of the same name. It may also have the names of
-// variables for which IsAmbiguous holds, which declares them.
+// variables for which IsAmbiguous holds, which declares them, and such names of members after MemberPrefix.
 type Functions []string
+
+// MemberPrefix marks a name among Functions that is declared only after a dot.
+const MemberPrefix = "."
 
 // Compile is like the function Compile.
 func (f Functions) Compile(source string) (*Expression, error) {

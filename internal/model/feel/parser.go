@@ -13,14 +13,18 @@ type parser struct {
 	nesting int
 	// inputs counts the mentions of `?` so far.
 	inputs int
-	// ambiguous counts the declarations in scope of each name that has a keyword in it.
+	// ambiguous counts the declarations in scope of each name that has a keyword in it. One with a count of zero may still follow a dot.
 	ambiguous map[string]int
 }
 
 func parse(source string, outside []string, grammar func(*parser) node) node {
 	p := parser{tokens: tokenize(source)}
 	for _, name := range outside {
-		p.declare(name, 1)
+		if member, ok := strings.CutPrefix(name, MemberPrefix); ok {
+			p.declare(member, 0)
+		} else {
+			p.declare(name, 1)
+		}
 	}
 	n := grammar(&p)
 	if t := p.peek(0); t.kind != endToken {
@@ -268,8 +272,8 @@ func (p *parser) declare(name string, change int) {
 	p.ambiguous[name] += change
 }
 
-// ambiguousName takes the most words that are a name in scope with a keyword in it.
-func (p *parser) ambiguousName() (name string, ok bool) {
+// ambiguousName takes the most words that are a name with a keyword in it. It must be in scope, unless it follows a dot.
+func (p *parser) ambiguousName(afterDot bool) (name string, ok bool) {
 	if p.ambiguous == nil {
 		return "", false
 	}
@@ -277,7 +281,7 @@ func (p *parser) ambiguousName() (name string, ok bool) {
 	taken := 0
 	for n := 0; n < maxAmbiguousWords && (p.peek(n).kind == wordToken || p.peek(n).kind == numberToken); n++ {
 		words = append(words, p.peek(n).text...)
-		if p.ambiguous[string(words)] > 0 {
+		if inScope, known := p.ambiguous[string(words)]; inScope > 0 || known && afterDot {
 			name = string(words)
 			taken = n + 1
 		}
@@ -304,6 +308,9 @@ func (p *parser) spacedName() string {
 }
 
 func (p *parser) propertyName() string {
+	if name, ok := p.ambiguousName(true); ok {
+		return name
+	}
 	if name, ok := p.phrase([]string{"time offset", "start included", "end included"}); ok {
 		return name
 	}

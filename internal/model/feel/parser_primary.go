@@ -34,7 +34,7 @@ func (p *parser) primary() node {
 
 func (p *parser) word() node {
 	offset := p.peek(0).offset
-	if name, ok := p.ambiguousName(); ok && p.peek(0).is("(") {
+	if name, ok := p.ambiguousName(false); ok && p.peek(0).is("(") {
 		return p.call(nameNode{name}, offset)
 	} else if ok {
 		return nameNode{name}
