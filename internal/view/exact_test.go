@@ -99,6 +99,35 @@ func TestItemsReflectNoMoreThanThePosition(t *testing.T) {
 	}
 }
 
+func TestWhatMatchedAtThePositionIsFoundAlthoughItStopsMatching(t *testing.T) {
+	active := is(api.FieldState, "ACTIVE")
+	for _, req := range []*api.Search{
+		{Conditions: []*api.Condition{active}},
+		{Conditions: []*api.Condition{active}, NewestFirst: true},
+		{Conditions: []*api.Condition{where(api.FieldEndDate, api.Condition_ABSENT)}},
+		{Kind: api.Search_JOBS, Conditions: []*api.Condition{is(api.FieldState, "CREATED")}},
+	} {
+		f := newFixture(t)
+		var started []uint64
+		for range 900 {
+			started = append(started, f.start(order, "", `{}`))
+		}
+		f.Follow()
+		req.Limit = 1000
+		want := instancesOf(f.page(req).Items)
+
+		s := f.Search(req)
+		require.False(t, s.Step())
+		for _, key := range started {
+			f.cancel(key)
+		}
+		f.Follow()
+		for !s.Step() {
+		}
+		require.Equal(t, want, instancesOf(s.Found().Items))
+	}
+}
+
 func TestTheIndexCountsWhatABatchOperationSelects(t *testing.T) {
 	f := newFixture(t)
 	for n := range 9 {

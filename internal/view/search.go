@@ -20,8 +20,8 @@ import (
 const maxSameBusinessID = 1000
 
 // A Search gathers a page in steps, between which the shard and the index may change. It examines
-// each instance once, so an item that matches throughout the search is found exactly once. It sees each
-// instance as it was at the answer's position, so that the feed goes on from there without a repeat.
+// each instance once, and sees it as it was at the answer's position. So the feed goes on from there without a
+// repeat or a gap.
 type Search struct {
 	stepMeter
 	// BlockLimit, unless it is zero, leaves out the instances whose keys are in that block or a later one. It
@@ -59,6 +59,8 @@ type Search struct {
 	// its version at that position. That is zero if it had not started.
 	versions map[uint64]uint64
 	tracked  uint64
+	// changedPages has, in order, the pages of those that had started. The index no longer tells whether they matched.
+	changedPages []uint64
 
 	found   *api.Found
 	counted bool
@@ -162,11 +164,27 @@ func (s *Search) trackChanges() (goOn bool) {
 		s.Charge(costOfRow + costOfChange*time.Duration(len(v.changes)))
 		for _, c := range v.changes {
 			if _, known := s.versions[c.Instance]; !known && c.Events > 0 {
-				s.versions[c.Instance] = c.Version - c.Events
+				s.noteChanged(c.Instance, c.Version-c.Events)
 			}
 		}
 	}
 	return true
+}
+
+func (s *Search) noteChanged(key, version uint64) {
+	s.versions[key] = version
+	if at, found := slices.BinarySearch(s.changedPages, index.PageOf(key)); !found && version != 0 {
+		s.changedPages = slices.Insert(s.changedPages, at, index.PageOf(key))
+	}
+}
+
+// pagesToRead returns, in order, the pages of a part that a clause points to or that have changed.
+func (s *Search) pagesToRead(part index.PageRange, c clause) []uint64 {
+	first, _ := slices.BinarySearch(s.changedPages, part.First)
+	end, _ := slices.BinarySearch(s.changedPages, part.End)
+	numbers := append(s.view.serving.PagesWith(c.terms, part), s.changedPages[first:end]...)
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
 }
 
 func (s *Search) over() bool {
@@ -299,7 +317,7 @@ func (s *Search) countBeyondLimit(c clause) (count int64, ok bool) {
 // walk reads the pages of a part that the most selective clause points to, and reports whether it
 // reached the end of the part.
 func (s *Search) walk(part index.PageRange, clauses []clause) bool {
-	numbers := s.view.serving.PagesWith(clauses[0].terms, part)
+	numbers := s.pagesToRead(part, clauses[0])
 	if s.req.NewestFirst {
 		slices.Reverse(numbers)
 	}
@@ -321,7 +339,8 @@ func (s *Search) walk(part index.PageRange, clauses []clause) bool {
 func (s *Search) candidates(page index.Page, clauses []clause) (candidates []uint64) {
 	s.Charge(2 * costOfRow)
 	for key, entry := range page.Entries() {
-		if !slices.ContainsFunc(clauses, func(c clause) bool { return !entry.HasAny(c.terms) }) && s.promising(key, entry) {
+		changed := s.versions[key] != 0
+		if (changed || s.promising(entry, clauses)) && !s.isBeforeCursor(key, entry) {
 			candidates = append(candidates, key)
 		}
 	}
@@ -346,13 +365,17 @@ func (s *Search) examineInstances() (goOn bool) {
 	return true
 }
 
-// promising judges an instance by the times in its entry.
-func (s *Search) promising(key uint64, entry index.Entry) bool {
-	startedAt, endedAt := entry.Times()
-	if search.Skips(s.req, &api.Place{StartedAt: startedAt, Key: key, Rank: math.MaxUint64}) {
+// promising judges an instance by the terms and the times in its entry.
+func (s *Search) promising(entry index.Entry, clauses []clause) bool {
+	if slices.ContainsFunc(clauses, func(c clause) bool { return !entry.HasAny(c.terms) }) {
 		return false
 	}
-	return s.req.Kind != api.Search_INSTANCES || s.filter.Judge(ofTimes(startedAt, endedAt)) != search.Fails
+	return s.req.Kind != api.Search_INSTANCES || s.filter.Judge(ofTimes(entry.Times())) != search.Fails
+}
+
+func (s *Search) isBeforeCursor(key uint64, entry index.Entry) bool {
+	startedAt, _ := entry.Times()
+	return search.Skips(s.req, &api.Place{StartedAt: startedAt, Key: key, Rank: math.MaxUint64})
 }
 
 func (s *Search) examine(key uint64) {
