@@ -9,3 +9,5 @@
 **Test.** The scripts `batch-operations`, `look-ups`, `user-tasks` and `views` in `internal/gateway/rest/testdata/scripts` fail without the fix. The original reproduction now holds.
 
 **Cost.** Those replies have one more member.
+
+**Review.** A second person read the fix and reran the original reproduction, which held. A position counts the commits that change journals, so an order to a batch operation does not move it; the read itself is never older than an earlier one.

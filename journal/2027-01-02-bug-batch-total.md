@@ -9,3 +9,5 @@
 **Test.** `TestABatchTotalLeavesOutTheInstancesThatStartLater` in `internal/testing/sim/batch_operations_test.go` reads a total of 100 for 50 instances without the fix. The bug had been seen once, and had no script.
 
 **Cost.** The search for each slice reads up to 256 more pages of the index.
+
+**Review.** A second person only read the fix, and ran its test.

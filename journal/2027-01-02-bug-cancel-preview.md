@@ -9,3 +9,5 @@
 **Test.** `TestTheIndexCountsWhatABatchOperationSelects` in `internal/view/exact_test.go` fails without the fix. The original reproduction now holds.
 
 **Cost.** The index has a new format. An entry may take one more byte, and a suspension changes all of an instance's terms.
+
+**Review.** A second person read the fix and reran the original reproduction, which held.

@@ -9,3 +9,5 @@
 **Test.** `TestPagesComeBackToAShardThatWasMissing` in `e2e/views_test.go` fails without the fix, and `internal/view/search/cursor_test.go` tries random outages and splits. The original reproduction now holds.
 
 **Cost.** A cursor grows by some 30 bytes for each gap. A client that only follows `hasMore` goes on asking until the shard is back.
+
+**Review.** A second person read the arithmetic of the gaps and reran the original reproduction, which held.

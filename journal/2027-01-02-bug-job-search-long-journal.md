@@ -9,3 +9,5 @@
 **Test.** `TestAnOpenJobIsTheSameHoweverLongItsJournal` in `internal/view/exact_test.go` fails without the fix. The original reproduction now holds.
 
 **Cost.** 32 bytes of memory for each token, and four more numbers for each job in an instance snapshot.
+
+**Review.** A second person read the fix, saw its test fail when a snapshot forgets the latest failure, and reran the original reproduction, which held.

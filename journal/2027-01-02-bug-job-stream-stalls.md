@@ -9,3 +9,5 @@
 **Test.** `TestAStreamLeasesNoMoreThanItsWorkerFinishes` in `internal/gateway/zeebe` has a new last step, which fails without the fix. The original reproduction holds.
 
 **Cost.** None.
+
+**Review.** A second person found that the stream still stopped once another worker had got the failed jobs. It now goes by the name on the lease too, and the test has a step for that. Workers of one name are not told apart, so the stream then waits for them, at most for the length of its own lease.

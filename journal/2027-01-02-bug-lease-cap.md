@@ -9,3 +9,5 @@
 **Test.** `TestTheLeasesOfOneTypeLeaveRoomForOthers` in `internal/shardhost` fails with the old bound. The original reproduction holds.
 
 **Cost.** A leader may keep twice as many leases. Workers that hold 400,000 jobs of one shard, over 200 or more types, still stop the others.
+
+**Review.** A second person read the fix, saw its test fail without the share of each type, and reran the original reproduction, which held.

@@ -9,3 +9,5 @@
 **Test.** `TestListenersThatAMigrationHasRemovedAreStillFound` in `internal/view/exact_test.go` fails without the fix, as does `TestRandomFiltersAgreeWithReadingEveryJournal`. The original reproduction now holds.
 
 **Cost.** The index has a new format. A search for open jobs reads every active migrated instance that its other conditions allow, and the index cannot count migrated instances' user tasks by state.
+
+**Review.** A second person read the fix, saw both tests fail without the trait, and reran the original reproduction, which held.

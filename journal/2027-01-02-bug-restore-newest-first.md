@@ -9,3 +9,5 @@
 **Test.** `TestASearchSkipsTheKeysThatARestoreLeftOut` in `internal/view/cost_test.go` fails without the fix, as does `TestRandomFiltersAgreeWithReadingEveryJournal`. The original reproduction now holds.
 
 **Cost.** None beyond that of the other fix.
+
+**Review.** A second person read the fix, saw its test fail without it, and reran the original reproduction, which held.

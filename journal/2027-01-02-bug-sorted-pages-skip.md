@@ -9,3 +9,5 @@
 **Test.** `TestASortedSearchRepeatsAndSkipsNothingWhileValuesChange` and `TestLongTextsAreSortedByAllTheirBytes` in `internal/gateway/rest/sorted_test.go` fail without the fix. The original reproduction now holds.
 
 **Cost.** Such a cursor takes 11 bytes for each item, and so up to 54 kB. A sort by a variable's value counts whole values towards the limit of 8 MiB.
+
+**Review.** A second person read the fix and reran the original reproduction, which held. An item that stops matching and then matches again between pages can come a second time.

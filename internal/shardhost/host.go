@@ -96,7 +96,7 @@ type Host struct {
 	usage   []flow.Usage
 
 	// leases has the leased jobs by key. It outlives a term, because an election may bring the same leader
-	// back.
+	// back, but not the term of another leader.
 	leases  *leaseTable
 	sources sourceCache
 	// leader is nil on a follower.
