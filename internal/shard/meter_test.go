@@ -323,6 +323,7 @@ func FuzzEntryIsBounded(f *testing.F) {
 	for seed := range uint64(12) {
 		f.Add(seed)
 	}
+	f.Add(uint64(24)) // It throws many signals with large variables.
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		anyOf := func(choices ...int) int { return choices[random.IntN(len(choices))] }

@@ -12,8 +12,9 @@ import (
 )
 
 // maxThrown is how many thrown signals of one name an outbox takes before their throwers are throttled. Without
-// that, a loop would fill the outbox far faster than any name's shard accepts signals.
-const maxThrown = 128
+// that, a loop would fill the outbox far faster than any name's shard accepts signals. maxThrownBytes is a
+// second bound, because they are counted anew at each throw, and that reads their variables too.
+const maxThrown, maxThrownBytes = 128, 2 << 20
 
 // Broadcast implements process.Host, for a signal throw event. The event's place in its journal
 // serves as the signal's request id, by which the name's shard recognizes a repeat.
@@ -28,7 +29,15 @@ func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte
 // MustThrottle implements process.Host.
 func (ph *processHost) MustThrottle(inst *process.Instance, name string) bool {
 	thrown := rows.In(tableOutbox).Slot(keys.SlotOf(ph.Salt, name)).Kind(outboxBroadcastRequest).Text(name)
-	if len(ph.rows.FirstKeys(thrown, thrown.End(), maxThrown)) < maxThrown {
+	count, size := 0, 0
+	hasRoom := true
+	ph.rows.Scan(thrown, thrown.End(), func(_, envelope []byte) bool {
+		count++
+		size += len(envelope)
+		hasRoom = count < maxThrown && size < maxThrownBytes
+		return hasRoom
+	})
+	if hasRoom {
 		return false
 	}
 	ph.usageOf(inst.FirstDefinition()).Throttled = true
