@@ -9,3 +9,5 @@
 **Test.** `TestAlarmsDoNotMultiply` in `internal/shardhost/timer_scheduler_test.go` counts the timers that are set, and fails without the fix. In the reproduction, forty processes now take 0.57 cores and one takes 0.60, with no refusal.
 
 **Cost.** None.
+
+**Review.** A second person read the scheduler and ran the reproduction again. Forty processes took 0.52 cores and one took 0.47.

@@ -9,3 +9,5 @@
 **Test.** `TestEndedTasksDoNotCopyTheirModelsHeaders` in `internal/shard/meter_test.go` fails without the fix, because the entry stores 120 MB. In the original reproduction the cancellation is acknowledged and no shard halts.
 
 **Cost.** The row of an ended task has another format.
+
+**Review.** A second person ran the reproduction again, and ran the test of an entry's bounds, which draws such tasks, for 110 seeds. It held.

@@ -9,3 +9,5 @@
 **Test.** `TestTheRemainingStartsOfARequestWaitWhileTheDiskIsNearlyFull` and `TestAnEvaluationThatWouldStoreTooMuchStartsNothing` in `internal/shard/disk_guard_test.go` fail without the fix. The original request is now refused. With 200 KB of variables it is accepted, and stops short of the disk's end with no failed write.
 
 **Cost.** An evaluation that would store more than 1 GiB is refused, and its row has a new format. A request whose starts are waiting for room is answered as unknown until there is some.
+
+**Review.** A second person read the fix and ran the reproduction again, which held. The same attack by signals to live instances did fill the disks, which is small-writes-fill-disk.

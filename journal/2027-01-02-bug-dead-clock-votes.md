@@ -9,3 +9,5 @@
 **Test.** `TestADeadNodesLastReadingDoesNotConfirmAJump` in `internal/transport/mesh/clock_test.go` fails without the fix, and tries errors from 200 ms to 30 days. In the reproduction, none of the 60 timers fires.
 
 **Cost.** While the third replica is down, writes wait for one fresh reading after a clock has jumped.
+
+**Review.** A second person ran the reproduction again, which held, and saw the test fail when stale readings were combined.

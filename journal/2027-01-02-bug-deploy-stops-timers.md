@@ -9,3 +9,5 @@
 **Test.** `TestTimersGoOnWhileSchedulesAreLogged` in `internal/shardhost/timer_scheduler_test.go` and `TestALargeFileMayHoldOnlySoManyProcessesWithTimerStartEvents` fail without the fix. The original file is now refused. With 300 processes in 198 KB, which is just within the limit, a bystander is 0.2 s late. Beside 15,000 processes in files of their own, it is 0.3 s late.
 
 **Cost.** A deployment is refused if its processes with timer start events, times the size of their files, exceed 64 MiB.
+
+**Review.** A second person ran both reproductions again. The file is refused, and beside many schedules the bystander was 0.5 s late.

@@ -9,3 +9,5 @@
 **Test.** `TestAWideTerminationLeavesRoomForTheNextExpression` in `internal/process/limits_test.go` fails without the fix. In the original reproduction the instance goes on to its next job.
 
 **Cost.** Such a step may now spend about 100 ms on expressions, where it could spend 10 ms.
+
+**Review.** A second person read the fix and ran the reproduction again, which held.

@@ -9,3 +9,5 @@
 **Test.** `TestAStepThatIsTooLargeForAPageIsDivided` in `internal/view/feed_test.go` fails without the fix, with a page that has the whole step.
 
 **Cost.** A cursor may have one more number, and a reader may get one step's events in several pages.
+
+**Review.** A second person only read part of the fix.

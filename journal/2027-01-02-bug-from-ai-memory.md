@@ -9,3 +9,5 @@
 **Test.** `TestTheArgumentsOfFromAiAreBoundedAsTheyAreWrittenOut` in `internal/model/bpmn/excerpt_test.go` fails without the limit. In the original reproduction the deployment is refused and the node stays small.
 
 **Cost.** A file with more than 4 MiB of such arguments is refused. One subprocess could not have stored more than that as a variable.
+
+**Review.** A second person only ran the reproduction again, which held.

@@ -9,3 +9,5 @@
 **Test.** The last case of `internal/model/bpmn/testdata/parse` fails without the fix, because its file is accepted. In the original reproduction all five models are refused.
 
 **Cost.** Files that have such attributes no longer deploy.
+
+**Review.** A second person saw the test fail without the check, and compared its lists with a version of Camunda Modeler's public schema. Of the attributes there, only the obsolete `processIdExpression` is refused. No file was drawn in the Modeler itself.

@@ -9,3 +9,5 @@
 **Test.** `TestAWorkerGetsEveryJobAlthoughItsNeighboursAreDead` in `internal/testing/sim/demand_test.go` gets 10 of 60 jobs without the fix. Both reproductions now get every job.
 
 **Cost.** The node after a row of dead ones sends demand to each of them until they are marked as gone. Finding the way round them takes a few seconds.
+
+**Review.** A second person ran both reproductions again, and the test for 30 seeds. All held, and the test failed with the old neighbours.

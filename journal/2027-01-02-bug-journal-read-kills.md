@@ -9,3 +9,5 @@
 **Test.** `TestAPageOfAJournalIsBoundedByAllThatItsEventsHold` in `internal/shard/meter_test.go` fails without the fix, with a page of 100 MB. In the original reproduction every read succeeds through every node.
 
 **Cost.** On the batching stream, the task in an event no longer has `name` and `custom_headers`. REST and the Go client never showed them there.
+
+**Review.** A second person ran the reproduction again, and ran the test of a read's bounds for 110 seeds. It held.

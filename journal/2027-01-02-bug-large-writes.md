@@ -8,4 +8,6 @@
 
 **Test.** `TestOnlyTheProcessesThatWriteMuchWaitForTheDisk` in `internal/shardhost/timer_scheduler_test.go` fails without the fix. In the reproduction, the bystander's timers are now 0.5 s late, signals take 0.6 s, and memory peaks at 1.8 GB.
 
-**Cost.** A flow's first batches are not held back, since nothing is known of them yet. All deliveries are still one flow, so a signal whose own subscribers write much slows other wide signals while the store is backed up.
+**Cost.** All deliveries are still one flow, so a signal whose own subscribers write much slows other wide signals while the store is backed up.
+
+**Review.** A second person saw the test fail without the throttle. Spread over 300 processes, the same load made a bystander 14 s late, which is many-heavy-processes.

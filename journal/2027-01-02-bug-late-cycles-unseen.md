@@ -11,3 +11,5 @@
 **Test.** `TestACycleIsLateFromItsDueTimeAndCatchesUp` in `internal/shard/timer_test.go` fails without the fix. The cycle of 1 ms is now on time. The costly cycles were still 18 s late, and the metrics counted 11,447 late timers.
 
 **Cost.** A process's starts are refused while its cycles catch up after an outage.
+
+**Review.** A second person ran both reproductions again. The fast cycle was on time. The costly cycles were 23 s late and were counted, so that case still stands.

@@ -9,3 +9,5 @@
 **Test.** `TestManyQueuesAreNotAllLookedAtAfterEveryCommit` in `internal/shardhost/timer_scheduler_test.go` and `TestScansOfManyQueuesDoNotCrossEachOthersDeadRowsAgain` in `internal/storage/store` fail without the fix. In the reproduction, the timers are now 0.7 s late.
 
 **Cost.** With 5,000 queues on a shard, a timer is noticed up to 19 ms later. Each process still takes a command of its own.
+
+**Review.** A second person checked that a scan skips only ranges that are known to have no visible row, and that `TestStoreAgreesWithAMap` fails for a skip that goes one row too far or to the table's end. The reproduction held.

@@ -9,3 +9,5 @@
 **Test.** `TestDueWorkCostsLittleMoreInASmallSlice` in `internal/shard/timer_test.go` is the reproduction. Without the fix, a timer in a small slice costs 11,067 units and a delivery 5,516, against about 300 in a large one. The peak night was not run again.
 
 **Cost.** A full batch makes eight scans in place of one.
+
+**Review.** A second person read the fix and ran the reproduction again, which held.

@@ -9,3 +9,5 @@
 **Test.** `TestZeroIsTheSundayThatBeginsTheWeek` in `internal/model/cycle/cycle_test.go` and `TestAMovedCycleCountsFromItsNewTime` in `internal/process/limits_test.go` fail without the fix. The original reproduction holds.
 
 **Cost.** None.
+
+**Review.** A second person read the fix and ran the reproduction again, which held.

@@ -9,3 +9,5 @@
 **Test.** `TestTheVersionsOfAProcessHaveOneShare` in `internal/shardhost/timer_scheduler_test.go` fails without the fix. In the reproduction, the other process is now 1.5 s late.
 
 **Cost.** The `Work` command has a new field. Late timers of an old version now refuse the starts of the new one too.
+
+**Review.** A second person read the fix and ran the reproduction again. The other process was 1.0 s late.

@@ -9,3 +9,5 @@
 **Test.** `TestTheScheduleOfBackupsGoesByTheAgreedTime` in `e2e/backup_test.go` fails without the fix. The reproduction now takes one backup.
 
 **Cost.** None.
+
+**Review.** A second person read the fix and ran the reproduction again, which took one backup.

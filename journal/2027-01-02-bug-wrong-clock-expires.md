@@ -9,3 +9,5 @@
 **Test.** `TestAWrongClockDoesNotMakeALiveMessageReadExpired` in `internal/testing/sim/clocks_test.go` fails without the fix. In the reproduction, no message reads `EXPIRED`.
 
 **Cost.** None.
+
+**Review.** A second person ran the reproduction again, and the test for 30 seeds. Both held.

@@ -9,3 +9,5 @@
 **Test.** `TestExpressionsGoByTheAgreedTime` in `internal/testing/sim/clocks_test.go` fails without the fix. In the reproduction, all three nodes give the same date.
 
 **Cost.** A node refuses an evaluation with 503 until it has once seen a quorum of clocks agree.
+
+**Review.** A second person ran the reproduction again, and the test for 30 seeds. Both held.

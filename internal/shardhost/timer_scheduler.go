@@ -60,7 +60,7 @@ type batches struct {
 }
 
 func newTimerScheduler(l *leaderState) *timerScheduler {
-	t := &timerScheduler{leaderState: l, busy: map[flow.ID]*batches{}, writes: writeThrottle{heavy: map[flow.ID]*heavyFlow{}}}
+	t := &timerScheduler{leaderState: l, busy: map[flow.ID]*batches{}, writes: newWriteThrottle()}
 	t.alarm = loop.NewAlarm(l.Runtime, l.loop, func() {
 		if !l.ended {
 			t.poll()
@@ -183,15 +183,15 @@ func (t *timerScheduler) topUp(work dueWork, now int64) {
 	if state == nil {
 		state = new(batches)
 	}
-	ticket, batch := t.batchFor(work, now)
-	if state.behind > 0 {
-		// The last batch may have been cheap by chance, and the next ones may each take a whole slice.
-		ticket.Cost = max(state.cost, flow.Work(batch.Slice))
-	}
 	for state.wantsMore() {
 		release, ok := t.writes.admit(work.flow, t.env.BackedUp(), t.Runtime.Now())
 		if !ok {
 			return // A tick will look again.
+		}
+		ticket, batch := t.batchFor(work, now)
+		if state.behind > 0 {
+			// The last batch may have been cheap by chance, and the next ones may each take a whole slice.
+			ticket.Cost = max(state.cost, flow.Work(batch.Slice))
 		}
 		t.busy[work.flow] = state
 		state.inFlight++

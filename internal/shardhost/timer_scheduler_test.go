@@ -15,6 +15,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // define adds a version of a process to the catalog, and returns its key.
@@ -144,9 +145,37 @@ func TestOnlyTheProcessesThatWriteMuchWaitForTheDisk(t *testing.T) {
 	require.False(t, r.timersLeft())
 }
 
+func TestProcessesOfWhichNothingIsKnownBeginAFewAtATime(t *testing.T) {
+	r := newRig(t)
+	light := r.deploy("light", nap)
+	r.start(light, 1)
+	r.clock.Advance(3 * time.Second)
+	for n := range 100 {
+		r.start(r.deploy(fmt.Sprint("heavy", n), fmt.Sprintf(largeWrites, strings.Repeat("x", 2048))), 1)
+	}
+	r.start(light, 1)
+	r.clock.Advance(roundTrip)
+	for range 6000 {
+		r.clock.Advance(time.Millisecond)
+		require.LessOrEqual(t, r.overdue(light), 2*roundTrip)
+		require.LessOrEqual(t, len(r.commands), 2*firstTrials)
+	}
+	require.False(t, r.timersLeft())
+}
+
+func TestTheFirstBatchesOfManyHeavyProcessesWhileTheDiskIsBehind(t *testing.T) {
+	r := newRig(t)
+	for n := range 200 {
+		r.start(r.deploy(fmt.Sprint("heavy", n), fmt.Sprintf(largeWrites, strings.Repeat("x", 2048))), 1)
+	}
+	r.backedUp = true
+	r.clock.Advance(5 * time.Second)
+	knownissue.Expect(t, "many-heavy-processes", func(t testing.TB) { require.Less(t, r.rows.DirtyBytes(), 32<<20) })
+}
+
 func TestHeavyFlowsTakeTurnsWithinOneBound(t *testing.T) {
 	const flows, weight = 100, 8 << 20
-	w := writeThrottle{heavy: map[flow.ID]*heavyFlow{}}
+	w := newWriteThrottle()
 	for n := range uint64(flows) {
 		w.observe(flow.ID{Source: n}, shard.Cost{Work: weight, Written: weight}, 0)
 	}

@@ -19,6 +19,8 @@ const (
 	backedUpRate = 4 << 20
 	// A heavy flow is forgotten once it has had no work for this long.
 	forgetHeavyAfter = time.Minute
+	// A trial begins with firstTrials flows at a time, and again so after a pause of restartTrialAfter.
+	firstTrials, restartTrialAfter = 8, time.Second
 )
 
 // A writeThrottle is back-pressure from the disk on a shard's own work.
@@ -32,6 +34,51 @@ type writeThrottle struct {
 	inFlight int
 	// turns counts the heavy batches that were admitted.
 	turns uint64
+	trial trial
+}
+
+// A trial lets the flows of which nothing is known begin a few at a time, since each of them may be heavy. Hundreds
+// of first batches would otherwise be queued in front of the flows that are known to be light. It is a slow start:
+// each flow that turns out to be light makes room for firstTrials more.
+type trial struct {
+	// light says when each flow that is known to be light last had a batch.
+	light map[flow.ID]time.Duration
+	// inFlight counts the first batches on their way, and passed the last flows in a row that were light.
+	inFlight, passed int
+	// admittedAt is when the last of them began.
+	admittedAt time.Duration
+}
+
+func newWriteThrottle() writeThrottle {
+	return writeThrottle{heavy: map[flow.ID]*heavyFlow{}, trial: trial{light: map[flow.ID]time.Duration{}}}
+}
+
+// admit is writeThrottle.admit for a flow that is not known to be heavy.
+func (t *trial) admit(id flow.ID, now time.Duration) (release func(), ok bool) {
+	if _, known := t.light[id]; known || id == flow.Deliveries || id == sweepFlow {
+		return func() {}, true
+	}
+	if t.inFlight == 0 && now-t.admittedAt > restartTrialAfter {
+		t.passed = 0
+	}
+	if t.inFlight >= firstTrials*(1+t.passed) {
+		return nil, false
+	}
+	t.inFlight++
+	t.admittedAt = now
+	return func() { t.inFlight-- }, true
+}
+
+func (t *trial) observe(id flow.ID, isLight bool, now time.Duration) {
+	if !isLight {
+		t.passed = 0
+		delete(t.light, id)
+		return
+	}
+	if _, known := t.light[id]; !known {
+		t.passed++
+	}
+	t.light[id] = now
 }
 
 type heavyFlow struct {
@@ -56,7 +103,7 @@ func (w *writeThrottle) lastTurn(id flow.ID) uint64 {
 func (w *writeThrottle) admit(id flow.ID, backedUp bool, now time.Duration) (release func(), ok bool) {
 	f := w.heavy[id]
 	if f == nil {
-		return func() {}, true
+		return w.trial.admit(id, now)
 	}
 	f.askedAt = now
 	weight := f.weight
@@ -74,7 +121,12 @@ func (w *writeThrottle) admit(id flow.ID, backedUp bool, now time.Duration) (rel
 // observe learns from a batch that has been applied. One light batch may be chance, so it only halves the weight.
 func (w *writeThrottle) observe(id flow.ID, cost shard.Cost, now time.Duration) {
 	if cost.Written == 0 {
-		return // It found nothing to do, or others had used up the entry's budget.
+		// It found nothing to do, or others had used up the entry's budget. A flow that has looked in vain ends
+		// its trial, or it could keep its place there for ever.
+		if cost.Work > 0 && w.heavy[id] == nil {
+			w.trial.observe(id, true, now)
+		}
+		return
 	}
 	weight := 0
 	if cost.Written >= largeBatch || cost.Written >= heavyBytesPerWork*cost.Work {
@@ -85,6 +137,7 @@ func (w *writeThrottle) observe(id flow.ID, cost shard.Cost, now time.Duration) 
 		weight = max(weight, f.weight/2)
 		turn = f.turn
 	}
+	w.trial.observe(id, weight < smallBatch, now)
 	if weight < smallBatch {
 		delete(w.heavy, id)
 	} else {
@@ -95,4 +148,5 @@ func (w *writeThrottle) observe(id flow.ID, cost shard.Cost, now time.Duration) 
 // expire forgets the flows that have been idle.
 func (w *writeThrottle) expire(now time.Duration) {
 	maps.DeleteFunc(w.heavy, func(_ flow.ID, f *heavyFlow) bool { return now-f.askedAt > forgetHeavyAfter })
+	maps.DeleteFunc(w.trial.light, func(_ flow.ID, at time.Duration) bool { return now-at > forgetHeavyAfter })
 }
