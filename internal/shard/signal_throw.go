@@ -29,7 +29,7 @@ func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte
 // MustThrottle implements process.Host.
 func (ph *processHost) MustThrottle(inst *process.Instance, name string) bool {
 	thrown := rows.In(tableOutbox).Slot(keys.SlotOf(ph.Salt, name)).Kind(outboxBroadcastRequest).Text(name)
-	count, size := 0, 0
+	var count, size int
 	hasRoom := true
 	ph.rows.Scan(thrown, thrown.End(), func(_, envelope []byte) bool {
 		count++
