@@ -8,6 +8,6 @@
 
 **Test.** `TestTwoReplicasElectALeaderOverASlowLink` in `internal/testing/sim/slow_pair_test.go` tries 150 to 600 ms each way, and fails without the fix. Leaders serve after 2.1 to 4.8 s. In the reproduction, with 400 ms each way, the latest timer is now 2.7 s late.
 
-**Cost.** A preferred replica no longer takes the lead back over a link of 500 ms or more there and back, where a transfer can fail. An election still takes three round trips, so over the slowest links timers can miss their 5 s. At 900 ms each way a leader is elected too, but finds no quorum of clocks and so takes no writes.
+**Cost.** A preferred replica no longer takes the lead back over a link of 500 ms or more there and back, where a transfer can fail. An election still takes three round trips, so over the slowest links timers can miss their 5 s. Links of 750 ms and more needed [another fix](2027-01-02-bug-slow-pair-no-time.md).
 
 **Review.** A second person reran the reproduction, ran the test with 30 timings, and saw it fail without the allowance for a round trip. Up to 600 ms each way, nothing broke.

@@ -30,7 +30,7 @@ type Scheduler[T any] struct {
 	unapplied Work
 
 	speed speed
-	// fixedDelay is how long a commit waits for disks and clocks, which no refusal would shorten.
+	// fixedDelay is how long a commit waits for disks, distant links and clocks, which no refusal would shorten.
 	fixedDelay time.Duration
 	// commitDelay is the recent time from the proposal of an entry to its commit.
 	commitDelay time.Duration

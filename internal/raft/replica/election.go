@@ -130,6 +130,9 @@ func (e *election) tickLeader() (transfer bool) {
 	return !e.fit && e.transferCooldown <= 0
 }
 
+// givingUpLead reports whether a leader behind slow links has lately told another replica to take over.
+func (e *election) givingUpLead() bool { return e.links.slow && e.transferCooldown > 0 }
+
 // tickFollower reports whether the follower is to forget its leader, and whether it is its turn to campaign.
 func (e *election) tickFollower() (forgetLeader, campaign bool) {
 	e.silence++
@@ -229,7 +232,7 @@ func (rn *raftNode) judgeFitness() {
 	}
 	rn.measureReach()
 	if other := rn.rivalReach(); rn.reach != unknownReach && (rn.leading || other != unknownReach) {
-		rn.election.links.tick(rn.reach, other)
+		rn.election.links.tick(rn.reach, other, rn.host.Runtime.Now())
 	}
 	rn.election.applyLoop.tick(rn.applying(), max(rn.applied, rn.replica.applier.lastRun.Load()))
 	rn.election.fit = rn.fit()

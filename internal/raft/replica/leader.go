@@ -70,11 +70,14 @@ func (rn *raftNode) enqueueRead(call *wire.Call, reply Reply) {
 }
 
 func (rn *raftNode) enqueue(ticket flow.Ticket, command []byte, reply Reply) {
-	if reason := rn.leadership.proposals.add(ticket, command, reply, rn.host.Runtime.Now()); reason != "" {
+	switch reason := rn.leadership.proposals.add(ticket, command, reply, rn.host.Runtime.Now()); {
+	case reason == "":
+		rn.host.wake()
+	case rn.election.givingUpLead():
+		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER}) // Its backlog says nothing about the next leader's.
+	default:
 		refuse(reply, reason)
-		return
 	}
-	rn.host.wake()
 }
 
 // flushBatch sends the new entries, and the heartbeat that confirms the reads, in one frame.
@@ -194,7 +197,7 @@ func (rn *raftNode) tickLeader() {
 	} else {
 		rn.leadership.ticksWithoutTime++
 	}
-	rn.leadership.proposals.tick(rn.host.Runtime.Now(), rn.host.commitDiskDelay())
+	rn.leadership.proposals.tick(rn.host.Runtime.Now(), rn.host.commitDiskDelay()+rn.commitLinkDelay())
 	rn.watchStall()
 	if rn.election.tickLeader() {
 		rn.transferLeadership()

@@ -161,14 +161,14 @@ func (p proposal) timedReplies(runtime loop.Runtime) []Reply {
 
 // tick refuses the commands that have waited too long. Those that cannot be proposed at all are
 // told to look for another leader.
-func (q *proposalQueue) tick(now, diskDelay time.Duration) {
+func (q *proposalQueue) tick(now, commitDelay time.Duration) {
 	// A command waits for the clocks with the batch before its own, and then with its own.
-	q.scheduler.Tick(now, diskDelay+2*q.clockWait, func(c queuedCommand) { refuse(c.reply, flow.QueueFull) })
+	q.scheduler.Tick(now, commitDelay+2*q.clockWait, func(c queuedCommand) { refuse(c.reply, flow.QueueFull) })
 	if !q.ready() {
 		return
 	}
 	q.stuck++
-	if q.stuck > stuckTicks {
+	if q.stuck > stuckTicks+int(q.clockWait/tick) {
 		q.refuseQueued()
 	}
 }

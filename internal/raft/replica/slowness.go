@@ -33,6 +33,8 @@ const (
 	syncSamples = 7
 	// slowerTicks is how long a replica must be much slower than another.
 	slowerTicks = 10
+	// fewestSlowerTicks is how many ticks must have seen that, if the node was too seldom awake for more.
+	fewestSlowerTicks = 3
 	// hungTicks is how long a leader's apply loop may go without finishing any entry.
 	hungTicks = 20
 	// distantReach is the shortest reach that can make a replica unfit.
@@ -92,10 +94,19 @@ func (c *diskComparison) tick(best, usual, other time.Duration) {
 	c.judge(muchSlower(best, other), nearlyAsQuick(usual, other))
 }
 
-type reachComparison struct{ comparison }
+// A reachComparison goes by the time as well, because a node that stutters has few ticks.
+type reachComparison struct {
+	comparison
+	// fartherSince is the first of the ticks in a row at which the replica was much farther.
+	fartherSince time.Duration
+}
 
-func (c *reachComparison) tick(own, other time.Duration) {
+func (c *reachComparison) tick(own, other, now time.Duration) {
 	c.judge(muchFarther(own, other), nearlyAsNear(own, other))
+	if c.slowerFor == 1 {
+		c.fartherSince = now
+	}
+	c.slow = c.slow || c.slowerFor >= fewestSlowerTicks && now-c.fartherSince >= slowerTicks*tick
 }
 
 // unknownReach is that of a replica which has lately timed no round trip to another.
@@ -119,6 +130,15 @@ func (rn *raftNode) measureReach() {
 			h.Mesh.Send(id, mesh.Probe, mesh.Immediate, &wire.Probe{Group: rn.replica.ID})
 		}
 	}
+}
+
+// commitLinkDelay is how long each commit takes for the distance alone. A short reach does not count, because
+// it may come from the load.
+func (rn *raftNode) commitLinkDelay() time.Duration {
+	if rn.reach < distantReach || rn.reach == unknownReach {
+		return 0
+	}
+	return rn.reach
 }
 
 // A hangDetector tells an apply loop that has stopped from one that has much to do.

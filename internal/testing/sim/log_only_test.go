@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -143,6 +146,37 @@ func TestOnlyOneReplicaIsLogOnlyAtATime(t *testing.T) {
 			w.mustKeep(starts)
 		})
 	})
+}
+
+// P8 has a replica count 10 s after its process restarts. B cannot, while C is the one that may go by its log alone.
+func TestTheSecondReplicaToNeedASnapshotCountsInTime(t *testing.T) {
+	t.Parallel()
+	var counts bool
+	w := simulate(t, slowSnapshots(1), logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		a := w.nodes[0]
+		b := w.nodes[1]
+		c := w.nodes[2]
+		_, restartB := w.makeLogOnly()
+		// A stalled snapshot stands for that of a large shard.
+		w.stallBackground(c)
+		for range 8 {
+			all(w, make([]int, 10), func(int) { w.startWaiters() })
+			w.stop(record.Kill, c)()
+			w.stallBackground(c)
+		}
+		w.must(len(logOnlyGroups(c)) > 0, "C has had all its snapshots too soon")
+		restartB()
+		w.stallBackground(b)
+		w.sleep(10 * time.Second)
+		w.stop(record.Kill, c)
+		w.sleep(5 * time.Second)
+		counts = true
+		all(w, make([]int, 24), func(int) { counts = w.call(a, w.waiter()).OK() && counts })
+	})
+	require.Empty(t, w.failures)
+	knownissue.Expect(t, "slow-to-count-again", func(t testing.TB) { require.True(t, counts, "A and B are no quorum") })
 }
 
 // C has the others' word on what it may have promised, and loses B before its snapshots have come.

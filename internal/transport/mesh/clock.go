@@ -9,6 +9,8 @@ const (
 	// A reading of a peer's clock is used only while it is younger than maxReadingAge and its
 	// bounds are closer together than maxUncertainty.
 	maxReadingAge, maxUncertainty = 1500 * time.Millisecond, time.Second
+	// If there are too few such readings, one serves that took up to maxRoundTrip to fetch.
+	maxRoundTrip = 3 * time.Second
 	// maxDisagreement is how far apart two clocks may be when there is no third to show which is
 	// right. Each write then waits that long, so that the slower clock catches up.
 	maxDisagreement = 750 * time.Millisecond
@@ -40,6 +42,8 @@ type clockBounds struct {
 	// readAt.
 	at, readAt time.Duration
 	known      bool
+	// lastLow and lastHigh are the bounds from the latest reading alone.
+	lastLow, lastHigh time.Duration
 	// since is when the clock was first read, or last seen to have jumped.
 	since time.Duration
 	// trusted is the furthest ahead that the clock has lately been without probation, as an offset like high.
@@ -54,6 +58,8 @@ type clockBounds struct {
 func (c *clockBounds) sample(wall, from, to time.Duration) {
 	low := wall - to
 	high := wall - min(from, to)
+	c.lastLow = low
+	c.lastHigh = high
 	switch oldLow, oldHigh := c.offsets(to); {
 	case !c.known:
 		c.since = to
@@ -96,6 +102,22 @@ func (c *clockBounds) onProbation(now time.Duration) bool { return now < c.proba
 func (c *clockBounds) offsets(now time.Duration) (low, high time.Duration) {
 	drift := (now - c.at) / driftDivisor
 	return c.low - drift, c.high + drift
+}
+
+// sharp returns the offsets, and whether they are recent and close enough together.
+func (c *clockBounds) sharp(now time.Duration) (low, high time.Duration, ok bool) {
+	low, high = c.offsets(now)
+	return low, high, now-c.readAt < maxReadingAge && high-low < maxUncertainty
+}
+
+// sharpOrSlow falls back on the latest reading alone, which behind a slow link is old when it arrives. Earlier
+// readings must not narrow it, because the clock may since have jumped by less than such a link can show.
+func (c *clockBounds) sharpOrSlow(now time.Duration) (low, high time.Duration, ok bool) {
+	if low, high, ok := c.sharp(now); ok {
+		return low, high, true
+	}
+	drift := (now - c.at) / driftDivisor
+	return c.lastLow - drift, c.lastHigh + drift, now-c.at < maxReadingAge && c.lastHigh-c.lastLow < maxRoundTrip
 }
 
 // sampleClock is sample for a node's clock, which warns when that is put on probation.
@@ -152,8 +174,11 @@ type reading struct {
 //     timers too early if the jump was a correction.
 func (m *Mesh) Time(nodes []uint64) (earliest, latest int64, ok bool) {
 	var room, chosen [5]reading
-	readings, now := m.readClocks(nodes, room[:0])
 	majority := len(nodes)/2 + 1
+	readings, now := m.readClocks(nodes, room[:0], (*clockBounds).sharp)
+	if len(readings) < majority {
+		readings, now = m.readClocks(nodes, room[:0], (*clockBounds).sharpOrSlow)
+	}
 	low, high, ok := m.combine(appendIf(chosen[:0], readings, steady), majority, now)
 	if !ok {
 		low, high, ok = m.combine(appendIf(chosen[:0], readings, current), majority, now)
@@ -161,15 +186,18 @@ func (m *Mesh) Time(nodes []uint64) (earliest, latest int64, ok bool) {
 	return low.Milliseconds(), (high + time.Millisecond - 1).Milliseconds(), ok
 }
 
-// readClocks appends the readings that are recent and sharp enough, and returns the moment for which they hold.
-func (m *Mesh) readClocks(nodes []uint64, readings []reading) (_ []reading, now time.Duration) {
+// A gauge returns the offsets of a clock, if they are good enough.
+type gauge func(c *clockBounds, now time.Duration) (low, high time.Duration, ok bool)
+
+// readClocks appends the readings that are good enough, and returns the moment for which they hold.
+func (m *Mesh) readClocks(nodes []uint64, readings []reading, offsets gauge) (_ []reading, now time.Duration) {
 	now = m.Runtime.Now()
 	for _, id := range nodes {
 		if id == m.Self {
 			wall := m.readOwnClock(now)
 			readings = append(readings, reading{wall, wall, &m.clock})
-		} else if p := m.peers[id]; p != nil && p.clock.known && now-p.clock.readAt < maxReadingAge {
-			if low, high := p.clock.offsets(now); high-low < maxUncertainty {
+		} else if p := m.peers[id]; p != nil && p.clock.known {
+			if low, high, ok := offsets(&p.clock, now); ok {
 				readings = append(readings, reading{now + low, now + high, &p.clock})
 			}
 		}

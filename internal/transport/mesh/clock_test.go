@@ -192,3 +192,25 @@ func TestAClockThatIsPutRightCountsAtOnceBesideOneThatWasRight(t *testing.T) {
 		requireTrue(t, r)
 	}
 }
+
+// The peer's clock falls behind by less than so slow a link can show, so the earlier and sharper readings must not count.
+func TestTwoClocksGiveATimeOverAVerySlowLink(t *testing.T) {
+	const lapse = 400 * time.Millisecond
+	for _, delay := range []time.Duration{860 * time.Millisecond, 1300 * time.Millisecond} {
+		r := newRig(time.Millisecond)
+		r.chat(time.Second)
+		r.nodes[3].mute = true
+		r.delay = delay
+		r.nodes[2].skew = -lapse
+		r.chat(5 * time.Second)
+		earliest, latest, ok := r.nodes[1].Time(everyone)
+		require.True(t, ok)
+		require.LessOrEqual(t, earliest, r.Wall().Add(-lapse).UnixMilli())
+		require.GreaterOrEqual(t, latest, r.Wall().UnixMilli())
+
+		r.nodes[2].mute = true
+		r.chat(delay + maxReadingAge + tick)
+		_, _, ok = r.nodes[1].Time(everyone)
+		require.False(t, ok, "the readings are stale")
+	}
+}

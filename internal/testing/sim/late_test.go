@@ -1,0 +1,203 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// timersThrough plays a fault while timers fall due, ten a second for its first ten seconds. It returns how late
+// the latest of them was, by the time in its journal.
+func timersThrough(t *testing.T, seed uint64, fault func(w *world)) (latest time.Duration) {
+	w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("nap", "doze: intermediateCatchEvent; duration PT10S\nstart -> doze -> end"))
+		w.sleep(5 * time.Second)
+		var naps []uint64
+		for end := w.now + 10*time.Second; w.now < end; w.sleep(100 * time.Millisecond) {
+			naps = append(naps, w.command(startNap()).Key)
+		}
+		fault(w)
+		w.sleep(10 * time.Second)
+		latest = w.latestTimerOf(naps)
+	})
+	require.Empty(t, w.failures)
+	t.Logf("the latest timer was %s late", latest)
+	return latest
+}
+
+func (w *world) latestTimerOf(instances []uint64) (latest time.Duration) {
+	for _, key := range instances {
+		fired := w.eventsOf(key, "TIMER_FIRED")
+		w.must(len(fired) == 1, "the timer of instance %d has fired %d times", key, len(fired))
+		for _, e := range fired {
+			latest = max(latest, e.Time.Sub(e.DueAt))
+		}
+	}
+	return latest
+}
+
+// The links slow down by degrees, or else the first silence would start an election.
+func TestALeaderThatStuttersBehindSlowLinksGivesUpTheLeadInTime(t *testing.T) {
+	t.Parallel()
+	const ms = time.Millisecond
+	for _, lag := range []time.Duration{400 * ms, 700 * ms, 960 * ms} {
+		eachSeed(t, fmt.Sprint(lag), func(t *testing.T, seed uint64) {
+			latest := timersThrough(t, seed, func(w *world) {
+				slow := w.groups()[1].nodes[0]
+				for range 4 {
+					defer w.slowLinks(slow, lag/4)()
+					w.sleep(100 * ms)
+				}
+				for end := w.now + 12*time.Second; w.now < end; w.sleep(95 * ms) {
+					w.pause(slow, 479*ms)
+				}
+			})
+			require.LessOrEqual(t, latest, promisedDelay)
+		})
+	}
+}
+
+// slowPair kills A, and slows the link between B and C for a while.
+func slowPair(lag, lasting time.Duration) func(*world) {
+	return func(w *world) {
+		defer w.stop(record.Kill, w.nodes[0])()
+		defer w.slowLinks(w.nodes[1], lag)()
+		w.sleep(lasting)
+	}
+}
+
+func TestTwoReplicasGoOnFiringTimersOverAVerySlowLink(t *testing.T) {
+	t.Parallel()
+	const ms, lasting = time.Millisecond, time.Minute
+	for _, lag := range []time.Duration{760 * ms, 860 * ms, 1300 * ms} {
+		eachSeed(t, fmt.Sprint(lag), func(t *testing.T, seed uint64) {
+			require.Less(t, timersThrough(t, seed, slowPair(lag, lasting)), lasting/4)
+		})
+	}
+}
+
+func TestTwoReplicasFireTimersInTimeOverAVerySlowLink(t *testing.T) {
+	t.Parallel()
+	latest := timersThrough(t, 1, slowPair(860*time.Millisecond, 30*time.Second))
+	knownissue.Expect(t, "slow-pair-late", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
+}
+
+func TestTwoReplicasAnswerWritesOverAVerySlowLink(t *testing.T) {
+	t.Parallel()
+	var response *api.Response
+	timersThrough(t, 1, func(w *world) {
+		w.meanwhile(0, func() { slowPair(860*time.Millisecond, 30*time.Second)(w) })
+		w.sleep(20 * time.Second)
+		_, response = w.exchange(w.nodes[1], startNap())
+		w.sleep(10 * time.Second)
+	})
+	knownissue.Expect(t, "slow-pair-late", func(t testing.TB) { require.Equal(t, api.Code_OK, response.Code) })
+}
+
+// Whether the leader keeps its quorum depends on the moment at which its links slow down, and on how suddenly.
+func TestNoStartThroughAHealthyNodeIsLeftUnknownWhenALeadersLinksSlowDown(t *testing.T) {
+	t.Parallel()
+	const lag = 650 * time.Millisecond
+	slowDowns := map[string]func(w *world, slow *node){
+		"by-halves": func(w *world, slow *node) {
+			slow.lag = lag / 2
+			w.sleep(time.Second)
+			slow.lag = lag
+		},
+	}
+	for moment := range time.Duration(8) {
+		after := moment * 100 * time.Millisecond
+		slowDowns["after-"+after.String()] = func(w *world, slow *node) {
+			w.sleep(after)
+			slow.lag = lag
+		}
+	}
+	for name, slowDown := range slowDowns {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			mustHold(t, reliablePlan(seed, 3), func(w *world) {
+				shard := w.groups()[1]
+				slow := shard.nodes[0]
+				w.sleep(10 * time.Second)
+				w.must(slow.leads(shard.id), "%s does not lead its shard", slow)
+				callers := taskGroup{scheduler: &w.scheduler}
+				callers.spawn(func() { slowDown(w, slow) })
+				for end := w.now + 8*time.Second; w.now < end; w.sleep(20 * time.Millisecond) {
+					callers.spawn(func() {
+						c := w.call(w.others(slow)[0], w.waiter())
+						w.must(c.OK(), "a start got %s", c.Exchange)
+					})
+				}
+				w.eventually(time.Minute, callers.idle)
+				slow.lag = 0
+				w.sleep(5 * time.Second)
+			})
+		})
+	}
+}
+
+// A start that has joined a queue before that was seen to be slow is refused only once it has waited there for 2 s.
+func TestASlowMachineRefusesStartsPromptly(t *testing.T) {
+	t.Parallel()
+	var refusals []time.Duration
+	w := simulate(t, withSeed(slowPlan(), 1), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("heavy", scriptOf10ms+"start -> work -> end"))
+		for range 20 {
+			w.command(startOf("heavy"))
+		}
+		w.nodes[0].slowApply = 20 * time.Millisecond
+		w.repeatedly(1200, func() {
+			sent := w.now
+			if _, response := w.exchange(w.anyNode(), startOf("heavy")); response.Code == api.Code_RESOURCE_EXHAUSTED {
+				refusals = append(refusals, w.now-sent)
+			}
+		})
+		w.must(w.eventually(time.Minute, w.storyTasks.idle), "the load does not end")
+	})
+	require.Empty(t, w.failures)
+	require.NotEmpty(t, refusals)
+	knownissue.Expect(t, "slow-refusals", func(t testing.TB) { require.Less(t, slices.Max(refusals), time.Second) })
+}
+
+// A storm that its shards cannot work off in 5 s is accepted all the same. So slow a machine keeps the test short.
+func TestAStormOfTimersIsOnTimeWhenAMachineIsLost(t *testing.T) {
+	t.Parallel()
+	const timers = 1500
+	p := withSeed(slowPlan(), 1)
+	p.timePerWork = 20 * time.Microsecond
+	var latest time.Duration
+	w := simulate(t, p, logs(), func(w *world) {
+		w.awaitReady()
+		const notice = 5 * time.Minute
+		due := w.now + notice
+		w.deploy(sketched("nap", "doze: intermediateCatchEvent; duration =duration(span)\nstart -> doze -> end"))
+		var naps []uint64
+		for range timers {
+			start := startNap()
+			start.GetStart().Variables = fmt.Appendf(nil, `{"span":"PT%.3fS"}`, (due - w.now).Seconds())
+			naps = append(naps, w.command(start).Key)
+		}
+		w.must(w.now < due, "the starts took too long")
+		w.sleep(due - w.now)
+		restart := w.stop(record.Kill, w.nodes[0])
+		w.sleep(time.Minute)
+		restart()
+		w.awaitReady()
+		latest = w.latestTimerOf(naps)
+	})
+	require.Empty(t, w.failures)
+	knownissue.Expect(t, "night-misses-5s", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
+}
+
+func withSeed(p plan, seed uint64) plan {
+	p.seed = seed
+	return p
+}
