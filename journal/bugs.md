@@ -14,16 +14,31 @@ The README describes these as [known issues](../README.md#known-issues).
 | [interruption-cuts-off-paths](2027-01-02-bug-interruption-cuts-off-paths.md) | An interrupting event in a paused instance cuts off the paths of earlier events |
 | [java-batch-refused](2027-01-02-bug-java-batch-refused.md) | Camunda's Java client could no longer begin any batch operation |
 | [late-cycles-unseen](2027-01-02-bug-late-cycles-unseen.md) | Cycles fell behind without end, and the metrics counted no late timer |
+| [live-refused-before-starts](2027-01-02-bug-live-refused-before-starts.md) | Under a mixed overload, publications to live instances are refused while starts are accepted |
 | [lone-clock-jump](2027-01-02-bug-lone-clock-jump.md) | One second of a wrong clock stopped a one-node cluster's timers for a year |
 | [lone-founder-goes-on](2027-01-02-bug-lone-founder-goes-on.md) | A founder that returned alone with an empty or old disk served, and what it acknowledged was lost |
 | [loop-falls-behind](2027-01-02-bug-loop-falls-behind.md) | A loop is minutes behind before its sender is refused |
+| [loopback-seeds-found-again](2027-01-02-bug-loopback-seeds-found-again.md) | On loopback, wiped seeds found a second cluster after a reboot |
+| [machine-restored-with-mark](2027-01-02-bug-machine-restored-with-mark.md) | A machine that is set back together with its memory votes from its older disk |
+| [many-heavy-processes](2027-01-02-bug-many-heavy-processes.md) | Hundreds of processes with large writes made a bystander's timers late, and still take too much memory |
+| [models-outgrow-cache](2027-01-02-bug-models-outgrow-cache.md) | Instances of more large models than the cache holds get another process's starts refused |
+| [night-misses-5s](2027-01-02-bug-night-misses-5s.md) | A storm that is too large for the remaining machines makes timers late |
+| [read-ahead-starves](2027-01-02-bug-read-ahead-starves.md) | Reading ahead takes half a core, and starts are refused 10 s before a storm |
 | [reboot-beside-dead](2027-01-02-bug-reboot-beside-dead.md) | A rebooted replica waits for a dead third one, although a majority is up |
+| [recover-strands-absent-nodes](2027-01-02-bug-recover-strands-absent-nodes.md) | Recovering the catalog out of reach of other nodes can cost their shards |
+| [slow-pair-late](2027-01-02-bug-slow-pair-late.md) | Two replicas that are 700 ms apart fire timers late, and leave writes unknown |
+| [slow-refusals](2027-01-02-bug-slow-refusals.md) | Under overload, some refusals take seconds |
+| [slow-to-count-again](2027-01-02-bug-slow-to-count-again.md) | The second replica to need a snapshot does not count within 10 s |
 | [strangers-connections](2027-01-02-bug-strangers-connections.md) | Strangers' gRPC connections take memory that no budget bounds |
 | [taken-after-time-to-live](2027-01-02-bug-taken-after-time-to-live.md) | A loop takes messages at waits that opened after their time to live |
 | [thrown-signal-chain](2027-01-02-bug-thrown-signal-chain.md) | A request did not wait for all that its thrown signal led to |
 | [timer-message-signal](2027-01-02-bug-timer-message-signal.md) | Behind a wait that a timer opened, a signal overtakes an acknowledged message |
+| [true-disk-after-older-copy](2027-01-02-bug-true-disk-after-older-copy.md) | A true disk that is put back after a reboot on an older copy is rejected |
+| [trusted-log-damaged-end](2027-01-02-bug-trusted-log-damaged-end.md) | Under `--trust-disks`, damage to the last batch of a log can lose an acknowledged write |
+| [two-older-copies](2027-01-02-bug-two-older-copies.md) | Two replicas that reboot on older copies at once forget what only they had |
 | [unbounded-wide-reads](2027-01-02-bug-unbounded-wide-reads.md) | Some requests read the whole of a wide instance, and the memory budget is no hard limit |
 | [unfit-signals-accepted](2027-01-02-bug-unfit-signals-accepted.md) | A signal is accepted although its deliveries cannot be made in 5 s |
+| [unfit-timers-accepted](2027-01-02-bug-unfit-timers-accepted.md) | Starts are accepted whose timers then fire far more than 5 s late |
 | [very-busy-name-waits](2027-01-02-bug-very-busy-name-waits.md) | While the shard of a very busy signal name is down, other shards do not deliver it |
 
 ## Fixed
@@ -45,6 +60,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [batch-total](2027-01-02-bug-batch-total.md) | A batch operation's total counted instances that had started after it |
 | [blank-replicas-forget](2027-01-02-bug-blank-replicas-forget.md) | A shard whose three disks were blank, or merely swapped, started again empty |
 | [blank-successor-forgets](2027-01-02-bug-blank-successor-forgets.md) | A shard that had just moved forgot its first writes when its three disks were wiped |
+| [busy-instance-barrier](2027-01-02-bug-busy-instance-barrier.md) | The requests to a busy instance waited for all the requests after them |
 | [call-takes-forgotten-child](2027-01-02-bug-call-takes-forgotten-child.md) | After `recover`, a new call took the result of a child that its parent had forgotten |
 | [campaign-reads-released-log](2027-01-02-bug-campaign-reads-released-log.md) | A follower crashed when it was handed the lead just after a checkpoint |
 | [cancel-preview](2027-01-02-bug-cancel-preview.md) | The preview of a cancellation was only a lower bound |
@@ -86,6 +102,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [former-machine-votes](2027-01-02-bug-former-machine-votes.md) | A node that returned to its former machine voted from its old disk |
 | [from-ai-memory](2027-01-02-bug-from-ai-memory.md) | One deployment of 3 MiB killed a node |
 | [grpc-buffers-undercharged](2027-01-02-bug-grpc-buffers-undercharged.md) | gRPC's buffers took many times what a client was charged for them |
+| [half-claimed-incarnation](2027-01-02-bug-half-claimed-incarnation.md) | A rebooted replica waited for ever for a peer that was answering |
 | [handler-migration](2027-01-02-bug-handler-migration.md) | A compensation handler could be migrated to a task, whose successors then ran twice |
 | [has-more-missing-shard](2027-01-02-bug-has-more-missing-shard.md) | A page that lacked a shard said that there was no more |
 | [heap-resident-at-start](2027-01-02-bug-heap-resident-at-start.md) | Now and then a node made its whole heap limit resident as it started |
@@ -102,6 +119,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [jobs-stop-after-zone-loss](2027-01-02-bug-jobs-stop-after-zone-loss.md) | Jobs stopped reaching workers after a zone was lost |
 | [journal-read-kills](2027-01-02-bug-journal-read-kills.md) | One read of a journal killed two nodes of three |
 | [json-lists](2027-01-02-bug-json-lists.md) | A reader killed a node with twenty searches |
+| [key-freed-late](2027-01-02-bug-key-freed-late.md) | A message started nothing, because the instance that the last one had started was still about to end |
 | [keyless-starts-lost](2027-01-02-bug-keyless-starts-lost.md) | Acknowledged messages without a correlation key started nothing |
 | [large-awaited-result](2027-01-02-bug-large-awaited-result.md) | An awaited result of nearly 4 MiB gave a stock gRPC client a code on which it starts the instance again |
 | [large-writes](2027-01-02-bug-large-writes.md) | One process's large writes stopped other processes' timers and signals, and exhausted memory |
@@ -110,6 +128,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [leased-to-nobody](2027-01-02-bug-leased-to-nobody.md) | After a slow link, a pause or a partition, jobs were leased to nobody |
 | [listener-overtakes-result](2027-01-02-bug-listener-overtakes-result.md) | A start listener or an ad-hoc instruction overtook an earlier result |
 | [loop-loses-messages](2027-01-02-bug-loop-loses-messages.md) | Loops lost acknowledged messages through a child, through an operator's move, and while their worker was refused |
+| [lost-signal-twice](2027-01-02-bug-lost-signal-twice.md) | After `recover`, the repeat of a lost signal reached a catch twice |
 | [many-flows](2027-01-02-bug-many-flows.md) | The cost of due timers grew with the square of the number of processes |
 | [many-headers](2027-01-02-bug-many-headers.md) | A stranger without a token killed a node with HTTP headers |
 | [many-job-types](2027-01-02-bug-many-job-types.md) | A process with many job types starved other workers, and kept a new leader from serving |
@@ -124,6 +143,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [modification-enters-late](2027-01-02-bug-modification-enters-late.md) | A modification could complete a subprocess that had never been entered |
 | [moved-timer-id](2027-01-02-bug-moved-timer-id.md) | No event of a moved timer showed its request's id |
 | [multi-instance-skips-items](2027-01-02-bug-multi-instance-skips-items.md) | A multi-instance activity completed with eight of ten items never run |
+| [new-flow-floods-log](2027-01-02-bug-new-flow-floods-log.md) | The first costly starts of a process delayed a bystander, and sometimes had it refused |
 | [older-message-hidden](2027-01-02-bug-older-message-hidden.md) | The deletion of a message hid an older one that was still alive |
 | [one-timer-a-batch](2027-01-02-bug-one-timer-a-batch.md) | On a slow or cold node, each batch fired one timer |
 | [outbox-window-stalls](2027-01-02-bug-outbox-window-stalls.md) | Offers that waited at barriers blocked the envelopes that would have released them |
@@ -150,16 +170,22 @@ The README describes these as [known issues](../README.md#known-issues).
 | [sign-in-starved](2027-01-02-bug-sign-in-starved.md) | A stranger kept everybody from signing in to the console |
 | [signal-id-reused](2027-01-02-bug-signal-id-reused.md) | A signal id that was reused during an outage got 504 for good |
 | [signal-overtaken](2027-01-02-bug-signal-overtaken.md) | Requests that were sent after a signal's acknowledgement overtook its deliveries |
+| [signal-reaches-own-start](2027-01-02-bug-signal-reaches-own-start.md) | A signal reached the wait of the instance that it had started |
+| [signal-start-split-off](2027-01-02-bug-signal-start-split-off.md) | After a split, a signal was acknowledged before the instance that it had started was waiting |
 | [signal-twice-after-split](2027-01-02-bug-signal-twice-after-split.md) | After a split, a signal reached the instance that it had just started |
+| [slow-link-unknown-starts](2027-01-02-bug-slow-link-unknown-starts.md) | Starts through healthy nodes failed while a leader's links slowed down |
 | [slow-pair-no-leader](2027-01-02-bug-slow-pair-no-leader.md) | Two sound replicas that were 300 ms apart never elected a leader |
+| [slow-pair-no-time](2027-01-02-bug-slow-pair-no-time.md) | Two replicas that were 750 ms apart passed the lead to and fro, and fired no timer |
 | [small-writes-fill-disk](2027-01-02-bug-small-writes-fill-disk.md) | Small signals filled the disks to the last byte, and erasing their instances gave no space back |
 | [sorted-pages-skip](2027-01-02-bug-sorted-pages-skip.md) | Sorted pages skipped and repeated items, and long values were not sorted |
 | [start-overtakes-buffered](2027-01-02-bug-start-overtakes-buffered.md) | An instance took a message that was older than the one which had started it |
 | [statistics-evict-themselves](2027-01-02-bug-statistics-evict-themselves.md) | The statistics of an instance with a very long journal closed the connection with no answer |
 | [stream-flood](2027-01-02-bug-stream-flood.md) | A flood of searches or polls on the stream stopped the cluster |
 | [stuck-backup-blocks-stop](2027-01-02-bug-stuck-backup-blocks-stop.md) | Backup storage that hung kept a node from stopping |
+| [stuttering-far-leader](2027-01-02-bug-stuttering-far-leader.md) | A leader that stuttered behind slow links gave up the lead too late |
 | [termination-never-ends](2027-01-02-bug-termination-never-ends.md) | A termination never ended beside a canceling listener and a token at a join |
 | [thrown-id-taken](2027-01-02-bug-thrown-id-taken.md) | A client's signal id could suppress a signal that an instance throws |
+| [thrown-signals-reread](2027-01-02-bug-thrown-signals-reread.md) | A step that threw signals with large variables took twenty times an entry's budget |
 | [timers-wrong-day](2027-01-02-bug-timers-wrong-day.md) | The cron weekday `0/1` matched only Sundays, and a moved cycle ignored the move |
 | [two-bad-disks-forget](2027-01-02-bug-two-bad-disks-forget.md) | A wiped disk beside a damaged or restored one forgot writes after a reboot, instead of waiting |
 | [unknown-subcommand-succeeds](2027-01-02-bug-unknown-subcommand-succeeds.md) | `millrace batch stop 5` did nothing and exited with 0 |

@@ -312,6 +312,30 @@ func (w *world) exchangeDisks(stop record.Kind, nodes []*node, folders []*inode)
 	return former
 }
 
+func TestADiskThatIsPutBackAfterARebootOnAnOlderCopyIsAccepted(t *testing.T) {
+	t.Parallel()
+	var ready bool
+	w := simulate(t, plainPlan(1, 3), logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		pair := w.nodes[:2]
+		w.startWaiters()
+		older := pair[1].backUp()
+		w.startWaiters()
+		sound := w.exchangeDisks(record.Reboot, pair, []*inode{nil, older})
+		w.sleep(5 * time.Second)
+		for i, n := range slices.Backward(pair) {
+			w.putBack(n, sound[i])
+			w.sleep(3 * time.Second)
+		}
+		ready = w.eventually(time.Minute, func() bool { return pair[0].ready() && pair[1].ready() })
+	})
+	require.Empty(t, w.failures)
+	knownissue.Expect(t, "true-disk-after-older-copy", func(t testing.TB) {
+		require.True(t, ready, "the shards wait, although all three disks are complete")
+	})
+}
+
 func TestNodesOnEachOthersFoldersWait(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {

@@ -1,0 +1,371 @@
+// promise-check runs Millrace nodes under load and faults, records all that clients see, and checks it. See README.md.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+	"unique"
+	"unsafe"
+)
+
+var (
+	program      = flag.String("bin", os.Getenv("MILLRACE_BIN"), "the millrace binary (default $MILLRACE_BIN)")
+	seed         = flag.Uint64("seed", 1, "draws the faults; the threads' timing is not replayed")
+	duration     = flag.Duration("duration", 2*time.Minute, "of load and faults")
+	founders     = flag.Int("nodes", 7, "nodes at the start")
+	grow         = flag.Int("grow", 0, "nodes that join later")
+	faults       = flag.String("faults", "all", "all, plain, disk, harsh, none, or a list of: "+strings.Join(slices.Compact(slices.Concat(plainFaults, diskFaults, harshFaults)), ","))
+	operations   = flag.String("ops", "index,grow,backup,index,drain,grow,roll", "what an operator does meanwhile, in turn, or none")
+	scenario     = flag.String("scenario", "", "a scripted run instead of random faults; see scenarios.go")
+	rate         = flag.Float64("rate", 80, "starts a second; other requests follow from it")
+	storyNames   = flag.String("stories", "all", "all, none, or a list of kind or kind:variant from stories.go")
+	batchSize    = flag.Int("batch", 6, "instances in each batch operation")
+	storyRate    = flag.Float64("story-rate", 25, "stories begun each second")
+	mixed        = flag.Int("mixed", 0, "run the mixed load of mixed.go instead, with so many callers in its overload")
+	ignore       = flag.String("ignore", "", "rules that are printed but do not fail the run")
+	ballastSize  = flag.Int("ballast", 30, "MiB of sleeping instances to begin with")
+	stormSize    = flag.Int("storm", 0, "timers that fall due just as some of the faults begin")
+	floodHold    = flag.Int("flood-hold", 2, "seconds between a flood's start and its timer")
+	aim          = flag.Bool("aim", false, "begin faults at the very moment when a node logs a hand-over or a snapshot")
+	holdScale    = flag.Float64("hold", 1, "scales how long faults are held")
+	maxCopies    = flag.Int("copies", 3, "how many nodes have an older copy of their disk at hand")
+	funnel       = flag.Int("funnel", 0, "send most requests through node 0, beside so many loops of counts, so that it writes to every peer in each round and uses relays")
+	feed         = flag.Bool("feed", true, "follow the change feed")
+	latent       = flag.Bool("latent", false, "do not make a node read a damaged store before the next disk fault")
+	power        = flag.Bool("power", false, "give each node an ext4 image, so that a reboot drops unsynced writes (root; run under unshare -m)")
+	replaceAfter = flag.String("replace-after", "5m", "passed to the nodes")
+	fence        = flag.Duration("fence", 0, "passed to the nodes as --fence-after; 0, their default, means never")
+	nodeFlags    = flag.String("node-flags", "", "more flags for the nodes")
+	procs        = flag.Int("procs", 2, "GOMAXPROCS of a node")
+	nodeCPUs     = flag.String("node-cpus", "", "a taskset list for the nodes")
+	recoverLimit = flag.Duration("recover", 120*time.Second, "how long the cluster may take to be ready once all is healed")
+	port         = flag.Int("port", 13000, "the first port; four a node, and twelve for a restored cluster")
+	dir          = flag.String("dir", "", "for data, logs and the record (default: a temporary folder)")
+	keep         = flag.Bool("keep", false, "keep the nodes' data")
+	recheck      = flag.String("check", "", "only check this record")
+	plant        = flag.Bool("plant", false, "also plant violations in the record, and fail unless each is caught")
+	strict       = flag.Bool("strict", false, "fail on the notes too: what the contract excuses but the brief does not")
+	examples     = flag.Int("examples", 3, "how many violations of each rule to print")
+	show         = flag.String("show", "", "with -check: print this request, or this instance's journal")
+)
+
+var exits struct {
+	sync.Mutex
+	list []func()
+}
+
+func atExit(f func()) { exits.Lock(); exits.list = append(exits.list, f); exits.Unlock() }
+
+func exit(code int) {
+	exits.Lock()
+	for _, f := range exits.list {
+		f()
+	}
+	os.Exit(code)
+}
+
+func must(err error) {
+	if err != nil {
+		say("cannot go on: %v", err)
+		go exit(2)
+		time.Sleep(time.Minute)
+		os.Exit(2)
+	}
+}
+
+func say(format string, args ...any) {
+	fmt.Printf("%s %s\n", stamp(now()), fmt.Sprintf(format, args...))
+}
+func intern(s string) string { return unique.Make(s).Value() }
+
+func main() {
+	flag.Parse()
+	var rec *Record
+	if *recheck != "" {
+		var err error
+		rec, err = loadRecord(*recheck)
+		must(err)
+		if *show != "" {
+			showOne(rec, *show)
+			showStory(rec, *show)
+			return
+		}
+	} else {
+		rec = run()
+	}
+	v := check(rec)
+	v.print()
+	if *plant && !planted(rec, v) || v.broken() {
+		exit(1)
+	}
+	exit(0)
+}
+
+func run() *Record {
+	if *program == "" {
+		must(fmt.Errorf("set MILLRACE_BIN"))
+	}
+	if *dir == "" {
+		var err error
+		*dir, err = os.MkdirTemp("", "promise-check-")
+		must(err)
+	}
+	must(os.MkdirAll(filepath.Join(*dir, "backups"), 0o755))
+	interrupted := make(chan os.Signal, 1)
+	signal.Notify(interrupted, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+	go func() { <-interrupted; exit(2) }()
+	say("%s; logs and the record go to %s", strings.Join(os.Args[1:], " "), *dir)
+
+	rec := &Record{Feed: map[uint64][]uint64{}, Views: map[uint64]int64{}, Statuses: map[string]string{}}
+	c := newCluster(rec, *dir, *port, *founders, *founders+*grow, append(strings.Fields(*nodeFlags), "--replace-after", *replaceAfter, "--fence-after", fence.String())...)
+	atExit(func() { os.RemoveAll(filepath.Join(*dir, "backups")) })
+	for _, n := range c.nodes[:*founders] {
+		c.start(n, "restart")
+	}
+	if why := await(60*time.Second, c.unsettled); why != "" {
+		must(fmt.Errorf("no cluster: %s", why))
+	}
+	go c.watch()
+	go sample(c)
+	l := &load{cluster: c, seen: map[uint64]int64{}}
+	if *mixed > 0 {
+		exit(map[bool]int{true: 0, false: 1}[l.mix()])
+	}
+	l.deploy(0, models)
+	l.ballast(*ballastSize)
+	rec.Began = now()
+	l.begin(*rate)
+	if *storyNames != "none" {
+		l.tell(*storyRate, *storyNames)
+	}
+	m := &nemesis{load: l, r: rand.New(rand.NewPCG(*seed, 1)), spares: c.nodes[*founders:]}
+	until := time.Now().Add(*duration)
+	if *scenario != "" {
+		m.play(*scenario)
+	} else {
+		operated := make(chan struct{})
+		go func() {
+			if *operations != "none" {
+				m.operate(until, strings.Split(*operations, ","), rand.New(rand.NewPCG(*seed, 2)))
+			}
+			close(operated)
+		}()
+		kinds, named := map[string][]string{"all": slices.Concat(plainFaults, diskFaults), "plain": plainFaults, "disk": diskFaults, "harsh": slices.Concat(plainFaults, diskFaults, harshFaults), "none": nil}[*faults]
+		if !named {
+			kinds = strings.Split(*faults, ",")
+		}
+		if len(kinds) > 0 {
+			m.run(until, kinds)
+		} else {
+			time.Sleep(time.Until(until))
+		}
+		if !m.stuck {
+			<-operated
+		}
+	}
+	m.finish()
+	l.finished.Store(true)
+	c.close()
+	time.Sleep(500 * time.Millisecond)
+	if !m.stuck {
+		restore(rec, *port+4*len(c.nodes))
+	}
+	rec.mu.Lock() // for good: stragglers must not change the record while it is checked
+	must(rec.save(filepath.Join(*dir, "record.gob.gz")))
+	return rec
+}
+
+// finish lets the work end, cuts the power of all nodes once more, and reads everything back.
+func (m *nemesis) finish() {
+	rec := m.rec
+	m.stopped.Store(true)
+	rec.Stopped = now()
+	say("load stopped")
+	if m.stuck || !m.recover(m.episode("the end of the faults")) {
+		return
+	}
+	if why := await(2**recoverLimit, m.unsettled); why != "" {
+		m.trouble("comes-back", "%s", why)
+	}
+	say("settled %.1f s after the load stopped", secs(now()-rec.Stopped))
+	idle := func() string {
+		if m.open.Load() > 0 {
+			return fmt.Sprint(m.open.Load(), " writes are still being tried")
+		}
+		var counts struct {
+			Definitions []struct {
+				ProcessDefinitionID string
+				Active              int
+			}
+		}
+		m.get("/api/v1/counts", &counts) // only to know when to stop waiting; the journals are the judge
+		for _, d := range counts.Definitions {
+			if slices.Contains([]string{"ship", "heavy", "child"}, d.ProcessDefinitionID) && d.Active > 0 {
+				return fmt.Sprint(d.Active, " active of ", d.ProcessDefinitionID)
+			}
+		}
+		return ""
+	}
+	time.Sleep(max(0, 10*time.Second-time.Duration(now()-rec.Stopped)*time.Microsecond))
+	if why := await(*recoverLimit, idle); why != "" {
+		say("not idle: %s", why)
+	}
+	e := m.episode("the last loss of power")
+	m.powerOff(m.members()...)
+	m.revive(m.members(), "reboot")()
+	if !m.recover(e) {
+		return
+	}
+	await(2**recoverLimit, m.unsettled)
+	var again []*Request
+	rec.do(func() {
+		for _, r := range rec.Requests {
+			if r.path != "" && r.ackAt() < forever && (r.Name == "in-time" || chance(4000/float64(len(rec.Requests)))) {
+				again = append(again, r)
+			}
+		}
+	})
+	each(again, 64, func(r *Request) {
+		m.attempt(r, patience, false)
+		if _, key := r.ack(); r.Kind == "publish" {
+			var status struct{ State string }
+			if err := m.get(fmt.Sprint("/api/v1/messages/", key), &status); err != nil {
+				status.State = err.Error()
+			}
+			rec.do(func() { rec.Statuses[r.ID] = status.State })
+		}
+	})
+	m.retell()
+	time.Sleep(3 * time.Second)
+	rec.Quiet = now()
+	m.finished.Store(true)
+	followed := make(chan struct{})
+	go func() { m.follows.Wait(); close(followed) }()
+	select {
+	case <-followed:
+		rec.FeedWhole = *feed
+	case <-time.After(60 * time.Second):
+		m.trouble("feed", "it did not catch up")
+	}
+	for m.reading.Load() > 0 {
+		time.Sleep(100 * time.Millisecond)
+	}
+	journals, err := m.journals()
+	if err != nil {
+		m.stuck = true
+		m.trouble("comes-back", "the journals cannot be read: %v", err)
+		return
+	}
+	say("read %d journals", len(journals))
+	rec.Own, rec.Journals = part(journals), journals
+	await(20*time.Second, func() string {
+		if status, reply, _ := m.call(m.door(), "GET", "/api/v1/counts", "", "", patience); status == 200 && len(list(dig(string(reply), "missingShards"))) == 0 {
+			rec.Counts = string(reply)
+			return ""
+		}
+		return "missing"
+	})
+	var keys []uint64
+	for key, events := range journals {
+		if len(keys) < 2000 && ended(events) {
+			keys = append(keys, key)
+		}
+	}
+	each(keys, 32, func(key uint64) {
+		var view wireInstance
+		m.get(fmt.Sprint("/v2/process-instances/", key), &view)
+		rec.do(func() { rec.Views[key] = view.JournalVersion })
+	})
+}
+
+// restore founds another cluster from the backup that was kept, and reads that too.
+func restore(rec *Record, port int) {
+	if rec.From.Name == "" {
+		return
+	}
+	own := new(Record)
+	c := newCluster(own, filepath.Join(*dir, "restored"), port, 3, 3, "--restore", filepath.Join(*dir, "backups", rec.From.Name))
+	defer c.close()
+	for _, n := range c.nodes {
+		c.start(n, "restart")
+	}
+	if why := await(*recoverLimit, c.unsettled); why != "" {
+		c.trouble("backup", "the restored cluster is not ready: %s", why)
+	} else {
+		time.Sleep(10 * time.Second)
+		await(*recoverLimit, c.unsettled)
+		journals, err := c.journals()
+		if err != nil {
+			c.trouble("backup", "the restored cluster cannot be read: %v", err)
+		}
+		rec.RestoredOwn, rec.Restored = part(journals), journals
+		say("read %d journals of the restored cluster", len(journals))
+	}
+	rec.do(func() { rec.Troubles = append(rec.Troubles, own.Troubles...) })
+}
+
+// sample notes each second how busy the nodes' cores were and how slow the disk was, to tell lateness from starvation.
+func sample(c *cluster) {
+	probe, err := os.Create(filepath.Join(*dir, "fsync-probe"))
+	must(err)
+	var lastBusy, lastAll float64
+	relayed := make([]float64, len(c.nodes))
+	for !c.closed.Load() {
+		s := Sample{}
+		for range 5 {
+			t := now()
+			probe.WriteAt([]byte("x"), 0)
+			probe.Sync()
+			s.Fsync = max(s.Fsync, now()-t)
+			t = now()
+			time.Sleep(200 * time.Millisecond)
+			s.Lag = max(s.Lag, now()-t-200*ms)
+		}
+		if *funnel > 0 && len(c.rec.Samples)%2 == 0 {
+			go c.countRelayed(relayed)
+		}
+		var mask [16]uint64
+		pid := pick(c.members()).pid.Load()
+		syscall.RawSyscall(syscall.SYS_SCHED_GETAFFINITY, uintptr(pid), unsafe.Sizeof(mask), uintptr(unsafe.Pointer(&mask)))
+		text, _ := os.ReadFile("/proc/stat")
+		var busy, all float64
+		for _, line := range strings.Split(string(text), "\n") {
+			f := strings.Fields(line)
+			if len(f) < 9 || !strings.HasPrefix(f[0], "cpu") {
+				continue
+			}
+			if cpu, err := strconv.Atoi(f[0][3:]); err == nil && mask[cpu/64]>>(cpu%64)&1 == 1 {
+				for i, field := range f[1:9] {
+					n, _ := strconv.ParseFloat(field, 64)
+					if all += n; i != 3 && i != 4 {
+						busy += n
+					}
+				}
+			}
+		}
+		s.At, s.Busy = now(), min(1, max(0, (busy-lastBusy)/max(1, all-lastAll)))
+		lastBusy, lastAll = busy, all
+		c.rec.do(func() { c.rec.Samples = append(c.rec.Samples, s) })
+	}
+}
+
+// countRelayed adds up the nodes' counters of relayed frames across restarts, to show that relays were in use.
+func (c *cluster) countRelayed(last []float64) {
+	for _, n := range c.members() {
+		_, text, _ := c.call(n.i, "GET", "/metrics", "", "", 200*time.Millisecond)
+		if _, rest, ok := strings.Cut(string(text), "\nmillrace_frames_relayed_total "); ok {
+			count, _ := strconv.ParseFloat(strings.Fields(rest)[0], 64)
+			c.rec.do(func() { c.rec.Relayed, last[n.i] = c.rec.Relayed+int(max(0, count-last[n.i])), count })
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// planted spoils a copy of the record in one way at a time, and wants the named rule to find more than it did before.
+func planted(rec *Record, clean *verdict) bool {
+	// find gives an acknowledged request of this kind and name that took effect, and where.
+	find := func(r *Record, kind, name string, also func(*Request, uint64) bool) (*Request, uint64, int) {
+		for _, q := range r.Requests {
+			for _, p := range clean.effects[q.ID] {
+				if q.Kind == kind && (name == "" || q.Name == name) && q.ackAt() < forever && (also == nil || also(q, p.instance)) {
+					r.Journals[p.instance] = slices.Clone(r.Journals[p.instance])
+					return q, p.instance, int(p.e.Version - 1)
+				}
+			}
+		}
+		panic("nothing to plant on")
+	}
+	activeBox := func(_ *Request, key uint64) bool {
+		return clean.starter[key] != nil && clean.starter[key].Name == "box" && !ended(rec.Journals[key])
+	}
+	erase := func(e *Event) { e.Type, e.RequestID, e.U = "ELEMENT_COMPLETED", "", "" }
+	again := func(r *Record, key uint64, i int) {
+		e := r.Journals[key][i]
+		e.Version = int64(len(r.Journals[key]) + 1)
+		r.Journals[key] = append(r.Journals[key], e)
+	}
+	twice := func(kind, name string) func(*Record) {
+		return func(r *Record) { _, key, i := find(r, kind, name, activeBox); again(r, key, i) }
+	}
+	nap := func(r *Record) (uint64, *Event) { // one whose shard was live when it was due
+		_, key, _ := find(r, "start", "nap", func(q *Request, key uint64) bool {
+			return ended(rec.Journals[key]) && q.ackAt() < q.At && clean.live(key, q.At, q.At+8*sec, false)
+		})
+		return key, &r.Journals[key][slices.IndexFunc(r.Journals[key], func(e Event) bool { return e.Type == "TIMER_FIRED" })]
+	}
+	backwards := func(kind string) func(*Record) {
+		return func(r *Record) {
+			_, key, _ := find(r, "start", "box", activeBox)
+			for i, version := range []int64{5, 4} {
+				r.Reads = append(r.Reads, Read{Kind: kind, Instance: key + 1<<20, Node: i, Sent: int64(10 * i), Got: int64(10*i + 5), Status: 200, Version: version})
+			}
+		}
+	}
+	read := func(r *Record, kind string) *Read {
+		return &r.Reads[slices.IndexFunc(r.Reads, func(x Read) bool { return x.Kind == kind && x.Status == 200 && (kind != "journal" || x.N > 0) })]
+	}
+	plants := []struct {
+		what, rule string
+		do         func(*Record)
+	}{
+		{"an acknowledged start is gone", "lost", func(r *Record) { _, key, _ := find(r, "start", "nap", nil); delete(r.Journals, key) }},
+		{"a start made two instances", "doubled", func(r *Record) { _, key, _ := find(r, "start", "nap", nil); r.Journals[key+1] = r.Journals[key] }},
+		{"a direct message is gone", "lost", func(r *Record) { _, key, i := find(r, "direct", "", nil); erase(&r.Journals[key][i]) }},
+		{"a direct message is there twice", "doubled", twice("direct", "")},
+		{"a published message is there twice", "doubled", twice("publish", "mail")},
+		{"a signal is there twice", "doubled", twice("signal", "")},
+		{"a published message is gone", "message-lost", func(r *Record) { _, key, i := find(r, "publish", "mail", activeBox); erase(&r.Journals[key][i]) }},
+		{"a signal missed a subscriber", "signal-missed", func(r *Record) {
+			_, key, i := find(r, "signal", "", func(q *Request, key uint64) bool { return activeBox(q, key) && clean.starter[key].ackAt() < q.first() })
+			erase(&r.Journals[key][i])
+		}},
+		{"a signal reached a later instance", "signal-after", func(r *Record) {
+			q, key, _ := find(r, "signal", "", activeBox)
+			q.Attempts = []Attempt{{Sent: clean.starter[key].first() - 2*sec, Got: clean.starter[key].first() - sec, Status: 200}}
+		}},
+		{"a signal was delivered after its acknowledgement", "acknowledged-before-delivered", func(r *Record) {
+			q, key, i := find(r, "signal", "", nil)
+			r.Journals[key][i].Time = q.ackAt() + 5*ms
+		}},
+		{"a signal was overtaken", "overtaken", func(r *Record) {
+			_, key, i := find(r, "signal", "", activeBox)
+			again(r, key, i)
+			erase(&r.Journals[key][i])
+		}},
+		{"a refused start exists", "refused-took-effect", func(r *Record) {
+			q, _, _ := find(r, "start", "ship", nil)
+			q.Attempts = []Attempt{{Sent: q.first(), Got: q.ackAt(), Status: 503, Note: "RESOURCE_EXHAUSTED"}}
+		}},
+		{"a repeat named another instance", "answers-differ", func(r *Record) {
+			q, key, _ := find(r, "start", "ship", nil)
+			q.Attempts = append(slices.Clone(q.Attempts), Attempt{Sent: r.Quiet, Got: r.Quiet, Status: 200, Key: key + 8})
+		}},
+		{"a repeat was refused", "repeat-refused", func(r *Record) {
+			q, _, _ := find(r, "job", "", nil)
+			q.Attempts = append(slices.Clone(q.Attempts), Attempt{Sent: r.Quiet, Got: r.Quiet, Status: 404})
+		}},
+		{"a version is left out", "journal-gap", func(r *Record) {
+			_, key, _ := find(r, "start", "nap", nil)
+			r.Journals[key][len(r.Journals[key])-1].Version++
+		}},
+		{"an entry changed after it was read", "read-changed", func(r *Record) { read(r, "journal").Digest++ }},
+		{"a journal read went back", "read-backwards", backwards("state")},
+		{"a read missed an acknowledged write", "read-misses-write", func(r *Record) {
+			q, key, _ := find(r, "start", "nap", nil)
+			r.Reads = append(r.Reads, Read{Kind: "state", Instance: key, Sent: q.ackAt() + 1, Got: q.ackAt() + 2, Status: 404})
+		}},
+		{"a timer was stamped early", "timer-early", func(r *Record) { _, e := nap(r); e.Time = e.Due - ms }},
+		{"a timer was seen early", "timer-early", func(r *Record) {
+			key, e := nap(r)
+			r.Reads = append(r.Reads, Read{Kind: "state", Instance: key, Sent: e.Due - 2*ms, Got: e.Due - ms, Status: 200, Version: e.Version})
+		}},
+		{"a timer fired twice", "timer-twice", func(r *Record) { key, e := nap(r); again(r, key, int(e.Version-1)) }},
+		{"a timer never fired", "timer-lost", func(r *Record) { _, e := nap(r); erase(e) }},
+		{"a timer was stamped 5.1 s late", "timer-late", func(r *Record) { _, e := nap(r); e.Time = e.Due + 5100*ms }},
+		{"a timer was seen pending after 5.1 s", "timer-late", func(r *Record) {
+			key, e := nap(r)
+			r.Reads = append(r.Reads, Read{Kind: "state", Instance: key, Sent: e.Due + 5100*ms, Got: e.Due + 5200*ms, Status: 200, Version: e.Version - 1})
+		}},
+		{"a view went back", "view-backwards", backwards("view")},
+		{"a view did not match its version", "view-wrong", func(r *Record) { read(r, "view").State = "SUSPENDED" }},
+		{"a position went back", "position-backwards", func(r *Record) {
+			r.Positions = append(slices.Clone(r.Positions), Position{Sent: r.Quiet, Got: r.Quiet, Ranges: [][3]int64{{0, 1<<18 - 1, 1}}})
+		}},
+		{"a search hid a missing shard", "position-silent", func(r *Record) {
+			r.Positions = append(slices.Clone(r.Positions), Position{Sent: r.Quiet, Got: r.Quiet})
+		}},
+		{"an accepted start did not run to its end", "start-dropped", func(r *Record) {
+			_, key, _ := find(r, "start", "ship", nil)
+			r.Journals[key] = r.Journals[key][:4]
+		}},
+	}
+	// own gives the journal and the event that a call of a story led to, in a copy that may be spoilt.
+	own := func(r *Record, kind, label string) (*Story, uint64, *Event) {
+		for _, s := range r.Stories {
+			if p := clean.taken(s.one(label)); s.Kind == kind && s.Ended != 0 && s.Variant != "deletion" && p != nil && s.one(label).ok() {
+				r.Own[p.instance] = slices.Clone(r.Own[p.instance])
+				return s, p.instance, &r.Own[p.instance][p.e.Version-1]
+			}
+		}
+		panic("nothing to plant on")
+	}
+	vanish := func(kind, label string) func(*Record) {
+		return func(r *Record) { _, _, e := own(r, kind, label); erase(e) }
+	}
+	add := func(kind, label string, change func(*Story, *Event)) func(*Record) {
+		return func(r *Record) {
+			s, key, e := own(r, kind, label)
+			more := *e
+			change(s, &more)
+			r.Own[key] = slices.Insert(r.Own[key], int(e.Version), more)
+		}
+	}
+	if len(rec.Stories) > 0 && *storyNames == "all" {
+		plants = append(plants, []struct {
+			what, rule string
+			do         func(*Record)
+		}{
+			{"a modification is gone", "lost", vanish("modify", "modify")},
+			{"a resumption is there twice", "doubled", add("suspend", "resume", func(*Story, *Event) {})},
+			{"a signal missed the wait that a request led to", "signal-wait-not-open", vanish("opens", "signal")},
+			{"a message missed the wait that a request led to", "message-wait-not-open", func(r *Record) {
+				for _, s := range r.Stories {
+					if p := clean.taken(s.one("message")); s.Kind == "leads" && p != nil {
+						r.Own[p.instance] = slices.Clone(r.Own[p.instance])
+						erase(&r.Own[p.instance][p.e.Version-1])
+					}
+				}
+			}},
+			{"a recalled parcel was shipped", "recall-overtaken", func(r *Record) {
+				for _, s := range r.Stories {
+					if key := s.one("start").key(); s.Kind == "recall" && key != 0 {
+						r.Own[key] = slices.Clone(r.Own[key])
+						r.Own[key][1].Element = "xship.xrecall-message"
+					}
+				}
+			}},
+			{"a correlation is gone", "lost", vanish("correlate", "message")},
+			{"a conditional start is gone", "conditional-wrong", vanish("conditional", "evaluate")},
+			{"nobody won a claim", "task-wrong", func(r *Record) {
+				for _, s := range r.Stories {
+					for _, c := range s.all("claim") {
+						if p := clean.taken(c); p != nil {
+							r.Own[p.instance] = slices.Clone(r.Own[p.instance])
+							erase(&r.Own[p.instance][p.e.Version-1])
+						}
+					}
+				}
+			}},
+			{"a timer fired in a suspended instance", "suspension-ignored", add("suspend", "suspend", func(_ *Story, e *Event) { e.Type, e.RequestID = "TIMER_FIRED", "" })},
+			{"an instance had two turns", "batch-turns", add("batch", "start", func(s *Story, e *Event) {
+				e.Type, e.RequestID = "INSTANCE_MODIFIED", fmt.Sprint("batch-", s.one("create").key())
+			})},
+			{"an erased instance is back", "erasure-wrong", func(r *Record) {
+				start := r.Stories[slices.IndexFunc(r.Stories, func(s *Story) bool { return s.Kind == "erase" && s.Ended != 0 })].one("start")
+				r.Own[start.key()] = []Event{{Version: 1, Type: "INSTANCE_STARTED", RequestID: start.ID, Time: start.first()}}
+			}},
+		}...)
+	}
+	caught := 0
+	for _, p := range plants {
+		r := &Record{Began: rec.Began, Stopped: rec.Stopped, Quiet: rec.Quiet, Reads: slices.Clone(rec.Reads), Positions: rec.Positions,
+			Spans: rec.Spans, Ranges: rec.Ranges, Journals: maps.Clone(rec.Journals),
+			Stories: rec.Stories, Polls: rec.Polls, Own: maps.Clone(rec.Own), Episodes: rec.Episodes, LeaderChanges: rec.LeaderChanges}
+		for _, q := range rec.Requests {
+			own := *q
+			r.Requests = append(r.Requests, &own)
+		}
+		p.do(r)
+		word := "MISSED"
+		if len(check(r).found[p.rule]) > len(clean.found[p.rule]) {
+			word = "caught"
+			caught++
+		}
+		fmt.Printf("planted: %s: %s by %s\n", p.what, word, p.rule)
+	}
+	fmt.Printf("%d of %d planted violations were caught\n", caught, len(plants))
+	return caught == len(plants)
+}
