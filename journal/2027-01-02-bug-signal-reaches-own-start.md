@@ -7,6 +7,6 @@ A second way was still open. A thrown signal or a fallback broadcast is logged w
 
 **Fix.** A shard always receives its own envelope of a signal in the same command, whatever is left of the quota.
 
-**Test.** `TestASignalPassesOverTheInstanceThatItStartsLater` in `internal/shard/signal_ids_test.go` fails without this fix, and `TestASignalPassesOverTheInstanceThatItStartsWhileALossIsRepaired` in `loss_repair_test.go` without the earlier one.
+**Test.** `TestASignalPassesOverTheInstanceThatItStartsLater` in `internal/shard/signal_ids_test.go` fails without this fix, and `TestASignalPassesOverTheInstanceThatItStartsWhileALossIsRepaired` in `loss_repair_test.go` without the earlier one. The original command now holds.
 
 **Cost.** None.
