@@ -6,6 +6,9 @@
 
 **Fix.** Fences are off unless an operator sets `--fence-after`. The contract allows the wait that a fence avoids, and not the one that it causes.
 
+**Still open.** With `--fence-after`, a fenced replica does not count within the contract's 10 s while the holder of its fence is down. `TestAFencedReplicaCountsBesideADeadOne` in
+`internal/testing/sim/witness_test.go` shows that and is expected to fail. It also checks that the same story passes without fences.
+
 **Test.** `TestFencesAreOffByDefault` in `cmd/millrace/fence_test.go` fails without the fix. The reproduction with default flags now fires its timers on time. The one that sets `--fence-after 3s` still waits, as that flag now says.
 
 **Cost.** With the default flags, a replica that reboots or loses its disk now [waits](2027-01-02-bug-reboot-beside-dead.md) for a dead third one, however long that has been dead.

@@ -131,3 +131,71 @@ func TestAMessageToAnInstancesKeyCostsTheSameAtAnyWidth(t *testing.T) {
 	wide := cost(4000)
 	knownissue.Expect(t, "unbounded-wide-reads", func(t testing.TB) { require.Less(t, wide, 2*narrow) })
 }
+
+// acknowledgedWithin reports whether a request is acknowledged before some ticks have passed.
+func (n *holdingNetwork) acknowledgedWithin(ticks int, id string, req *api.Request) (acknowledged bool) {
+	n.ask(id, req, func() { acknowledged = true })
+	for ; ticks > 0 && !acknowledged; ticks-- {
+		n.advance(1)
+	}
+	return acknowledged
+}
+
+func TestAStartIsAcknowledgedAlthoughItsLoopNeverTakesItsExit(t *testing.T) {
+	const loop = "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\nchoice: exclusiveGateway\n" +
+		"start -> rule -> choice\nchoice -> rule by default\nchoice -> exit if =n > 1\n"
+	const parent = "call: callActivity; call looper\ntake: receiveTask; message item k2\nstart -> call -> take"
+	isAcknowledged := func(t *testing.T, exit, started string) bool {
+		c := newDayLongCluster(t)
+		c.deployDecisions("one: =1")
+		c.deploy("looper", loop+"exit: "+exit)
+		c.deploy("parent", parent)
+		return newHoldingNetwork(c, 1).acknowledgedWithin(3000, "r", start(started, "", nil))
+	}
+	require.True(t, isAcknowledged(t, "serviceTask; job work", "parent"), "a loop that leads to no wait is not waited for")
+	for name, c := range map[string]struct{ exit, started string }{
+		"to a wait":             {"receiveTask; message item k2", "looper"},
+		"to the end of a child": {"endEvent", "parent"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			acknowledged := isAcknowledged(t, c.exit, c.started)
+			knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.True(t, acknowledged) })
+		})
+	}
+}
+
+func TestAnInstanceThatAlwaysHasADecisionPendingAcknowledgesItsRequests(t *testing.T) {
+	const requests = 250
+	c := newDayLongCluster(t)
+	c.deployDecisions("one: =1")
+	c.deploy("p", "work: serviceTask; job work\non: boundaryEvent; on work; signal s3; non-interrupting\n"+
+		"rule: businessRuleTask; with calledDecision decisionId one resultVariable one\nsent: receiveTask; message sent =string(n)\n"+
+		"start -> work\non -> rule -> sent")
+	c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	network := newHoldingNetwork(c, 1)
+	acknowledged := 0
+	for n := range requests {
+		network.ask(fmt.Sprint("g", n), broadcast("s3", numbered(n)), func() { acknowledged++ })
+		network.advance(1)
+	}
+	underLoad := acknowledged
+	network.advance(2000)
+	require.Equal(t, requests, acknowledged)
+	knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.Greater(t, underLoad, requests/10) })
+}
+
+func TestATimerMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("one: =1")
+	c.deploy("p", "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\n"+
+		"nap: intermediateCatchEvent; duration PT1S\nwork: serviceTask; job work\nstart -> rule\nstart -> nap -> work")
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.now += 10 * second
+	c.workOff() // No envelope is carried, as while a node cannot look the decision up.
+	require.True(t, c.hasEvent(instance, "TIMER_FIRED"))
+	movedOn := c.hasEvent(instance, "JOB_CREATED")
+	c.settle()
+	require.True(t, c.hasEvent(instance, "JOB_CREATED"))
+	knownissue.Expect(t, "timer-waits-for-decision", func(t testing.TB) { require.True(t, movedOn) })
+}

@@ -116,6 +116,32 @@ func TestARebootedReplicaCountsBesideADeadOne(t *testing.T) {
 	})
 }
 
+// C has been silent for long enough to be fenced. A dies, and C's process starts again on its own disk.
+func TestAFencedReplicaCountsBesideADeadOne(t *testing.T) {
+	t.Parallel()
+	counts := func(p plan) (acknowledged bool) {
+		w := simulate(t, p, logs(), func(w *world) {
+			w.open()
+			w.awaitReady()
+			restartC := w.stop(record.Kill, w.nodes[2])
+			w.startWaiters()
+			w.sleep(fencingPlan(1).fenceAfter + time.Second)
+			w.stop(record.Kill, w.nodes[0])
+			restartC()
+			w.sleep(10 * time.Second)
+			w.call(w.nodes[1], w.waiter())
+			acknowledged = w.history.Calls[len(w.history.Calls)-1].OK() // This has the reply even if that was lost.
+		})
+		require.Empty(t, w.failures)
+		return acknowledged
+	}
+	require.True(t, counts(plainPlan(1, 3)), "B and C are no majority even without fences")
+	withFences := counts(fencingPlan(1))
+	knownissue.Expect(t, "fence-blocks-majority", func(t testing.TB) {
+		require.True(t, withFences, "the shards wait, although a majority of sound replicas has been up for 10 s")
+	})
+}
+
 // No rebooted replica can tell its disk from an older copy, but the third knows of entries that both copies lack.
 func TestTwoOlderCopiesWaitIfTheThirdReplicaHasSeenMore(t *testing.T) {
 	t.Parallel()
