@@ -311,7 +311,7 @@ func (a *applier) query(queries []query) {
 			switch {
 			case a.decision.Sealed:
 				q.reply(&wire.Reply{Status: wire.Reply_MOVED})
-			case q.staleAt != 0 && a.host.Runtime.Now() > q.staleAt && !releasesLeases(q.call):
+			case q.call == nil, q.staleAt != 0 && a.host.Runtime.Now() > q.staleAt && !releasesLeases(q.call):
 				q.reply(new(wire.Reply))
 			default:
 				a.machine.Query(q.call, q.reply)

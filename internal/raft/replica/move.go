@@ -77,6 +77,8 @@ type mover struct {
 	coordinator handoff.Coordinator
 	// forks counts the successors that are taking over the parent's files, which must stay until then.
 	forks int
+	// nonce tells the answers to this run's reports from those to an earlier run's. It is zero until the first report.
+	nonce uint64
 }
 
 func (m *mover) tick() {
@@ -106,8 +108,11 @@ func (m *mover) reportStage() {
 	r := m.replica
 	now := r.host.Runtime.Now()
 	stage := m.participant.Stage(now, m.local(now))
+	if m.nonce == 0 {
+		m.nonce = r.host.Rand.Uint64()
+	}
 	for _, node := range r.Replicas {
-		m.send(node, &wire.MoveProgress{Stage: wire.MoveProgress_Stage(stage)})
+		m.send(node, &wire.MoveProgress{Stage: wire.MoveProgress_Stage(stage), Nonce: m.nonce})
 	}
 	if stage >= handoff.Current {
 		for _, successor := range r.host.successors(r.Move.ID) {
@@ -156,7 +161,9 @@ func (m *mover) receive(from uint64, message *wire.MoveProgress) {
 	switch {
 	case message.Move != r.Move.ID:
 	case message.Unsealed:
-		r.host.tellSuccessors(r.Move.ID, true)
+		if message.Nonce == m.nonce {
+			r.host.tellSuccessors(r.Move.ID, true)
+		}
 	case message.CheckpointNow:
 		mustWrite := m.participant.OnCheckpointRequest(now, m.local(now))
 		if mustWrite && r.lifecycle.logReconciled() {
@@ -164,10 +171,27 @@ func (m *mover) receive(from uint64, message *wire.MoveProgress) {
 		}
 	case r.serving() && slices.Contains(r.Move.Nodes, from):
 		m.coordinator.OnReport(now, r.node.term, from, handoff.Stage(message.Stage))
-		if handoff.Stage(message.Stage) == handoff.Stalled && !r.decision.Sealed && !m.coordinator.HasProposed() {
-			m.send(from, &wire.MoveProgress{Unsealed: true})
+		if handoff.Stage(message.Stage) == handoff.Stalled {
+			m.confirmUnsealed(from, message.Move, message.Nonce)
 		}
 	}
+}
+
+// confirmUnsealed answers a report if the group has not been sealed. That takes a linearizable read, because
+// this replica may have been deposed without knowing it.
+func (m *mover) confirmUnsealed(to, move, nonce uint64) {
+	r := m.replica
+	a := r.applier
+	r.node.enqueueRead(nil, func(reply *wire.Reply) {
+		if reply.Status != wire.Reply_DONE {
+			return
+		}
+		a.postToControl(func(r *Replica) {
+			if r.Move.ID == move {
+				m.send(to, &wire.MoveProgress{Unsealed: true, Nonce: nonce})
+			}
+		})
+	})
 }
 
 // coordinate runs on the leader.

@@ -27,6 +27,7 @@ type readQueue struct {
 }
 
 type query struct {
+	// A query without a call gets an empty reply, which shows only that the group has not been sealed.
 	call  *wire.Call
 	reply Reply
 	// After staleAt, unless that is zero, the query gets an empty reply instead of being run.

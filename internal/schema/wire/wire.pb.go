@@ -1174,7 +1174,9 @@ type MoveProgress struct {
 	// From the leader: all are current, so it is time for that checkpoint.
 	CheckpointNow bool `protobuf:"varint,4,opt,name=checkpoint_now,json=checkpointNow,proto3" json:"checkpoint_now,omitempty"`
 	// From the leader: the group has not been sealed, so its successors have had no writes.
-	Unsealed      bool `protobuf:"varint,5,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
+	Unsealed bool `protobuf:"varint,5,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
+	// A report carries a number that differs at each start of its node. The answer "unsealed" repeats it.
+	Nonce         uint64 `protobuf:"varint,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,6 +1244,13 @@ func (x *MoveProgress) GetUnsealed() bool {
 		return x.Unsealed
 	}
 	return false
+}
+
+func (x *MoveProgress) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 // Comparison reports a replica's digest of a span of keys at a position of the log. Without a
@@ -2016,13 +2025,14 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06leader\x18\a \x01(\x04R\x06leader\"/\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xf2\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x88\x02\n" +
 	"\fMoveProgress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\x04R\x04move\x12:\n" +
 	"\x05stage\x18\x03 \x01(\x0e2$.millrace.wire.v1.MoveProgress.StageR\x05stage\x12%\n" +
 	"\x0echeckpoint_now\x18\x04 \x01(\bR\rcheckpointNow\x12\x1a\n" +
-	"\bunsealed\x18\x05 \x01(\bR\bunsealed\"9\n" +
+	"\bunsealed\x18\x05 \x01(\bR\bunsealed\x12\x14\n" +
+	"\x05nonce\x18\x06 \x01(\x04R\x05nonce\"9\n" +
 	"\x05Stage\x12\v\n" +
 	"\aSTALLED\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +

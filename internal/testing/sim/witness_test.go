@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
@@ -305,6 +306,70 @@ func TestASuccessorWhoseThreeDisksAreBlankWaits(t *testing.T) {
 			w.mustKeep(starts)
 		})
 	})
+}
+
+// The parent's leader is frozen and cut off while the others seal the parent. It then runs only in short
+// spells, and so goes on believing that it leads. It is the only node that the blank ones hear from.
+func TestBlankSuccessorsDoNotBelieveADeposedLeaderOfTheirParent(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "drained-founders", func(t *testing.T, seed uint64) {
+		p := movingPlan(seed, 3)
+		p.replaceAfter = 0
+		mustHold(t, p, func(w *world) {
+			founders := slices.Clone(w.nodes)
+			w.revise(founders[0], 1)
+			cell := w.join(3)
+			w.settle(settleLimit)
+			for _, n := range founders {
+				w.must(w.drain(n, false), "%s cannot be drained", n)
+			}
+			deposed := w.awaitLeaderOfMoveTo(cell)
+			endWait := w.logFault(record.SlowDisk, "three blank disks", w.nodes, nil)
+			deposed.process.pauses++
+			deposed.process.everPaused = true
+			followers := w.others(append(slices.Clone(cell), deposed)...)
+			heal := w.sever([]*node{deposed}, followers)
+			w.awaitSuccessorOn(cell)
+			restart := w.stopAll(record.Kill, followers...)
+			starts := w.startRevised(cell[0])
+			w.must(len(starts) > 0, "the successor has taken no start")
+			sound := w.exchangeDisks(record.Wipe, cell, make([]*inode, len(cell)))
+			w.sleep(time.Second)
+			deposed.process.unpause()
+			for range 20 {
+				w.sleep(w.between(0, 40*time.Millisecond))
+				w.pause(deposed, 700*time.Millisecond)
+			}
+			heal()
+			restart()
+			w.sleep(10 * time.Second)
+			w.mustNotDeny(cell[0], starts)
+			w.exchangeDisks(record.Kill, cell, sound)
+			w.settle(settleLimit)
+			endWait()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+// awaitLeaderOfMoveTo returns the leader of a shard that has just begun to move wholly to some other nodes.
+func (w *world) awaitLeaderOfMoveTo(cell []*node) *node {
+	isOutside := func(n *node) bool { return !slices.Contains(cell, n) }
+	for end := w.now + time.Minute; ; w.sleep(time.Millisecond) {
+		w.must(w.now < end, "no shard moves to %v", cell)
+		m := w.catalog()
+		for _, move := range m.Moves {
+			if m.HoldsCatalog(move.From) || slices.ContainsFunc(w.nodesOf(m, catalog.NodesOf(move.To...)), isOutside) {
+				continue
+			}
+			for _, n := range w.others(cell...) {
+				if n.leads(move.From) {
+					w.sleep(150 * time.Millisecond) // The leader hears of the move.
+					return n
+				}
+			}
+		}
+	}
 }
 
 // awaitSuccessorOn returns as soon as a successor that is wholly on some nodes has a leader.
