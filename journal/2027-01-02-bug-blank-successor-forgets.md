@@ -9,3 +9,5 @@
 **Test.** `TestASuccessorWhoseThreeDisksAreBlankWaits` in `internal/testing/sim/witness_test.go` fails without the fix.
 
 **Cost.** A move begins up to two ticks later, and its messages have one more field.
+
+**Review.** A second person broke the fix with a [deposed leader of the parent](2027-01-02-bug-deposed-parent-vouches.md), and mended that. Its test passed at 40 seeds, and failed with the fix disabled.

@@ -9,3 +9,5 @@
 **Test.** `TestAClockThatIsFirstReadAfterAJumpDoesNotConfirmIt` in `internal/transport/mesh/clock_test.go` fails without the fix.
 
 **Cost.** A node whose clock is put forward before it has read any peer's has no agreed time for up to a minute. The other replicas do, and lead meanwhile.
+
+**Review.** A second person read the fix, and tried no new fault against it. Its test failed with the fix disabled.

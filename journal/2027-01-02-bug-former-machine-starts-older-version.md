@@ -13,4 +13,4 @@ Asking all replicas would close the gap, but then a plain restart beside a dead 
 
 **Cost.** With the catalog down, a restarted node none of whose shards has a majority answers starts with 503.
 
-**Review.** A second person met the bug at two seeds, and wrote nearly the same fix independently. It passed both seeds, and a script with a stale majority broke it in the way that is described above.
+**Review.** A second person met the bug at two seeds, and wrote nearly the same fix independently. It passed both seeds, and a script with a stale majority broke it in the way that is described above. A third person saw the fix's test pass at 40 seeds, and fail with the fix disabled.

@@ -9,3 +9,5 @@
 **Test.** `TestAnIncarnationThatOnlyOnePeerKnowsHoldsNobodyUp` in `internal/testing/sim/witness_test.go` fails without the fix.
 
 **Cost.** One probe to each peer after a restart. If C has rebooted before B meets it, the shard [waits and says why](2027-01-02-bug-two-bad-disks-forget.md), as for any bad disk beside a reboot.
+
+**Review.** A second person read the fix, and tried no new fault against it. Its test passed at 40 seeds, and failed with the fix disabled.

@@ -9,3 +9,5 @@
 **Test.** `TestAShardDoesNotGoOnUntilItsLossIsRecorded` in `internal/testing/sim/recover_test.go` fails without the fix.
 
 **Cost.** `recover` cannot revive a shard while the catalog has no leader. A node that is restarted in that time needs the order again.
+
+**Review.** A second person restarted each node of the cell in turn between the order and the catalog's return. In 48 simulated runs no key was used again, and every signal and message reached its wait. The fix's test passed at 40 seeds, and failed with the fix disabled.

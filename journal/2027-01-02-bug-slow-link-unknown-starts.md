@@ -9,3 +9,5 @@
 **Test.** `TestNoStartThroughAHealthyNodeIsLeftUnknownWhenALeadersLinksSlowDown` in `internal/testing/sim/late_test.go` plays both kinds of run after 10 s of calm, and demands that every start succeeds. Without the fix, all six runs with two steps fail.
 
 **Cost.** A leader whose nearest follower is that far away keeps more unapplied work in its log, and refuses starts later by one round trip.
+
+**Review.** A second person read the fix, and tried no new fault against it. Its test passed at 40 seeds, and failed with the fix disabled.

@@ -9,3 +9,5 @@
 **Test.** `TestTwoReplicasGoOnFiringTimersOverAVerySlowLink` in `internal/testing/sim/late_test.go` tries 760 to 1,300 ms, and fails without the fix. `TestTwoClocksGiveATimeOverAVerySlowLink` in `internal/transport/mesh/clock_test.go` checks the bounds. On real nodes, timers now fire during the fault, but the latest was 8.9 s late. That is [slow-pair-late](2027-01-02-bug-slow-pair-late.md).
 
 **Cost.** Such a leader now stores writes that it used to refuse, and their callers mostly get 504 in place of 503. An expression that is evaluated through a node behind such links can see a time that is behind by one way of the link.
+
+**Review.** A second person read the fix, and tried no new fault against it. The simulation test passed at 40 seeds, and both tests failed with the fix disabled.

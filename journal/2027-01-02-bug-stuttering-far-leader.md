@@ -9,3 +9,5 @@
 **Test.** `TestALeaderThatStuttersBehindSlowLinksGivesUpTheLeadInTime` in `internal/testing/sim/late_test.go` fails without the fix at 960 ms, where timers are 6 to 7 s late. They are now within 3.1 s. On real nodes the latest was 3.9 s late.
 
 **Cost.** A node that is frozen again and again can lose its leads sooner.
+
+**Review.** A second person read the fix, and tried no new fault against it. Its test passed at 40 seeds, and failed with the fix disabled.
