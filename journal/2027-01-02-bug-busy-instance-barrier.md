@@ -10,3 +10,5 @@ An instance that is always paused, or always has a decision to wait for, still h
 **Test.** `TestABusyInstanceAcknowledgesEachRequestInItsTurn` in `internal/shard` fails without the fix, and also if a continuation does not join its round. `TestRepliesPassABarrierThatLaterRequestsKeepUp` in `internal/shardhost` has the leader's part. The same two loads now have a p99 of 40 and 35 ms.
 
 **Cost.** Envelopes and the barriers' rows have new fields.
+
+**Review.** A second person read the fix, and sent signals to an instance faster than its decisions were made. None was acknowledged while that lasted, which is [still open](2027-01-02-bug-endless-work-holds-reply.md).

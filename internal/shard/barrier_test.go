@@ -318,3 +318,44 @@ func TestARequestWithoutConsequencesIsAcknowledgedWhileAKeysShardIsDown(t *testi
 	require.True(t, c.acknowledged("j", complete(c.openJobs()["work"], nil)))
 	c.mustLeaveNothing()
 }
+
+func TestTheChildrenOfACallTakeNoLaterMessageHoweverItEnds(t *testing.T) {
+	const call = "call: callActivity; call middle"
+	const stop = "\nstop: intermediateCatchEvent; message stop k2\nstart -> call\nstart -> stop -> quit\nquit: "
+	const rule = "businessRuleTask; with calledDecision decisionId one resultVariable n"
+	const handler = "\nhandler: eventSubProcess\n  caught: startEvent; error E\n  done: endEvent\n  caught -> done"
+	byMessage := func(uint64) *api.Request { return publish("stop", "k2", 0, nil) }
+	for name, way := range map[string]struct {
+		model   string
+		request func(parent uint64) *api.Request
+	}{
+		"cancelled":                       {call + "\nstart -> call", cancel},
+		"moved":                           {call + "\nwork: serviceTask; job work\nstart -> call -> work", func(p uint64) *api.Request { return moveToken(p, "call", "work") }},
+		"terminated":                      {call + stop + "endEvent; terminate", byMessage},
+		"many at once":                    {call + "; each x =[1,2,3]" + stop + "endEvent; terminate", byMessage},
+		"after a decision":                {call + stop + rule + "\nlast: endEvent; terminate\nquit -> last", byMessage},
+		"after a pause":                   {call + stop + longScript + "\nlast: endEvent; terminate\nquit -> last", byMessage},
+		"by a sibling's error":            {call + "\nother: callActivity; call failer\nstart -> call\nstart -> other" + handler, byMessage},
+		"by an error after a decision":    {call + stop + rule + "\nlast: endEvent; error E\nquit -> last" + handler, byMessage},
+		"by a condition after a decision": {call + stop + rule + "\nmet: boundaryEvent; on call; when =n = 1\nmet -> end", byMessage},
+		"by a signal":                     {call + "\nhear: boundaryEvent; on call; signal s2\nstart -> call\nhear -> end", func(uint64) *api.Request { return broadcast("s2", nil) }},
+		"by a thrown signal":              {call + "\nhear: boundaryEvent; on call; signal s2\nhear -> end" + stop + "endEvent; signal s2", byMessage},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			inManyOrders(t, func(t *testing.T, c *impatientClient) {
+				c.repeats = true
+				c.deployDecisions("one: =1")
+				c.deploy("child", "sent: receiveTask; message sent k3\nstart -> sent")
+				c.deploy("middle", "call: callActivity; call child\nstart -> call")
+				c.deploy("failer", "stop: receiveTask; message stop k2\nfail: endEvent; error E\nstart -> stop -> fail")
+				c.deploy("p", way.model)
+				parent := c.then("r", start("p", "", nil))
+				c.then("end", way.request(parent))
+				sent := c.then("sent", publish("sent", "k3", hour, nil))
+				c.settle()
+				require.Empty(t, c.messageStatus(sent).Deliveries)
+			})
+		})
+	}
+}

@@ -10,7 +10,7 @@ type Goals uint8
 const (
 	// ToSignal is the opening of a wait for a signal.
 	ToSignal Goals = 1 << iota
-	// ToChild is a call.
+	// ToChild is a call, or the termination of one.
 	ToChild
 	// ToParent is the instance's end, or a throw that may leave it.
 	ToParent
@@ -81,6 +81,7 @@ func markGoals(p *Process) {
 			jumps = append(jumps, entering(e), ending(e))
 		}
 	}
+	goals[ToChild] = append(goals[ToChild], callTerminations(p)...)
 	for _, goal := range []Goals{ToSignal, ToChild, ToParent, ToMessage, ToThrow} {
 		if len(goals[goal]) > 0 {
 			p.Leads |= goal
@@ -88,6 +89,25 @@ func markGoals(p *Process) {
 		}
 	}
 	markEnders(p, effects)
+}
+
+// callTerminations returns the moments that may terminate a call on another path.
+func callTerminations(p *Process) (moments []moment) {
+	hasCall := map[*Element]bool{}
+	for _, e := range p.Elements {
+		for scope := e.Scope; e.Kind == CallActivity && scope != nil; scope = scope.Scope {
+			hasCall[scope] = true
+		}
+	}
+	for _, e := range p.Elements {
+		if hasCall[e.abortedScope()] {
+			moments = append(moments, entering(e))
+		}
+		if hasCall[e.Scope] && e.Scope.cancelsRemaining() {
+			moments = append(moments, ending(e))
+		}
+	}
+	return moments
 }
 
 // connected returns some moments, and all that a graph leads to from them.
