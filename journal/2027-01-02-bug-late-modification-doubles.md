@@ -9,3 +9,5 @@
 **Test.** The scenario `late_modification` in `internal/process`, and "nor is one that moves on while the modification is on its way" in `console/test/slips.spec.ts`. Both fail without the fix.
 
 **Cost.** A request can no longer list several elements in order to terminate whichever is active, and also activate one. It must name those that are active.
+
+**Review.** A second person moved a token whose result had been acknowledged but postponed, also in a multi-instance activity and with listeners. The target ran once each time.

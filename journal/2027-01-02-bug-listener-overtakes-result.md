@@ -11,3 +11,5 @@ subprocess. That element ran without the earlier result's variables.
 the fix. `TestASuspensionChangesNoOutcomeOfARandomModel` now draws start listeners too.
 
 **Cost.** None beyond that of any postponed result.
+
+**Review.** A second person moved a token whose listener's result was postponed, fuzzed random repairs for two minutes, and saw the start listener's test fail without the fix. It held.

@@ -9,3 +9,5 @@
 **Test.** `TestOnlyAFewCommandsOfANewFlowAreLoggedBeforeTheirCostIsKnown` in `internal/flow/scheduler_test.go` fails without the fix. The unchanged simulation test now passes for all of 400 seeds.
 
 **Cost.** The first burst of a flow that has been idle for a minute gets two fewer commands into its first commit.
+
+**Review.** A second person read the fix, saw its test fail without it, and ran the simulation test with one more seed, which passed.

@@ -9,3 +9,5 @@
 **Test.** `TestTheLastOfADiskIsKeptForGivingSpaceBack` in `internal/testing/sim/runaways_test.go` fails without the fix. On real nodes the signals are now refused, and starts were taken again within seconds of the erasure in three runs of three. The work that was under way and compactions still took some of those small disks to zero for a while.
 
 **Cost.** Live instances take no messages, signals or job results on the last quarter of the reserve. P7 gives way there to P10, because a full disk would stop them a moment later, and for good. Such a request is retried, so its refusal comes only after 7 s.
+
+**Review.** A second person suspended, cancelled and erased the instances by batch operations while the simulated disks refused signals. That worked. The case on real nodes was not run again.
