@@ -129,6 +129,7 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 | [night](2027-01-01-night.md) | The benchmark of the peak night: residents that are loaded once, the due time, and the failover |
 | [verify](verify.md), [aimed-verify](2027-01-01-aimed-verify.md) | Checking the promises from outside, under random and under aimed faults |
 | [review-of-changed-tests](2027-01-01-review-of-changed-tests.md) | Whether the tests that changed with the contract are still as strict |
+| [review-of-changed-tests, the second](2027-01-02-review-of-changed-tests.md) | Whether the tests that changed with the bug fixes are still as strict |
 | [load-generator](load-generator.md) | Checking millions of shipments without remembering them |
 
 ## Old and new names

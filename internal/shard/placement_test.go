@@ -287,15 +287,15 @@ func newTwinClusters(t *testing.T, seed uint64) *twinClusters {
 	return w
 }
 
-// both sends a request to each cluster, and demands the same answer.
+// both sends a request to each cluster, and demands that both accept it.
 func (w *twinClusters) both(req func(*cluster) *api.Request) {
 	w.requests++
 	id := fmt.Sprint("r", w.requests)
-	expected := w.one.submit(w.one.command(id, id, req(w.one)))
+	w.one.must(id, id, req(w.one))
 	w.one.settle()
 	sent := req(w.many.cluster)
 	result := w.many.ask(id, id, sent)
-	require.Equal(w.one.t, expected.Code, result.Code, "%v: %s", sent, result.Detail)
+	require.Equal(w.one.t, api.Code_OK, result.Code, "%v: %s", sent, result.Detail)
 }
 
 // act sends a request of any kind.

@@ -5,9 +5,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
+
+func TestAFeedCursorKeepsItsCluster(t *testing.T) {
+	cursor := &api.FeedCursor{Progress: &api.Progress{FirstSlot: 1, LastSlot: 2}, Steps: 3, Cluster: 0xfedcba9876543211}
+	c := &call{r: httptest.NewRequest("GET", feedPath+"?cursor="+feedCursorOf(cursor), nil)}
+	require.True(t, proto.Equal(cursor, c.feedCursor()))
+	require.Nil(t, c.problem)
+}
 
 func TestACursorInsideAStepSurvivesAsText(t *testing.T) {
 	cursor := &api.FeedCursor{Progress: &api.Progress{LastSlot: 99, Change: 7}, Steps: 2, Events: 4000, Cluster: 0xabc}

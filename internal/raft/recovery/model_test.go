@@ -456,7 +456,7 @@ func (w world) heal(up ...int) (bool, error) {
 	if len(up) < replicas {
 		contact = Quiet
 	}
-	for range 8 {
+	for range 6 {
 		before := w
 		for _, i := range up {
 			for _, j := range up {

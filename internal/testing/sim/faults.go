@@ -348,9 +348,16 @@ func (n *node) attendUntilSound() {
 		// A rebooted replica that is sealed reports no wait, so the order has to go to the one with the bad disk.
 		peers := w.groupPeers(n)
 		if slices.ContainsFunc(peers, func(p *node) bool { return p.rebooted }) && !slices.ContainsFunc(peers, func(p *node) bool { return p.spoiled }) {
-			n.endWaits(func(r replica.Status) bool { return r.Wait.AtHand })
+			n.endWaits(func(r replica.Status) bool { return r.Wait.AtHand && w.anyRebooted(r.Wait.Nodes) })
 		}
 	}
+}
+
+// anyRebooted reports whether a member with one of the ids has rebooted.
+func (w *world) anyRebooted(ids []uint64) bool {
+	return slices.ContainsFunc(w.nodes, func(n *node) bool {
+		return n.rebooted && slices.Contains(ids, w.catalog().MemberAt(n.address).GetId())
+	})
 }
 
 // holds reports whether the catalog places a replica of a group on the node.
