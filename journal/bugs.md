@@ -8,8 +8,10 @@ The README describes these as [known issues](../README.md#known-issues).
 
 | Entry | What went wrong |
 |---|---|
+| [endless-work-holds-reply](2027-01-02-bug-endless-work-holds-reply.md) | An instance that never comes to rest leaves its requests unknown |
 | [erased-result](2027-01-02-bug-erased-result.md) | The repeat of an awaited start does not get its first answer once the instance has been erased |
 | [expired-then-delivered](2027-01-02-bug-expired-then-delivered.md) | A message's status reads EXPIRED and later DELIVERED |
+| [fence-blocks-majority](2027-01-02-bug-fence-blocks-majority.md) | With the default flags, a fence kept two sound replicas from serving |
 | [former-machine-starts-older-version](2027-01-02-bug-former-machine-starts-older-version.md) | A node that returned to its former machine started an older version |
 | [interruption-cuts-off-paths](2027-01-02-bug-interruption-cuts-off-paths.md) | An interrupting event in a paused instance cuts off the paths of earlier events |
 | [java-batch-refused](2027-01-02-bug-java-batch-refused.md) | Camunda's Java client could no longer begin any batch operation |
@@ -33,6 +35,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [taken-after-time-to-live](2027-01-02-bug-taken-after-time-to-live.md) | A loop takes messages at waits that opened after their time to live |
 | [thrown-signal-chain](2027-01-02-bug-thrown-signal-chain.md) | A request did not wait for all that its thrown signal led to |
 | [timer-message-signal](2027-01-02-bug-timer-message-signal.md) | Behind a wait that a timer opened, a signal overtakes an acknowledged message |
+| [timer-waits-for-decision](2027-01-02-bug-timer-waits-for-decision.md) | While a decision cannot be looked up, the other paths of its instance stand still |
 | [true-disk-after-older-copy](2027-01-02-bug-true-disk-after-older-copy.md) | A true disk that is put back after a reboot on an older copy is rejected |
 | [trusted-log-damaged-end](2027-01-02-bug-trusted-log-damaged-end.md) | Under `--trust-disks`, damage to the last batch of a log can lose an acknowledged write |
 | [two-older-copies](2027-01-02-bug-two-older-copies.md) | Two replicas that reboot on older copies at once forget what only they had |
@@ -83,6 +86,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [decision-sees-later-variables](2027-01-02-bug-decision-sees-later-variables.md) | A decision or a form on a message's path saw the variables of a later message |
 | [deep-buffer-walk](2027-01-02-bug-deep-buffer-walk.md) | One log entry walked a million expired messages |
 | [deploy-stops-timers](2027-01-02-bug-deploy-stops-timers.md) | One deployment stopped every timer in the cluster for half a minute |
+| [deposed-parent-vouches](2027-01-02-bug-deposed-parent-vouches.md) | A deposed leader told blank replicas that their shard was new, and the shard forgot its writes |
 | [dev-keeps-messages](2027-01-02-bug-dev-keeps-messages.md) | With its clock pinned, the test engine kept messages that a cluster drops |
 | [disks-put-back-rejected](2027-01-02-bug-disks-put-back-rejected.md) | True disks that were put back after a reboot on empty folders were rejected for good |
 | [drain-reported-settled](2027-01-02-bug-drain-reported-settled.md) | A cluster said that it was settled while a drain could not end |
@@ -97,7 +101,6 @@ The README describes these as [known issues](../README.md#known-issues).
 | [false-incident](2027-01-02-bug-false-incident.md) | After a wide termination, the expression `=true` took "too long" |
 | [feed-step-too-large](2027-01-02-bug-feed-step-too-large.md) | One wide step could stop the change feed for good |
 | [feel-silent-differences](2027-01-02-bug-feel-silent-differences.md) | A name with a keyword in it gave null, and some cases of the DMN TCK differed from Camunda's library |
-| [fence-blocks-majority](2027-01-02-bug-fence-blocks-majority.md) | With the default flags, a fence kept two sound replicas from serving |
 | [first-reading-confirms-jump](2027-01-02-bug-first-reading-confirms-jump.md) | A clock that was read for the first time confirmed a jump of all clocks |
 | [former-machine-votes](2027-01-02-bug-former-machine-votes.md) | A node that returned to its former machine voted from its old disk |
 | [from-ai-memory](2027-01-02-bug-from-ai-memory.md) | One deployment of 3 MiB killed a node |
