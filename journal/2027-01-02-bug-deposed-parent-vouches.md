@@ -9,3 +9,5 @@
 **Test.** `TestBlankSuccessorsDoNotBelieveADeposedLeaderOfTheirParent` in `internal/testing/sim/witness_test.go` fails without the read at all six seeds, and passes with it at 40. No test depends on the nonce alone.
 
 **Cost.** A move begins one round trip later, and its messages have one more field.
+
+**Review.** A second person read the fix and ran its test at more seeds (`-script-seeds 15`), and found no fault. No new attack was scripted.

@@ -10,3 +10,5 @@ A second way was still open. A thrown signal or a fallback broadcast is logged w
 **Test.** `TestASignalPassesOverTheInstanceThatItStartsLater` in `internal/shard/signal_ids_test.go` fails without this fix, and `TestASignalPassesOverTheInstanceThatItStartsWhileALossIsRepaired` in `loss_repair_test.go` without the earlier one. The original command now holds.
 
 **Cost.** None.
+
+**Review.** A second person read the fix, and repeated a lost signal that starts an instance. The repeat left one instance, which did not take the signal at its wait.

@@ -85,6 +85,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [dead-clock-votes](2027-01-02-bug-dead-clock-votes.md) | A dead node's last clock reading and one wrong clock made a majority |
 | [decision-sees-later-variables](2027-01-02-bug-decision-sees-later-variables.md) | A decision or a form on a message's path saw the variables of a later message |
 | [deep-buffer-walk](2027-01-02-bug-deep-buffer-walk.md) | One log entry walked a million expired messages |
+| [deferred-order-gives-up-more](2027-01-02-bug-deferred-order-gives-up-more.md) | A `recover` order that waited for the catalog gave up a disk that the operator had not been told about |
 | [deploy-stops-timers](2027-01-02-bug-deploy-stops-timers.md) | One deployment stopped every timer in the cluster for half a minute |
 | [deposed-parent-vouches](2027-01-02-bug-deposed-parent-vouches.md) | A deposed leader told blank replicas that their shard was new, and the shard forgot its writes |
 | [dev-keeps-messages](2027-01-02-bug-dev-keeps-messages.md) | With its clock pinned, the test engine kept messages that a cluster drops |

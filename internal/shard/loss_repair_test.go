@@ -389,3 +389,30 @@ func TestAnotherSignalUnderTheIDOfALostOneIsDelivered(t *testing.T) {
 		})
 	}
 }
+
+func TestTheRepeatOfASignalThatIsLostAgainReachesNoCatchTwice(t *testing.T) {
+	for name, repaired := range map[string]bool{"during the repair": false, "after the repair": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newLosingCluster(t, listensForEver)
+			waiters := c.startMany("p", 3*firstBatch)
+			c.settle()
+			for _, deliver := range []func(){c.settle, func() { c.carryOnce() }, c.settle} {
+				c.lose(2, func() {
+					c.must("g", "", broadcast("s2", nil))
+					deliver()
+				})
+				if repaired {
+					c.repair()
+				}
+			}
+			c.must("g", "", broadcast("s2", nil))
+			c.settle()
+			require.True(t, c.acknowledged("g", broadcast("s2", nil)))
+			for _, key := range waiters {
+				require.Equal(t, 1, c.countEvents(key, "SIGNAL_RECEIVED"))
+			}
+			c.repair()
+			c.mustLeaveNothing()
+		})
+	}
+}

@@ -405,14 +405,41 @@ func (h *Host) AcceptLoss(id uint64) ([]uint64, error) {
 	return awaited, nil
 }
 
-// AcceptLossWhen is AcceptLoss for a replica that waits, as soon as due returns true. The order lapses if the wait ends first.
-func (h *Host) AcceptLossWhen(id uint64, due func() bool) { h.byID[id].deferredOrder = due }
+// A deferredOrder is an operator's order to accept a loss, which is to take effect once due returns true.
+type deferredOrder struct {
+	due func() bool
+	// soundPeers were at hand with their disks when it was given, so the operator did not mean to give them up.
+	soundPeers []uint64
+}
+
+// AcceptLossWhen is AcceptLoss for a replica that waits, as soon as due returns true. The order lapses if the wait ends
+// first, or if it would then give up more than it does now.
+func (h *Host) AcceptLossWhen(id uint64, due func() bool) {
+	r := h.byID[id]
+	givenUp := r.wait().GivenUp()
+	sound := slices.DeleteFunc(r.recovery.PeersWithDisks(), func(peer uint64) bool { return slices.Contains(givenUp, peer) })
+	r.deferredOrder = &deferredOrder{due: due, soundPeers: sound}
+}
 
 func (r *Replica) obeyDeferredOrder() {
-	if r.deferredOrder != nil && r.lifecycle.logReconciled() && (r.wait().Reason == "" || r.deferredOrder()) {
+	order := r.deferredOrder
+	if order == nil || !r.lifecycle.logReconciled() {
+		return
+	}
+	switch {
+	case r.wait().Reason == "", slices.ContainsFunc(order.soundPeers, r.wouldGiveUp):
+		r.deferredOrder = nil
+	case order.due():
 		r.deferredOrder = nil
 		_, _ = r.host.AcceptLoss(r.ID) // It fails only if the wait has ended.
 	}
+}
+
+// wouldGiveUp reports whether accepting a loss now would give up a peer, because it lacks its disk or is silent.
+func (r *Replica) wouldGiveUp(peer uint64) bool {
+	wait := r.wait()
+	hasDisk := slices.Contains(r.recovery.PeersWithDisks(), peer)
+	return !wait.AtHand && (!hasDisk || r.host.Mesh.Suspect(peer) && slices.Contains(wait.Nodes, peer))
 }
 
 // openWait is the replica's wait, unless an operator has dealt with that already.

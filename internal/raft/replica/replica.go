@@ -41,7 +41,7 @@ type Replica struct {
 	// peersHeard has the peers that have answered a probe since the node started.
 	peersHeard []uint64
 	// deferredOrder, if set, says when an operator's order to accept a loss takes effect.
-	deferredOrder func() bool
+	deferredOrder *deferredOrder
 	// awaitedMembers has the nodes that a group's only replica has asked for a later catalog, and waits for.
 	awaitedMembers []uint64
 	scrub          scrubSchedule

@@ -128,16 +128,21 @@ func TestSignalsAndMessagesReachTheirWaitsAfterALoss(t *testing.T) {
 	}
 }
 
+func (w *world) cellWithoutQuorumOfCatalog() []*node {
+	groups := w.groups()
+	hasQuorumOfCatalog := func(g group) bool {
+		return len(slices.DeleteFunc(slices.Clone(groups[0].nodes), func(n *node) bool { return slices.Contains(g.nodes, n) })) < 2
+	}
+	return slices.DeleteFunc(slices.Clone(groups), hasQuorumOfCatalog)[0].nodes
+}
+
 // A shard that went on before the catalog had told all of its loss would trust its list of subscribers.
 func TestAShardDoesNotGoOnUntilItsLossIsRecorded(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
 		mustRecover(t, reliablePlan(seed, 6), func(w *world) {
 			groups := w.groups()
-			hasQuorumOfCatalog := func(g group) bool {
-				return len(slices.DeleteFunc(slices.Clone(groups[0].nodes), func(n *node) bool { return slices.Contains(g.nodes, n) })) < 2
-			}
-			cell := slices.DeleteFunc(slices.Clone(groups), hasQuorumOfCatalog)[0].nodes
+			cell := w.cellWithoutQuorumOfCatalog()
 			signals := append(w.freshSignals(), w.freshSignals()...)
 			w.loseWrites(cell, func() { w.openLookouts(signals) })
 			restart := w.stopAll(record.Kill, w.others(cell...)...)
@@ -153,6 +158,35 @@ func TestAShardDoesNotGoOnUntilItsLossIsRecorded(t *testing.T) {
 			restart()
 			w.awaitReady()
 			w.must(w.eventually(30*time.Second, func() bool { return w.catalog().Losses().GetRepaired() > 0 }), "no loss is repaired")
+		})
+	})
+}
+
+// The operator gives up C, which costs nothing, since A has all the writes. Before the catalog is back, A starts without its disk.
+func TestADeferredOrderGivesUpNoDiskThatWasSoundWhenItWasGiven(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 6), func(w *world) {
+			cell := w.cellWithoutQuorumOfCatalog()
+			a := cell[0]
+			b := cell[1]
+			c := cell[2]
+			restartC := w.stop(record.Kill, c)
+			starts := w.startWaiters()
+			restartOthers := w.stopAll(record.Kill, w.others(cell...)...)
+			w.exchangeDisks(record.Wipe, []*node{b}, []*inode{nil})
+			w.sleep(5 * time.Second)
+			w.recoverGroups(func(group uint64) bool { return group != 0 })
+			sound := w.exchangeDisks(record.Wipe, []*node{a}, []*inode{nil})
+			w.sleep(3 * time.Second)
+			restartC()
+			w.sleep(3 * time.Second)
+			restartOthers()
+			w.sleep(10 * time.Second)
+			w.mustNotDeny(b, starts)
+			w.exchangeDisks(record.Kill, []*node{a}, sound)
+			w.awaitReady()
+			w.mustKeep(starts)
 		})
 	})
 }
