@@ -127,6 +127,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [keyless-starts-lost](2027-01-02-bug-keyless-starts-lost.md) | Acknowledged messages without a correlation key started nothing |
 | [large-awaited-result](2027-01-02-bug-large-awaited-result.md) | An awaited result of nearly 4 MiB gave a stock gRPC client a code on which it starts the instance again |
 | [large-writes](2027-01-02-bug-large-writes.md) | One process's large writes stopped other processes' timers and signals, and exhausted memory |
+| [last-job-hides-worker](2027-01-02-bug-last-job-hides-worker.md) | A worker that took a shard's last job was not counted as a worker |
 | [late-modification-doubles](2027-01-02-bug-late-modification-doubles.md) | A modification that came too late added a token where it was to move one |
 | [lease-cap](2027-01-02-bug-lease-cap.md) | One worker's leases stopped all job types of a shard |
 | [leased-to-nobody](2027-01-02-bug-leased-to-nobody.md) | After a slow link, a pause or a partition, jobs were leased to nobody |

@@ -46,7 +46,8 @@ func (d *Dispatcher) Workers() []*api.JobQueue {
 	byName := func(a, b workerID) int { return cmp.Or(cmp.Compare(a.jobType, b.jobType), cmp.Compare(a.name, b.name)) }
 	var polled []*api.JobQueue
 	for _, id := range slices.SortedFunc(maps.Keys(d.workers.polledAt), byName) {
-		polled = append(polled, &api.JobQueue{Type: id.jobType, Workers: []string{id.name}})
+		since := d.Runtime.Now() - d.workers.polledAt[id]
+		polled = append(polled, &api.JobQueue{Type: id.jobType, Workers: []string{id.name}, Unasked: since.Milliseconds()})
 	}
 	return polled
 }

@@ -7710,7 +7710,7 @@ type JobQueue struct {
 	Idle int64 `protobuf:"varint,5,opt,name=idle,proto3" json:"idle,omitempty"`
 	// The names of some workers that have polled in the last 70 s.
 	Workers []string `protobuf:"bytes,6,rep,name=workers,proto3" json:"workers,omitempty"`
-	// How long ago a worker last asked a shard that has waiting jobs, or else how long ago the newest of their leaders was elected.
+	// How long ago a worker last asked for these jobs, or else how long ago the newest leader of a shard with such jobs was elected.
 	Unasked       int64 `protobuf:"varint,7,opt,name=unasked,proto3" json:"unasked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -16,6 +16,10 @@ const (
 // Unserved reports whether jobs have been waiting for a while, and no worker has asked for them meanwhile.
 func (q *JobQueue) Unserved() bool { return q.Idle >= unservedAfter }
 
+// knowsUnasked reports whether Unasked is set. A shard knows it only while it has jobs, so a worker that has taken
+// a shard's last job is known only to the node that it polled.
+func (q *JobQueue) knowsUnasked() bool { return q.Waiting > 0 || len(q.Workers) > 0 }
+
 // MergeQueues adds up what several shards or nodes report of each job type. It changes none of the parts.
 // The queue with the oldest job comes first.
 func MergeQueues(parts []*JobQueue) []*JobQueue {
@@ -26,7 +30,7 @@ func MergeQueues(parts []*JobQueue) []*JobQueue {
 			q = &JobQueue{Type: part.Type}
 			byType[part.Type] = q
 		}
-		if part.Waiting > 0 && (q.Waiting == 0 || part.Unasked < q.Unasked) {
+		if part.knowsUnasked() && (!q.knowsUnasked() || part.Unasked < q.Unasked) {
 			q.Unasked = part.Unasked
 		}
 		// A worker that asks one shard is at work for all. A job that reaches another shard is no sign of a worker.

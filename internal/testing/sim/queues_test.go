@@ -64,3 +64,20 @@ func TestJobsThatTrickleInWithoutAWorkerAreUnserved(t *testing.T) {
 		w.must(q.Waiting == 21 && q.Unserved(), "with a job of 65 s and later ones it is %v", q)
 	})
 }
+
+// The shard that the worker has asked has no queue left, and so reports nothing of it.
+func TestAWorkerThatTakesTheLastJobOfAShardCountsAsAWorker(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		w.deploy(sketched("narrow", "pack: serviceTask; job engrave\nstart -> pack -> end"))
+		w.startMany("narrow", 20)
+		w.sleep(65 * time.Second)
+		w.must(w.queue("engrave").Unserved(), "jobs of 65 s are served")
+
+		ask := &api.ActivateJobs{Type: "engrave", Worker: "ada", Timeout: 3_600_000, MaxJobs: 20}
+		w.sendUntilAnswered(&api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: ask}}, w.nodes...)
+		w.sleep(6 * time.Second)
+		q := w.queue("engrave")
+		w.must(q.Waiting > 0 && !q.Unserved(), "after the jobs of one shard were taken it is %v", q)
+	})
+}

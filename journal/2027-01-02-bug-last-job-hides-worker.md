@@ -1,0 +1,11 @@
+# A worker that took a shard's last job was not counted as a worker
+
+**How it showed.** The browser test of a backlog failed once. A worker had taken one of twenty jobs, and the console went on saying that nobody had asked for 1.5 minutes.
+
+**Cause.** Only a shard's queue remembered the request, and the queue is dropped with its last job. The test failed whenever the worker's job happened to be the only one of its shard.
+
+**Fix.** The node that a worker has polled reports the time of that poll too, and the cluster's view takes the latest of all.
+
+**Test.** `TestAWorkerThatTakesTheLastJobOfAShardCountsAsAWorker` in `internal/testing/sim` fails without the fix. The browser test is unchanged. The metrics of a node still come from its shards alone.
+
+**Cost.** None.
