@@ -11,9 +11,9 @@ They no longer do so if the third replica knows of a committed entry that both l
 The simulation's two-disk fault draws reboots and damaged tails, and keeps the marks only for the contract's exception. It no longer puts back a disk that another shard has outgrown, which failed seed 11002015. The four reproductions now wait, and answer no 404.
 
 **Cost.** A shard now waits for a disk or for `millrace recover` (1) if one disk is empty, damaged or older while another replica has rebooted and has not yet heard from both others, which includes a loss of power that destroys one disk, and
-(2) if two rebooted replicas both lack an entry that the third knows to be committed. `--trust-disks` avoids both, and then a damaged tail beside a wipe still goes unnoticed.
+(2) if two rebooted replicas both lack an entry that the third knows to be committed. `--trust-disks` avoids both.
 
 The first wait breaks P8's "without an operator", as the contract foresees. No design avoids it. Let A and B acknowledge a write that C has not received, wipe A, and reboot B from a copy made just before. Every disk and message is then as if there had been
 no write and B had merely rebooted. The first cluster must wait, so the second does too. `TestOneLostDiskBesideARebootNeedsNoOperator` is expected to fail, as `lost-disk-beside-reboot`.
 
-**Review.** A second person reran the four reproductions, saw the test fail without the witness rule, and ran over 1,500 random simulations. That showed [a false reason for a wait](2027-01-02-bug-wait-names-wrong-cause.md), now mended. [Two older copies](2027-01-02-bug-two-older-copies.md) and [a damaged end under `--trust-disks`](2027-01-02-bug-trusted-log-damaged-end.md) still lose writes.
+**Review.** A second person reran the four reproductions, saw the test fail without the witness rule, and ran over 1,500 random simulations. That showed [a false reason for a wait](2027-01-02-bug-wait-names-wrong-cause.md), now mended. [Two older copies](2027-01-02-bug-two-older-copies.md) still lose writes. [A damaged end under `--trust-disks`](2027-01-02-bug-trusted-log-damaged-end.md) did too, and has been mended since.

@@ -54,7 +54,7 @@ type Config struct {
 	// AuditOneIn the share of write sets whose commands the followers run. With zero there are none.
 	CompareEvery time.Duration
 	AuditOneIn   uint64
-	// TrustDisks declares that a disk is never replaced by an older copy of itself.
+	// TrustDisks declares that a disk is never replaced by an older copy of itself. The Log must then keep receipts.
 	TrustDisks bool
 	// FenceAfter is how long a replica may be silent before the other two fence it off, so that either
 	// can recover from a reboot without it. Zero is for ever.
@@ -143,7 +143,7 @@ func NewHost(config Config) (*Host, error) {
 	h.commitWait = loop.NewAlarm(h.Runtime, h.Loop, h.wake)
 	h.scrubber = newScrubber(h)
 	h.logWasReplaced = h.Log.RolledBack() || h.Log.Damaged()
-	h.markRolledBack()
+	h.recordDoubts()
 	h.Mesh.HandleBytes(mesh.Raft, h.receiveRaft)
 	h.Mesh.HandleBytes(mesh.WriteSet, h.receiveWriteSet)
 	h.Mesh.HandleBytes(mesh.ReadAhead, h.receiveReadAhead)

@@ -22,13 +22,18 @@ const (
 	inTouchFor = time.Second
 )
 
-// markRolledBack records in the groups' logs that the high-water mark has shown the disk to be an older copy.
-// The mark goes on showing that until the record is durable.
-func (h *Host) markRolledBack() {
+// recordDoubts records in the groups' logs that the disk has turned out to be an older copy, or may have lost its end.
+// The log goes on showing that until the record is durable.
+func (h *Host) recordDoubts() {
 	for _, id := range h.Log.Groups() {
-		if log := h.Log.Group(id); log.RolledBack() {
-			log.SetRecovery(recovery.Decode(log.Recovery()).RolledBack().Encode())
+		log := h.Log.Group(id)
+		durable := recovery.Decode(log.Recovery())
+		if log.RolledBack() {
+			durable = durable.RolledBack()
+		} else if log.CutOff() && durable.Disk >= recovery.Founding {
+			durable.CutOff = true
 		}
+		log.SetRecovery(durable.Encode())
 	}
 }
 
@@ -39,9 +44,8 @@ func (r *Replica) newRecovery() recovery.Machine {
 		durable.Disk = recovery.Fresh
 		r.log.SetRecovery(durable.Encode())
 	}
-	config := recovery.Config{
-		Durable: durable, Trusted: r.log.Verified() || h.TrustDisks, AwaitsProof: r.Origin.Pending, Mark: h.Log.MarkID(), Nonce: h.Rand.Uint64(),
-	}
+	trusted := r.log.Verified() || h.TrustDisks && !durable.CutOff
+	config := recovery.Config{Durable: durable, Trusted: trusted, AwaitsProof: r.Origin.Pending, Mark: h.Log.MarkID(), Nonce: h.Rand.Uint64()}
 	if !r.isObserver() {
 		config.Peers = r.others()
 	}

@@ -54,7 +54,11 @@ func (b *Batch) Write() error {
 			return err
 		}
 	}
-	if err := b.store(); err != nil {
+	err := b.store()
+	if err == nil {
+		err = b.log.receipt.update(b.chain)
+	}
+	if err != nil {
 		return fmt.Errorf("write the Raft log in %s; check the disk and its free space: %w", b.log.options.Dir, err)
 	}
 	for _, c := range b.changes {

@@ -47,6 +47,9 @@ type Options struct {
 	// OnlyCopy says that no other node has these groups. Open then fails if the disk cannot read the log,
 	// because that may pass.
 	OnlyCopy bool
+	// Receipts lets the log tell damage to its end from a torn write even after a reboot. It costs a second
+	// fsync for each batch; see receipt.go.
+	Receipts bool
 	// Nonce must be drawn at random for each Open.
 	Nonce uint64
 	// SegmentBytes is the size at which a new file is begun; 16 MiB by default.
@@ -86,9 +89,10 @@ type Log struct {
 
 	pending     bool
 	outstanding *Batch
-	// mark and buffer belong to the outstanding batch while there is one.
-	mark   mark
-	buffer []byte
+	// mark, receipt and buffer belong to the outstanding batch while there is one.
+	mark    mark
+	receipt receipt
+	buffer  []byte
 }
 
 // Damaged reports whether Open set a damaged log aside and started blank.
@@ -98,7 +102,7 @@ func (l *Log) Damaged() bool { return l.damaged }
 // here. Only Group.Verified says that no earlier Open found otherwise.
 func (l *Log) Intact() bool { return l.intact }
 
-// RolledBack reports whether the mark showed, at Open, that this log is not the one
+// RolledBack reports whether the mark or the receipt showed, at Open, that this log is not the one
 // that was last open here: it is an older copy, or has lost its end.
 func (l *Log) RolledBack() bool { return l.rolledBack }
 
@@ -273,7 +277,7 @@ func (l *Log) Close() error {
 	if b := l.outstanding; b != nil {
 		open = slices.Concat(open, b.dropped, []*segment{b.segment})
 	}
-	err := l.mark.close()
+	err := errors.Join(l.mark.close(), l.receipt.close())
 	for _, s := range open {
 		err = errors.Join(err, s.close())
 	}

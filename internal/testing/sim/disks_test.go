@@ -226,6 +226,67 @@ func TestALostLogIsNotTrustedForItsStore(t *testing.T) {
 	})
 }
 
+// A and B acknowledge a start without C. A dies, and B reboots with a flipped bit in the batch that has it.
+func TestATrustedLogWithADamagedEndLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, fromTheStart := range []bool{true, false} {
+		// What the last batch holds depends on the timing.
+		for _, seed := range seeds(max(5, *scriptSeeds)) {
+			t.Run(fmt.Sprint("from-the-start-", fromTheStart, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				p := reliablePlan(seed, 3)
+				p.trustDisks = fromTheStart
+				mustHold(t, p, func(w *world) {
+					b := w.nodes[1]
+					w.revise(w.nodes[0], 1)
+					w.startRevised(w.nodes[0])
+					restartC := w.stop(record.Kill, w.nodes[2])
+					w.sleep(5 * time.Second)
+					starts := []*record.Call{w.insist(w.identify(record.Request{Op: record.Start, Process: revised}))}
+					restartA := w.stop(record.Kill, w.nodes[0])
+					restartB := w.stop(record.Reboot, b)
+					b.disk.damageEndOfLog()
+					endDamage := w.logFault(record.Tear, "", []*node{b}, nil)
+					restartB()
+					restartC()
+					w.sleep(5 * time.Second)
+					w.mustNotDeny(b, starts)
+
+					// The damaged batch has been written over by now.
+					w.trustDisks = true
+					w.stop(record.Reboot, b)()
+					w.sleep(5 * time.Second)
+					w.mustNotDeny(b, starts)
+					restartA()
+					endDamage()
+					w.awaitReady()
+					w.mustKeep(starts)
+				})
+			})
+		}
+	}
+}
+
+// The flag is the operator's answer to a wait that has already begun.
+func TestDisksCanBeTrustedAfterTheReboot(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 3), func(w *world) {
+			b := w.nodes[1]
+			starts := w.startWaiters()
+			restartC := w.stop(record.Kill, w.nodes[2])
+			restartB := w.stop(record.Kill, b)
+			b.disk.replace(markDir, nil)
+			restartB()
+			w.mustSay(b, "waits to hear from nodes [3]")
+			w.trustDisks = true
+			w.stop(record.Kill, b)()
+			w.mustKeep(starts)
+			restartC()
+		})
+	})
+}
+
 func TestATrustedDiskThatTheLeaderBeliesRecovers(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "reboot", func(t *testing.T, seed uint64) {

@@ -46,27 +46,6 @@ func TestTwoRebootsOnOlderCopiesLoseNothing(t *testing.T) {
 	})
 }
 
-// A and B acknowledge a start without C. A dies, and B reboots with a flipped bit in the batch that has it.
-func TestATrustedLogWithADamagedEndLosesNothing(t *testing.T) {
-	t.Parallel()
-	p := plainPlan(1, 3)
-	p.trustDisks = true
-	expectDenial(t, "trusted-log-damaged-end", p, func(w *world) []*record.Call {
-		w.revise(w.nodes[0], 1)
-		w.startRevised(w.nodes[0])
-		restartC := w.stop(record.Kill, w.nodes[2])
-		w.sleep(5 * time.Second)
-		start := w.insist(w.identify(record.Request{Op: record.Start, Process: revised}))
-		w.stop(record.Kill, w.nodes[0])
-		restartB := w.stop(record.Reboot, w.nodes[1])
-		w.nodes[1].disk.damageEndOfLog()
-		restartB()
-		restartC()
-		w.sleep(5 * time.Second)
-		return []*record.Call{start}
-	})
-}
-
 // B's machine is set back together with its memory, which holds the high-water mark.
 func TestAMachineThatIsSetBackWithItsMarkLosesNothing(t *testing.T) {
 	t.Parallel()
