@@ -1,10 +1,14 @@
-# A true disk that is put back after a reboot on an older copy is rejected
+# A true disk that was put back after a reboot on an older copy was rejected
 
 **How it showed.** In the check of the promises, one node rebooted on an empty folder and another on an older copy. The shards waited, rightly, but went on waiting when both true disks were back. `millrace recover` ended the wait, and lost nothing.
 
-**Cause.** The mark that was created beside the older copy has never heard of the true log, and so takes that for an older copy. [The fix for empty folders](2027-01-02-bug-disks-put-back-rejected.md) covers only a mark that was created beside a log without entries.
+**Cause.** The mark that was created beside the older copy had never heard of the true log, and so took that for an older copy. [The fix for empty folders](2027-01-02-bug-disks-put-back-rejected.md) covered only a mark that was created beside a log without entries.
 
-**Still open.** No fix has been built. Every new mark could allow for an unknown log in the same way. But an older copy that arrives soon after an ordinary reboot would then no longer be recognized, which widens [a loss](2027-01-02-bug-two-older-copies.md) in order to end a wait.
-A fix has to show that the log which turns up continues the one that the mark knows.
+**Fix.** Every new mark notes each group's term, vote and last entry. A log that turns up later is no older copy for a group if it is at least that far, and the group has promised nothing under this mark.
+Such a log has every committed entry that the first one had. It is not verified either, so its replica asks its peers, just as if the machine had rebooted on it. An empty folder is now merely the case in which there is nothing to note.
+Raft's positions are compared, and not the chain of batches, because the true log may have deleted the segments that it shared with the copy.
 
-**Test.** `TestADiskThatIsPutBackAfterARebootOnAnOlderCopyIsAccepted` in `internal/testing/sim/witness_test.go` is expected to fail.
+**Test.** `TestADiskThatIsPutBackAfterARebootOnAnOlderCopyIsAccepted` and its sibling for a much older copy, in `internal/testing/sim/witness_test.go`, fail without the fix.
+`TestANewMarkAllowsOnlyForALogThatContinuesTheOneThatItMet` in `internal/raft/wal/mark_test.go` tries every pair of five copies, and shows that each older one is still recognized.
+
+**Cost.** The mark has a new format, and 40 more bytes for each group until that group's first write after a reboot.

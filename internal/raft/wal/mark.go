@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,10 +17,11 @@ import (
 // byte of the magic is the version.
 //
 //	mark       magic:8 id:8 chain:8 groups count:8 displaced... sum:8
-//	displaced  chain:8 groups groups
+//	displaced  chain:8 groups groups count:8 progress...
 //	groups     count:8 group:8...
+//	progress   group:8 term:8 vote:8 lastIndex:8 lastTerm:8
 const (
-	markMagic = "millmrk3"
+	markMagic = "millmrk4"
 	// The mark remembers up to maxDisplaced displaced logs. It forgets one once more than
 	// maxMovedOn groups have moved on without it.
 	maxDisplaced, maxMovedOn = 4, 256
@@ -68,15 +70,40 @@ type displacedLog struct {
 	chain uint64
 	// verified has the groups that were verified then.
 	verified, movedOn []uint64
+	// atLeast says how far the groups of the unknown log had got, at the least. It leaves out those that have moved on.
+	atLeast []progress
 }
 
-// unknownLog stands for whichever log was in use before the mark was created beside one without entries. That is
-// how a machine starts if it has rebooted and has failed to mount its disk.
+// unknownLog stands for whichever log was in use before the mark was created. A machine may have rebooted on
+// an empty folder or on an older copy, so that is either the log that the mark first met, or one that continues it.
 const unknownLog = 0
 
-// displace records that the log which ended at a chain value is no longer the one in use.
-func (m *mark) displace(chain uint64, verified []uint64) {
-	m.displaced = append(m.displaced, displacedLog{chain: chain, verified: verified})
+// A progress says how far a group had got.
+type progress struct {
+	group, term, vote uint64
+	last              entryID
+}
+
+func (g *Group) progress() progress {
+	return progress{g.id, g.hard.term, g.hard.vote, g.idAt(g.last())}
+}
+
+// continues reports whether p has the vote of an earlier state, and all its committed entries. The second holds
+// for any log that is as up to date by the rule that Raft uses for votes.
+func (p progress) continues(earlier progress) bool {
+	keepsVote := p.term > earlier.term || p.term == earlier.term && (earlier.vote == 0 || p.vote == earlier.vote)
+	return keepsVote && cmp.Or(cmp.Compare(p.last.term, earlier.last.term), cmp.Compare(p.last.index, earlier.last.index)) >= 0
+}
+
+// covers reports whether a log that is taken for d has all that is known to have been promised in one of its groups.
+func (d *displacedLog) covers(g *Group) bool {
+	return !slices.Contains(d.movedOn, g.id) &&
+		!slices.ContainsFunc(d.atLeast, func(p progress) bool { return p.group == g.id && !g.progress().continues(p) })
+}
+
+// displace records that a log is no longer the one in use.
+func (m *mark) displace(d displacedLog) {
+	m.displaced = append(m.displaced, d)
 	m.displaced = m.displaced[max(0, len(m.displaced)-maxDisplaced):]
 }
 
@@ -95,6 +122,7 @@ func (m *mark) recordMovedOn(group uint64) {
 	for i, d := range m.displaced {
 		if !slices.Contains(d.movedOn, group) {
 			m.displaced[i].movedOn = append(d.movedOn, group)
+			m.displaced[i].atLeast = slices.DeleteFunc(d.atLeast, func(p progress) bool { return p.group == group })
 		}
 	}
 	m.displaced = slices.DeleteFunc(m.displaced, func(d displacedLog) bool { return len(d.movedOn) > maxMovedOn })
@@ -120,6 +148,14 @@ func appendGroups(data []byte, groups []uint64) []byte {
 	return appendWords(appendWords(data, uint64(len(groups))), groups...)
 }
 
+func appendProgress(data []byte, all []progress) []byte {
+	data = appendWords(data, uint64(len(all)))
+	for _, p := range all {
+		data = appendWords(data, p.group, p.term, p.vote, p.last.index, p.last.term)
+	}
+	return data
+}
+
 // A wordReader reads 64-bit words. Once the data runs out, it returns zeros and sets short.
 type wordReader struct {
 	rest  []byte
@@ -143,6 +179,13 @@ func (r *wordReader) groups() (groups []uint64) {
 	return groups
 }
 
+func (r *wordReader) progress() (all []progress) {
+	for left := r.word(); left > 0 && !r.short; left-- {
+		all = append(all, progress{r.word(), r.word(), r.word(), entryID{r.word(), r.word()}})
+	}
+	return all
+}
+
 func decodeMark(data []byte) (id uint32, chain uint64, verified []uint64, displaced []displacedLog) {
 	body, ok := bytes.CutPrefix(data, []byte(markMagic))
 	r := wordReader{rest: body, short: !ok}
@@ -150,7 +193,7 @@ func decodeMark(data []byte) (id uint32, chain uint64, verified []uint64, displa
 	chain = r.word()
 	verified = r.groups()
 	for left := r.word(); left > 0 && !r.short; left-- {
-		displaced = append(displaced, displacedLog{r.word(), r.groups(), r.groups()})
+		displaced = append(displaced, displacedLog{r.word(), r.groups(), r.groups(), r.progress()})
 	}
 	sum := xxhash.Sum64(data[:len(data)-len(r.rest)])
 	if r.word() != sum || r.short {
@@ -170,6 +213,7 @@ func (m *mark) write(chain uint64, verified []uint64) error {
 	m.buffer = appendWords(m.buffer, uint64(len(m.displaced)))
 	for _, d := range m.displaced {
 		m.buffer = appendGroups(appendGroups(appendWords(m.buffer, d.chain), d.verified), d.movedOn)
+		m.buffer = appendProgress(m.buffer, d.atLeast)
 	}
 	m.buffer = appendWords(m.buffer, xxhash.Sum64(m.buffer))
 	if err := m.overwrite(m.buffer); err != nil {

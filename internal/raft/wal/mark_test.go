@@ -104,6 +104,35 @@ func TestMarkDoesNotVerifyAnotherDisk(t *testing.T) {
 	}
 }
 
+func TestANewMarkAllowsOnlyForALogThatContinuesTheOneThatItMet(t *testing.T) {
+	r := newRig(t)
+	var copies []*vfs.MemFS
+	for _, step := range []func(){
+		func() { r.grow(1, 1) },
+		func() { r.grow(1, 1) },
+		func() { r.Group(1).SetHardState(2, 0, 0) },
+		func() { r.Group(1).SetHardState(2, 3, 0) },
+		func() { r.grow(1, 1) },
+	} {
+		step()
+		r.commit()
+		copies = append(copies, r.backup())
+	}
+	for met := range copies {
+		for putBack := range copies {
+			for _, movesOn := range []bool{false, true} {
+				r.memory = vfs.NewMem()
+				r.restore(copies[met].CrashClone(vfs.CrashCloneCfg{}))
+				r.Group(1).SetAbstaining(!movesOn)
+				r.grow(1, 1)
+				r.restore(copies[putBack].CrashClone(vfs.CrashCloneCfg{}))
+				require.Equal(t, movesOn || putBack < met, r.Group(1).RolledBack(), "copy %d after copy %d", putBack, met)
+				require.False(t, r.Group(1).Verified())
+			}
+		}
+	}
+}
+
 func TestUnwritableMarkIsRemoved(t *testing.T) {
 	r := verifiedRig(t)
 	var warnings strings.Builder

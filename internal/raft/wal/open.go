@@ -83,15 +83,13 @@ func (l *Log) checkMark(previous uint64) error {
 	chain, verified := l.mark.read()
 	if l.mark.id == 0 {
 		l.mark.id = max(1, uint32(hashWords(l.options.Nonce)))
-		if !slices.ContainsFunc(l.groups, func(g *Group) bool { return g.last() > 0 }) {
-			l.mark.displace(unknownLog, nil)
-		}
+		l.mark.displace(displacedLog{chain: unknownLog, atLeast: l.progress()})
 	}
 	l.intact = chain != 0 && (chain == l.chain || chain == previous)
 	l.rolledBack = chain != 0 && !l.intact
 	if l.rolledBack {
 		l.findRolledBack(previous)
-		l.mark.displace(chain, verified)
+		l.mark.displace(displacedLog{chain: chain, verified: verified})
 		// The old mark stays until the first batch, in which the caller records the rollback.
 		return nil
 	}
@@ -101,12 +99,22 @@ func (l *Log) checkMark(previous uint64) error {
 	return l.mark.write(l.chain, verified)
 }
 
+// progress describes the groups that have had an entry.
+func (l *Log) progress() (all []progress) {
+	for _, g := range l.groups {
+		if g.last() > 0 {
+			all = append(all, g.progress())
+		}
+	}
+	return all
+}
+
 // findRolledBack flags the groups of which this log may lack something, given that it is not the
 // last one used here. The others are as verified as they were when it was displaced.
 func (l *Log) findRolledBack(previous uint64) {
 	displaced := l.mark.findDisplaced(l.chain, previous)
 	for _, g := range l.groups {
-		g.rolledBack = displaced == nil || slices.Contains(displaced.movedOn, g.id)
+		g.rolledBack = displaced == nil || !displaced.covers(g)
 		g.verified = !g.rolledBack && slices.Contains(displaced.verified, g.id)
 	}
 }

@@ -422,8 +422,38 @@ func TestADiskThatIsPutBackAfterARebootOnAnOlderCopyIsAccepted(t *testing.T) {
 		ready = w.eventually(time.Minute, func() bool { return pair[0].ready() && pair[1].ready() })
 	})
 	require.Empty(t, w.failures)
-	knownissue.Expect(t, "true-disk-after-older-copy", func(t testing.TB) {
-		require.True(t, ready, "the shards wait, although all three disks are complete")
+	require.True(t, ready, "the shards wait, although all three disks are complete")
+}
+
+// The true disk has long since deleted the segments that the older copy has.
+func TestADiskThatIsPutBackAfterARebootOnAMuchOlderCopyKeepsEverything(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		p := plainPlan(seed, 3)
+		p.sizes.LogSegment = 8 << 10
+		p.sizes.LogSpare = 8 << 10
+		mustHold(t, p, func(w *world) {
+			pair := w.nodes[:2]
+			starts := w.startWaiters()
+			older := pair[1].backUp()
+			for range 3 {
+				starts = append(starts, w.startWaiters()...)
+				w.sleep(p.sizes.CheckpointEvery)
+			}
+			restartC := w.stop(record.Kill, w.nodes[2])
+			starts = append(starts, w.startWaiters()...)
+			endWait := w.logFault(record.SlowDisk, "two bad disks", pair, nil)
+			sound := w.exchangeDisks(record.Reboot, pair, []*inode{nil, older})
+			restartC()
+			for i, n := range slices.Backward(pair) {
+				w.sleep(3 * time.Second)
+				w.mustNotDeny(n, starts)
+				w.putBack(n, sound[i])
+			}
+			endWait()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
 	})
 }
 
