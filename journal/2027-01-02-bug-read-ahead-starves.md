@@ -1,10 +1,12 @@
-# Reading ahead takes half a core, and starts are refused 10 s before a storm
+# Reading ahead took half a core, and starts were refused 10 s before a storm
 
 **How it showed.** With 125,000 cold timers for each one-core node, about 4,000 starts were refused in the 10 s before they were due, and 13 without reading ahead.
 
-**Cause.** A leader reads all the instances that are due within 10 s as fast as eight loops can, and has its followers do the same. Those loops do not give way to requests.
+**Cause.** A leader read all the instances that were due within 10 s as fast as eight loops could, and had its followers do the same. The block cache could not hold so many, so they were read again when their timers fired.
 
-**Still open.** Making the readers yield after each row did not help. Without them, 107,000 timers had fired after 30 s, where with them all had after 23 s. So merely slowing them would make timers later for the sake of starts, which is the wrong order.
-A fix has to begin as early as the number of timers requires, at a small share of the core, and keep the rows until they are due. That has not been tried. Until then, spread the due times or add nodes; [Performance](../docs/performance.md#storms-and-fan-outs) has the sizes that held.
+**Fix.** A leader reads at most 7,680 rows a second, or a quarter of that while its node is crowded, and one more for each timer that fires and each delivery. It counts the cold timers of the next five minutes, and begins a large storm as early as half that pace requires.
+Each replica keeps the rows until they are written. Followers' reads give way in a burst.
 
-**Test.** `TestReadingAheadLeavesMostOfTheCoreToRequests` in `internal/shardhost/readahead_test.go` is expected to fail. It counts the rows that are read in one tick.
+**Test.** `TestReadingAheadLeavesMostOfTheCoreToRequests`, `TestALargeStormIsReadEarlyAndSlowly` and `TestReadingAheadGivesWayOnACrowdedNode` in `internal/shardhost/readahead_test.go` fail without the fix. [Performance](../docs/performance.md#the-peak-night) has the night that showed it.
+
+**Cost.** Kept rows take up to a sixteenth of the memory budget. A leader scans up to 16,000 keys of timers a second in order to count them. One that is elected just before a large storm has read less of it by then.

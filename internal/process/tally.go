@@ -15,6 +15,9 @@ func (r *Runner) TakeTally() (t Tally) {
 	return t
 }
 
+// SignalsReceived returns the count of that event.
+func (t *Tally) SignalsReceived() uint64 { return t[signalReceived] }
+
 // All yields each type of event with its count, in no order.
 func (t *Tally) All() iter.Seq2[string, uint64] {
 	byType := map[string]uint64{}

@@ -26,6 +26,15 @@ func (t *Tally) fired(lateness int64) {
 	t.Lateness += uint64(lateness)
 }
 
+// DueWork returns how many timers fired and how many signals were delivered.
+func (t *Tally) DueWork() int {
+	count := t.Events.SignalsReceived()
+	for _, fired := range t.Timers {
+		count += fired
+	}
+	return int(count)
+}
+
 // Add adds other to t.
 func (t *Tally) Add(other *Tally) {
 	for i, count := range other.Events {

@@ -12,8 +12,15 @@ import (
 // UpcomingTimers returns the row keys of up to limit instances of a process whose timers are due before
 // a time. It continues from a cursor, which is nil at first, and returns the next.
 func (s *Shard) UpcomingTimers(process uint64, cursor []byte, before int64, limit int) (instances [][]byte, next []byte) {
-	first := timersOf(process).Time(s.timers.floors.get(process))
-	return s.instancesIn(slices.MaxFunc([][]byte{cursor, first}, slices.Compare), timersOf(process).Time(before), limit)
+	next = s.VisitTimers(process, cursor, 0, before, limit, func(_ int64, instance []byte) { instances = append(instances, instance) })
+	return instances, next
+}
+
+// VisitTimers is UpcomingTimers for the timers that are due from some time on, and also tells when each is due.
+func (s *Shard) VisitTimers(process uint64, cursor []byte, from, before int64, limit int, visit func(due int64, instance []byte)) (next []byte) {
+	first := timersOf(process).Time(max(from, s.timers.floors.get(process)))
+	return s.visitWaits(slices.MaxFunc([][]byte{cursor, first}, slices.Compare), timersOf(process).Time(before), limit,
+		func(row, instance []byte) { visit(timerDue(row), instance) })
 }
 
 // WideFanouts returns the serial of the oldest unfinished fan-out of each name, for up to limit names.
@@ -27,23 +34,26 @@ func (s *Shard) WideFanouts(limit int) (serials []uint64) {
 // UpcomingSubscribers is UpcomingTimers for the instances that one of WideFanouts has yet to reach.
 func (s *Shard) UpcomingSubscribers(serial uint64, cursor []byte, limit int) (instances [][]byte, next []byte) {
 	f := s.fanouts.open().bySerial[serial]
-	return s.instancesIn(slices.MaxFunc([][]byte{cursor, f.Cursor}, slices.Compare), rows.In(tableSignalSubscription).Text(f.Name).End(), limit)
+	next = s.visitWaits(slices.MaxFunc([][]byte{cursor, f.Cursor}, slices.Compare), rows.In(tableSignalSubscription).Text(f.Name).End(), limit,
+		func(_, instance []byte) { instances = append(instances, instance) })
+	return instances, next
 }
 
-// instancesIn reads rows whose keys end in an instance and a wait.
-func (s *Shard) instancesIn(from, to []byte, limit int) (instances [][]byte, next []byte) {
-	if slices.Compare(from, to) >= 0 {
-		return nil, from
+// visitWaits reads rows whose keys end in an instance and a wait, and passes each with the key of its instance's row.
+func (s *Shard) visitWaits(from, to []byte, limit int, visit func(row, instance []byte)) (next []byte) {
+	if limit == 0 || slices.Compare(from, to) >= 0 {
+		return from
 	}
 	next = to
 	s.rows.Unmetered.Scan(from, to, func(key, _ []byte) bool {
-		if len(instances) == limit {
+		if limit == 0 {
 			next = slices.Clone(key)
 			return false
 		}
 		instance, _ := instanceAndWait(key)
-		instances = append(instances, rows.In(tableInstance).Key(instance))
+		limit--
+		visit(key, rows.In(tableInstance).Key(instance))
 		return true
 	})
-	return instances, next
+	return next
 }

@@ -51,7 +51,7 @@ func newLeaderState(s *Host) *leaderState {
 	l.reads = newReadScheduler(l)
 	l.endWaiters = &endWaiters{leaderState: l, waiting: map[uint64][]endWaiter{}}
 	l.census = &queueCensus{leader: l, counts: map[string]*queueCount{}}
-	l.readAhead = &readAhead{leader: l}
+	l.readAhead = newReadAhead(l)
 	l.batches = &batchRunner{leader: l}
 	l.startEvents = &startEventSync{leader: l}
 	l.disk = &diskReporter{leader: l}
@@ -101,7 +101,7 @@ func (l *leaderState) tick() {
 	l.startEvents.poll()
 	l.timers.writes.expire(now)
 	l.timers.poll()
-	l.readAhead.poll()
+	l.readAhead.tick()
 	l.outbox.tick()
 	l.jobs.expire(now)
 	l.jobs.reviewTypes(now)
@@ -148,7 +148,7 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	l.env.ReportLateness(l.lateness(at, effects))
 	l.startEvents.poll()
 	l.timers.committed()
-	l.readAhead.pollFanouts()
+	l.readAhead.committed(&effects.Tally)
 }
 
 // lateness returns how far the shard's timers are behind after a commit.

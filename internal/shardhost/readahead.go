@@ -3,19 +3,27 @@ package shardhost
 import (
 	"slices"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/shard"
 )
 
 const (
-	// readAheadBy is how long before its timer an instance is read.
+	// readAheadBy is how long before its timer an instance is read, unless there are too many for that.
 	readAheadBy = 10 * time.Second
 	// rowsPerRead is how many rows a reader takes at a time.
 	rowsPerRead = 32
-	// maxPendingReads bounds the reads that wait for a reader, and so the rows that one poll looks at.
+	// maxPendingReads bounds the reads that wait for a reader, and so the rows that one pass looks at in a poll.
 	maxPendingReads = 64
 	// readAheadNames bounds the signal names for which a poll looks for subscribers.
 	readAheadNames = 4
 	// readAheadQueues bounds the queues of timers that a poll looks into. Any more take turns.
 	readAheadQueues = 256
+
+	// In each readStep, rowsPerStep rows may be read. That takes up to 30% of a core on a node that leads one shard
+	// and follows two. Reading early stays within earlyRowsPerStep, and a crowded node within crowdedRowsPerStep.
+	readStep                                          = 50 * time.Millisecond
+	rowsPerStep, earlyRowsPerStep, crowdedRowsPerStep = 384, 192, 96
 )
 
 // A readAhead has the instances that timers and signals are about to move read from the disk beforehand.
@@ -23,45 +31,115 @@ const (
 // An instance that has waited for days is in no cache. The apply loop reads one row at a time, so
 // without this a storm would take one disk access for each timer, one after another.
 //
+// Reading is paced, so that it leaves most of the core to requests and to due work. A storm that is too large to be
+// read at that pace within readAheadBy is begun earlier, and the store keeps its rows. Each timer that fires and each
+// delivery lets one more row be read, so the pace never holds up work that is due.
+//
 // Timers that are set within readAheadBy of their due time are passed over. Their instances have just been used.
 type readAhead struct {
 	leader *leaderState
-	// timers has a cursor for each process with timers that are near, and fanouts one for each fan-out.
-	timers, fanouts map[uint64][]byte
-	pending         int
-	// lastQueue is where the last poll stopped, or zero if it looked into all the rest.
-	lastQueue uint64
+	// near goes through all timers shortly before they are due, and early through those that the survey asks for.
+	near, early timerPass
+	survey      timerSurvey
+	// fanouts has a cursor for each fan-out.
+	fanouts map[uint64][]byte
+	pending int
+	// paced is how many more rows may be read until stepEnds, and earned how many for the due work that was done.
+	paced, earned int
+	stepEnds      time.Duration
+	alarm         *loop.Alarm
 }
 
-// poll runs at each tick, and when there is room for more reads.
+// A timerPass goes through the queues of timers, which take turns.
+type timerPass struct {
+	// cursors has one for each process with timers that are near enough.
+	cursors map[uint64][]byte
+	// lastQueue is the one that had the last turn.
+	lastQueue uint64
+	// unfinished says that the last poll ran out of room.
+	unfinished bool
+}
+
+func newReadAhead(l *leaderState) *readAhead {
+	r := &readAhead{leader: l, survey: timerSurvey{leader: l}}
+	r.alarm = loop.NewAlarm(l.Runtime, l.loop, func() {
+		if !l.ended {
+			r.poll()
+		}
+	})
+	return r
+}
+
+func (r *readAhead) tick() {
+	r.survey.advance()
+	r.poll()
+}
+
+// committed is told what each commit has done. It looks for fan-outs at once, because a signal gives no notice.
+func (r *readAhead) committed(done *shard.Tally) {
+	r.earned = min(r.earned+done.DueWork(), maxPendingReads*rowsPerRead)
+	r.pollFanouts()
+}
+
+// poll runs at each tick, and at each step while rows are left.
 func (r *readAhead) poll() {
 	r.pollFanouts()
-	s := r.leader.shard
-	horizon := r.leader.env.Now() + readAheadBy.Milliseconds()
-	cursors := map[uint64][]byte{}
-	after := r.lastQueue
-	r.lastQueue = 0
-	scans := 0
-	for _, q := range s.TimerQueues() {
-		if q.Next >= horizon {
-			continue
-		}
-		cursors[q.Process] = r.timers[q.Process]
-		if q.Process <= after || scans == readAheadQueues {
-			continue
-		}
-		instances, next := s.UpcomingTimers(q.Process, r.timers[q.Process], horizon, r.room())
-		cursors[q.Process] = next
-		r.read(instances)
-		scans++
-		if scans == readAheadQueues {
-			r.lastQueue = q.Process
-		}
+	near := r.leader.env.Now() + readAheadBy.Milliseconds()
+	r.pollTimers(&r.near, near, r.room)
+	if r.survey.horizon > near {
+		r.pollTimers(&r.early, r.survey.horizon, r.earlyRoom)
+	} else {
+		r.early = timerPass{}
 	}
-	r.timers = cursors
+	if r.near.unfinished || r.early.unfinished {
+		r.alarm.Within(readStep)
+	} else if r.survey.isNew() {
+		// Instances that the pass has left behind may have become cold since.
+		r.early.cursors = nil
+	}
 }
 
-// pollFanouts also runs after each commit, because a signal gives no notice.
+// pollTimers reads the instances whose timers are due before a horizon, as far as there is room.
+func (r *readAhead) pollTimers(p *timerPass, horizon int64, room func() int) {
+	queues := p.turns(r.leader.shard.TimerQueues(), horizon)
+	rows := maxPendingReads * rowsPerRead
+	p.unfinished = false
+	for _, process := range queues[:min(len(queues), readAheadQueues)] {
+		for {
+			limit := min(room(), rows)
+			if limit == 0 {
+				p.unfinished = true
+				return
+			}
+			var instances [][]byte
+			instances, p.cursors[process] = r.leader.shard.UpcomingTimers(process, p.cursors[process], horizon, limit)
+			p.lastQueue = process
+			rows -= len(instances)
+			r.read(instances)
+			if len(instances) < limit {
+				break
+			}
+		}
+	}
+}
+
+// turns returns the processes with timers before a horizon, in the order of their turns. It drops the cursors of all others.
+func (p *timerPass) turns(queues []shard.TimerQueue, horizon int64) (processes []uint64) {
+	cursors := map[uint64][]byte{}
+	served := 0
+	for _, q := range queues {
+		if q.Next < horizon {
+			cursors[q.Process] = p.cursors[q.Process]
+			processes = append(processes, q.Process)
+			if q.Process <= p.lastQueue {
+				served++
+			}
+		}
+	}
+	p.cursors = cursors
+	return slices.Concat(processes[served:], processes[:served])
+}
+
 func (r *readAhead) pollFanouts() {
 	s := r.leader.shard
 	serials := s.WideFanouts(readAheadNames)
@@ -70,27 +148,43 @@ func (r *readAhead) pollFanouts() {
 		return
 	}
 	cursors := map[uint64][]byte{}
-	for _, serial := range serials {
-		instances, next := s.UpcomingSubscribers(serial, r.fanouts[serial], r.room())
+	for i, serial := range serials {
+		instances, next := s.UpcomingSubscribers(serial, r.fanouts[serial], r.room()/(len(serials)-i))
 		cursors[serial] = next
 		r.read(instances)
 	}
 	r.fanouts = cursors
 }
 
-func (r *readAhead) room() int { return (maxPendingReads - r.pending) * rowsPerRead }
-
-func (r *readAhead) read(instances [][]byte) {
-	for keys := range slices.Chunk(instances, rowsPerRead) {
-		if r.leader.env.ReadAhead(keys, r.onRead) {
-			r.pending++
+// room returns how many rows may be read now.
+func (r *readAhead) room() int {
+	if now := r.leader.Runtime.Now(); now >= r.stepEnds {
+		r.stepEnds = now + readStep
+		r.paced = rowsPerStep
+		if r.leader.env.Crowded() {
+			r.paced = crowdedRowsPerStep
 		}
 	}
+	return min(r.paced+r.earned, (maxPendingReads-r.pending)*rowsPerRead)
 }
 
-func (r *readAhead) onRead() {
-	r.pending--
-	if r.pending == maxPendingReads/2 && !r.leader.ended {
-		r.poll()
+// earlyRoom is room for the rows that are not needed soon. There is none on a crowded node, or if they could not be kept.
+func (r *readAhead) earlyRoom() int {
+	if !r.leader.env.Store().CanKeep() {
+		return 0
+	}
+	room := r.room()
+	return max(0, min(room, r.paced-(rowsPerStep-earlyRowsPerStep)))
+}
+
+func (r *readAhead) read(instances [][]byte) {
+	instances = slices.DeleteFunc(instances, func(key []byte) bool { return !r.leader.env.Store().IsCold(key) })
+	paced := min(r.paced, len(instances))
+	r.paced -= paced
+	r.earned -= len(instances) - paced
+	for keys := range slices.Chunk(instances, rowsPerRead) {
+		if r.leader.env.ReadAhead(keys, func() { r.pending-- }) {
+			r.pending++
+		}
 	}
 }

@@ -7,8 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/storage/store"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // evict leaves the shard's rows on the disk only.
@@ -49,5 +50,53 @@ func TestReadingAheadLeavesMostOfTheCoreToRequests(t *testing.T) {
 		busiestTick = max(busiestTick, time.Duration((r.reads-before)*rowsPerRead)*rowTime)
 	}
 	require.Equal(t, parcels/rowsPerRead, r.reads, "all are read before they are due")
-	knownissue.Expect(t, "read-ahead-starves", func(t testing.TB) { require.LessOrEqual(t, busiestTick, flow.Tick/3) })
+	require.LessOrEqual(t, busiestTick, flow.Tick/3)
+}
+
+func TestALargeStormIsReadEarlyAndSlowly(t *testing.T) {
+	const parcels = 40_000
+	r := newRig(t)
+	r.store(parcels)
+	r.start(r.deploy("other", "nap: intermediateCatchEvent; duration PT59S\nstart -> nap -> end"), 1)
+	r.clock.Advance(roundTrip)
+	r.evict()
+
+	r.clock.Advance(midnight / 3)
+	require.Zero(t, r.rowsRead, "there is still time")
+	for range (midnight*2/3 - readAheadBy - 2*time.Second) / readStep {
+		before := r.rowsRead
+		r.clock.Advance(readStep)
+		require.LessOrEqual(t, r.rowsRead-before, earlyRowsPerStep)
+	}
+	require.Equal(t, parcels+1, r.rowsRead)
+	r.clock.Advance(midnight)
+	require.Equal(t, parcels+1, r.rowsRead, "none is read again")
+	require.False(t, r.timersLeft())
+}
+
+func TestReadingAheadGivesWayOnACrowdedNode(t *testing.T) {
+	r := newRig(t)
+	r.store(3 * fewColdTimers)
+	r.evict()
+	r.crowded = true
+
+	r.clock.Advance(midnight - readAheadBy - time.Second)
+	require.Zero(t, r.rowsRead)
+	r.clock.Advance(2 * time.Second)
+	require.Positive(t, r.rowsRead)
+	require.LessOrEqual(t, r.rowsRead, int(time.Second/readStep)*crowdedRowsPerStep)
+}
+
+func TestReadingAheadKeepsUpWithAFanOutOnACrowdedNode(t *testing.T) {
+	const subscribers = 20_000
+	r := newRig(t)
+	r.start(r.deploy("listener", "wait: intermediateCatchEvent; signal go\nstart -> wait -> end"), subscribers)
+	r.clock.Advance(time.Second)
+	r.evict()
+	r.crowded = true
+
+	r.log(&record.Command{Request: &api.Request{RequestId: "s", Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: "go", Variables: []byte("{}")}}}, Fingerprint: 1})
+	r.clock.Advance(time.Second)
+	require.False(t, r.host.shard.Backlog().Delivering)
+	require.Greater(t, r.rowsRead, 2*int(time.Second/readStep)*crowdedRowsPerStep)
 }

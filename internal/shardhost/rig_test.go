@@ -44,6 +44,7 @@ type rig struct {
 	crowded  bool
 	bursts   int
 	reads    int
+	rowsRead int
 	supplied map[string]bool
 
 	backedUp bool
@@ -58,7 +59,9 @@ type rig struct {
 }
 
 func newRig(t *testing.T) *rig {
-	rows, err := store.Open("shard", store.Options{FS: vfs.NewMem()})
+	cache := store.NewCache(64 << 20)
+	t.Cleanup(cache.Close)
+	rows, err := store.Open("shard", store.Options{FS: vfs.NewMem(), Cache: cache})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, rows.Close()) })
 	r := &rig{t: t, clock: new(looptest.Manual), rows: rows, latency: roundTrip, supplied: map[string]bool{}, models: map[uint64]*record.Model{}}
@@ -127,10 +130,13 @@ func (r *rig) commit() {
 }
 
 func (r *rig) ReadAhead(keys [][]byte, done func()) bool {
-	if r.rows.ReadAhead(keys) == nil {
+	read := r.rows.ReadAhead(keys)
+	if read == nil {
 		return false
 	}
+	read()
 	r.reads++
+	r.rowsRead += len(keys)
 	r.clock.Post(done)
 	return true
 }

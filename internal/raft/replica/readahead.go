@@ -13,29 +13,38 @@ import (
 //
 // A leader that knows which cold rows it will soon need has them read on other loops, several at
 // a time. It also tells its followers, because they need the same rows to follow it, and one of them
-// may have to take over. Nothing but time depends on any of this.
+// may have to take over. A follower's reads give way in a burst, as its apply loop does. Nothing but time depends on any of this.
 const (
-	readLoops = 8
+	// Followers have loops of their own, since those may be held up.
+	readLoops, followerReadLoops = 8, 4
 	// maxFollowerReads bounds the reads that wait on a node for its followers. Further hints are dropped.
 	maxFollowerReads = 1024
 )
 
 // readers are safe on any loop.
 type readers struct {
-	loops        []loop.Loop
-	turn         atomic.Uint32
-	forFollowers atomic.Int32
+	leaders, followers readPool
+	forFollowers       atomic.Int32
+}
+
+// A readPool is some loops that take turns.
+type readPool struct {
+	loops []loop.Loop
+	turn  atomic.Uint32
 }
 
 func newReaders(runtime loop.Runtime) *readers {
 	r := new(readers)
 	for range readLoops {
-		r.loops = append(r.loops, runtime.NewLoop(loop.Read))
+		r.leaders.loops = append(r.leaders.loops, runtime.NewLoop(loop.Read))
+	}
+	for range followerReadLoops {
+		r.followers.loops = append(r.followers.loops, runtime.NewLoop(loop.Read))
 	}
 	return r
 }
 
-func (r *readers) post(f func()) { r.loops[r.turn.Add(1)%readLoops].Post(f) }
+func (p *readPool) post(f func()) { p.loops[p.turn.Add(1)%uint32(len(p.loops))].Post(f) }
 
 // ReadAhead implements Env.
 func (a *applier) ReadAhead(keys [][]byte, done func()) bool {
@@ -43,7 +52,7 @@ func (a *applier) ReadAhead(keys [][]byte, done func()) bool {
 	if read == nil {
 		return false
 	}
-	a.host.readers.post(func() {
+	a.host.readers.leaders.post(func() {
 		read()
 		a.Post(done)
 	})
@@ -89,8 +98,12 @@ func (h *Host) receiveReadAhead(from uint64, hint []byte) {
 		}
 		if read := a.store.ReadAhead(keys); read != nil {
 			h.readers.forFollowers.Add(1)
-			h.readers.post(func() {
-				read()
+			h.readers.followers.post(func() {
+				if h.load.bursting() {
+					h.Runtime.RunLow(func(func()) { read() })
+				} else {
+					read()
+				}
 				h.readers.forFollowers.Add(-1)
 			})
 		}

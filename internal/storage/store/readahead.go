@@ -1,11 +1,158 @@
 package store
 
-// ReadAhead returns a function that brings some rows of one table from the disk into the caches, so that Get need
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// ownKeptBytes is the memory for kept rows of a store that shares no Cache.
+	ownKeptBytes = 4 << 20
+	// keptRowBytes is what a kept row takes beside its key and its value.
+	keptRowBytes = 100
+	// A row that nobody has written is dropped after one to two times keptCalls calls of Idle.
+	keptCalls = 360
+)
+
+// keptRows has the rows that were read ahead, until they are next written. Pebble's cache would not do, because
+// it holds a whole block for each row, and so has lost the first rows of a storm by the time it has the last.
+//
+// The invariant: a kept value is the row's current one. A read reserves a place for each row before it
+// begins, a write removes that place, and the read fills only the places that are still its own.
+type keptRows struct {
+	// budget is how many more bytes the node's stores may keep.
+	budget *atomic.Int64
+	// tables, reads and calls belong to the store's goroutine. A table that is not marked has no places.
+	tables [tableCount]bool
+	reads  uint64
+	calls  int
+	// expired is the last read whose rows the next sweep drops.
+	expired uint64
+
+	mu     sync.Mutex
+	places map[string]keptRow
+}
+
+// A keptRow has a nil value until its read has filled it.
+type keptRow struct {
+	value []byte
+	read  uint64
+}
+
+func newKeptRows(cache *Cache) *keptRows {
+	k := &keptRows{places: map[string]keptRow{}}
+	if cache != nil {
+		k.budget = &cache.keptBudget
+	} else {
+		k.budget = new(atomic.Int64)
+		k.budget.Store(ownKeptBytes)
+	}
+	return k
+}
+
+func (k *keptRows) find(key []byte) (row keptRow, found bool) {
+	if !k.tables[key[0]] {
+		return keptRow{}, false
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	row, found = k.places[string(key)]
+	return row, found
+}
+
+// reserve makes places for some rows as far as the budget goes, and returns the number of their read.
+func (k *keptRows) reserve(keys [][]byte) (read uint64) {
+	k.reads++
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, key := range keys {
+		if _, found := k.places[string(key)]; !found && k.take(keptRowBytes+len(key)) {
+			k.tables[key[0]] = true
+			k.places[string(key)] = keptRow{read: k.reads}
+		}
+	}
+	return k.reads
+}
+
+// take overdraws the budget by one row at most, so that a budget which is used up shows as such.
+func (k *keptRows) take(bytes int) bool {
+	if k.budget.Load() <= 0 {
+		return false
+	}
+	k.budget.Add(-int64(bytes))
+	return true
+}
+
+// fill is safe on any goroutine.
+func (k *keptRows) fill(key, value []byte, read uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if row := k.places[string(key)]; row.read == read && row.value == nil && k.take(len(value)) {
+		k.places[string(key)] = keptRow{slices.Clip(append([]byte{}, value...)), read}
+	}
+}
+
+// forget must be called for each write.
+func (k *keptRows) forget(key []byte) {
+	if !k.tables[key[0]] {
+		return
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if row, found := k.places[string(key)]; found {
+		k.remove(string(key), row)
+	}
+}
+
+func (k *keptRows) remove(key string, row keptRow) {
+	delete(k.places, key)
+	k.budget.Add(int64(keptRowBytes + len(key) + len(row.value)))
+}
+
+// dropUpTo removes the places of a read and of all before it.
+func (k *keptRows) dropUpTo(read uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for key, row := range k.places {
+		if row.read <= read {
+			k.remove(key, row)
+		}
+	}
+}
+
+func (k *keptRows) idle() {
+	k.calls++
+	if k.calls%keptCalls == 0 {
+		k.dropUpTo(k.expired)
+		k.expired = k.reads
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.places) == 0 {
+		k.places = map[string]keptRow{} // A map never shrinks.
+		clear(k.tables[:])
+	}
+}
+
+// IsCold reports whether only the disk has a row, and nobody has read it ahead.
+func (s *Store) IsCold(key []byte) bool {
+	if _, ok := s.inMemory(key); ok {
+		return false
+	}
+	_, found := s.kept.find(key)
+	return !found
+}
+
+// CanKeep reports whether there is memory for more rows that are read ahead. Without it, they only pass through the caches.
+func (s *Store) CanKeep() bool { return s.kept.budget.Load() > 0 }
+
+// ReadAhead returns a function that brings some rows of one table from the disk into memory, so that Get need
 // not wait for them. It is safe on any goroutine, and changes no result. It is nil if there is nothing to read.
 func (s *Store) ReadAhead(keys [][]byte) func() {
 	var cold [][]byte
 	for _, key := range keys {
-		if _, ok := s.inMemory(key); !ok {
+		if s.IsCold(key) {
 			cold = append(cold, key)
 		}
 	}
@@ -13,6 +160,8 @@ func (s *Store) ReadAhead(keys [][]byte) func() {
 		return nil
 	}
 	d := s.disk
+	kept := s.kept
+	read := kept.reserve(cold)
 	return func() {
 		// A damaged block is left for Get or the scrub to report.
 		_ = d.use(func() error {
@@ -21,8 +170,11 @@ func (s *Store) ReadAhead(keys [][]byte) func() {
 				return nil
 			}
 			for _, key := range cold {
-				if it.SeekPrefixGE(key) {
-					_, _ = it.ValueAndErr()
+				if !it.SeekPrefixGE(key) {
+					continue
+				}
+				if value, err := it.ValueAndErr(); err == nil {
+					kept.fill(key, value, read)
 				}
 			}
 			_ = it.Close()

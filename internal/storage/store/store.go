@@ -93,6 +93,8 @@ type Store struct {
 	// disk has the same rows, but those last written are the likeliest to be read next.
 	recent    *layer
 	recentFor int
+	// kept has rows of the disk that were read ahead.
+	kept *keptRows
 
 	confined confinement
 	// flushed says that Fork has begun a checkpoint.
@@ -137,6 +139,7 @@ func Open(dir string, opts Options) (*Store, error) {
 		active:     new(layer),
 		frozen:     new(layer),
 		recent:     new(layer),
+		kept:       newKeptRows(opts.Cache),
 		strict:     opts.Strict,
 		diskGaps:   map[byte]*gaps{},
 		frozenGaps: map[byte]*gaps{},
@@ -176,6 +179,12 @@ func (s *Store) inMemory(key []byte) (value []byte, ok bool) {
 // read reads a row from the disk. It uses an iterator, because Pebble's Get skips the filters of
 // the bottom level.
 func (s *Store) read(key []byte) []byte {
+	if row, _ := s.kept.find(key); row.value != nil {
+		if s.confined.hides(bytes.Clone(key), row.value) {
+			return nil
+		}
+		return row.value
+	}
 	if !s.filters.mayHave(key) {
 		return nil
 	}
@@ -267,6 +276,7 @@ func (s *Store) set(key, value []byte, flags byte) {
 	if s.digester != nil {
 		s.digester.beforeWrite(key)
 	}
+	s.kept.forget(key)
 	t := s.active.tables[key[0]]
 	if t == nil {
 		t = s.active.newTable(key[0], s.lastRows[key[0]])
@@ -295,6 +305,7 @@ func (s *Store) Idle() {
 	if s.recentFor == 0 {
 		s.recent = new(layer)
 	}
+	s.kept.idle()
 	s.closeReaders()
 }
 
@@ -336,6 +347,7 @@ func (s *Store) Health() Health {
 func (s *Store) Close() error {
 	s.closeReaders()
 	s.filters.empty()
+	s.kept.dropUpTo(s.kept.reads)
 	s.active = new(layer)
 	s.frozen = new(layer)
 	s.recent = new(layer)

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -256,8 +257,79 @@ func TestRowsThatWereReadAheadNeedNoDiskAccess(t *testing.T) {
 
 		s.Put(keys[0], []byte("new"))
 		require.Nil(t, s.ReadAhead(keys[:1]), "the row is in memory")
-		late := s.ReadAhead(keys)
+		late := s.ReadAhead(append(keys, []byte{plain, 'x'}))
 		require.NoError(t, s.Close())
 		late()
 	})
+}
+
+func TestARowThatWasReadAheadIsKeptUntilItIsWritten(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	key := []byte{plain, 'k'}
+	keys := [][]byte{key}
+	putOnDisk := func(value string) {
+		s.Put(key, []byte(value))
+		checkpoint(t, s)
+		checkpoint(t, s)
+	}
+	putOnDisk("first")
+	s.ReadAhead(keys)()
+	before := s.disk.db.Metrics().BlockCache
+	require.Equal(t, "first", string(s.Get(key)))
+	require.Equal(t, before, s.disk.db.Metrics().BlockCache, "Pebble was asked")
+
+	putOnDisk("second")
+	require.Equal(t, "second", string(s.Get(key)))
+	require.EqualValues(t, ownKeptBytes, s.kept.budget.Load())
+
+	overtaken := s.kept.reserve(keys)
+	putOnDisk("third")
+	next := s.ReadAhead(keys)
+	s.kept.fill(key, []byte("second"), overtaken)
+	require.Equal(t, "third", string(s.Get(key)))
+
+	next()
+	for range 2 * keptCalls {
+		s.Idle()
+	}
+	require.True(t, s.IsCold(key))
+	require.EqualValues(t, ownKeptBytes, s.kept.budget.Load())
+}
+
+func TestKeptRowsStayWithinTheirBudget(t *testing.T) {
+	const n, size = 200, ownKeptBytes / 50
+	s, err := Open(testDir, Options{FS: storeWith(t, generation("a", n, size))})
+	require.NoError(t, err)
+	var keys [][]byte
+	for i := range n {
+		keys = append(keys, fmt.Appendf([]byte{plain}, "%06d", i))
+	}
+	s.ReadAhead(keys)()
+	require.False(t, s.CanKeep())
+	require.Greater(t, s.kept.budget.Load(), int64(-2*size))
+	require.NotNil(t, s.Get(keys[n-1]))
+	require.NoError(t, s.Close())
+	require.EqualValues(t, ownKeptBytes, s.kept.budget.Load())
+}
+
+// Reads run at once, later, or beside the writes and checkpoints that follow.
+func TestReadingAheadChangesNoResult(t *testing.T) {
+	for seed := range uint64(8) {
+		w := &walk{T: t, rng: rand.New(rand.NewPCG(seed, 1)), keys: 8 << seed, fs: vfs.NewCrashableMem(), model: rows{}, history: map[Position]rows{{}: {}}}
+		w.store = open(t, crashSafe{w.fs})
+		var reads sync.WaitGroup
+		for range 6000 {
+			w.step()
+			switch read := w.store.ReadAhead([][]byte{w.key()}); {
+			case read == nil:
+			case w.rng.IntN(4) == 0:
+				w.deferred = append(w.deferred, read)
+			default:
+				reads.Go(read)
+			}
+		}
+		reads.Wait()
+		w.runDeferred()
+		require.Equal(t, w.model, contents(w.store))
+	}
 }

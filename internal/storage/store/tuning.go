@@ -29,12 +29,14 @@ type Cache struct {
 	blocks       *pebble.Cache
 	files        *pebble.FileCache
 	filterBudget atomic.Int64
+	keptBudget   atomic.Int64
 }
 
-// NewCache returns a cache for that many bytes of blocks, and half as many of filters.
+// NewCache returns a cache for that many bytes of blocks, as many of rows that were read ahead, and half as many of filters.
 func NewCache(bytes int64) *Cache {
 	c := &Cache{blocks: pebble.NewCache(bytes), files: pebble.NewFileCache(openFileShards, openFiles)}
 	c.filterBudget.Store(bytes / 2)
+	c.keptBudget.Store(bytes)
 	return c
 }
 

@@ -26,7 +26,7 @@ const (
 	// watchTimeout is how long a look from outside waits for a silent node before it asks another.
 	watchTimeout = time.Second
 	// uncacheBefore is how long before the timers are due the run's own nodes lose their page cache once more.
-	// Their scrub has read the stores back since the restart, and their reading ahead has yet to begin.
+	// Their scrub has read the stores back since the restart. Their reading ahead has yet to begin, unless the storm is large.
 	uncacheBefore = 15 * time.Second
 )
 

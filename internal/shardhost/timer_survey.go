@@ -1,0 +1,106 @@
+package shardhost
+
+import (
+	"time"
+)
+
+const (
+	// A survey looks surveySpan ahead, at surveyRows rows in each tick, and the next begins surveyPause after its end.
+	surveySpan, surveyPause = 5 * time.Minute, 5 * time.Second
+	surveyRows              = 4096
+	// fewColdTimers can be read at the usual pace in a small part of readAheadBy.
+	fewColdTimers = 8192
+	// earlyRowTime is the time that is allowed for each row that is read early. A third of it is spare.
+	earlyRowTime = readStep / earlyRowsPerStep * 3 / 2
+)
+
+// A timerSurvey counts the timers of the next minutes whose instances are cold, to find out how early reading has to begin.
+type timerSurvey struct {
+	leader *leaderState
+	// horizon is the time before which timers are to be read now, in order for all to be read in time.
+	horizon int64
+
+	// cold has a count for each second after from. It is nil between surveys.
+	cold []int
+	from int64
+	// process and cursor say where the survey goes on.
+	process uint64
+	cursor  []byte
+	nextAt  time.Duration
+	// found says that the survey has asked for rows since the last call of isNew.
+	found bool
+}
+
+// advance does one tick's part of the survey.
+func (v *timerSurvey) advance() {
+	now := v.leader.Runtime.Now()
+	if now < v.nextAt {
+		return
+	}
+	if v.cold == nil {
+		v.cold = make([]int, surveySpan/time.Second)
+		v.from = v.leader.env.Now() + readAheadBy.Milliseconds()
+		v.process = 0
+		v.cursor = nil
+	}
+	finished := v.count()
+	v.plan()
+	if finished {
+		v.cold = nil
+		v.nextAt = now + surveyPause
+	}
+}
+
+// count reports whether it has come to the end of the last queue.
+func (v *timerSurvey) count() (finished bool) {
+	s := v.leader.shard
+	rows := v.leader.env.Store()
+	until := v.from + surveySpan.Milliseconds()
+	scans := readAheadQueues
+	left := surveyRows
+	for _, q := range s.TimerQueues() {
+		if q.Process < v.process || q.Next >= until {
+			continue
+		}
+		if q.Process > v.process {
+			v.process = q.Process
+			v.cursor = nil
+		}
+		if scans == 0 {
+			return false
+		}
+		scans--
+		v.cursor = s.VisitTimers(q.Process, v.cursor, v.from, until, left, func(due int64, instance []byte) {
+			left--
+			if rows.IsCold(instance) {
+				v.cold[(due-v.from)/1000]++
+			}
+		})
+		if left == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// plan moves the horizon beyond each second whose timers, with all before them, cannot wait for the next survey.
+func (v *timerSurvey) plan() {
+	now := v.leader.env.Now()
+	total := 0
+	for second, count := range v.cold {
+		total += count
+		due := v.from + int64(second)*1000
+		needed := readAheadBy + surveyPause + time.Duration(total)*earlyRowTime
+		if count > 0 && total > fewColdTimers && due-now < needed.Milliseconds() {
+			v.horizon = max(v.horizon, due+1000)
+			v.found = true
+		}
+	}
+}
+
+// isNew reports whether cold instances have been found before the horizon since it was last called.
+func (v *timerSurvey) isNew() bool {
+	found := v.found
+	v.found = false
+	return found
+}
