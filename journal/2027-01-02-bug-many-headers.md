@@ -10,4 +10,4 @@
 
 **Cost.** Each request counts its line ends. A request with over 200 header lines may be refused.
 
-**Review.** The reproduction holds, but strangers who filled their pool could have a known gRPC client evicted for its next long headers. A connection that has shown a valid token now pays from its own account (`TestStrangersCannotHaveAKnownClientEvictedForItsLongHeaders`), and until then it has a read buffer of 1 KiB instead of 32. The other buffers of strangers' connections are still bounded only by `--max-connections`.
+**Review.** The reproduction holds, but strangers who filled their pool could have a known gRPC client evicted for its next long headers. A connection that has shown a valid token now pays from its own account (`TestStrangersCannotHaveAKnownClientEvictedForItsLongHeaders`), and until then it has a read buffer of 1 KiB instead of 32. The other buffers of strangers' connections are the subject of [strangers-connections](2027-01-02-bug-strangers-connections.md).

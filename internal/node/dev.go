@@ -30,7 +30,7 @@ func RunDev(ctx context.Context, c Config, ready func(httpAddress, grpcAddress s
 	if err != nil {
 		return err
 	}
-	clients, err := c.listen()
+	clients, err := c.listen(rules.Rules)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/stream"
 	"github.com/millrace-io/millrace/internal/gateway/tracing"
 	"github.com/millrace-io/millrace/internal/gateway/zeebe"
+	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
@@ -32,13 +34,14 @@ type listeners struct {
 	endWaits []func()
 }
 
-func (c *Config) listen() (l *listeners, err error) {
+func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 	l = new(listeners)
-	l.httpListener, err = serve.Listen(c.Listen, c.MaxConnections)
+	share := divide(cmp.Or(c.Memory, memory.Standard)).connections
+	l.httpListener, err = serve.Listen(c.Listen, min(c.MaxConnections, rules.HTTPConnections(share)), rules.Greeting())
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
-	l.grpcListener, err = serve.Listen(c.GRPCListen, c.MaxConnections)
+	l.grpcListener, err = serve.Listen(c.GRPCListen, min(c.MaxConnections, rules.GRPCConnections(share)), rules.Greeting())
 	if err != nil {
 		_ = l.httpListener.Close()
 		return nil, fmt.Errorf("--grpc-listen: %w", err)

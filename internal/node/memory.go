@@ -13,6 +13,8 @@ const (
 	standardClients   = 384 << 20
 	standardStrangers = 128 << 20
 	standardInbox     = 64 << 20
+	// standardConnections is for each of the two ports.
+	standardConnections = 192 << 20
 	// standardDecoders is how many large messages may be decoded at once.
 	standardDecoders = 2
 )
@@ -24,18 +26,20 @@ type memoryShares struct {
 	heap              int
 	clients, decoders int
 	strangers         int
+	connections       int
 	inbox             int
 	engine            engine.Sizes
 }
 
 func divide(budget memory.Bytes) memoryShares {
 	return memoryShares{
-		budget:    budget,
-		heap:      budget.Scale(standardHeap),
-		clients:   budget.Scale(standardClients),
-		decoders:  max(1, budget.Scale(standardDecoders)),
-		strangers: budget.Scale(standardStrangers),
-		inbox:     max(tcp.MaxFrameBytes, budget.Scale(standardInbox)),
-		engine:    engine.DefaultSizes.Scaled(budget.Scale),
+		budget:      budget,
+		heap:        budget.Scale(standardHeap),
+		clients:     budget.Scale(standardClients),
+		decoders:    max(1, budget.Scale(standardDecoders)),
+		strangers:   budget.Scale(standardStrangers),
+		connections: budget.Scale(standardConnections),
+		inbox:       max(tcp.MaxFrameBytes, budget.Scale(standardInbox)),
+		engine:      engine.DefaultSizes.Scaled(budget.Scale),
 	}
 }

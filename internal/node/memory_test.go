@@ -168,6 +168,28 @@ func TestHTTPBodiesBeyondTheBudgetAreRefused(t *testing.T) {
 	require.Equal(t, http.StatusOK, get(t, l, "localhost", "/openapi.json").StatusCode)
 }
 
+func TestStrangersConnectionsAreBoundedByTheBudget(t *testing.T) {
+	// An idle connection takes at least this much.
+	const connectionBytes = 50 << 10
+	c := loopback(t)
+	c.Memory = memory.Least
+	c.MaxConnections = 10_000
+	l := start(t, c)
+	isServed := func() bool {
+		conn, err := net.Dial("tcp", l.grpcListener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		_, _ = io.WriteString(conn, http2.ClientPreface)
+		require.NoError(t, http2.NewFramer(conn, nil).WriteSettings())
+		require.NoError(t, conn.SetReadDeadline(time.Now().Add(time.Second)))
+		_, err = conn.Read(make([]byte, 1))
+		return err == nil
+	}
+	for served := 0; isServed(); served++ {
+		require.Less(t, served*connectionBytes, int(memory.Least)/10)
+	}
+}
+
 func liveHeap() int {
 	var stats runtime.MemStats
 	runtime.GC()

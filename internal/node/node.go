@@ -115,7 +115,7 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	if err != nil {
 		return err
 	}
-	clients, err := c.listen()
+	clients, err := c.listen(rules.Rules)
 	if err != nil {
 		return err
 	}

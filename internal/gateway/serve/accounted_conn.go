@@ -3,6 +3,7 @@ package serve
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -20,9 +21,13 @@ const (
 	readBufferBytes, strangersBufferBytes = 32 << 10, 1 << 10
 	// openHeadersBytes is what a call's headers can take while they are parsed. Compression lets a few bytes stand for all of it.
 	openHeadersBytes = 2 * maxHeaderBytes
+	// maxSettingsBytes has room for 32 settings, of which about ten exist. gRPC queues a hundred such frames for a client that does not read.
+	maxSettingsBytes = 32 * 6
 	// evictionGrace is how long an evicted client has to take its answers, and then again to hang up.
 	evictionGrace = 2 * time.Second
 )
+
+var errTooManySettings = errors.New("a frame has too many settings")
 
 // accountingCredentials give each connection an account. They wrap it above TLS, where its frames
 // can be read.
@@ -37,8 +42,9 @@ type connInfo struct {
 	conn *accountedConn
 }
 
-func (c accountingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, info, err := c.TransportCredentials.ServerHandshake(socket)
+func (c accountingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	socket := raw.(*countedConn)
+	conn, info, err := c.shakeHands(socket)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -51,6 +57,15 @@ func (c accountingCredentials) ServerHandshake(socket net.Conn) (net.Conn, crede
 	return accounted, connInfo{info, accounted}, nil
 }
 
+func (c accountingCredentials) shakeHands(socket *countedConn) (net.Conn, credentials.AuthInfo, error) {
+	if c.Info().SecurityProtocol != "tls" {
+		return c.TransportCredentials.ServerHandshake(socket)
+	}
+	rationed := ration(socket)
+	secured, info, err := c.TransportCredentials.ServerHandshake(rationed)
+	return plainTextConn{secured, rationed}, info, err
+}
+
 func connOf(ctx context.Context) *accountedConn {
 	from, _ := peer.FromContext(ctx)
 	return from.AuthInfo.(connInfo).conn
@@ -61,7 +76,7 @@ func connOf(ctx context.Context) *accountedConn {
 type accountedConn struct {
 	net.Conn
 	// socket is the connection below TLS.
-	socket net.Conn
+	socket *countedConn
 	// account is in the clients' pool, and asStranger in the strangers'.
 	account, asStranger *memory.Account
 
@@ -71,6 +86,7 @@ type accountedConn struct {
 	current frame
 	unread  int
 	// headers is the account that pays for headers that span several frames, and holdsHeaders says that it does so now.
+	// The decoder never gives its buffer back, so that lasts as long as the connection.
 	headers      *memory.Account
 	holdsHeaders bool
 	// out belongs to the goroutine that writes.
@@ -99,7 +115,10 @@ func (c *accountedConn) Read(p []byte) (int, error) {
 }
 
 func (c *accountedConn) nextFrame() error {
-	c.chargeHeaders(c.current.leavesHeadersOpen())
+	if c.current.leavesHeadersOpen() && !c.holdsHeaders {
+		c.holdsHeaders = true
+		c.headers.Hold(openHeadersBytes)
+	}
 	header, err := c.in.Peek(frameHeaderBytes)
 	if err != nil {
 		return err
@@ -118,6 +137,10 @@ func (c *accountedConn) nextFrame() error {
 		}
 		c.account.WaitForRoom()
 		c.callOn(c.current.stream).read(c.current, padding)
+	case settingsFrame:
+		if c.current.length > maxSettingsBytes {
+			return errTooManySettings
+		}
 	case resetFrame:
 		c.callOn(c.current.stream).closeStream()
 	}
@@ -137,23 +160,22 @@ func (c *accountedConn) padding() (int, error) {
 	return 1 + int(begun[frameHeaderBytes]), nil
 }
 
-func (c *accountedConn) chargeHeaders(open bool) {
-	if open && !c.holdsHeaders {
-		c.headers.Hold(openHeadersBytes)
-	} else if !open && c.holdsHeaders {
-		c.headers.Drop(openHeadersBytes)
-	}
-	c.holdsHeaders = open
-}
-
 // recognize stops treating the client as a stranger, once it has shown a valid token. Strangers could
-// otherwise fill their pool, and have it evicted for its next long headers.
-func (c *accountedConn) recognize() {
-	if c.in.Size() < readBufferBytes {
-		c.chargeHeaders(false)
-		c.headers = c.account
-		c.in = bufio.NewReaderSize(c.in, readBufferBytes)
+// otherwise fill their pool, and have it evicted for its next long headers. It reports false if the
+// connection has been closed to make room.
+func (c *accountedConn) recognize() bool {
+	if c.in.Size() == readBufferBytes {
+		return true
+	} else if !c.socket.keepPlace() {
+		return false
 	}
+	c.asStranger.Close()
+	c.headers = c.account
+	if c.holdsHeaders {
+		c.headers.Hold(openHeadersBytes)
+	}
+	c.in = bufio.NewReaderSize(c.in, readBufferBytes)
+	return true
 }
 
 func (c *accountedConn) Write(p []byte) (int, error) {
@@ -190,9 +212,7 @@ func (c *accountedConn) evict() {
 		time.Sleep(10 * time.Millisecond)
 	}
 	c.hungUp.Store(true)
-	if socket, ok := c.socket.(halfCloser); ok {
-		_ = socket.CloseWrite()
-	}
+	_ = c.socket.CloseWrite()
 	_ = c.socket.SetReadDeadline(time.Now()) // gRPC then fails to read, and calls Close.
 	// Its reader may also be waiting for a call to end, or for the writer.
 	time.AfterFunc(evictionGrace, func() { _ = c.socket.Close() })

@@ -61,14 +61,13 @@ func noMemory() error { return status.Error(codes.ResourceExhausted, gateway.NoM
 
 // openCall admits the call whose headers gRPC has just read. It runs on the goroutine that reads.
 func (c *accountedConn) openCall(ctx context.Context, header metadata.MD, end context.CancelCauseFunc) (context.Context, error) {
-	c.recognize()
 	opened := &call{conn: c, stream: c.current.stream, end: end, overhead: callBytes}
 	for name, values := range header {
 		for _, value := range values {
 			opened.overhead += fieldBytes + len(name) + len(value)
 		}
 	}
-	if !c.account.OpenCall(opened.overhead) {
+	if !c.recognize() || !c.account.OpenCall(opened.overhead) {
 		return ctx, noMemory()
 	}
 	c.mu.Lock()

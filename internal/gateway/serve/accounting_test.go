@@ -22,7 +22,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const patience = 20 * time.Second
@@ -38,7 +37,11 @@ type testService struct {
 var bothWays = &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}
 
 func startTestService(t *testing.T, budget int) *testService {
-	s := &testService{listener: listen(t, 10), pool: memory.NewPool(budget, 1), stored: make(chan struct{}, 100), leave: make(chan struct{})}
+	return startTestServiceOn(t, listen(t, 10), patient(), budget)
+}
+
+func startTestServiceOn(t *testing.T, listener net.Listener, rules Rules, budget int) *testService {
+	s := &testService{listener: listener, pool: memory.NewPool(budget, 1), stored: make(chan struct{}, 100), leave: make(chan struct{})}
 	idle := func(_ any, rpc grpc.ServerStream) error {
 		_ = rpc.SendHeader(nil)
 		<-rpc.Context().Done()
@@ -66,7 +69,6 @@ func startTestService(t *testing.T, budget int) *testService {
 			return nil, status.Error(codes.Aborted, "unknown")
 		})
 	}
-	rules := patient()
 	s.strangers = memory.NewPool(budget, 0)
 	rules.Memory = s.pool
 	rules.Strangers = s.strangers
@@ -227,13 +229,23 @@ func TestStrangersCannotHaveAKnownClientEvictedForItsLongHeaders(t *testing.T) {
 	require.Zero(t, evictions)
 }
 
-func TestStrangersConnectionsAreChargedForTheirBuffers(t *testing.T) {
+// gRPC's decoder keeps the buffer that it needed for them.
+func TestAStrangerPaysForItsLongHeadersUntilItLeaves(t *testing.T) {
 	s := startTestService(t, 1<<20)
-	s.sendUnfinished(t, "/Test/Idle", "bad")
-	knownissue.Expect(t, "strangers-connections", func(t testing.TB) {
-		used, _ := s.strangers.Stats()
-		require.Positive(t, used)
-	})
+	conn := say(t, s.listener, http2.ClientPreface)
+	frames := http2.NewFramer(conn, conn)
+	require.NoError(t, frames.WriteSettings())
+	require.NoError(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0x83}}))
+	require.NoError(t, frames.WriteContinuation(1, true, []byte{0x86}))
+	waitUntilRead(t, frames)
+	used, _ := s.strangers.Stats()
+	require.EqualValues(t, openHeadersBytes, used)
+}
+
+func TestAConnectionWithHundredsOfSettingsIsClosed(t *testing.T) {
+	conn := say(t, startTestService(t, 1<<20).listener, http2.ClientPreface)
+	require.NoError(t, http2.NewFramer(conn, nil).WriteSettings(make([]http2.Setting, 500)...))
+	requireClosed(t, conn)
 }
 
 func TestIdleCallsAreRefusedBeyondTheirBudget(t *testing.T) {

@@ -10,6 +10,7 @@ const (
 	dataFrame         = 0
 	headersFrame      = 1
 	resetFrame        = 3
+	settingsFrame     = 4
 	continuationFrame = 9
 
 	endStreamFlag  = 1

@@ -32,7 +32,7 @@ var refusalCodes = map[api.Code]codes.Code{
 }
 
 // GRPC returns the options of a server that enforces the rules. roles gives the role that each
-// method needs by its full name, such as /grpc.health.v1.Health/Check.
+// method needs by its full name, such as /grpc.health.v1.Health/Check. The server takes a listener from Listen.
 func (r Rules) GRPC(roles map[string]api.Role) []grpc.ServerOption {
 	transport := insecure.NewCredentials()
 	if r.TLS != nil {
@@ -49,7 +49,7 @@ func (r Rules) GRPC(roles map[string]api.Role) []grpc.ServerOption {
 		}),
 		grpc.ChainStreamInterceptor(r.watch),
 		grpc.NumStreamWorkers(uint32(workersPerThread * runtime.GOMAXPROCS(0))),
-		grpc.MaxConcurrentStreams(maxCalls), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.ConnectionTimeout(r.Timeout / 3),
+		grpc.MaxConcurrentStreams(maxCalls), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.ConnectionTimeout(r.Greeting()),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeoutFactor * r.Timeout}),
 	}
 }

@@ -24,7 +24,7 @@ const (
 
 var errTooManyHeaders = fmt.Errorf("the request has more than %d header lines", maxHeaderLines)
 
-// A headerListener makes its connections pay for their headers. It lies above TLS, where they can be read.
+// A headerListener makes its connections pay for their headers. It adds TLS itself, because they can only be read above that.
 type headerListener struct {
 	net.Listener
 	rules Rules
@@ -35,23 +35,26 @@ func (l headerListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &headerConn{halfCloser: conn.(halfCloser), account: l.rules.Strangers.Open(func() { go conn.Close() })}
-	c.handshake = sync.OnceValue(func() error { return shakeHands(conn, l.rules.Logger) })
+	socket := conn.(*countedConn)
+	c := &headerConn{halfCloser: &timeoutConn{socket, l.rules.Timeout}, handshake: func() error { return nil }, keepPlace: sync.OnceValue(socket.keepPlace)}
+	if l.rules.TLS != nil {
+		rationed := ration(c.halfCloser)
+		secured := tls.Server(rationed, l.rules.TLS)
+		c.halfCloser = plainTextConn{secured, rationed}
+		c.handshake = sync.OnceValue(func() error { return shakeHands(secured, l.rules.Logger) })
+	}
+	c.account = l.rules.Strangers.Open(func() { go c.halfCloser.Close() })
 	return c, nil
 }
 
 // shakeHands does what net/http would do if it could see that a connection has TLS.
-func shakeHands(conn net.Conn, logger *slog.Logger) error {
-	secured, ok := conn.(*tls.Conn)
-	if !ok {
-		return nil
-	}
+func shakeHands(secured *tls.Conn, logger *slog.Logger) error {
 	err := secured.Handshake()
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		refuseUnparsed(plain.Conn, http.StatusBadRequest, "Client sent an HTTP request to an HTTPS server.")
 	}
 	if err != nil {
-		logger.Warn("a TLS handshake failed", "client", conn.RemoteAddr().String(), "error", err)
+		logger.Warn("a TLS handshake failed", "client", secured.RemoteAddr().String(), "error", err)
 	}
 	return err
 }
@@ -68,6 +71,7 @@ type headerConn struct {
 	halfCloser
 	account   *memory.Account
 	handshake func() error
+	keepPlace func() bool
 	// withheld has been read, and not yet passed on.
 	withheld []byte
 

@@ -43,6 +43,9 @@ type Rules struct {
 	Logger  *slog.Logger
 }
 
+// Greeting is how long a client may take for its handshake and its headers.
+func (r Rules) Greeting() time.Duration { return r.Timeout / 3 }
+
 // An HTTP is a server that enforces its Rules.
 type HTTP struct {
 	*http.Server
@@ -57,7 +60,7 @@ func (r Rules) HTTP(handler http.Handler) HTTP {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
 		ConnState:         func(conn net.Conn, state http.ConnState) { conn.(*headerConn).enter(state) },
-		ReadHeaderTimeout: r.Timeout / 3, ReadTimeout: r.Timeout, IdleTimeout: idleTimeoutFactor * r.Timeout,
+		ReadHeaderTimeout: r.Greeting(), ReadTimeout: r.Timeout, IdleTimeout: idleTimeoutFactor * r.Timeout,
 	}
 	return HTTP{server, r}
 }
@@ -88,6 +91,9 @@ func (r Rules) guard(handler http.Handler) http.HandlerFunc {
 		ctx = r.authenticate(ctx, authorization, end)
 		conn := ctx.Value(connKey{}).(*headerConn)
 		if api.Forbids(ctx, api.RoleRead) == nil {
+			if !conn.keepPlace() {
+				return // Nobody could be told the outcome.
+			}
 			conn.refund()
 		}
 		account := r.Memory.Open(func() { go conn.Close() })
@@ -96,12 +102,8 @@ func (r Rules) guard(handler http.Handler) http.HandlerFunc {
 	}
 }
 
-// Serve offers HTTP/1.1 only. With it, a limit on connections also limits requests, and a client
+// Serve takes a listener from Listen, and offers HTTP/1.1 only. With that, a limit on connections also limits requests, and a client
 // that does not read shows as a blocked write and not as HTTP/2 flow control.
 func (h HTTP) Serve(listener net.Listener) error {
-	listener = timeoutListener{listener, h.rules.Timeout}
-	if h.rules.TLS != nil {
-		listener = tls.NewListener(listener, h.rules.TLS)
-	}
 	return h.Server.Serve(headerListener{listener, h.rules})
 }
