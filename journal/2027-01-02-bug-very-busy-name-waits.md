@@ -1,9 +1,12 @@
-# While the shard of a very busy signal name is down, other shards do not deliver it
+# While the shard of a very busy signal name was down, other shards did not deliver it
 
-**How it showed.** A shard that first subscribed after a name had had 16,384 signals within the dedup window declines fallback broadcasts of that name. The signal is unknown, and is delivered once when the name's shard is back.
+**How it showed.** A shard that first subscribed after a name had had 16,384 signals within the dedup window declined fallback broadcasts of that name.
 
-**Cause.** A shard learns a name's earlier request ids in one receipt, which is bounded. Without them it cannot tell a new signal from a repeat.
+**Cause.** A shard learned a name's earlier request ids in one receipt, which is bounded. Without them it cannot tell a new signal from a repeat.
 
-**Still open.** No fix has been tried yet. The ids could be fetched in pages after the registration.
+**Fix.** The ids come in pages, and the shard's waits open with the last (`internal/shard/signal_past.go`). So every shard with an open wait can deliver by itself.
 
-**Test.** `TestASignalOfAVeryBusyNameIsDeliveredWhileItsShardIsDown` in `internal/shard/known_issues_test.go` is expected to fail.
+**Test.** `TestASignalOfAVeryBusyNameIsDeliveredWhileItsShardIsDown` and `TestASignalWaitOpensOnlyWithTheLastPageOfItsNamesPast` in `internal/shard/signal_fallback_test.go` fail without the fix.
+
+**Cost.** A shard's first wait for a name takes one more exchange with the name's shard for each 16,384 signals within the dedup window, and the request that opens it waits too.
+The shard stores 8 bytes for each of them. So as not to fetch them often, it stays in the directory for up to 8 minutes after its last wait. Three records have new fields.

@@ -89,20 +89,6 @@ func TestALoopKeepsUpWithItsSenderOrTheSenderIsRefused(t *testing.T) {
 	knownissue.Expect(t, "loop-falls-behind", func(t testing.TB) { require.LessOrEqual(t, behind, int(2*timeToLive/turn)) })
 }
 
-func TestASignalOfAVeryBusyNameIsDeliveredWhileItsShardIsDown(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deploy("p", "news: intermediateCatchEvent; signal s1\nstart -> news")
-	var earlier []*record.Command
-	for n := range maxPast + 1 {
-		earlier = append(earlier, c.command(fmt.Sprint("earlier", n), "", broadcast("s1", nil)))
-	}
-	c.commit(c.shards[0], earlier...)
-	instance := c.must("r", "k2", start("p", "", nil))
-	c.settle()
-	c.commit(c.home(instance), fallback(c.command("new", "", broadcast("s1", nil)), c.home(instance)))
-	knownissue.Expect(t, "very-busy-name-waits", func(t testing.TB) { require.True(t, c.hasEvent(instance, "SIGNAL_RECEIVED")) })
-}
-
 func TestASignalIsRefusedUnlessItsDeliveriesFitIntoFiveSeconds(t *testing.T) {
 	// speed is in the meter's units for each millisecond. So slow a machine keeps the test short.
 	const speed = 1000

@@ -66,7 +66,7 @@ func (sd *signalDirectory) onInterestUpdate(update *record.InterestUpdate) *reco
 	if update.Withdrawn || update.Listening {
 		return nil
 	}
-	return sd.listPast(update.Name)
+	return sd.listPast(update)
 }
 
 func directoryKey(name string, lastSlot uint32) rows.Key {

@@ -1,18 +1,14 @@
 package shard
 
 import (
-	"slices"
-
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// fallbackBroadcasts delivers a signal while the shard of its name has no quorum. It reads
-// tablePastSignals and marks rows of tableSeenSignal.
+// fallbackBroadcasts delivers a signal while the shard of its name has no quorum. It
+// marks rows of tableSeenSignal.
 //
 // The problem: the directory is on one shard, and losing that shard must not stop the signals for
 // instances on all others. But the directory is also what recognizes a repeated request, and the
@@ -21,7 +17,7 @@ import (
 //
 // The invariant: a shard in a name's directory knows all of that name's request ids, and delivers
 // each at most once. It knows the later ones from having been sent them, and the earlier ones from
-// the receipt for its registration.
+// the receipts for its registration (signal_past.go).
 //
 // The steps:
 //
@@ -42,39 +38,13 @@ type fallbackBroadcasts struct {
 	outbox      *outbox
 }
 
-// maxPast bounds the request ids in the receipt for a registration. A shard that cannot be told them
-// all takes no fallback broadcasts for that name until they have left the dedup window.
-const maxPast = 16 << 10
-
-// listPast returns the receipt for a registration, with the hashes of the name's request ids. It
-// returns nil if there are none.
-func (sd *signalDirectory) listPast(name string) *record.Receipt {
-	past := new(record.PastSignals)
-	ids := rows.In(tableSignalID).Text(name)
-	sd.rows.Scan(ids, ids.End(), func(key, _ []byte) bool {
-		past.Ids = append(past.Ids, xxhash.Sum64String(rows.TextAt(key, len(ids))))
-		return len(past.Ids) <= maxPast
-	})
-	if len(past.Ids) == 0 {
-		return nil
-	} else if len(past.Ids) > maxPast {
-		past.Ids = nil
-		past.UnlistedUntil = sd.meta.Now + sd.meta.Settings.DedupWindow
-	}
-	return &record.Receipt{Past: past}
-}
-
 // onSignal receives a signal without a key. It reports whether this shard delivers it, or has done
 // so.
 func (fb *fallbackBroadcasts) onSignal(m *record.Envelope) bool {
 	signal := m.Signal
 	if seen := rows.Load[record.SeenSignal](fb.rows, seenSignalKey(signal.Name, signal.RequestId)); seen != nil {
 		return seen.Fingerprint == signal.Fingerprint
-	} else if !fb.signalWaits.interest(signal.Name).GetListening() {
-		return false
-	}
-	past := rows.Load[record.PastSignals](fb.rows, rows.In(tablePastSignals).Text(signal.Name))
-	if past.GetUnlistedUntil() > fb.meta.Passed || slices.Contains(past.GetIds(), xxhash.Sum64String(signal.RequestId)) {
+	} else if !fb.signalWaits.interest(signal.Name).GetListening() || fb.signalWaits.isPastSignal(signal.Name, signal.RequestId) {
 		return false
 	}
 	fb.fanouts.beginSignal(m)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,40 +11,72 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// A shard that was not told a name's earlier ids cannot deliver without the name's shard. That must cost only time.
-func TestASignalOfAVeryBusyNameWaitsForItsShardAndComesOnce(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deploy("p", "news: intermediateCatchEvent; signal s1\nstart -> news -> news")
-	var earlier []*record.Command
-	for n := range maxPast + 1 {
+// broadcastMany gives the name s1 a past.
+func (c *cluster) broadcastMany(count int) (earlier []*record.Command) {
+	for n := range count {
 		earlier = append(earlier, c.command(fmt.Sprint("earlier", n), "", broadcast("s1", nil)))
 	}
-	c.commit(c.shards[0], earlier...)
-	key := c.must("r", "k2", start("p", "", nil))
-	c.settle()
-	received := func() (ids []string) {
-		for _, e := range c.journal(key, 1) {
-			if e.Type == "SIGNAL_RECEIVED" {
-				ids = append(ids, e.RequestId)
-			}
+	for some := range slices.Chunk(earlier, maxPast) {
+		c.commit(c.shards[0], some...)
+	}
+	return earlier
+}
+
+func (c *cluster) signalsReceivedBy(instance uint64) (ids []string) {
+	for _, e := range c.journal(instance, 1) {
+		if e.Type == "SIGNAL_RECEIVED" {
+			ids = append(ids, e.RequestId)
 		}
-		return ids
 	}
+	return ids
+}
 
-	signals := []*record.Command{earlier[0], c.command("new", "", broadcast("s1", nil))}
-	for _, signal := range signals {
-		result := c.commit(c.home(key), fallback(signal, c.home(key)))[0]
-		require.Equal(t, api.Code_NOT_FOUND, result.Code)
-	}
-	require.Empty(t, received())
-
-	for range 2 {
-		for _, signal := range signals {
-			require.Equal(t, api.Code_OK, c.submit(signal).Code)
+func TestASignalOfAVeryBusyNameIsDeliveredWhileItsShardIsDown(t *testing.T) {
+	for _, count := range []int{maxPast, maxPast + 1, 2*maxPast + 100} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("p", "news: intermediateCatchEvent; signal s1\nstart -> news -> news")
+			earlier := c.broadcastMany(count)
+			key := c.must("r", "k2", start("p", "", nil))
 			c.settle()
-		}
+
+			var signals []*record.Command
+			for _, n := range []int{0, maxPast - 1, min(maxPast, count-1), count * 3 / 4, count - 1} {
+				signals = append(signals, earlier[n])
+				require.Equal(t, api.Code_NOT_FOUND, c.commit(c.home(key), fallback(earlier[n], c.home(key)))[0].Code)
+			}
+			require.Empty(t, c.signalsReceivedBy(key))
+			fresh := c.command("new", "", broadcast("s1", nil))
+			c.commit(c.home(key), fallback(fresh, c.home(key)))
+			require.Equal(t, []string{"new"}, c.signalsReceivedBy(key))
+
+			for range 2 {
+				for _, signal := range append(signals, fresh) {
+					require.Equal(t, api.Code_OK, c.submit(signal).Code)
+					c.settle()
+				}
+			}
+			require.Equal(t, []string{"new"}, c.signalsReceivedBy(key))
+			c.cancelAll()
+			c.mustLeaveNothing()
+		})
 	}
-	require.Equal(t, []string{"new"}, received())
+}
+
+func TestASignalWaitOpensOnlyWithTheLastPageOfItsNamesPast(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "news: intermediateCatchEvent; signal s1\nstart -> news")
+	c.broadcastMany(pastPagesPerItem*maxPast + 1)
+	key := c.must("r", "k2", start("p", "", nil))
+	for range pastPagesPerItem + 1 {
+		require.False(t, c.hasEvent(key, "SIGNAL_WAIT_OPENED"))
+		c.home(key).restart()
+		c.deliverOnce()
+	}
+	c.settle()
+	require.True(t, c.hasEvent(key, "SIGNAL_WAIT_OPENED"))
+	c.cancelAll()
+	c.mustLeaveNothing()
 }
 
 func TestTheRefusalOfASignalDoesNotDenyItsFallbackBroadcast(t *testing.T) {

@@ -76,7 +76,7 @@ func (sw *signalWaits) open(inst *process.Instance, w *process.Wait) {
 	sw.rows.Insert(signalSubscriptionKey(inst.Key, w), rows.NumberValue(seen))
 	if interest := sw.interest(w.Name); interest == nil {
 		epoch := sw.nextSerial()
-		sw.saveInterest(w.Name, &record.Interest{Epoch: epoch})
+		sw.saveInterest(w.Name, &record.Interest{Epoch: epoch, Listing: epoch})
 		sw.register(w.Name, sw.interest(w.Name), epoch)
 	}
 	sw.noteSubscription(inst.Key, w, 1)
@@ -96,18 +96,22 @@ func (sw *signalWaits) scheduleReview(name string, interest *record.Interest) {
 	}
 }
 
-// onInterestConfirmed begins to open the pending waits for a name, unless a later registration has
-// replaced this one.
+// onInterestConfirmed begins to open the pending waits for a name, or asks for more of its request ids. It
+// ignores a registration that a later one has replaced.
 func (sw *signalWaits) onInterestConfirmed(update *record.InterestUpdate, past *record.PastSignals) {
-	if interest := sw.interest(update.Name); interest.GetEpoch() == update.Epoch {
-		interest.Listening = true
-		sw.recountIfDrifted(update.Name, interest)
-		sw.saveInterest(update.Name, interest)
-		if past != nil {
-			sw.rows.Put(rows.In(tablePastSignals).Text(update.Name), sw.encode(past))
-		}
-		sw.fanouts.begin(&record.Fanout{Name: update.Name})
+	interest := sw.interest(update.Name)
+	if interest.GetEpoch() != update.Epoch {
+		return
 	}
+	if !sw.storePast(update.Name, interest, past) {
+		sw.saveInterest(update.Name, interest)
+		sw.register(update.Name, interest, interest.Epoch)
+		return
+	}
+	interest.Listening = true
+	sw.recountIfDrifted(update.Name, interest)
+	sw.saveInterest(update.Name, interest)
+	sw.fanouts.begin(&record.Fanout{Name: update.Name})
 }
 
 // reviewInterest withdraws from a name's directory if no subscription is left. A fallback broadcast
@@ -124,17 +128,17 @@ func (sw *signalWaits) reviewInterest(name string) {
 		sw.saveInterest(name, interest)
 		return
 	}
+	sw.forgetPast(pastPages(name, sw.interest(name)))
 	delete(sw.interests, name)
 	sw.rows.Delete(rows.In(tableInterest).Text(name))
-	if past := rows.In(tablePastSignals).Text(name); sw.rows.Get(past) != nil {
-		sw.rows.Delete(past)
-	}
 	sw.withdraw(name)
 }
 
 // register puts this shard's slots in a name's directory.
 func (sw *signalWaits) register(name string, interest *record.Interest, epoch uint64) {
-	sw.sendUpdate(&record.InterestUpdate{Name: name, Epoch: epoch, Subscribers: interest.Subscribers, Listening: interest.Listening})
+	sw.sendUpdate(&record.InterestUpdate{
+		Name: name, Epoch: epoch, Subscribers: interest.Subscribers, Listening: interest.Listening, ListAfter: interest.ListedThrough,
+	})
 }
 
 // withdraw takes this shard's slots out of a name's directory.

@@ -95,6 +95,8 @@ var sweepOwners = map[byte]owner{
 
 	sweepConditionalStarts: argumentRow,
 
+	sweepPastSignals: copied,
+
 	sweepLostInterests: copied,
 	sweepLostWaits:     copied,
 }

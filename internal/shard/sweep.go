@@ -31,6 +31,7 @@ const (
 	sweepBroadcast    = 'b' // signal
 	sweepSeenSignal   = 'h' // signal, its row
 	sweepInterest     = 'n' // name
+	sweepPastSignals  = 'P' // the prefix of their pages
 	sweepInherited    = 'N' // the key of the next interest
 	sweepSubscription = 't' // the update about a wait's opening
 	sweepStays        = 'y' // their row

@@ -16,7 +16,7 @@ const (
 	tableStart       = 3  // slot, kind, process, ids
 	tableMailbox     = 4  // slot, name, correlation key
 	tableMessageID   = 5  // mailbox, message id
-	tablePastSignals = 6  // name
+	tablePastSignals = 6  // name, listing, kind, the page's last request id
 	tableInterest    = 7  // name
 	tableSeenSignal  = 8  // name, request id
 	tableAlias       = 9  // block of keys

@@ -2668,15 +2668,15 @@ func (x *SignalBacklog) GetPace() int64 {
 	return 0
 }
 
-// PastSignals is the signals that a name had when a shard joined its directory.
+// PastSignals is one page of the signals that a name had when a shard joined its directory.
 type PastSignals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hashes of their request ids.
 	Ids []uint64 `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	// Set instead if they were too many: when the last leaves the dedup window.
-	UnlistedUntil int64 `protobuf:"varint,2,opt,name=unlisted_until,json=unlistedUntil,proto3" json:"unlisted_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The last of those ids, if another page follows.
+	ContinuesAfter string `protobuf:"bytes,2,opt,name=continues_after,json=continuesAfter,proto3" json:"continues_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PastSignals) Reset() {
@@ -2716,11 +2716,11 @@ func (x *PastSignals) GetIds() []uint64 {
 	return nil
 }
 
-func (x *PastSignals) GetUnlistedUntil() int64 {
+func (x *PastSignals) GetContinuesAfter() string {
 	if x != nil {
-		return x.UnlistedUntil
+		return x.ContinuesAfter
 	}
-	return 0
+	return ""
 }
 
 // Subscription is an instance's wait for a message, as its mailbox knows it.
@@ -3296,9 +3296,11 @@ type InterestUpdate struct {
 	Listening bool `protobuf:"varint,10,opt,name=listening,proto3" json:"listening,omitempty"`
 	// Only in a directory's row without a cost: the signals between these two Unix times, in microseconds,
 	// are taken to be cheap. For those before, guessed is the sum of what they might cost.
-	CheapFrom     int64 `protobuf:"varint,11,opt,name=cheap_from,json=cheapFrom,proto3" json:"cheap_from,omitempty"`
-	CheapUntil    int64 `protobuf:"varint,12,opt,name=cheap_until,json=cheapUntil,proto3" json:"cheap_until,omitempty"`
-	Guessed       int64 `protobuf:"varint,13,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	CheapFrom  int64 `protobuf:"varint,11,opt,name=cheap_from,json=cheapFrom,proto3" json:"cheap_from,omitempty"`
+	CheapUntil int64 `protobuf:"varint,12,opt,name=cheap_until,json=cheapUntil,proto3" json:"cheap_until,omitempty"`
+	Guessed    int64 `protobuf:"varint,13,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	// The receipt is to list the request ids that follow this one.
+	ListAfter     string `protobuf:"bytes,40,opt,name=list_after,json=listAfter,proto3" json:"list_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3422,6 +3424,13 @@ func (x *InterestUpdate) GetGuessed() int64 {
 		return x.Guessed
 	}
 	return 0
+}
+
+func (x *InterestUpdate) GetListAfter() string {
+	if x != nil {
+		return x.ListAfter
+	}
+	return ""
 }
 
 // Signal has no key if it is a fallback broadcast, which bypasses the shard of its name.
@@ -5345,8 +5354,12 @@ type Interest struct {
 	Drift int64 `protobuf:"varint,9,opt,name=drift,proto3" json:"drift,omitempty"`
 	// The last loss after which the shard has registered it again.
 	RegisteredAfterLoss uint64 `protobuf:"varint,86,opt,name=registered_after_loss,json=registeredAfterLoss,proto3" json:"registered_after_loss,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Its first epoch, under which the pages of the name's earlier request ids are stored.
+	Listing uint64 `protobuf:"varint,40,opt,name=listing,proto3" json:"listing,omitempty"`
+	// The last id of those pages, while more are to come.
+	ListedThrough string `protobuf:"bytes,41,opt,name=listed_through,json=listedThrough,proto3" json:"listed_through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Interest) Reset() {
@@ -5433,6 +5446,20 @@ func (x *Interest) GetRegisteredAfterLoss() uint64 {
 		return x.RegisteredAfterLoss
 	}
 	return 0
+}
+
+func (x *Interest) GetListing() uint64 {
+	if x != nil {
+		return x.Listing
+	}
+	return 0
+}
+
+func (x *Interest) GetListedThrough() string {
+	if x != nil {
+		return x.ListedThrough
+	}
+	return ""
 }
 
 // Broadcast is a signal at its origin, the shard of its name.
@@ -6414,10 +6441,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rSignalBacklog\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\x03R\x04wait\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x03R\x04cost\x12\x12\n" +
-	"\x04pace\x18\x03 \x01(\x03R\x04pace\"F\n" +
+	"\x04pace\x18\x03 \x01(\x03R\x04pace\"H\n" +
 	"\vPastSignals\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12%\n" +
-	"\x0eunlisted_until\x18\x02 \x01(\x03R\runlistedUntil\"\xc4\x02\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12'\n" +
+	"\x0fcontinues_after\x18\x02 \x01(\tR\x0econtinuesAfter\"\xc4\x02\n" +
 	"\fSubscription\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x1b\n" +
@@ -6475,7 +6502,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"process_id\x18\x03 \x01(\tR\tprocessId\x12\x1a\n" +
 	"\binstance\x18\x04 \x01(\x06R\binstance\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x03R\x05since\x12\x1c\n" +
-	"\tsuccessor\x18\x06 \x01(\x06R\tsuccessor\"\xf5\x02\n" +
+	"\tsuccessor\x18\x06 \x01(\x06R\tsuccessor\"\x94\x03\n" +
 	"\x0eInterestUpdate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -6494,7 +6521,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"cheap_from\x18\v \x01(\x03R\tcheapFrom\x12\x1f\n" +
 	"\vcheap_until\x18\f \x01(\x03R\n" +
 	"cheapUntil\x12\x18\n" +
-	"\aguessed\x18\r \x01(\x03R\aguessed\"\xb9\x01\n" +
+	"\aguessed\x18\r \x01(\x03R\aguessed\x12\x1d\n" +
+	"\n" +
+	"list_after\x18( \x01(\tR\tlistAfter\"\xb9\x01\n" +
 	"\x06Signal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -6692,7 +6721,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\breferred\x18\v \x01(\bR\breferred\x12%\n" +
 	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\x12%\n" +
 	"\x0eneeds_receiver\x18n \x01(\bR\rneedsReceiver\x12\x1d\n" +
-	"\tmomentary\x18\x82\x01 \x01(\bR\tmomentary\"\x8d\x02\n" +
+	"\tmomentary\x18\x82\x01 \x01(\bR\tmomentary\"\xce\x02\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +
@@ -6702,7 +6731,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rsubscriptions\x18\a \x01(\x03R\rsubscriptions\x12 \n" +
 	"\vsubscribers\x18\b \x01(\x03R\vsubscribers\x12\x14\n" +
 	"\x05drift\x18\t \x01(\x03R\x05drift\x122\n" +
-	"\x15registered_after_loss\x18V \x01(\x04R\x13registeredAfterLoss\"\xcf\x04\n" +
+	"\x15registered_after_loss\x18V \x01(\x04R\x13registeredAfterLoss\x12\x18\n" +
+	"\alisting\x18( \x01(\x04R\alisting\x12%\n" +
+	"\x0elisted_through\x18) \x01(\tR\rlistedThrough\"\xcf\x04\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -2462,10 +2462,12 @@ func (m *PastSignals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UnlistedUntil != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlistedUntil))
+	if len(m.ContinuesAfter) > 0 {
+		i -= len(m.ContinuesAfter)
+		copy(dAtA[i:], m.ContinuesAfter)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ContinuesAfter)))
 		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x12
 	}
 	if len(m.Ids) > 0 {
 		for iNdEx := len(m.Ids) - 1; iNdEx >= 0; iNdEx-- {
@@ -2993,6 +2995,15 @@ func (m *InterestUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ListAfter) > 0 {
+		i -= len(m.ListAfter)
+		copy(dAtA[i:], m.ListAfter)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ListAfter)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Guessed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Guessed))
@@ -4776,6 +4787,22 @@ func (m *Interest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if len(m.ListedThrough) > 0 {
+		i -= len(m.ListedThrough)
+		copy(dAtA[i:], m.ListedThrough)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ListedThrough)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.Listing != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Listing))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Drift != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Drift))
 		i--
@@ -6385,8 +6412,9 @@ func (m *PastSignals) SizeVT() (n int) {
 	if len(m.Ids) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Ids)*8)) + len(m.Ids)*8
 	}
-	if m.UnlistedUntil != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnlistedUntil))
+	l = len(m.ContinuesAfter)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6637,6 +6665,10 @@ func (m *InterestUpdate) SizeVT() (n int) {
 	}
 	if m.Guessed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Guessed))
+	}
+	l = len(m.ListAfter)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7347,6 +7379,13 @@ func (m *Interest) SizeVT() (n int) {
 	}
 	if m.Drift != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Drift))
+	}
+	if m.Listing != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Listing))
+	}
+	l = len(m.ListedThrough)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RegisteredAfterLoss != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RegisteredAfterLoss))
@@ -13667,10 +13706,10 @@ func (m *PastSignals) UnmarshalVT(dAtA []byte) error {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ids", wireType)
 			}
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedUntil", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesAfter", wireType)
 			}
-			m.UnlistedUntil = 0
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13680,11 +13719,24 @@ func (m *PastSignals) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.UnlistedUntil |= int64(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContinuesAfter = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15281,6 +15333,38 @@ func (m *InterestUpdate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListAfter", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ListAfter = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19649,6 +19733,57 @@ func (m *Interest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Listing", wireType)
+			}
+			m.Listing = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Listing |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListedThrough", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ListedThrough = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 86:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RegisteredAfterLoss", wireType)
