@@ -1,9 +1,16 @@
-# A signal is accepted although its deliveries cannot be made in 5 s
+# A signal was accepted although its deliveries could not be made in 5 s
 
-**How it showed.** A signal for 6,000 subscribers that each run a costly script reached another process's subscribers after 53 s.
+**How it showed.** A signal for 6,000 subscribers that each run a costly script reached another process's subscribers after 53 s. Behind 9,000 copies of a thrown signal of 100 KB, it took 34 s.
 
-**Cause.** Admission looks only at what earlier signals still owe. A delivery runs the whole step that follows it, and deliveries go by the instances' age, whatever their process.
+**Cause.** A delivery ran the whole step that follows it, and deliveries went by the instances' age, whatever their process.
 
-**Still open.** No fix has been tried yet. The sender is no longer told that all is well, because [the acknowledgement waits for the deliveries](2027-01-02-bug-signal-overtaken.md), but they are as late as before. A delivery that is behind could only leave its event, and queue the rest for its own process.
+**Fix.** A delivery that is half a second behind has a fixed cost on average: costly steps after it are postponed to their process's queue of pauses (`shard/step_allowance.go`). The acknowledgement waits for them as for any pause, and
+they count towards the backlog for which further signals of that name are refused. A process whose deliveries are costly by their bytes is passed over after a quota, and served in later passes (`shard/signal_fanout_passes.go`).
 
-**Test.** `TestASignalIsRefusedUnlessItsDeliveriesFitIntoFiveSeconds` in `internal/shard/known_issues_test.go` is expected to fail.
+**Still open.** The copying itself can take over 5 s, and then makes that process's own deliveries late. A client gets 413 for such variables, but a thrower has moved on before the name's shard has counted the subscribers.
+Nor is a first signal refused for the mere number of its subscribers, or for the deliveries that signals of other names owe on another shard.
+
+**Test.** `TestASignalArrivesInTimeWhateverTheStepsAfterItCost` and `TestCopyingALargeSignalToOneProcessDoesNotDelayAnother` in `internal/shard/step_allowance_test.go` fail without the fix. The first reproduction now takes 1.7 s.
+`TestAThrownSignalWithLargeVariablesArrivesInTime` in `internal/shard/known_issues_test.go` is expected to fail.
+
+**Cost.** A postponed instance is loaded and written once more, and its journal shows the pause. A subscription has four more bytes.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 )
@@ -169,6 +170,17 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 func (r *Runner) beginUnasked(inst *Instance, c *Cause, waitID uint64) {
 	r.begin(inst, c)
 	r.unaskedBy = waitID
+}
+
+// beginEvent is beginUnasked for a timer or a signal. A brief step evaluates no expression, so if leaving the
+// event takes one, its token stays there as if the instance were behind.
+func (r *Runner) beginEvent(inst *Instance, c *Cause, w *Wait) {
+	r.beginUnasked(inst, c, w.ID)
+	catch := w.element
+	isEvent := w.Kind == SignalWait || !w.Resumes() && !w.isBackOff()
+	// A start event opens its event subprocess, and an event without flows may complete its scope.
+	evaluates := len(catch.Outputs) > 0 || catch.Kind == bpmn.StartEvent || len(catch.Outgoing) == 0
+	r.behind = r.behind || c.Brief && isEvent && evaluates
 }
 
 func (r *Runner) emit(e *event) {

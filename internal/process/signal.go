@@ -36,7 +36,7 @@ func (r *Runner) OpenSignalWait(inst *Instance, c Cause, waitID uint64) []byte {
 // Signal delivers a signal to a SignalWait, which must exist.
 func (r *Runner) Signal(inst *Instance, c Cause, waitID, signalKey uint64, variables []byte) []byte {
 	w := inst.mustWait(waitID)
-	r.beginUnasked(inst, &c, waitID)
+	r.beginEvent(inst, &c, w)
 	e := event{kind: signalReceived, key: signalKey, name: w.Name, variables: variables}
 	deferred := inst.tooFullFor(w.element)
 	if c.Repeat && (deferred || !r.behind) {

@@ -119,7 +119,7 @@ func after(now time.Time, value feel.Value) (time.Time, bool) {
 // FireTimer ends a TimerWait, which must exist.
 func (r *Runner) FireTimer(inst *Instance, c Cause, waitID uint64) []byte {
 	w := inst.mustWait(waitID)
-	r.beginUnasked(inst, &c, waitID)
+	r.beginEvent(inst, &c, w)
 	switch {
 	case w.element.Kind == bpmn.Root:
 		r.emitAbout(w.token, &event{kind: executionResumed})

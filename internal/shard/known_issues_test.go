@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
@@ -89,18 +88,10 @@ func TestALoopKeepsUpWithItsSenderOrTheSenderIsRefused(t *testing.T) {
 	knownissue.Expect(t, "loop-falls-behind", func(t testing.TB) { require.LessOrEqual(t, behind, int(2*timeToLive/turn)) })
 }
 
-func TestASignalIsRefusedUnlessItsDeliveriesFitIntoFiveSeconds(t *testing.T) {
-	// speed is in the meter's units for each millisecond. So slow a machine keeps the test short.
-	const speed = 1000
-	c := newDayLongCluster(t)
-	c.deploy("p", "news: intermediateCatchEvent; signal s2\nprice: scriptTask; script n =count(for i in 1..4000 return i)\nstart -> news -> price")
-	c.startMany("p", 200)
-	c.settle()
-	c.everywhere(&record.Command{Work: &record.Work{DeliverySpeed: speed}})
-	before := c.shards[0].runner.Work()
-	c.submit(c.command("g", "", broadcast("s2", nil)))
-	c.settle()
-	took := int64(c.shards[0].runner.Work()-before) / speed
+// A client would get 413 for so many copies of these variables, but a thrower cannot be refused.
+func TestAThrownSignalWithLargeVariablesArrivesInTime(t *testing.T) {
+	c, own, _, sent := throwLargeSignal(t)
+	took := c.lastEventAt(own, "SIGNAL_RECEIVED") - sent
 	knownissue.Expect(t, "unfit-signals-accepted", func(t testing.TB) { require.LessOrEqual(t, took, int64(5*second)) })
 }
 

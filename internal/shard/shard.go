@@ -201,6 +201,7 @@ func (s *Shard) Begin(earliest, latest int64) {
 	s.effects = Effects{Envelopes: s.effects.Envelopes[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0], Usage: s.effects.Usage[:0]}
 	s.outbox.localQuota = localEnvelopesPerCommit
 	s.decisions.work = 0
+	s.forgiveStepDebts()
 	if s.splitRepair.needed() {
 		s.splitRepair.begin()
 	}
@@ -366,7 +367,7 @@ func (s *Shard) request(cmd *record.Command) Result {
 // Passed returns the latest time that has surely come, by the entries applied so far.
 func (s *Shard) Passed() int64 { return s.meta.Passed }
 
-// FirstTimer returns a time before which no timer of any process is due, or Never.
+// FirstTimer returns a time before which no timer of any process is due, nor the end of any pause, or Never.
 func (s *Shard) FirstTimer() int64 {
 	first := int64(Never)
 	for _, q := range s.TimerQueues() {

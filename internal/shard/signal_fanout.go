@@ -29,7 +29,8 @@ import (
 //     next serial.
 //  2. Each Work command delivers a batch, in which the names take turns. It writes the fan-out's serial
 //     into each subscription that it serves, and saves the cursor in the same commit, so a new leader
-//     resumes without a gap or a repeat.
+//     resumes without a gap or a repeat. A delivery that is behind postpones costly steps (step_allowance.go), and a process
+//     whose deliveries are costly all the same is served in several passes (signal_fanout_passes.go).
 //  3. Any other command that is about to move an instance first calls catchUp, which delivers what
 //     that instance is owed ahead of the cursor.
 //  4. The fan-out ends when it has served them all, and the barriers that its deliveries raised have ended.
@@ -207,14 +208,14 @@ func (sf *signalFanouts) run(f *fanout, limit, since int) int {
 			finished = false
 			return false
 		}
-		if seen := rows.Number(value); f.Signal == nil && seen == 0 || f.Signal != nil && f.owes(seen) {
+		if seen := rows.Number(value); f.Signal == nil && seen == 0 || f.Signal != nil && f.owes(seen) && !f.passesOver(key, value) {
 			instance, _ := instanceAndWait(key)
 			owed = append(owed, instance)
 		}
 		return true
 	})
 	for _, key := range slices.Compact(owed) {
-		caughtUp := !sf.sliceSpent(since) && sf.serveSubscriber(f.Name, key)
+		caughtUp := !sf.sliceSpent(since) && sf.serveSubscriber(f, key)
 		sf.instances.cache.release()
 		if !caughtUp {
 			f.Cursor = rows.In(tableSignalSubscription).Text(f.Name).Key(key)
@@ -223,7 +224,7 @@ func (sf *signalFanouts) run(f *fanout, limit, since int) int {
 		}
 	}
 	sf.open().touch(f)
-	if finished {
+	if finished && !f.beginNextPass() {
 		sf.open().dequeue(f)
 		f.Walked = true
 		f.Variables = nil
@@ -235,11 +236,15 @@ func (sf *signalFanouts) run(f *fanout, limit, since int) int {
 }
 
 // serveSubscriber reports whether the fan-out is done with an instance.
-func (sf *signalFanouts) serveSubscriber(name string, key uint64) bool {
-	if i := sf.instances.get(key); i != nil {
-		return sf.catchUpUntil(i, sf.sliceEnd)
+func (sf *signalFanouts) serveSubscriber(f *fanout, key uint64) bool {
+	before := sf.meter.Reading()
+	i := sf.instances.get(key)
+	if i == nil {
+		return sf.signalWaits.dropSubscriptions(f.Name, key)
 	}
-	return sf.signalWaits.dropSubscriptions(name, key)
+	caughtUp := sf.catchUpUntil(i, sf.sliceEnd)
+	f.chargeQuota(processHash(i.Instance), sf.meter.Reading().Minus(before))
+	return caughtUp
 }
 
 // owes reports whether a subscription whose row holds this serial is owed the fan-out's signal.
@@ -344,10 +349,15 @@ func (sf *signalFanouts) deliverOwed(i *instance) {
 
 func (sf *signalFanouts) deliverSignal(f *fanout, i *instance, w *process.Wait, cause process.Cause) {
 	before := sf.meter.Reading().Work
-	sf.rows.Put(signalSubscriptionKey(i.Key, w), rows.NumberValue(f.Serial))
+	sf.rows.Put(signalSubscriptionKey(i.Key, w), subscriptionValue(i.Instance, f.Serial))
 	mark := sf.barriers.mark(i)
+	postponed := false
 	sf.barriers.causedBy(stepCause{depth: f.Signal.Depth}, func() {
-		sf.instances.record(i, sf.runner.Signal(i.Instance, cause, w.ID, f.Signal.Key, f.Variables))
+		sf.stepAfterEvent(i.Instance, (sf.microseconds()-f.BegunAt)/millisecond, func(brief bool) {
+			postponed = brief
+			cause.Brief = cause.Brief || brief
+			sf.instances.record(i, sf.runner.Signal(i.Instance, cause, w.ID, f.Signal.Key, f.Variables))
+		})
 		if f.Signal.Depth == unfollowed || sf.barriers.keySince(mark, i) == 0 {
 			return
 		}
@@ -356,8 +366,13 @@ func (sf *signalFanouts) deliverSignal(f *fanout, i *instance, w *process.Wait, 
 		}
 		sf.barriers.reviews = append(sf.barriers.reviews, i.Key)
 	})
+	work := int64(deliveryWork + sf.meter.Reading().Work - before)
+	if postponed && f.Deliveries > 0 {
+		// Admission must see the steps that are still to come, or a flood of signals would pile them up without end.
+		work = max(work, f.Work/f.Deliveries)
+	}
 	f.Deliveries++
-	f.Work += int64(deliveryWork + sf.meter.Reading().Work - before)
+	f.Work += work
 	sf.open().touch(f)
 }
 
@@ -423,7 +438,7 @@ func (sf *signalFanouts) openPendingWaits(i *instance, since int) bool {
 		if opened && sf.meter.Exhausted() {
 			return false
 		}
-		sf.rows.Put(signalSubscriptionKey(i.Key, w), rows.NumberValue(sf.meta.Serial))
+		sf.rows.Put(signalSubscriptionKey(i.Key, w), subscriptionValue(i.Instance, sf.meta.Serial))
 		sf.instances.record(i, sf.runner.OpenSignalWait(i.Instance, process.Cause{Time: sf.meta.Now, Brief: sf.batchSpent(since)}, w.ID))
 		opened = true
 	}

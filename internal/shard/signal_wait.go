@@ -18,11 +18,11 @@ import (
 //
 // The steps:
 //
-//  1. A wait's subscription is a row on its instance's shard. Its value is the shard's serial when
+//  1. A wait's subscription is a row on its instance's shard. Its value begins with the shard's serial when
 //     the wait opened or last took a signal. It is owed exactly the signals that were logged after
 //     that.
 //  2. The first wait for a name makes the shard record an interest and send an InterestUpdate. Until
-//     that is confirmed, waits for the name are pending, and their value is zero.
+//     that is confirmed, waits for the name are pending, and their serial is zero.
 //  3. The confirmation begins a fan-out that opens the pending waits. Later waits open at once.
 //  4. Some time after a wait has closed, a sweep reviews the interest, and withdraws it if no
 //     subscription is left.
@@ -73,7 +73,7 @@ func (sw *signalWaits) open(inst *process.Instance, w *process.Wait) {
 	if w.Pending {
 		seen = 0
 	}
-	sw.rows.Insert(signalSubscriptionKey(inst.Key, w), rows.NumberValue(seen))
+	sw.rows.Insert(signalSubscriptionKey(inst.Key, w), subscriptionValue(inst, seen))
 	if interest := sw.interest(w.Name); interest == nil {
 		epoch := sw.nextSerial()
 		sw.saveInterest(w.Name, &record.Interest{Epoch: epoch, Listing: epoch})

@@ -43,7 +43,7 @@ const (
 	tableDirectory           = store.Ordered | 6  // name, last slot
 	tableFanout              = store.Ordered | 7  // serial
 	tableSignalSubscription  = store.Ordered | 8  // name, instance, wait
-	tableTimer               = store.Ordered | 9  // first definition, due time, instance, wait
+	tableTimer               = store.Ordered | 9  // queue, due time, instance, wait
 	tableJob                 = store.Ordered | 10 // type, time, job
 	tableOutbox              = store.Ordered | 11 // slot, kind, ...
 	tableSignalID            = store.Ordered | 12 // name, request id

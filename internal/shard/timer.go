@@ -19,7 +19,8 @@ import (
 // although their clocks differ. So no replica looks at a clock.
 //
 // The invariant: each open timer wait has one row, unless its instance is suspended. Each process has a queue of its own, so that a backlog
-// in one does not make the timers of another late.
+// in one does not make the timers of another late. The timers that end its instances' pauses have a second queue. They have no
+// deadline, and may each take a whole step, so they get what the first queue leaves of a batch.
 //
 // The steps:
 //
@@ -45,7 +46,14 @@ const Never = math.MaxInt64
 // the queue again and again. So does a timer that fell due while its instance was suspended.
 // overdueTimers keeps the timers of one instance in their order all the same.
 func timerKey(table rows.Key, inst *process.Instance, w *process.Wait) rows.Key {
-	return table.Number(inst.FirstDefinition()).Time(queuedFor(inst, w)).Key(inst.Key).Number(w.ID)
+	return table.Number(queueOf(inst, w)).Time(queuedFor(inst, w)).Key(inst.Key).Number(w.ID)
+}
+
+func queueOf(inst *process.Instance, w *process.Wait) uint64 {
+	if w.Resumes() {
+		return inst.FirstDefinition() | ofPauses
+	}
+	return inst.FirstDefinition()
 }
 
 func queuedFor(inst *process.Instance, w *process.Wait) int64 {
@@ -60,7 +68,7 @@ func (tq *timerQueue) set(inst *process.Instance, w *process.Wait) {
 
 func (tq *timerQueue) insert(inst *process.Instance, w *process.Wait) {
 	tq.rows.Insert(timerKey(rows.In(tableTimer), inst, w), []byte{})
-	tq.floors.lower(inst.FirstDefinition(), queuedFor(inst, w))
+	tq.floors.lower(queueOf(inst, w), queuedFor(inst, w))
 	tq.overdue.add(inst, w)
 	tq.usageOf(inst.FirstDefinition()).TimersAdded++
 }
@@ -88,7 +96,7 @@ func (tq *timerQueue) runBatch(batch *record.Work) {
 	switch {
 	case limit == 0:
 	case batch.Process != 0:
-		for _, process := range append([]uint64{batch.Process}, batch.OtherVersions...) {
+		for _, process := range queuesOf(batch) {
 			if limit > 0 && !tq.sliceSpent(since) {
 				tq.floors.set(process, max(tq.floors.get(process), batch.TimersFrom))
 				limit -= tq.fireDue(process, limit, since, batch.PostponeStarts)
@@ -103,6 +111,19 @@ func (tq *timerQueue) runBatch(batch *record.Work) {
 			limit -= tq.fireDue(q.Process, limit, since, batch.PostponeStarts)
 		}
 	}
+}
+
+// queuesOf returns the queues of a batch's definitions, in the order in which they are served.
+func queuesOf(batch *record.Work) []uint64 {
+	timers := append([]uint64{batch.Process}, batch.OtherVersions...)
+	pauses := make([]uint64, len(timers))
+	for n, definition := range timers {
+		pauses[n] = definition | ofPauses
+	}
+	if batch.PausedFirst {
+		return append(pauses, timers...)
+	}
+	return append(timers, pauses...)
 }
 
 // firstDraw is how many rows a batch of timers or deliveries reads at first. Each later draw is as large as all
@@ -159,8 +180,10 @@ func (tq *timerQueue) findDue(process uint64, from rows.Key, limit int, leftOut 
 	return due, next
 }
 
-// NextTimer returns a time before which no timer of a process is due, or Never.
-func (s *Shard) NextTimer(process uint64) int64 { return s.timers.floors.get(process) }
+// NextTimer returns a time before which nothing in either queue of a process is due, or Never.
+func (s *Shard) NextTimer(process uint64) int64 {
+	return min(s.timers.floors.get(process), s.timers.floors.get(process|ofPauses))
+}
 
 // fire fires the timer of one row. It reports false if the timer has to wait for the signals that its
 // instance is owed, or for earlier timers of its instance.
@@ -223,16 +246,21 @@ func (tq *timerQueue) fireWait(i *instance, w *process.Wait) {
 		panic(fmt.Sprintf("shard: timer %d of instance %d is due at %d, and would fire at %d", w.ID, i.Key, w.DueAt, tq.meta.Passed))
 	}
 	late := tq.meta.Now - owedSince(i.Instance, w)
-	tq.effects.Tally.fired(late)
 	usage := tq.usageOf(i.FirstDefinition())
 	usage.TimersFired++
+	fire := func(brief bool) {
+		tq.overdue.firing = w.DueAt
+		step := tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now, Brief: brief}, w.ID)
+		tq.overdue.firing = 0
+		tq.instances.record(i, step)
+	}
 	if w.Resumes() {
 		usage.Pause = max(usage.Pause, time.Duration(late)*time.Millisecond)
+		fire(false)
+		return
 	}
-	tq.overdue.firing = w.DueAt
-	step := tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now}, w.ID)
-	tq.overdue.firing = 0
-	tq.instances.record(i, step)
+	tq.effects.Tally.fired(late)
+	tq.stepAfterEvent(i.Instance, late, fire)
 }
 
 // owedSince returns the time from which a timer counts as late. An occurrence of a cycle is owed from its

@@ -7,12 +7,22 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// A TimerQueue is the timers of the instances that were started with one process definition.
+// A TimerQueue is the timers, or else the pauses, of the instances that were started with one process definition.
 type TimerQueue struct {
+	// Process is the definition's key, with ofPauses added for a queue of pauses.
 	Process uint64
 	// Next is a time before which none of them is due, or Never.
 	Next int64
 }
+
+// ofPauses is a bit that no key has.
+const ofPauses = 1 << 63
+
+// Definition returns the key of the queue's definition.
+func (q TimerQueue) Definition() uint64 { return q.Process &^ ofPauses }
+
+// OfPauses reports whether the queue has the instances that have paused.
+func (q TimerQueue) OfPauses() bool { return q.Process&ofPauses != 0 }
 
 // timerFloors remembers where each queue of timers begins, so that no scan passes over the
 // deleted rows of those that have fired. It is only a cache, and never changes a result.

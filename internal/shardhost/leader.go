@@ -153,7 +153,12 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 
 // lateness returns how far the shard's timers are behind after a commit.
 func (l *leaderState) lateness(at replica.Stamp, effects *shard.Effects) time.Duration {
-	behind := time.Duration(max(0, at.Earliest-l.shard.FirstTimer())) * time.Millisecond
+	var behind time.Duration
+	for _, q := range l.shard.TimerQueues() {
+		if q.Next < at.Earliest && !q.OfPauses() {
+			behind = max(behind, time.Duration(at.Earliest-q.Next)*time.Millisecond)
+		}
+	}
 	for _, usage := range effects.Usage {
 		behind = max(behind, usage.CycleLag)
 	}

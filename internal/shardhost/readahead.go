@@ -128,7 +128,7 @@ func (p *timerPass) turns(queues []shard.TimerQueue, horizon int64) (processes [
 	cursors := map[uint64][]byte{}
 	served := 0
 	for _, q := range queues {
-		if q.Next < horizon {
+		if q.Next < horizon && !q.OfPauses() {
 			cursors[q.Process] = p.cursors[q.Process]
 			processes = append(processes, q.Process)
 			if q.Process <= p.lastQueue {

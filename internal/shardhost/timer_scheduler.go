@@ -16,6 +16,8 @@ const (
 	timersPerBatch, deliveriesPerBatch, sweepsPerBatch = 512, 256, 256
 	// A flow with a backlog keeps so many batches on their way, which is more than the scheduler's window holds.
 	backlogBatches = 24
+	// In one of so many batches the paused instances go first, so that timers which never catch up do not starve them.
+	pausedFirstEvery = 8
 	// A backlog is no burst until so many batches in a row have left work behind. Fewer follow any hiccup.
 	burstAfter = 4
 	// A poll looks at every queue of timers. With more than fewQueues, commits therefore prompt one only after
@@ -48,7 +50,7 @@ type timerScheduler struct {
 
 // batches describes one flow's.
 type batches struct {
-	inFlight int
+	inFlight, proposed int
 	// behind counts the batches in a row that have left work, and cost is that of the last of them.
 	behind int
 	cost   flow.Work
@@ -121,7 +123,7 @@ func (t *timerScheduler) findDue(now int64) (due []dueWork, next int64) {
 			next = min(next, q.Next)
 			continue
 		}
-		id := t.timerFlow(q.Process)
+		id := t.timerFlow(q.Definition())
 		if state := t.busy[id]; state != nil && !state.wantsMore() {
 			continue
 		}
@@ -161,17 +163,34 @@ func (t *timerScheduler) batchFor(work dueWork, now int64) (flow.Ticket, *record
 		batch.Deliveries = deliveriesPerBatch
 		return ticket, batch
 	}
-	slices.SortStableFunc(work.queues, func(a, b shard.TimerQueue) int { return cmp.Compare(a.Next, b.Next) })
-	oldest := work.queues[0]
-	ticket.Late = now-oldest.Next > flow.MaxLateness.Milliseconds()
+	slices.SortStableFunc(work.queues, byUrgency)
+	first := work.queues[0]
+	ticket.Late = !first.OfPauses() && now-first.Next > flow.MaxLateness.Milliseconds()
 	batch.Timers = timersPerBatch
-	batch.Process = oldest.Process
-	batch.TimersFrom = min(oldest.Next, t.shard.Passed())
-	batch.PostponeStarts = t.env.NearlyFull() || t.schedules.changes(t.Node.ProcessID(oldest.Process))
-	for _, q := range work.queues[1:min(len(work.queues), timersPerBatch)] {
-		batch.OtherVersions = append(batch.OtherVersions, q.Process)
+	batch.Process = first.Definition()
+	batch.TimersFrom = t.shard.Passed()
+	batch.PostponeStarts = t.env.NearlyFull() || t.schedules.changes(t.Node.ProcessID(batch.Process))
+	named := map[uint64]bool{batch.Process: true}
+	for _, q := range work.queues {
+		batch.TimersFrom = min(batch.TimersFrom, q.Next)
+		if !named[q.Definition()] && len(named) < timersPerBatch {
+			named[q.Definition()] = true
+			batch.OtherVersions = append(batch.OtherVersions, q.Definition())
+		}
 	}
 	return ticket, batch
+}
+
+// byUrgency puts timers before pauses, and then the oldest first.
+func byUrgency(a, b shard.TimerQueue) int {
+	switch {
+	case a.OfPauses() == b.OfPauses():
+		return cmp.Compare(a.Next, b.Next)
+	case a.OfPauses():
+		return 1
+	default:
+		return -1
+	}
 }
 
 // wantsMore keeps one batch on its way for a flow, or several if it has a backlog.
@@ -193,6 +212,8 @@ func (t *timerScheduler) topUp(work dueWork, now int64) {
 			// The last batch may have been cheap by chance, and the next ones may each take a whole slice.
 			ticket.Cost = max(state.cost, flow.Work(batch.Slice))
 		}
+		state.proposed++
+		batch.PausedFirst = batch.Timers > 0 && state.proposed%pausedFirstEvery == 0
 		t.busy[work.flow] = state
 		state.inFlight++
 		t.proposeAs(ticket, &record.Command{Work: batch}, func(applied bool) {

@@ -230,3 +230,19 @@ func TestManyQueuesAreNotAllLookedAtAfterEveryCommit(t *testing.T) {
 	}
 	require.Less(t, r.lookUps, processes*commits/10)
 }
+
+func TestCyclesThatNeverCatchUpDoNotStarveThePausedInstancesOfTheirProcess(t *testing.T) {
+	r := newRig(t)
+	r.pace.Slice = 1
+	ticker := r.deploy("ticker", `
+		hold: serviceTask; job hold
+		tick: boundaryEvent; on hold; non-interrupting; cycle R/PT0.001S
+		start -> hold
+		tick -> end`)
+	worker := r.deploy("ticker", "sum: scriptTask; script n =count(for i in 1..19000 return i)\nrelease: serviceTask; job release\nstart -> sum -> release")
+	r.start(ticker, 20)
+	r.clock.Advance(time.Second)
+	r.start(worker, 1)
+	require.Equal(t, 1, r.work(time.Second))
+	require.Positive(t, r.overdue(ticker), "the test needs timers that are behind")
+}

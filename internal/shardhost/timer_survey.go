@@ -59,7 +59,7 @@ func (v *timerSurvey) count() (finished bool) {
 	scans := readAheadQueues
 	left := surveyRows
 	for _, q := range s.TimerQueues() {
-		if q.Process < v.process || q.Next >= until {
+		if q.Process < v.process || q.Next >= until || q.OfPauses() {
 			continue
 		}
 		if q.Process > v.process {

@@ -1145,6 +1145,8 @@ type Work struct {
 	// The queues of other versions of the same process, which follow if that of `process` leaves room.
 	// timers_from holds for them too.
 	OtherVersions []uint64 `protobuf:"varint,9,rep,packed,name=other_versions,json=otherVersions,proto3" json:"other_versions,omitempty"`
+	// The instances that have paused go on before the timers fire, and not with what those leave of the batch.
+	PausedFirst   bool `protobuf:"varint,230,opt,name=paused_first,json=pausedFirst,proto3" json:"paused_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,6 +1242,13 @@ func (x *Work) GetOtherVersions() []uint64 {
 		return x.OtherVersions
 	}
 	return nil
+}
+
+func (x *Work) GetPausedFirst() bool {
+	if x != nil {
+		return x.PausedFirst
+	}
+	return false
 }
 
 // Model is a definition, or a DMN file's decisions, with the source.
@@ -3858,8 +3867,12 @@ type Meta struct {
 	DeliverySpeed int64 `protobuf:"varint,161,opt,name=delivery_speed,json=deliverySpeed,proto3" json:"delivery_speed,omitempty"`
 	// No overdue timer is queued for a later time than this; see overdueTimers.
 	OverdueThrough int64 `protobuf:"varint,187,opt,name=overdue_through,json=overdueThrough,proto3" json:"overdue_through,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What the steps after late timers and deliveries have cost beyond their allowance, by a hash of the process's id,
+	// and when the last of them ran. See step_allowance.go.
+	StepDebts     []int64 `protobuf:"varint,230,rep,packed,name=step_debts,json=stepDebts,proto3" json:"step_debts,omitempty"`
+	BehindAt      int64   `protobuf:"varint,231,opt,name=behind_at,json=behindAt,proto3" json:"behind_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
@@ -4070,6 +4083,20 @@ func (x *Meta) GetDeliverySpeed() int64 {
 func (x *Meta) GetOverdueThrough() int64 {
 	if x != nil {
 		return x.OverdueThrough
+	}
+	return 0
+}
+
+func (x *Meta) GetStepDebts() []int64 {
+	if x != nil {
+		return x.StepDebts
+	}
+	return nil
+}
+
+func (x *Meta) GetBehindAt() int64 {
+	if x != nil {
+		return x.BehindAt
 	}
 	return 0
 }
@@ -5740,8 +5767,13 @@ type Fanout struct {
 	Deliveries int64 `protobuf:"varint,13,opt,name=deliveries,proto3" json:"deliveries,omitempty"`
 	Work       int64 `protobuf:"varint,14,opt,name=work,proto3" json:"work,omitempty"`
 	// How much work all its deliveries are expected to take, and when that was estimated.
-	Cost          int64 `protobuf:"varint,15,opt,name=cost,proto3" json:"cost,omitempty"`
-	EstimatedAt   int64 `protobuf:"varint,16,opt,name=estimated_at,json=estimatedAt,proto3" json:"estimated_at,omitempty"`
+	Cost        int64 `protobuf:"varint,15,opt,name=cost,proto3" json:"cost,omitempty"`
+	EstimatedAt int64 `protobuf:"varint,16,opt,name=estimated_at,json=estimatedAt,proto3" json:"estimated_at,omitempty"`
+	// The processes with costly deliveries, the passes that have ended, and the first subscription that the
+	// present pass has left to the next. See signal_fanout_passes.go.
+	Costly        []*CostlyProcess `protobuf:"bytes,230,rep,name=costly,proto3" json:"costly,omitempty"`
+	Pass          uint32           `protobuf:"varint,231,opt,name=pass,proto3" json:"pass,omitempty"`
+	PassedOver    []byte           `protobuf:"bytes,232,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5881,6 +5913,81 @@ func (x *Fanout) GetEstimatedAt() int64 {
 	return 0
 }
 
+func (x *Fanout) GetCostly() []*CostlyProcess {
+	if x != nil {
+		return x.Costly
+	}
+	return nil
+}
+
+func (x *Fanout) GetPass() uint32 {
+	if x != nil {
+		return x.Pass
+	}
+	return 0
+}
+
+func (x *Fanout) GetPassedOver() []byte {
+	if x != nil {
+		return x.PassedOver
+	}
+	return nil
+}
+
+// CostlyProcess is what a fan-out has spent on the costly deliveries to one process.
+type CostlyProcess struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the process's id.
+	Hash          uint32 `protobuf:"fixed32,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Work          int64  `protobuf:"varint,2,opt,name=work,proto3" json:"work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CostlyProcess) Reset() {
+	*x = CostlyProcess{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CostlyProcess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CostlyProcess) ProtoMessage() {}
+
+func (x *CostlyProcess) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CostlyProcess.ProtoReflect.Descriptor instead.
+func (*CostlyProcess) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *CostlyProcess) GetHash() uint32 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *CostlyProcess) GetWork() int64 {
+	if x != nil {
+		return x.Work
+	}
+	return 0
+}
+
 // BatchPart is a shard's part of a batch operation.
 type BatchPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5903,7 +6010,7 @@ type BatchPart struct {
 
 func (x *BatchPart) Reset() {
 	*x = BatchPart{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5915,7 +6022,7 @@ func (x *BatchPart) String() string {
 func (*BatchPart) ProtoMessage() {}
 
 func (x *BatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5928,7 +6035,7 @@ func (x *BatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPart.ProtoReflect.Descriptor instead.
 func (*BatchPart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{57}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *BatchPart) GetBatch() *api.Batch {
@@ -5992,7 +6099,7 @@ type IncidentCursor struct {
 
 func (x *IncidentCursor) Reset() {
 	*x = IncidentCursor{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6004,7 +6111,7 @@ func (x *IncidentCursor) String() string {
 func (*IncidentCursor) ProtoMessage() {}
 
 func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6017,7 +6124,7 @@ func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentCursor.ProtoReflect.Descriptor instead.
 func (*IncidentCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{58}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *IncidentCursor) GetInstance() uint64 {
@@ -6060,7 +6167,7 @@ type BatchSlice struct {
 
 func (x *BatchSlice) Reset() {
 	*x = BatchSlice{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[59]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6072,7 +6179,7 @@ func (x *BatchSlice) String() string {
 func (*BatchSlice) ProtoMessage() {}
 
 func (x *BatchSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[59]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6085,7 +6192,7 @@ func (x *BatchSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSlice.ProtoReflect.Descriptor instead.
 func (*BatchSlice) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{59}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *BatchSlice) GetBatchKey() uint64 {
@@ -6142,7 +6249,7 @@ type BatchTarget struct {
 
 func (x *BatchTarget) Reset() {
 	*x = BatchTarget{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[60]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6154,7 +6261,7 @@ func (x *BatchTarget) String() string {
 func (*BatchTarget) ProtoMessage() {}
 
 func (x *BatchTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[60]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6167,7 +6274,7 @@ func (x *BatchTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTarget.ProtoReflect.Descriptor instead.
 func (*BatchTarget) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{60}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *BatchTarget) GetInstance() uint64 {
@@ -6276,7 +6383,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"\x9e\x02\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"\xc2\x02\n" +
 	"\x04Work\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x1e\n" +
 	"\n" +
@@ -6289,7 +6396,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"timersFrom\x12\x14\n" +
 	"\x05slice\x18\a \x01(\x03R\x05slice\x12%\n" +
 	"\x0edelivery_speed\x18\b \x01(\x03R\rdeliverySpeed\x12%\n" +
-	"\x0eother_versions\x18\t \x03(\x04R\rotherVersions\"\x82\x02\n" +
+	"\x0eother_versions\x18\t \x03(\x04R\rotherVersions\x12\"\n" +
+	"\fpaused_first\x18\xe6\x01 \x01(\bR\vpausedFirst\"\x82\x02\n" +
 	"\x05Model\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -6559,7 +6667,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12\x12\n" +
-	"\x04cost\x18\a \x01(\x03R\x04cost\"\xf3\a\n" +
+	"\x04cost\x18\a \x01(\x03R\x04cost\"\xb1\b\n" +
 	"\x04Meta\x12\x1c\n" +
 	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x129\n" +
 	"\x18process_settings_version\x18\xaa\x01 \x01(\x04R\x16processSettingsVersion\x12\x16\n" +
@@ -6591,7 +6699,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"parse_work\x18\xbe\x01 \x01(\x04R\tparseWork\x123\n" +
 	"\x15signals_refused_until\x18\xa0\x01 \x01(\x03R\x13signalsRefusedUntil\x12&\n" +
 	"\x0edelivery_speed\x18\xa1\x01 \x01(\x03R\rdeliverySpeed\x12(\n" +
-	"\x0foverdue_through\x18\xbb\x01 \x01(\x03R\x0eoverdueThroughJ\x04\b\n" +
+	"\x0foverdue_through\x18\xbb\x01 \x01(\x03R\x0eoverdueThrough\x12\x1e\n" +
+	"\n" +
+	"step_debts\x18\xe6\x01 \x03(\x03R\tstepDebts\x12\x1c\n" +
+	"\tbehind_at\x18\xe7\x01 \x01(\x03R\bbehindAtJ\x04\b\n" +
 	"\x10\v\"\xaf\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
@@ -6763,7 +6874,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\aawaited\x18\xa1\x01 \x01(\bR\aawaitedJ\x04\b\a\x10\b\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\rR\x04last\"\x97\x03\n" +
+	"\x04last\x18\x02 \x01(\rR\x04last\"\x8a\x04\n" +
 	"\x06Fanout\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -6782,7 +6893,14 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"deliveries\x12\x12\n" +
 	"\x04work\x18\x0e \x01(\x03R\x04work\x12\x12\n" +
 	"\x04cost\x18\x0f \x01(\x03R\x04cost\x12!\n" +
-	"\festimated_at\x18\x10 \x01(\x03R\vestimatedAt\"\x88\x02\n" +
+	"\festimated_at\x18\x10 \x01(\x03R\vestimatedAt\x12:\n" +
+	"\x06costly\x18\xe6\x01 \x03(\v2!.millrace.record.v1.CostlyProcessR\x06costly\x12\x13\n" +
+	"\x04pass\x18\xe7\x01 \x01(\rR\x04pass\x12 \n" +
+	"\vpassed_over\x18\xe8\x01 \x01(\fR\n" +
+	"passedOver\"7\n" +
+	"\rCostlyProcess\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\aR\x04hash\x12\x12\n" +
+	"\x04work\x18\x02 \x01(\x03R\x04work\"\x88\x02\n" +
 	"\tBatchPart\x12(\n" +
 	"\x05batch\x18\x01 \x01(\v2\x12.millrace.v1.BatchR\x05batch\x12\x1d\n" +
 	"\n" +
@@ -6825,7 +6943,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),             // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),             // 1: millrace.record.v1.Binding.Kind
@@ -6886,21 +7004,22 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Broadcast)(nil),             // 56: millrace.record.v1.Broadcast
 	(*Span)(nil),                  // 57: millrace.record.v1.Span
 	(*Fanout)(nil),                // 58: millrace.record.v1.Fanout
-	(*BatchPart)(nil),             // 59: millrace.record.v1.BatchPart
-	(*IncidentCursor)(nil),        // 60: millrace.record.v1.IncidentCursor
-	(*BatchSlice)(nil),            // 61: millrace.record.v1.BatchSlice
-	(*BatchTarget)(nil),           // 62: millrace.record.v1.BatchTarget
-	(*api.Request)(nil),           // 63: millrace.v1.Request
-	(*api.Batch)(nil),             // 64: millrace.v1.Batch
-	(*api.Definition)(nil),        // 65: millrace.v1.Definition
-	(*api.Requirements)(nil),      // 66: millrace.v1.Requirements
-	(*api.Decision)(nil),          // 67: millrace.v1.Decision
-	(*api.StartedInstance)(nil),   // 68: millrace.v1.StartedInstance
-	(*api.Delivery)(nil),          // 69: millrace.v1.Delivery
-	(*api.Place)(nil),             // 70: millrace.v1.Place
+	(*CostlyProcess)(nil),         // 59: millrace.record.v1.CostlyProcess
+	(*BatchPart)(nil),             // 60: millrace.record.v1.BatchPart
+	(*IncidentCursor)(nil),        // 61: millrace.record.v1.IncidentCursor
+	(*BatchSlice)(nil),            // 62: millrace.record.v1.BatchSlice
+	(*BatchTarget)(nil),           // 63: millrace.record.v1.BatchTarget
+	(*api.Request)(nil),           // 64: millrace.v1.Request
+	(*api.Batch)(nil),             // 65: millrace.v1.Batch
+	(*api.Definition)(nil),        // 66: millrace.v1.Definition
+	(*api.Requirements)(nil),      // 67: millrace.v1.Requirements
+	(*api.Decision)(nil),          // 68: millrace.v1.Decision
+	(*api.StartedInstance)(nil),   // 69: millrace.v1.StartedInstance
+	(*api.Delivery)(nil),          // 70: millrace.v1.Delivery
+	(*api.Place)(nil),             // 71: millrace.v1.Place
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	63, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	64, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	18, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
 	27, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	15, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
@@ -6911,16 +7030,16 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	13, // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	6,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
 	4,  // 10: millrace.record.v1.Command.losses:type_name -> millrace.record.v1.Losses
-	64, // 11: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
-	61, // 12: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
+	65, // 11: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
+	62, // 12: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
 	3,  // 13: millrace.record.v1.Losses.accepted:type_name -> millrace.record.v1.Loss
 	57, // 14: millrace.record.v1.LossRepair.unannounced:type_name -> millrace.record.v1.Span
 	10, // 15: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
 	8,  // 16: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
 	9,  // 17: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
-	65, // 18: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	66, // 19: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	67, // 20: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	66, // 18: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	67, // 19: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	68, // 20: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
 	32, // 21: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
 	33, // 22: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
 	36, // 23: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
@@ -6954,7 +7073,7 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	34, // 51: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
 	17, // 52: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
 	5,  // 53: millrace.record.v1.Meta.losses:type_name -> millrace.record.v1.LossRepair
-	68, // 54: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
+	69, // 54: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
 	44, // 55: millrace.record.v1.ConditionalEvaluation.holding:type_name -> millrace.record.v1.HoldingStart
 	49, // 56: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
 	50, // 57: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
@@ -6966,19 +7085,20 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	52, // 63: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.Stay
 	52, // 64: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.Stay
 	52, // 65: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
-	69, // 66: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	70, // 66: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
 	57, // 67: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
 	37, // 68: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	64, // 69: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
-	70, // 70: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
-	60, // 71: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
-	62, // 72: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
-	70, // 73: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	59, // 69: millrace.record.v1.Fanout.costly:type_name -> millrace.record.v1.CostlyProcess
+	65, // 70: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	71, // 71: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	61, // 72: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	63, // 73: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	71, // 74: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -6992,7 +7112,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

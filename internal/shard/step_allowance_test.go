@@ -1,0 +1,163 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+const (
+	// slowSpeed is in the meter's units for each millisecond. So slow a machine keeps the tests short.
+	slowSpeed = 1000
+	// costlySum takes that machine about a tenth of a second.
+	costlySum = "=count(for i in 1..4000 return i)"
+)
+
+// workSlowly has the first shard do batches, each of which takes its time, for as long as a condition holds.
+func (c *cluster) workSlowly(batch *record.Work, while func() bool) {
+	batch.Slice = 10 * slowSpeed
+	for while() {
+		c.now += 1 + int64(c.commit(c.shards[0], &record.Command{Work: batch})[0].Cost.Work/slowSpeed)
+	}
+}
+
+// lastEventAt returns the time of the latest event of a type, of which each instance must have one.
+func (c *cluster) lastEventAt(instances []uint64, eventType string) (last int64) {
+	for _, key := range instances {
+		require.True(c.t, c.hasEvent(key, eventType))
+		for _, e := range c.journal(key, 1) {
+			if e.Type == eventType {
+				last = max(last, e.Time)
+			}
+		}
+	}
+	return last
+}
+
+// costlyAfter returns models in which an event is followed by a costly expression.
+func costlyAfter(trigger string) map[string]string {
+	return map[string]string{
+		"a script":          fmt.Sprintf("wait: intermediateCatchEvent; %s\nprice: scriptTask; script n %s\nstart -> wait -> price", trigger, costlySum),
+		"an output mapping": fmt.Sprintf("wait: intermediateCatchEvent; %s; output n %s\nstart -> wait -> end", trigger, costlySum),
+	}
+}
+
+func (c *cluster) requirePriced(instances []uint64) {
+	for _, key := range instances {
+		require.Equal(c.t, api.State_COMPLETED, c.describe(key).Summary.State)
+		require.JSONEq(c.t, `{"n":4000}`, string(c.describe(key).Variables))
+	}
+}
+
+func TestTimersFireInTimeWhateverTheStepsAfterThemCost(t *testing.T) {
+	for name, sketch := range costlyAfter("duration PT1M") {
+		t.Run(name, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("p", sketch)
+			instances := c.startMany("p", 200)
+			c.now += 60 * second
+			due := c.now
+			c.workSlowly(&record.Work{Timers: 512, Process: c.definitions["p"]}, func() bool { return c.shards[0].FirstTimer() != Never })
+			require.Greater(t, c.now-due, int64(10*second), "the test needs more work than fits")
+			require.LessOrEqual(t, c.lastEventAt(instances, "TIMER_FIRED")-due, int64(5*second))
+			c.requirePriced(instances)
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+func TestCheapStepsAreNotPostponedHoweverLateTheirTimersAre(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "wait: intermediateCatchEvent; duration PT1M\nrelease: serviceTask; job release\nstart -> wait -> release")
+	instances := c.startMany("p", 2000)
+	c.now += hour
+	c.settle()
+	for _, key := range instances {
+		require.False(t, c.hasEvent(key, "EXECUTION_PAUSED"))
+	}
+}
+
+func TestASignalArrivesInTimeWhateverTheStepsAfterItCost(t *testing.T) {
+	for name, sketch := range costlyAfter("signal s2") {
+		t.Run(name, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("p", sketch)
+			c.deploy("other", "news: intermediateCatchEvent; signal s2\nstart -> news -> end")
+			instances := c.startMany("p", 200)
+			others := c.startMany("other", 12)
+			c.settle()
+			sent := c.now
+			c.broadcastSlowly(broadcast("s2", nil))
+			require.LessOrEqual(t, c.lastEventAt(instances, "SIGNAL_RECEIVED")-sent, int64(5*second))
+			require.LessOrEqual(t, c.lastEventAt(others, "INSTANCE_COMPLETED")-sent, int64(5*second))
+			c.settle()
+			c.requirePriced(instances)
+		})
+	}
+}
+
+// broadcastSlowly returns once the first shard has made its deliveries.
+func (c *cluster) broadcastSlowly(signal *api.Request) Result {
+	c.everywhere(&record.Command{Work: &record.Work{DeliverySpeed: slowSpeed}})
+	result := c.submit(c.command("g", "", signal))
+	require.Equal(c.t, api.Code_OK, result.Code, result.Detail)
+	c.deliverEnvelopes()
+	c.workSlowly(&record.Work{Deliveries: 256}, func() bool { return c.shards[0].Backlog().Delivering })
+	return result
+}
+
+// deliverEnvelopes lets no shard do its own work.
+func (c *cluster) deliverEnvelopes() {
+	for range 4 {
+		for _, r := range c.shards {
+			for _, m := range r.outbox() {
+				if confirmation := c.deliver(m); confirmation != nil {
+					c.commit(r, confirmation)
+				}
+			}
+		}
+	}
+}
+
+func TestASignalIsNotAcknowledgedBeforeThePostponedStepsHaveOpenedTheirWaits(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "news: intermediateCatchEvent; signal s2\nprice: scriptTask; script n "+costlySum+"\nmore: intermediateCatchEvent; signal s1\nstart -> news -> price -> more")
+	instances := c.startMany("p", 50)
+	c.settle()
+	barrier := c.broadcastSlowly(broadcast("s2", nil)).Barrier
+	require.True(t, c.hasEvent(instances[49], "EXECUTION_PAUSED"))
+	for c.deliverEnvelopes(); c.home(barrier).HasBarrier(barrier); c.deliverEnvelopes() {
+		c.commit(c.shards[0], work(1, 1, 0))
+	}
+	c.submit(c.command("next", "", broadcast("s1", nil)))
+	c.settle()
+	c.requirePriced(instances)
+}
+
+// throwLargeSignal has 100 KB copied to the many subscribers of one process, and to a few younger ones of another.
+func throwLargeSignal(t *testing.T) (c *cluster, own, others []uint64, sent int64) {
+	const subscriber = "news: intermediateCatchEvent; signal s2\nstart -> news -> end"
+	c = newDayLongCluster(t)
+	c.deploy("p", subscriber)
+	c.deploy("other", subscriber)
+	c.deploy("thrower", "tell: intermediateThrowEvent; signal s2; input note =note\nstart -> tell -> end")
+	own = c.startMany("p", 1100)
+	others = c.startMany("other", 12)
+	c.settle()
+	sent = c.now
+	c.submit(c.command("throw", "k1", start("thrower", "", fmt.Appendf(nil, `{"note":%q}`, strings.Repeat("x", 100_000)))))
+	c.deliverEnvelopes()
+	c.workSlowly(&record.Work{Deliveries: 256}, func() bool { return c.shards[0].Backlog().Delivering })
+	return c, own, others, sent
+}
+
+func TestCopyingALargeSignalToOneProcessDoesNotDelayAnother(t *testing.T) {
+	c, own, others, sent := throwLargeSignal(t)
+	require.Greater(t, c.lastEventAt(own, "SIGNAL_RECEIVED")-sent, int64(10*second), "the test needs more work than fits")
+	require.LessOrEqual(t, c.lastEventAt(others, "SIGNAL_RECEIVED")-sent, int64(5*second))
+}
