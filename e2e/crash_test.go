@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -181,4 +183,39 @@ func TestRecoverExplainsTheLossBeforeItAcceptsIt(t *testing.T) {
 	require.NoError(t, os.RemoveAll(gone.DataDir))
 	c.revive(gone)
 	c.digests()
+}
+
+// Four of six machines are gone for good, and the other two have rebooted. Those two hold a quorum of the catalog.
+func TestRecoverGivesUpOnlyTheNodesThatAreNamedAsGone(t *testing.T) {
+	t.Parallel()
+	c := found(t, 6)
+	picture := c.endpoint(0).cluster()
+	var left []int
+	var others []string
+	for i := range c.Nodes {
+		if id := c.endpoint(i).cluster().Self; slices.Contains(picture.CatalogReplicas, id) {
+			left = append(left, i)
+		} else {
+			others = append(others, fmt.Sprint(id))
+		}
+	}
+	slices.Sort(others)
+	c.killAll()
+	for _, i := range left[:2] {
+		require.NoError(t, os.RemoveAll(c.Nodes[i].MarkDir))
+		require.NoError(t, c.Nodes[i].Start())
+	}
+	d := c.endpoint(left[0])
+	waits := func() bool { return strings.Contains(d.try(get("/api/v1/shards/0/replica")).body, `"waiting":true`) }
+	await(t, "the catalog waits", waits)
+	await(t, "the command finds a quorum", func() bool { return strings.Contains(d.refuses("recover"), "--gone "+strings.Join(others, ",")) })
+
+	require.Regexp(t, `Shard \d+ (loses ALL that it holds|may lose its latest writes)`, d.refuses("recover"))
+	require.Contains(t, d.refuses("recover", "--accept-data-loss", "--gone", others[0]), "name them with --gone")
+	require.Contains(t, d.refuses("recover", "--accept-data-loss", "--shard", "0"), "name them with --gone")
+	require.Equal(t, http.StatusBadRequest, d.send(post(nil, "/api/v1/shards/0/accept-data-loss?gone=all")).status)
+	require.True(t, waits())
+
+	d.run("recover", "--accept-data-loss", "--gone", strings.Join(others, ","))
+	require.False(t, waits())
 }

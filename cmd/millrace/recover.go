@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -20,7 +21,7 @@ func init() { root.AddCommand(recoverCommand()) }
 
 func recoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "recover [--shard N] [--accept-data-loss]",
+		Use:   "recover [--shard N] [--gone NODES] [--accept-data-loss]",
 		Short: "Let waiting shards go on without the nodes or disks that they wait for",
 		Long: `After a reboot, or with a new or damaged disk, a replica waits until it has heard from
 all the others of its shard: it cannot tell by itself whether it has forgotten a write.
@@ -28,20 +29,28 @@ If one of them is gone for good, this ends the wait. It lists every waiting shar
 cluster with the evidence that its replicas have. With --shard it deals with one replica
 only, on the node at --address.
 
+Any node may have changes that the catalog has lost. So the catalog goes on only if each
+node outside its own group answers, or is named with --gone.
+
 Without --accept-data-loss it only says what may be lost.`,
 		Args: cobra.NoArgs,
 	}
 	shard := cmd.Flags().Uint64("shard", 0, "the shard's id, or the catalog's group, which is 0 until it has moved")
 	accept := cmd.Flags().Bool("accept-data-loss", false, "go on, although acknowledged writes may be lost")
+	goneFlag := cmd.Flags().UintSlice("gone", nil, "the ids of nodes that are gone for good, with all that they hold")
 	remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		var gone []uint64
+		for _, id := range *goneFlag {
+			gone = append(gone, uint64(id))
+		}
 		if !cmd.Flags().Changed("shard") {
-			return recoverAll(ctx, r, *accept)
+			return recoverAll(ctx, r, *accept, gone)
 		}
 		if len(r.addresses) > 1 {
 			return errors.New("--address names several nodes: give the one whose replica waits")
 		}
 		if *accept {
-			return acceptLoss(ctx, r, *shard)
+			return acceptLoss(ctx, r, *shard, gone)
 		}
 		return explainLoss(ctx, r, *shard)
 	})
@@ -93,9 +102,7 @@ func describeNodes(cluster rest.Cluster, ids []uint64) string {
 func describeStake(cluster rest.Cluster, shard uint64) string {
 	at := slices.IndexFunc(cluster.Shards, func(s rest.Shard) bool { return s.ID == shard })
 	if at < 0 {
-		return `the latest deployments and the nodes that joined last,
-unless a running node has heard of them. A node that is away and has what is lost will stop, and must be wiped,
-with all the shards that it holds. So bring back every node that you can before you go on.`
+		return "the latest deployments and the nodes that joined last,\nunless a running node has heard of them." + describeAbsent(cluster)
 	}
 	return fmt.Sprintf(`the latest writes to keys %d to %d:
 started instances may vanish, journals may go back, messages and signals may be dropped or come again,
@@ -103,11 +110,60 @@ jobs and timers may run again, a call whose child or result is gone gets an inci
 and a repeated request id may take effect a second time.`, cluster.Shards[at].FirstKey, cluster.Shards[at].LastKey)
 }
 
-func acceptLoss(ctx context.Context, r *remote, shard uint64) error {
+// describeAbsent says what it costs to recover the catalog without the nodes that are down.
+func describeAbsent(cluster rest.Cluster) string {
+	absent := absentNodes(cluster)
+	if len(absent) == 0 {
+		return ""
+	}
+	text := fmt.Sprintf("\nGoing on gives up %s, with every replica there.", describeNodes(cluster, absent))
+	for _, shard := range allGroups(cluster)[1:] {
+		left := without(shard.Replicas, absent)
+		switch {
+		case len(left) == 0:
+			text += fmt.Sprintf("\nShard %d loses ALL that it holds, which is keys %d to %d.", shard.ID, shard.FirstKey, shard.LastKey)
+		case 2*len(left) <= len(shard.Replicas):
+			text += fmt.Sprintf("\nShard %d may lose its latest writes to keys %d to %d.", shard.ID, shard.FirstKey, shard.LastKey)
+		}
+	}
+	if others := without(absent, cluster.CatalogReplicas); len(others) > 0 {
+		text += fmt.Sprintf("\nBring them back if you can. If they are gone for good, add --gone %s.", joinIDs(others))
+	}
+	return text
+}
+
+// absentNodes returns the nodes that are down, apart from those whose replicas have all been made again elsewhere.
+func absentNodes(cluster rest.Cluster) (absent []uint64) {
+	groups := allGroups(cluster)
+	for _, n := range cluster.Nodes {
+		holds := slices.ContainsFunc(groups, func(group rest.Shard) bool { return slices.Contains(group.Replicas, n.ID) })
+		if n.State == "UNREACHABLE" && (holds || !n.Gone) {
+			absent = append(absent, n.ID)
+		}
+	}
+	return absent
+}
+
+func without(ids, others []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return slices.Contains(others, id) })
+}
+
+func joinIDs(ids []uint64) string {
+	var texts []string
+	for _, id := range ids {
+		texts = append(texts, strconv.FormatUint(id, 10))
+	}
+	return strings.Join(texts, ",")
+}
+
+func acceptCall(shard uint64, gone []uint64) remoteCall {
+	return remoteCall{method: http.MethodPost, path: fmt.Sprintf("/api/v1/shards/%d/accept-data-loss?gone=%s", shard, joinIDs(gone))}
+}
+
+func acceptLoss(ctx context.Context, r *remote, shard uint64, gone []uint64) error {
 	// One attempt: this takes no request id, and a repeat would find nothing waiting.
 	var accepted rest.AcceptedLoss
-	call := remoteCall{method: http.MethodPost, path: fmt.Sprintf("/api/v1/shards/%d/accept-data-loss", shard)}
-	if err := r.attempt(ctx, r.addresses[0], call, &accepted); err != nil {
+	if err := r.attempt(ctx, r.addresses[0], acceptCall(shard, gone), &accepted); err != nil {
 		return err
 	}
 	return r.report(accepted, func(w io.Writer) {

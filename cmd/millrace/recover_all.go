@@ -26,6 +26,18 @@ type waitingShard struct {
 	Recoverable bool `json:"recoverable"`
 }
 
+// givenUp returns the nodes that may be down when the shard's loss is accepted.
+func (s waitingShard) givenUp(gone []uint64) []uint64 {
+	nodes := slices.Clone(gone)
+	for _, e := range s.Replicas {
+		nodes = append(nodes, e.Node)
+		if e.waits() {
+			nodes = append(nodes, e.Replica.WaitsFor...)
+		}
+	}
+	return nodes
+}
+
 // replicaEvidence is what one node says of its replica. Replica is nil if the node did not answer.
 type replicaEvidence struct {
 	Node    uint64        `json:"node"`
@@ -40,7 +52,7 @@ func (e replicaEvidence) hasData() bool {
 }
 
 // recoverAll explains what every waiting shard stands to lose, and accepts that if told to.
-func recoverAll(ctx context.Context, r *remote, accept bool) error {
+func recoverAll(ctx context.Context, r *remote, accept bool, gone []uint64) error {
 	var cluster rest.Cluster
 	if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
 		return err
@@ -63,7 +75,10 @@ then be wiped before it is started again`)
 	if len(shards) == 0 {
 		return errors.New("none of the waiting shards has a quorum of its replicas up: start more of their nodes first")
 	}
-	if err := acceptAllLosses(ctx, r, cluster, shards); err != nil {
+	if unnamed := without(absentNodes(cluster), shards[0].givenUp(gone)); shards[0].ID == cluster.CatalogGroup && len(unnamed) > 0 {
+		return fmt.Errorf("nothing was done, because the catalog may have lost changes that only nodes %v have: bring them back, or name them with --gone", unnamed)
+	}
+	if err := acceptAllLosses(ctx, r, cluster, shards, gone); err != nil {
 		return err
 	}
 	if !r.asJSON {
@@ -154,7 +169,7 @@ func describeEvidence(replica *rest.Replica) string {
 
 // acceptAllLosses goes on until none of the given shards waits, since a replica that has
 // given up the end of its log must be told once more when it has heard from its peers.
-func acceptAllLosses(ctx context.Context, r *remote, cluster rest.Cluster, shards []waitingShard) error {
+func acceptAllLosses(ctx context.Context, r *remote, cluster rest.Cluster, shards []waitingShard, gone []uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	groups := slices.DeleteFunc(allGroups(cluster), func(group rest.Shard) bool {
@@ -170,15 +185,15 @@ func acceptAllLosses(ctx context.Context, r *remote, cluster rest.Cluster, shard
 		shards = findWaiting(ctx, r, cluster, groups)
 		for _, shard := range shards {
 			if shard.Recoverable && slices.ContainsFunc(before, func(s waitingShard) bool { return s.ID == shard.ID }) {
-				acceptShardLoss(ctx, r, shard)
+				acceptShardLoss(ctx, r, shard, gone)
 			}
 		}
 	}
 	return ctx.Err()
 }
 
-func acceptShardLoss(ctx context.Context, r *remote, shard waitingShard) {
-	call := remoteCall{method: http.MethodPost, path: fmt.Sprintf("/api/v1/shards/%d/accept-data-loss", shard.ID)}
+func acceptShardLoss(ctx context.Context, r *remote, shard waitingShard, gone []uint64) {
+	call := acceptCall(shard.ID, gone)
 	for _, e := range shard.Replicas {
 		if e.waits() {
 			// A failure shows at the next look, as a replica that still waits.

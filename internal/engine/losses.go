@@ -35,12 +35,15 @@ type losses struct {
 }
 
 // accept lets a waiting replica go on, and tells done for which nodes it waited.
-func (l *losses) accept(group uint64, done func(silent []uint64, err error)) {
+func (l *losses) accept(group uint64, gone []uint64, done func(silent []uint64, err error)) {
 	m := l.catalog.Map()
-	replicas := l.host.Status()
-	at := slices.IndexFunc(replicas, func(r replica.Status) bool { return r.Group == group && r.Wait.Reason != "" })
-	if at < 0 || m.HoldsCatalog(group) || m.Placement(group) == nil {
+	wait := l.waitOf(group)
+	if wait.Reason == "" || m.Placement(group) == nil {
 		done(l.host.AcceptLoss(group))
+		return
+	}
+	if m.HoldsCatalog(group) {
+		l.acceptForCatalog(m.Placement(group), wait, gone, done)
 		return
 	}
 	l.forgetRecorded()
@@ -50,7 +53,40 @@ func (l *losses) accept(group uint64, done func(silent []uint64, err error)) {
 	loss := &record.Loss{Id: l.rand.Uint64(), FirstSlot: m.Placement(group).FirstSlot, LastSlot: m.Placement(group).LastSlot}
 	l.unrecorded = append(l.unrecorded, loss)
 	l.host.AcceptLossWhen(group, func() bool { return l.catalog.Map().HasLoss(loss.Id) })
-	l.awaitRecord(loss, func() { done(replicas[at].Wait.GivenUp(), nil) })
+	l.awaitRecord(loss, func() { done(wait.GivenUp(), nil) })
+}
+
+func (l *losses) waitOf(group uint64) replica.Wait {
+	for _, r := range l.host.Status() {
+		if r.Group == group {
+			return r.Wait
+		}
+	}
+	return replica.Wait{}
+}
+
+// acceptForCatalog first makes sure that no member has a change which the catalog would replace, since that member
+// would have to be wiped. The order itself gives up the group's own nodes, and any other must be named as gone.
+func (l *losses) acceptForCatalog(group *record.Placement, wait replica.Wait, gone []uint64, done func(silent []uint64, err error)) {
+	givenUp := slices.Concat(gone, group.Replicas, wait.GivenUp())
+	l.gossip.Canvass(l.rand.Uint64(), givenUp, func(silent, differing []uint64) {
+		unnamed := slices.DeleteFunc(slices.Clone(silent), func(node uint64) bool { return slices.Contains(givenUp, node) })
+		toWipe := append([]uint64{}, slices.Compact(slices.Sorted(slices.Values(append(silent, wait.GivenUp()...))))...)
+		switch now := l.waitOf(group.Id); {
+		case now.Reason == "":
+			done(toWipe, nil)
+		case len(unnamed) > 0:
+			done(nil, fmt.Errorf("nodes %v do not answer, and may have changes that the catalog has lost: "+
+				"bring them back, or name them with --gone to give up all that they hold", unnamed))
+		case len(differing) > 0:
+			done(nil, fmt.Errorf("nodes %v are still exchanging changes of the catalog with this one: try again", differing))
+		case now.Reason != wait.Reason:
+			done(nil, fmt.Errorf("the wait has changed, and this replica now %s", now.Reason))
+		default:
+			_, err := l.host.AcceptLoss(group.Id)
+			done(toWipe, err)
+		}
+	})
 }
 
 // awaitRecord calls done once the catalog has a loss, or has had its time.

@@ -121,13 +121,14 @@ func (e *Engine) SteerView(group uint64, order shardhost.ViewOrder, done func(sh
 	})
 }
 
-// AcceptLoss overrides a replica that waits to verify its disk; see replica.Host.AcceptLoss.
-func (e *Engine) AcceptLoss(group uint64, done func(silent []uint64, err error)) {
+// AcceptLoss overrides a replica that waits to verify its disk; see replica.Host.AcceptLoss. The catalog's
+// replica needs an answer from each member outside its group, except from those that are named as gone for good.
+func (e *Engine) AcceptLoss(group uint64, gone []uint64, done func(silent []uint64, err error)) {
 	e.loop.Post(func() {
 		if e.losses == nil {
 			done(nil, errNoCluster)
 		} else {
-			e.losses.accept(group, done)
+			e.losses.accept(group, gone, done)
 		}
 	})
 }

@@ -103,9 +103,9 @@ func (s *self) Digest(ctx context.Context, shard uint64) (rest.Digest, error) {
 	})
 }
 
-func (s *self) AcceptLoss(ctx context.Context, shard uint64) (rest.AcceptedLoss, error) {
+func (s *self) AcceptLoss(ctx context.Context, shard uint64, gone []uint64) (rest.AcceptedLoss, error) {
 	return await(ctx, func(done func(rest.AcceptedLoss, error)) {
-		s.engine().AcceptLoss(shard, func(silent []uint64, err error) { done(rest.AcceptedLoss{WipeBeforeRestart: silent}, err) })
+		s.engine().AcceptLoss(shard, gone, func(silent []uint64, err error) { done(rest.AcceptedLoss{WipeBeforeRestart: silent}, err) })
 	})
 }
 

@@ -58,6 +58,7 @@ type Gossip struct {
 	// awaitedBy has the version that each of some nodes waits for this one to have.
 	awaitedBy map[uint64]uint64
 	waits     []*versionWait
+	canvasses []*canvass
 
 	// refreshing says that a query to the catalog is in flight. next has the callers of Refresh
 	// that came after it was sent, and so need another.
@@ -84,11 +85,15 @@ func NewGossip(config GossipConfig) *Gossip {
 	return g
 }
 
+func (g *Gossip) send(node uint64, priority mesh.Priority, gossip *wire.Gossip) {
+	g.Mesh.Send(node, mesh.Gossip, priority, gossip)
+}
+
 func (g *Gossip) sendVersion(node uint64, priority mesh.Priority, wantReply bool) {
 	if node != g.Self {
 		gossip := g.Cache.versionMessage()
 		gossip.WantReply = wantReply
-		g.Mesh.Send(node, mesh.Gossip, priority, gossip)
+		g.send(node, priority, gossip)
 	}
 }
 
@@ -105,7 +110,7 @@ func (g *Gossip) tick() {
 			request := g.Cache.versionMessage()
 			request.Version = intact
 			request.ChangeId = m.changeID(intact)
-			g.Mesh.Send(node, mesh.Gossip, mesh.Batched, request)
+			g.send(node, mesh.Batched, request)
 		}
 		if g.Mesh.Suspect(node) {
 			g.Bootstrap.Invite(m.Member(node).PeerAddress)
@@ -139,7 +144,7 @@ func (g *Gossip) receive(from uint64, gossip *wire.Gossip) {
 		g.Cache.pageAfter(gossip.Version, func(page *wire.Gossip) {
 			// An empty page would only make the other node ask again at once.
 			if len(page.Changes) > 0 {
-				g.Mesh.Send(from, mesh.Gossip, mesh.Immediate, page)
+				g.send(from, mesh.Immediate, page)
 			}
 		})
 	case gossip.WantReply:

@@ -19,12 +19,12 @@ import (
 //
 // The steps:
 //
-//  1. Gossip does not need the catalog's group, so the caches of all nodes that are in touch have
-//     the same changes by the time that an operator steps in.
+//  1. A replica accepts the loss only once all members have said that they have the same changes, apart
+//     from those that the operator gives up (canvass.go). Gossip does not need the catalog's group for that.
 //  2. Each term begins with the version of the leader's cache. The group makes no change of its own
 //     until it has reached that version.
 //  3. The leader logs the missing changes again, from its cache. So nothing is lost after all.
-//  4. A change that only absent nodes had is lost, and its version is used again. Each change has an
+//  4. A change that only the nodes given up had is lost, and its version is used again. Each change has an
 //     id and names the one before it, so no cache ever joins the two histories.
 //  5. Nodes whose ids differ each ask the catalog, and the one that is wrong stops.
 
@@ -106,7 +106,7 @@ func (g *Gossip) agrees(from uint64, gossip *wire.Gossip) bool {
 	if !gossip.Differs {
 		answer := g.Cache.versionMessage()
 		answer.Differs = true
-		g.Mesh.Send(from, mesh.Gossip, mesh.Batched, answer)
+		g.send(from, mesh.Batched, answer)
 	}
 	if !g.refreshing {
 		g.Refresh(func(bool) {})

@@ -92,7 +92,7 @@ func (g *Gossip) settleWithoutCatalog() {
 	for _, node := range unsure {
 		gossip := g.Cache.versionMessage()
 		gossip.Nonce = s.nonce
-		g.Mesh.Send(node, mesh.Gossip, mesh.Immediate, gossip)
+		g.send(node, mesh.Immediate, gossip)
 	}
 	shards = slices.DeleteFunc(shards, func(p *record.Placement) bool {
 		sure := slices.DeleteFunc(slices.Clone(p.Replicas), func(node uint64) bool { return slices.Contains(unsure, node) })
@@ -120,16 +120,21 @@ func (g *Gossip) settleUnlessEnded(shard uint64) {
 	})
 }
 
-// handleNonce echoes the nonce of a node that is verifying its cache, or records such an echo.
+// handleNonce echoes the nonce of a node that is verifying its cache or canvassing, or records such an echo.
 // Gossip without the echo does not count, since it may date from before the asker started.
 func (g *Gossip) handleNonce(from uint64, gossip *wire.Gossip) {
 	if gossip.Nonce != 0 {
 		answer := g.Cache.versionMessage()
 		answer.Echo = gossip.Nonce
-		g.Mesh.Send(from, mesh.Gossip, mesh.Immediate, answer)
+		g.send(from, mesh.Immediate, answer)
 	}
 	if s := &g.verification; s.done != nil && gossip.Echo == s.nonce {
 		s.answers[from] = gossip.Version
+	}
+	for _, c := range g.canvasses {
+		if gossip.Echo == c.nonce {
+			c.versions[from] = gossip.Version
+		}
 	}
 }
 

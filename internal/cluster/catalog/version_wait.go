@@ -67,7 +67,7 @@ func (g *Gossip) askRound(w *versionWait, round int) {
 		} else if round%roundsPerQuery == 0 {
 			query := g.Cache.versionMessage()
 			query.Awaited = w.version
-			g.Mesh.Send(node, mesh.Gossip, mesh.Batched, query)
+			g.send(node, mesh.Batched, query)
 		}
 	}
 }
@@ -79,7 +79,7 @@ func (g *Gossip) confirmAwaited() {
 			delete(g.awaitedBy, node)
 			confirmation := g.Cache.versionMessage()
 			confirmation.Confirms = true
-			g.Mesh.Send(node, mesh.Gossip, mesh.Batched, confirmation)
+			g.send(node, mesh.Batched, confirmation)
 		}
 	}
 }

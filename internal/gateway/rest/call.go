@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"reflect"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/millrace-io/millrace/internal/gateway"
@@ -61,6 +62,14 @@ func (c *call) query(name string) uint64 {
 		return c.number(name, text)
 	}
 	return 0
+}
+
+// numbers returns a parameter that is a list with commas.
+func (c *call) numbers(name string) (list []uint64) {
+	for text := range strings.FieldsFuncSeq(c.r.URL.Query().Get(name), func(r rune) bool { return r == ',' }) {
+		list = append(list, c.number(name, text))
+	}
+	return list
 }
 
 // flag returns otherwise for a parameter that is absent or empty.

@@ -130,11 +130,12 @@ var queryDocs = map[string]string{
 	"position":             "One shard's entry in the position of a search or count, after which to begin. It takes the place of a cursor.",
 	"processIdPrefix":      "Leaves out the events of processes whose id does not begin with this.",
 	"acceptLoss":           "Passes over events that are no longer kept.",
+	"gone":                 "The ids of nodes that are gone for good, with commas between them. The catalog does not go on without an answer from any other.",
 }
 
 func querySchema(name string) dict {
 	switch name {
-	case "minPosition", "cursor", "position", "processIdPrefix":
+	case "minPosition", "cursor", "position", "processIdPrefix", "gone":
 		return dict{"type": "string"}
 	case "truncateValues", "acceptLoss":
 		return dict{"type": "boolean"}

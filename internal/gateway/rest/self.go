@@ -18,7 +18,7 @@ type Self interface {
 	Digest(ctx context.Context, shard uint64) (Digest, error)
 	// SteerView takes "pause", "resume", "rebuild", or nothing.
 	SteerView(ctx context.Context, shard uint64, order string) (ViewStatus, error)
-	AcceptLoss(ctx context.Context, shard uint64) (AcceptedLoss, error)
+	AcceptLoss(ctx context.Context, shard uint64, gone []uint64) (AcceptedLoss, error)
 	// Found orders the founding of a cluster. An error says that ctx has ended.
 	Found(ctx context.Context) (Founding, error)
 	// SetAside is the exception: it goes to the shard's leader, and an error says that ctx has ended.
@@ -69,19 +69,29 @@ var selfRoutes = []selfRoute{
 	onReplica("POST", "/api/v1/shards/{id}/view/rebuild", api.RoleAdmin, "Rebuild the local view", steerView("rebuild")),
 	onReplica("GET", "/api/v1/shards/{id}/replica", api.RoleRead, "Read the local replica of a shard", Self.Replica),
 	onReplica("GET", "/api/v1/shards/{id}/digest", api.RoleAdmin, "Hash the local replica of a shard", Self.Digest),
-	onReplica("POST", "/api/v1/shards/{id}/accept-data-loss", api.RoleAdmin, "Accept the loss of unverified writes", Self.AcceptLoss),
+	{"POST", "/api/v1/shards/{id}/accept-data-loss", "Accept the loss of unverified writes", api.RoleAdmin, []string{"gone"}, reflect.TypeFor[AcceptedLoss](), acceptLoss},
 }
 
 type selfRoute struct {
 	method, path, summary string
 	role                  api.Role
+	query                 []string
 	reply                 reflect.Type
-	operate               func(Self, context.Context, uint64) (any, error)
+	// operate may find a problem with the query, and then does nothing.
+	operate func(self Self, c *call, shard uint64) (any, error)
+}
+
+func acceptLoss(self Self, c *call, shard uint64) (any, error) {
+	gone := c.numbers("gone")
+	if c.problem != nil {
+		return nil, nil
+	}
+	return self.AcceptLoss(c.r.Context(), shard, gone)
 }
 
 func onReplica[Body any](method, path string, role api.Role, summary string, operate func(Self, context.Context, uint64) (Body, error)) selfRoute {
-	return selfRoute{method, path, summary, role, reflect.TypeFor[Body](), func(self Self, ctx context.Context, shard uint64) (any, error) {
-		return operate(self, ctx, shard)
+	return selfRoute{method, path, summary, role, nil, reflect.TypeFor[Body](), func(self Self, c *call, shard uint64) (any, error) {
+		return operate(self, c.r.Context(), shard)
 	}}
 }
 
@@ -114,7 +124,9 @@ func (route selfRoute) serve(self Self, w http.ResponseWriter, r *http.Request) 
 	shard := c.path("id")
 	if c.problem != nil {
 		refuse(w, r, c.problem)
-	} else if body, err := route.operate(self, r.Context(), shard); err != nil {
+	} else if body, err := route.operate(self, c, shard); c.problem != nil {
+		refuse(w, r, c.problem)
+	} else if err != nil {
 		refuse(w, r, problemOf(api.Failure(api.Code_INVALID_STATE, "%v", err)))
 	} else {
 		send(w, http.StatusOK, jsonType, body)
@@ -122,10 +134,14 @@ func (route selfRoute) serve(self Self, w http.ResponseWriter, r *http.Request) 
 }
 
 func (s schemas) selfOperation(r selfRoute) dict {
+	parameters := []dict{pathParameter("id")}
+	for _, name := range r.query {
+		parameters = append(parameters, dict{"name": name, "in": "query", "description": queryDocs[name], "schema": querySchema(name)})
+	}
 	return dict{
 		"operationId": operationID(r.summary), "summary": r.summary,
 		"description": "Speaks of the node that is asked, and of no other. The catalog goes by the catalogGroup of the cluster.",
-		"parameters":  []dict{pathParameter("id")},
+		"parameters":  parameters,
 		"responses": dict{
 			"200": dict{"description": "OK.", "content": s.content(jsonType, r.reply)},
 			"400": s.problem("Refused: the id is not a number."),

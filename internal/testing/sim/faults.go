@@ -382,7 +382,7 @@ func (n *node) endWaits(matches func(replica.Status) bool) {
 	}
 	for _, r := range health.Replicas {
 		if matches(r) {
-			p.engine.AcceptLoss(r.Group, func([]uint64, error) {})
+			p.engine.AcceptLoss(r.Group, nil, func([]uint64, error) {})
 		}
 	}
 }

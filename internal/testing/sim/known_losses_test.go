@@ -82,28 +82,3 @@ func TestWipedSeedsOnLoopbackFoundNoSecondClusterAfterAReboot(t *testing.T) {
 	require.Empty(t, w.failures)
 	knownissue.Expect(t, "loopback-seeds-found-again", func(t testing.TB) { require.False(t, ready, "a second cluster serves") })
 }
-
-// The catalog is recovered out of reach of three nodes that have its lost change, and two of those hold a quorum of other shards.
-func TestRecoveringTheCatalogCostsNoOtherShardItsDisks(t *testing.T) {
-	t.Parallel()
-	w := simulate(t, reliablePlan(1, 6), logs(), func(w *world) {
-		w.open()
-		w.awaitReady()
-		keepers := w.groups()[0].nodes
-		rest := w.others(keepers...)
-		var heal func()
-		w.loseWrites(keepers, func() {
-			w.revise(rest[0], 1)
-			w.revise(rest[0], 2)
-			heal = w.sever(rest, keepers)
-		})
-		w.recoverGroups(func(group uint64) bool { return group == 0 })
-		w.revise(keepers[0], 3)
-		heal()
-		w.sleep(10 * time.Second)
-	})
-	for _, failure := range w.failures {
-		require.Regexp(t, "stopped: .*that the catalog has lost", failure)
-	}
-	knownissue.Expect(t, "recover-strands-absent-nodes", func(t testing.TB) { require.Empty(t, w.failures) })
-}

@@ -38,22 +38,33 @@ func (w *world) loseWrites(nodes []*node, f func()) {
 }
 
 // recoverGroups is `millrace recover --accept-data-loss`, for the groups that match.
-func (w *world) recoverGroups(matches func(group uint64) bool) {
+func (w *world) recoverGroups(matches func(group uint64) bool, gone ...*node) {
 	for waiting := true; waiting; w.sleep(time.Second) {
-		waiting = false
-		for _, n := range w.nodes {
-			health, _ := n.health()
-			for _, r := range health.Replicas {
-				if r.Wait.Reason != "" && matches(r.Group) {
-					waiting = true
-					await(&w.scheduler, 10*time.Second, func(give func(error)) {
-						n.process.engine.AcceptLoss(r.Group, func(_ []uint64, err error) { give(err) })
-					})
-				}
+		waiting = len(w.orderRecovery(matches, gone...)) > 0
+	}
+}
+
+// orderRecovery gives one order to each waiting replica of the groups that match, and returns the outcomes.
+func (w *world) orderRecovery(matches func(group uint64) bool, gone ...*node) (outcomes []error) {
+	var ids []uint64
+	for _, n := range gone {
+		ids = append(ids, w.catalog().MemberAt(n.address).Id)
+	}
+	for _, n := range w.nodes {
+		health, _ := n.health()
+		for _, r := range health.Replicas {
+			if r.Wait.Reason != "" && matches(r.Group) {
+				err, _ := await(&w.scheduler, 10*time.Second, func(give func(error)) {
+					n.process.engine.AcceptLoss(r.Group, ids, func(_ []uint64, err error) { give(err) })
+				})
+				outcomes = append(outcomes, err)
 			}
 		}
 	}
+	return outcomes
 }
+
+func firstCatalog(group uint64) bool { return group == 0 }
 
 func anyGroup(uint64) bool { return true }
 
@@ -200,7 +211,7 @@ func TestAnOrderThatLapsesBeforeItIsRecordedLeavesNoLossUnrepaired(t *testing.T)
 			w.recoverGroups(func(group uint64) bool { return group != 0 })
 			w.stopAll(record.Kill, w.nodes...)()
 			w.sleep(5 * time.Second)
-			w.recoverGroups(func(group uint64) bool { return group == 0 })
+			w.recoverGroups(firstCatalog)
 			w.mustSay(w.nodes[0], "or for millrace recover")
 			w.recoverGroups(anyGroup)
 			w.must(w.eventually(30*time.Second, func() bool { return w.catalog().Losses().GetRepaired() > 0 }), "no loss is repaired")
@@ -234,7 +245,40 @@ func TestTheCatalogGetsBackFromTheCachesWhatItHasLost(t *testing.T) {
 	})
 }
 
-// Only the two wiped nodes and one that is away had the deployment.
+// Three nodes that have the catalog's lost changes are out of reach, and two of those hold a quorum of other shards.
+// The operator orders the recovery all along, and a deployment is waiting for the catalog.
+func TestRecoveringTheCatalogCostsNoOtherShardItsDisks(t *testing.T) {
+	t.Parallel()
+	for _, named := range []int{0, 2} {
+		eachSeed(t, fmt.Sprint(named, "-named-as-gone"), func(t *testing.T, seed uint64) {
+			mustRecover(t, reliablePlan(seed, 6), func(w *world) {
+				keepers := w.groups()[0].nodes
+				rest := w.others(keepers...)
+				starts := w.startWaiters()
+				var lost *record.Call
+				var heal func()
+				w.loseWrites(keepers, func() {
+					w.revise(rest[0], 1)
+					lost = w.revise(rest[0], 2)
+					heal = w.sever(rest, keepers)
+				})
+				w.spawn(func() { w.recoverGroups(firstCatalog, rest[:named]...) })
+				w.sleep(10 * time.Second)
+				request := w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: 3})
+				w.call(keepers[0], request)
+				heal()
+				w.sleep(10 * time.Second)
+				deploy := w.insist(request)
+				w.must(deploy.Version == lost.Version+1, "version %d is deployed after version %d", deploy.Version, lost.Version)
+				w.recoverGroups(anyGroup)
+				w.awaitReady()
+				w.mustKeep(starts)
+			})
+		})
+	}
+}
+
+// Only the two wiped nodes and one that the operator gives up had the deployment.
 func TestANodeWithAChangeThatTheCatalogHasReplacedStops(t *testing.T) {
 	t.Parallel()
 	for _, later := range []int{1, 3} {
@@ -254,7 +298,7 @@ func TestANodeWithAChangeThatTheCatalogHasReplacedStops(t *testing.T) {
 					heal = w.sever([]*node{away}, w.others(away))
 					w.after(time.Second+time.Millisecond, restart)
 				})
-				w.recoverGroups(func(group uint64) bool { return group == 0 })
+				w.recoverGroups(firstCatalog, away)
 				for revision := range later {
 					w.revise(rest[1], 3+revision)
 				}

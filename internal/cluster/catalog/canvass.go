@@ -1,0 +1,63 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/transport/mesh"
+)
+
+// canvassFor is how long the members have to answer a canvass, and to exchange the changes that some of them lack.
+const canvassFor = 2 * time.Second
+
+// A canvass finds out whether all members have the same changes as this node; see lost_changes.go.
+type canvass struct {
+	nonce uint64
+	// givenUp are the members whose silence is expected.
+	givenUp []uint64
+	// versions has the latest answer of each member that has echoed the nonce.
+	versions map[uint64]uint64
+	deadline time.Duration
+	done     func(silent, differing []uint64)
+}
+
+// Canvass asks all members for their versions. It calls done with those that have not answered, and with those
+// whose version still differs from this node's. It does not wait for givenUp if they seem to be down.
+func (g *Gossip) Canvass(nonce uint64, givenUp []uint64, done func(silent, differing []uint64)) {
+	c := &canvass{nonce: nonce | 1, givenUp: givenUp, versions: map[uint64]uint64{}, deadline: g.Runtime.Now() + canvassFor, done: done}
+	g.canvasses = append(g.canvasses, c)
+	g.canvassRound(c)
+}
+
+func (g *Gossip) canvassRound(c *canvass) {
+	silent, differing := g.dissenters(c)
+	awaited := slices.ContainsFunc(silent, func(node uint64) bool { return !slices.Contains(c.givenUp, node) || !g.Mesh.Suspect(node) })
+	if !awaited && len(differing) == 0 || g.Runtime.Now() >= c.deadline {
+		g.canvasses = slices.DeleteFunc(g.canvasses, func(other *canvass) bool { return other == c })
+		c.done(silent, differing)
+		return
+	}
+	for _, node := range slices.Concat(silent, differing) {
+		question := g.Cache.versionMessage()
+		question.Nonce = c.nonce
+		g.send(node, mesh.Immediate, question)
+	}
+	g.Loop.After(askEvery, func() { g.canvassRound(c) })
+}
+
+// dissenters leaves out the members that have been given up for dead and hold nothing.
+func (g *Gossip) dissenters(c *canvass) (silent, differing []uint64) {
+	m := g.Cache.Map()
+	holders := NodesOf(m.Groups()...)
+	for _, member := range m.Members {
+		_, holds := slices.BinarySearch(holders, member.Id)
+		switch version, answered := c.versions[member.Id]; {
+		case member.Id == g.Self, member.Gone && !holds:
+		case !answered:
+			silent = append(silent, member.Id)
+		case version != m.Version():
+			differing = append(differing, member.Id)
+		}
+	}
+	return silent, differing
+}
