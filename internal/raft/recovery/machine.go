@@ -296,10 +296,12 @@ func (m *Machine) record(p *peer, report Report) {
 // testimonyIn returns what an answer proves about the entries that the peer and this replica both acknowledged.
 func (m *Machine) testimonyIn(p *peer, report Report) (testimony Position, valid bool) {
 	noLossKnown := m.durable.Disk != Lost && report.Disk == Founded
+	// An operator's order does not cover what a peer has lost since.
+	accepted := m.lossAccepted && !report.Log.Last.Before(p.testimony)
 	switch {
 	case report.Disk < Founded:
 		return Position{}, false
-	case noLossKnown || m.proven || m.lossAccepted || p.waived:
+	case noLossKnown || m.proven || accepted || p.waived:
 		return report.Log.Last, true
 	default:
 		return later(report.Log.Last, report.Floor), report.Witness

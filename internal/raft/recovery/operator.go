@@ -85,10 +85,8 @@ func (m *Machine) noteAnswer(from *peer, report Report, formerFloor Position) {
 	from.recovering = !report.Witness || report.Log.Last.Before(report.Floor)
 }
 
-// PeersWithDisks returns the peers whose latest answers show no loss of their disks.
-func (m *Machine) PeersWithDisks() []uint64 {
-	return m.peersWhere(func(p peer) bool { return p.answered && p.disk == Founded })
-}
+// PeerLog returns the end of a peer's log, according to its latest answer in this recovery.
+func (m *Machine) PeerLog(id uint64) Position { return m.peer(id).last }
 
 // AcceptLoss is an operator's order to stop waiting. The replica makes do with the logs
 // that its peers have now, and writes that are in none of them are lost.

@@ -412,43 +412,47 @@ func (h *Host) AcceptLoss(id uint64) ([]uint64, error) {
 // A deferredOrder is an operator's order to accept a loss, which is to take effect once due returns true.
 type deferredOrder struct {
 	due func() bool
-	// soundPeers were at hand with their disks when it was given, so the operator did not mean to give them up.
-	soundPeers []uint64
+	// keptLogs has the ends of the logs of the peers that the operator did not mean to give up.
+	keptLogs map[uint64]recovery.Position
 }
 
 // AcceptLossWhen is AcceptLoss for a replica that waits, as soon as due returns true. The order lapses if the wait ends
-// first, or if it would then give up more than it does now.
+// first, and is suspended while it would give up more than it does now.
 func (h *Host) AcceptLossWhen(id uint64, due func() bool) {
 	r := h.byID[id]
-	givenUp := r.wait().GivenUp()
-	sound := slices.DeleteFunc(r.recovery.PeersWithDisks(), func(peer uint64) bool { return slices.Contains(givenUp, peer) })
-	r.deferredOrder = &deferredOrder{due: due, soundPeers: sound}
+	order := &deferredOrder{due: due, keptLogs: map[uint64]recovery.Position{}}
+	for _, peer := range r.others() {
+		if last := r.recovery.PeerLog(peer); last.Index > 0 && !slices.Contains(r.wait().GivenUp(), peer) {
+			order.keptLogs[peer] = last
+		}
+	}
+	r.deferredOrder = order
 }
 
 func (r *Replica) obeyDeferredOrder() {
-	order := r.deferredOrder
-	if order == nil || !r.lifecycle.logReconciled() {
+	if r.deferredOrder == nil || !r.lifecycle.logReconciled() {
 		return
 	}
 	switch {
-	case r.wait().Reason == "", slices.ContainsFunc(order.soundPeers, r.wouldGiveUp):
+	case r.wait().Reason == "":
 		r.deferredOrder = nil
-	case order.due():
+	case r.orderStands() && r.deferredOrder.due():
 		r.deferredOrder = nil
 		_, _ = r.host.AcceptLoss(r.ID) // It fails only if the wait has ended.
 	}
 }
 
-// wouldGiveUp reports whether accepting a loss now would give up a peer, because it lacks its disk or is silent.
-func (r *Replica) wouldGiveUp(peer uint64) bool {
-	wait := r.wait()
-	hasDisk := slices.Contains(r.recovery.PeersWithDisks(), peer)
-	return !wait.AtHand && (!hasDisk || r.host.Mesh.Suspect(peer) && slices.Contains(wait.Nodes, peer))
+// orderStands reports whether there is a deferred order, and all the entries that it was to keep are still at hand.
+func (r *Replica) orderStands() bool {
+	return r.deferredOrder != nil && !slices.ContainsFunc(r.others(), func(peer uint64) bool {
+		last, kept := r.deferredOrder.keptLogs[peer]
+		return kept && (r.host.Mesh.Suspect(peer) || r.recovery.PeerLog(peer).Before(last))
+	})
 }
 
 // openWait is the replica's wait, unless an operator has dealt with that already.
 func (r *Replica) openWait() Wait {
-	if r.deferredOrder != nil {
+	if r.orderStands() {
 		return Wait{}
 	}
 	return r.wait()

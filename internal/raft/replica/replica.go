@@ -154,7 +154,7 @@ func (r *Replica) whyNotReady() string {
 		return r.breaker.whyNotReady()
 	case !r.lifecycle.logReconciled():
 		return "opening its store"
-	case r.deferredOrder != nil:
+	case r.orderStands():
 		return "goes on once the catalog has recorded the loss that an operator has accepted"
 	case wait.Reason != "":
 		return wait.Reason

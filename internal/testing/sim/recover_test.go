@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -197,6 +198,100 @@ func TestADeferredOrderGivesUpNoDiskThatWasSoundWhenItWasGiven(t *testing.T) {
 			w.mustNotDeny(b, starts)
 			w.exchangeDisks(record.Kill, []*node{a}, sound)
 			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+// As above, but A's disk is exchanged for one that looks sound, or A is silent until after the catalog is back.
+func TestADeferredOrderGivesUpNoEntriesThatWereAtHandWhenItWasGiven(t *testing.T) {
+	t.Parallel()
+	for _, harm := range []string{"older-copy", "silent-and-then-wiped"} {
+		eachSeed(t, harm, func(t *testing.T, seed uint64) {
+			mustRecover(t, reliablePlan(seed, 6), func(w *world) {
+				cell := w.cellWithoutQuorumOfCatalog()
+				a := cell[0]
+				b := cell[1]
+				restartC := w.stop(record.Kill, cell[2])
+				older := a.backUp()
+				starts := w.startWaiters()
+				restartOthers := w.stopAll(record.Kill, w.others(cell...)...)
+				w.exchangeDisks(record.Wipe, []*node{b}, []*inode{nil})
+				w.sleep(5 * time.Second)
+				w.recoverGroups(func(group uint64) bool { return group != 0 })
+				var sound []*inode
+				if harm == "older-copy" {
+					sound = w.exchangeDisks(record.Reboot, []*node{a}, []*inode{older})
+				} else {
+					restartA := w.stop(record.Wipe, a)
+					sound = []*inode{a.backUp()}
+					a.disk.replace(dataDir, nil)
+					w.after(15*time.Second, restartA)
+				}
+				w.sleep(3 * time.Second)
+				restartC()
+				w.sleep(3 * time.Second)
+				restartOthers()
+				w.sleep(20 * time.Second)
+				w.mustNotDeny(b, starts)
+				w.exchangeDisks(record.Kill, []*node{a}, sound)
+				w.sleep(5 * time.Second)
+				w.recoverGroups(anyGroup)
+				w.awaitReady()
+				w.mustKeep(starts)
+			})
+		})
+	}
+}
+
+// A fails just as the order takes effect, before B has copied its log.
+func TestAnAcceptedLossDoesNotCoverADiskThatIsLostLater(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 6), func(w *world) {
+			cell := w.cellWithoutQuorumOfCatalog()
+			a := cell[0]
+			b := cell[1]
+			restartC := w.stop(record.Kill, cell[2])
+			starts := w.startWaiters()
+			w.exchangeDisks(record.Wipe, []*node{b}, []*inode{nil})
+			w.sleep(5 * time.Second)
+			b.endWaits(func(r replica.Status) bool { return r.Group != 0 })
+			w.must(w.eventually(5*time.Second, func() bool { return w.catalog().Losses() != nil }), "no loss is recorded")
+			w.sleep(100 * time.Millisecond)
+			restartA := w.stop(record.Wipe, a)
+			sound := []*inode{a.backUp()}
+			a.disk.replace(dataDir, nil)
+			w.sleep(3 * time.Second)
+			restartA()
+			restartC()
+			w.sleep(10 * time.Second)
+			w.mustNotDeny(b, starts)
+			w.exchangeDisks(record.Kill, []*node{a}, sound)
+			w.sleep(5 * time.Second)
+			w.recoverGroups(anyGroup)
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+// The replica that hears of its record first claims a new incarnation, which the other must not take for a lost disk.
+func TestDeferredOrdersToTwoReplicasBothTakeEffect(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 3), func(w *world) {
+			starts := w.startWaiters()
+			w.stop(record.Kill, w.nodes[2])
+			w.stopAll(record.Reboot, w.nodes[:2]...)()
+			w.sleep(5 * time.Second)
+			w.recoverGroups(func(group uint64) bool { return group != 0 })
+			w.nodes[1].slowSync = 300 * time.Millisecond
+			w.nodes[1].slowUntil = w.now + 20*time.Second
+			w.recoverGroups(firstCatalog)
+			for _, n := range w.nodes[:2] {
+				w.must(w.eventually(time.Minute, n.ready), "%s is not ready", n)
+			}
 			w.mustKeep(starts)
 		})
 	})
