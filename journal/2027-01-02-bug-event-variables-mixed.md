@@ -4,9 +4,9 @@
 
 **Cause.** A step without budget, or in a suspended instance, wrote its event's variables and left the token on its flow. The next event overwrote them.
 
-**Fix.** While an instance has work left, each result joins a backlog (`internal/process/backlog.go`). It is written, and its element left, only when all before it has run. A later write by a client still wins, a termination writes the results that it cuts off, and variables beyond 4 MiB wait on disk. An endless loop holds a result up for 32 steps at most. A signal that would terminate a scope first lets the backlog run. Any other interrupting event, and any in a suspended instance, still terminates at once, so paths inside its activity that had not begun do not run.
+**Fix.** While an instance has work left, each result joins a backlog (`internal/process/backlog.go`). It is written, and its element left, only when all before it has run. A later write by a client still wins, a termination writes the results that it cuts off, and variables beyond 4 MiB wait on disk. An endless loop holds a result up for 32 steps at most. A signal that would terminate a scope first lets the backlog run. Other interrupting events [wait for their turn](2027-01-02-bug-interruption-cuts-off-paths.md).
 
-**Test.** `TestAPauseChangesNothingThatAPathSees` in `internal/process/backlog_test.go` and `TestThePathsOfAWideSignalDoNotSeeTheVariablesOfTheNext` in `internal/shard/batches_test.go`. They and `TestAnInterruptingSignalDoesNotCutOffThePathsOfAnEarlierOne` fail without the fix, and both original reproductions now hold. `TestASuspensionChangesNoOutcomeOfARandomModel` compares random instances with suspended copies.
+**Test.** `TestAPauseChangesNothingThatAPathSees` in `internal/process/backlog_test.go` and `TestThePathsOfAWideSignalDoNotSeeTheVariablesOfTheNext` in `internal/shard/batches_test.go`. They and `TestAnInterruptingSignalDoesNotCutOffThePathsOfAnEarlierOne` fail without the fix, and both original reproductions now hold. `FuzzAPauseChangesNoOutcomeOfARandomModel` compares random instances with suspended copies.
 
 **Cost.** Three new events, and new fields in snapshots. A postponed result's variables are journalled twice, and cannot be read from the instance until its turn. Beside a long run of elements, its path begins up to 32 steps later. A wide instance is saved after 256 KiB of journal at the latest, because a large backlog would otherwise make loading it take a whole budget.
 

@@ -1,14 +1,17 @@
-# An interrupting event in a paused instance cuts off the paths of earlier events
+# An interrupting event in a paused instance cut off the paths of earlier events
 
-**How it showed.** A suspended instance gets two signals inside a subprocess, and then one on the subprocess's boundary. Without the suspension the first two paths run. With it they do not, although their variables are written. A message or a timer does the same to an instance that is paused for lack of budget.
+**How it showed.** A suspended instance got two signals inside a subprocess, and then one on the subprocess's boundary. Without the suspension the first two paths ran. With it they did not, although their variables were written. A message or a timer did the same to an instance that was paused for lack of budget.
 
-**Cause.** An interrupting event terminates its activity when it is recorded, so that nothing inside takes a further message. The paths that wait for their turn end with it.
+**Cause.** An interrupting event terminated its scope when it was recorded, so that nothing inside took a further message. The paths that waited for their turn ended with it.
 
-**Still open.** A signal for an instance that is not suspended now lets those paths run first. Postponing the termination itself was worked out but not built. The earlier paths could then complete the activity, or open waits in it, after the journal has shown the event that interrupts it. A full fix has to keep such an input unmatched until the instance has caught up.
+**Fix.** Such an event now joins the backlog (`internal/process/interruption.go`), whether it is a message, a signal, a timer, an error, an escalation, or a condition that a request has made true. The waits inside its scope close at once, so nothing later reaches them.
+The event happens in its turn. If the earlier paths have ended the scope by then, it lapses, as it would have come too late without the pause. A timer then has not fired, and a message stays in the inbox for the next wait with its name and key.
 
-**Test.** `TestAnInterruptionOfASuspendedInstanceLetsEarlierPathsRun` in `internal/process/backlog_test.go`, which is expected to fail.
+**Still open.** The event waits for 32 steps at most, which is some 30,000 elements, and then interrupts whatever still runs. No bound can be right for every model: whether a loop ends cannot be decided, and an endless one must be interrupted.
+A cancellation, also of a child by its parent or of an ad-hoc subprocess's paths, still takes effect at once. So does a message for an instance that is at its limit of 4 MiB.
 
-**Cost.** None.
+**Test.** `internal/process/interruption_test.go`. `TestAnInterruptionLetsEarlierPathsRun` fails without the fix for each kind of event, and so do `FuzzAPauseChangesNoOutcomeOfARandomModel` and `FuzzPlacementChangesNoHistory`, which now draw interruptions.
+`TestAnInterruptionWaitsForTheEndOfAVeryLongPath` is expected to fail.
 
-**Review.** Two more designs were thought through and not built. Terminating only the waiting elements at once would let a join open for a path that should have
-waited for them, and running the earlier paths first would enter elements in a suspended instance.
+**Cost.** The journal has the new event `INTERRUPTION_POSTPONED`, and an event for each wait that is closed early. Snapshots have new fields. A timer interrupts a busy scope up to 32 steps later, and a modification of that scope is refused meanwhile.
+A published message that lapses has been delivered to its instance, and so neither expires nor passes to another.

@@ -8,7 +8,7 @@ subprocess. That element ran without the earlier result's variables.
 **Fix.** The result of every execution listener is postponed like any other. A path of an ad-hoc subprocess gets its scope at once, and its first element is entered in its turn.
 
 **Test.** `TestAStartListenerDoesNotOvertakeAPostponedResult` and `TestAnAdHocJobDoesNotOvertakeAPostponedResult` in `internal/process/backlog_test.go`, which fail without
-the fix. `TestASuspensionChangesNoOutcomeOfARandomModel` now draws start listeners too.
+the fix. `FuzzAPauseChangesNoOutcomeOfARandomModel` now draws start listeners too.
 
 **Cost.** None beyond that of any postponed result.
 

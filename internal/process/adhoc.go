@@ -216,6 +216,8 @@ func (r *Runner) ActivateAdHoc(inst *Instance, c Cause, req *api.ActivateAdHoc) 
 		return nil, refuse(api.Code_NOT_FOUND, "there is no active ad-hoc subprocess with key %d", key)
 	case t.interrupted || t.finished:
 		return nil, refuse(api.Code_INVALID_STATE, "the ad-hoc subprocess %d is completing, and activates nothing more", key)
+	case inst.isDoomed(t):
+		return nil, beingInterrupted(t)
 	case !t.listens():
 		return nil, refuse(api.Code_INVALID_STATE, "the ad-hoc subprocess %d has not been entered yet: complete its listeners or resolve its incident first", key)
 	}

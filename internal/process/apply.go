@@ -18,6 +18,9 @@ func (inst *Instance) apply(e *event, now int64) bool {
 	if e.changesNothing() {
 		return true
 	}
+	if e.isInTurn() {
+		return inst.applyInterruption(e)
+	}
 	switch e.kind {
 	case instanceStarted:
 		inst.DefinitionKey = e.number
@@ -48,7 +51,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		inst.put(inst.newestToken(), e.destination, e.variables)
 	case elementActivated, joinReached, activationDeferred:
 		return inst.applyArrival(e)
-	case messageReceived, messageConsumed:
+	case messageReceived, messageConsumed, publicationConsumed:
 		return inst.applyMessage(e)
 	case timerFired, signalReceived:
 		if inst.startedBy(e) {
@@ -124,6 +127,8 @@ func (inst *Instance) applyToScope(t *token, e *event, now int64) bool {
 		return inst.applyCatch(t, e.element, e.destination, e.variables)
 	case resultResumed:
 		return inst.applyResumption(t, e)
+	case interruptionPostponed:
+		return inst.applyPostponedInterruption(t, e)
 	case variablesPostponed:
 		inst.backlog.add(postponed{version: inst.Version, token: t.id, doc: e.variables, destination: toBacklog})
 	case flowsDiscarded:
@@ -308,11 +313,11 @@ func (inst *Instance) applyCatch(t *token, catch *bpmn.Element, to destination, 
 
 func (inst *Instance) applyMessage(e *event) bool {
 	switch {
-	case e.kind == messageConsumed:
-		doc, ok := inst.takeFromInbox(e.name)
+	case e.kind != messageReceived:
+		doc, ok := inst.takeFromInbox(inboxName(e))
 		return ok && inst.applyTrigger(e, doc)
-	case e.element.Kind == bpmn.Root:
-		inst.addToInbox(e.name, inboxMessage{inst.Version, e.variables})
+	case e.element.Kind == bpmn.Root || e.number == toInbox:
+		inst.addToInbox(inboxName(e), inboxMessage{inst.Version, e.variables})
 	case inst.startedBy(e):
 		inst.StartMessage = e.name
 		inst.StartCorrelationKey = e.correlationKey

@@ -26,7 +26,8 @@ import (
 //  2. When a step has nothing else to do, and no path waits for the catalog, it resumes the first result.
 //  3. A write that cannot wait, such as an operator's, is made at once. If an earlier result would undo it, it
 //     joins the backlog too, and is made again in its turn.
-//  4. A termination cannot wait either. It writes the results of the postponed tokens that it ends.
+//  4. An event that would terminate a scope waits for its turn too; see interruption.
+//  5. A termination writes the results of the postponed tokens that it ends.
 //
 // An instance with an endless loop always has something else to do. So once the backlog has waited for maxWaitedSteps,
 // each step resumes one result before anything else.
@@ -38,6 +39,8 @@ type backlog struct {
 	load int
 	// waited counts the steps that have gone on from a pause or a decision since the instance last caught up.
 	waited int
+	// interruptions has those of the results that are interruptions, by their token.
+	interruptions map[uint64][]postponed
 }
 
 // A postponed is one result in the backlog.
@@ -45,10 +48,12 @@ type postponed struct {
 	// version is that of the event that brought the result, and token the ID of the token that it is for.
 	version, token uint64
 	// element is the token's, or the one at which an ad-hoc path begins. It is nil for a write that is to be made again, whose token is the scope.
+	// For an interruption it is the catch event, and the token is the scope that listens for it.
 	element *bpmn.Element
 	doc     []byte
 	// destination is the event's.
-	destination destination
+	destination  destination
+	interruption *interruption
 }
 
 const (
@@ -74,6 +79,10 @@ func (to destination) postpones() bool { return to >= toBacklog }
 
 func (b *backlog) empty() bool { return len(b.results) == 0 }
 
+func (b *backlog) hasResultBefore(version uint64) bool {
+	return !b.empty() && b.results[0].version < version
+}
+
 func (b *backlog) last() []byte {
 	if b.empty() {
 		return nil
@@ -90,6 +99,12 @@ func (b *backlog) add(p postponed) {
 	b.results = append(b.results, p)
 	b.bytes += postponedSize
 	b.load += p.load()
+	if p.interruption != nil {
+		if b.interruptions == nil {
+			b.interruptions = map[uint64][]postponed{}
+		}
+		b.interruptions[p.token] = append(b.interruptions[p.token], p)
+	}
 	switch i := len(b.results) - 1; {
 	case b.repeats(i):
 		b.results[i].doc = b.results[i-1].doc
@@ -106,6 +121,12 @@ func (b *backlog) removeFirst() {
 	if !b.repeats(1) {
 		b.bytes -= len(b.results[0].doc)
 	}
+	if p := b.results[0]; p.interruption != nil {
+		b.interruptions[p.token] = b.interruptions[p.token][1:]
+		if len(b.interruptions[p.token]) == 0 {
+			delete(b.interruptions, p.token)
+		}
+	}
 	b.results[0] = postponed{}
 	b.results = b.results[1:]
 	if b.empty() {
@@ -117,7 +138,8 @@ func (b *backlog) removeFirst() {
 // another wait has found any deferred condition and any message in the inbox already.
 func (inst *Instance) isBehind(c *Cause) bool {
 	mayHaveChecks := inst.paused() && !c.Repeat && (inst.Awaits(ConditionWait) || len(inst.inbox) > 0)
-	return len(inst.arrivals) > 0 || !inst.backlog.empty() || mayHaveChecks || inst.awaitsCatalog()
+	isCompleting := inst.paused() && inst.root.children == 0
+	return len(inst.arrivals) > 0 || !inst.backlog.empty() || mayHaveChecks || inst.awaitsCatalog() || isCompleting
 }
 
 func (inst *Instance) awaitsCatalog() bool { return inst.Awaits(DecisionWait) || inst.Awaits(FormWait) }
@@ -152,8 +174,13 @@ func (inst *Instance) HasBacklog() bool { return !inst.backlog.empty() }
 
 // postponeIfBehind changes the destination of an event that brings the result doc, and that is emitted next.
 func (r *Runner) postponeIfBehind(e *event, doc []byte) {
+	if r.behind {
+		r.postpone(e, doc)
+	}
+}
+
+func (r *Runner) postpone(e *event, doc []byte) {
 	switch b := &r.inst.backlog; {
-	case !r.behind:
 	case len(doc) > 0 && bytes.Equal(doc, b.last()):
 		r.earlierWork += len(doc) / bytesPerWork
 		e.destination = toBacklogAgain
@@ -170,7 +197,7 @@ func (r *Runner) postponeIfBehind(e *event, doc []byte) {
 
 func (inst *Instance) applyPostponement(t *token, to destination, doc []byte) {
 	t.postponedAt = inst.Version
-	inst.backlog.add(postponed{inst.Version, t.id, t.element, doc, to})
+	inst.backlog.add(postponed{inst.Version, t.id, t.element, doc, to, nil})
 }
 
 // variablesOf returns the variables of a result. It may be called only once for each.
@@ -181,11 +208,12 @@ func (r *Runner) variablesOf(p postponed) []byte {
 	return p.doc
 }
 
-// resumeResult goes on with the first result of the backlog, or drops the first few whose tokens have ended.
+// resumeResult goes on with the first result of the backlog, or drops the first few that have lapsed.
 func (r *Runner) resumeResult() {
 	results := r.inst.backlog.results
 	ended := 0
-	for ended < len(results) && r.inst.running(results[ended].token) == nil {
+	for ended < len(results) && r.inst.hasLapsed(results[ended]) {
+		r.inboxDue = r.inboxDue || results[ended].isMessage()
 		ended++
 	}
 	r.work += elementWork + ended
@@ -197,6 +225,9 @@ func (r *Runner) resumeResult() {
 	t := r.inst.token(results[0].token)
 	doc := r.variablesOf(results[0])
 	switch {
+	case results[0].interruption != nil:
+		r.inboxDue = r.inboxDue || results[0].isMessage()
+		r.resumeInterruption(t, results[0], doc)
 	case results[0].element == nil:
 		r.emitWithWrites(t, &event{kind: resultResumed, variables: doc}, []write{{t, doc}})
 	case t.element.Kind == bpmn.AdHocPath:
@@ -237,12 +268,16 @@ func (inst *Instance) applyResumption(t *token, e *event) bool {
 	if element != nil {
 		t.postponedAt = 0
 	}
-	if len(inst.arrivals) == 0 {
-		b.waited = 0
-	}
-	b.removeFirst()
+	inst.takeFirstResult()
 	inst.put(t, e.destination, e.variables)
 	return element == nil || t.element.Kind != bpmn.AdHocPath || inst.applyPath(t, element, nowhere)
+}
+
+func (inst *Instance) takeFirstResult() {
+	if len(inst.arrivals) == 0 {
+		inst.backlog.waited = 0
+	}
+	inst.backlog.removeFirst()
 }
 
 func (b *backlog) discard(count uint64) bool {
@@ -280,12 +315,12 @@ func (r *Runner) protect(writes []write) {
 	}
 }
 
-// names returns the variables that the backlog may write. It reports false if that depends on what is on disk.
+// names returns the variables that the backlog may write. It reports false if that depends on what is on disk or in the inbox.
 func (b *backlog) names() (names map[string]bool, known bool) {
 	names = map[string]bool{}
 	seen := map[*bpmn.Element]bool{nil: true}
 	for i, p := range b.results {
-		if p.destination == toBacklogOnDisk {
+		if p.destination == toBacklogOnDisk || p.isMessage() {
 			return nil, false
 		}
 		if !b.repeats(i) {
@@ -310,16 +345,16 @@ func (r *Runner) salvage(t, except *token) {
 	if len(results) == 0 {
 		return
 	}
-	tokens := r.appendPostponed(nil, t, except)
-	slices.SortFunc(tokens, func(a, b *token) int { return cmp.Compare(a.postponedAt, b.postponedAt) })
+	versions := r.appendPostponed(nil, t, except)
+	slices.Sort(versions)
 	work := r.work
 	previous := len(results)
-	for _, t := range tokens {
-		i, _ := slices.BinarySearchFunc(results, t.postponedAt, func(p postponed, version uint64) int { return cmp.Compare(p.version, version) })
-		redundant := i == previous+1 && r.inst.backlog.repeats(i) && results[previous].element == t.element
+	for _, version := range versions {
+		i, _ := slices.BinarySearchFunc(results, version, func(p postponed, version uint64) int { return cmp.Compare(p.version, version) })
+		redundant := i == previous+1 && r.inst.backlog.repeats(i) && results[previous].element == results[i].element
 		previous = i
 		if !redundant && r.work-work < maxWork {
-			r.writeResult(t, r.variablesOf(results[i]))
+			r.writeResult(results[i])
 		}
 	}
 	// The step's later expressions must not run out of budget for this.
@@ -327,32 +362,50 @@ func (r *Runner) salvage(t, except *token) {
 	r.work = work
 }
 
-func (r *Runner) appendPostponed(tokens []*token, t, except *token) []*token {
+// appendPostponed appends the versions of the results that a termination cuts off. An interruption counts only if the
+// termination is a later input's. Otherwise it has come too late.
+func (r *Runner) appendPostponed(versions []uint64, t, except *token) []uint64 {
 	if t.postponedAt != 0 {
-		tokens = append(tokens, t)
+		versions = append(versions, t.postponedAt)
+	}
+	for _, p := range r.inst.backlog.interruptions[t.id] {
+		if r.behind && except == nil && !r.inst.hasLapsed(p) {
+			versions = append(versions, p.version)
+		}
 	}
 	r.inst.loadChildren(t)
 	for child := t.newestChild; child != nil; child = child.older {
 		if child != except {
-			tokens = r.appendPostponed(tokens, child, nil)
+			versions = r.appendPostponed(versions, child, nil)
 		}
 	}
-	return tokens
+	return versions
 }
 
-// writeResult writes what t's result leads to, unless that fails.
-func (r *Runner) writeResult(t *token, doc []byte) {
+// writeResult writes what a result leads to, unless that fails.
+func (r *Runner) writeResult(p postponed) {
+	t := r.inst.token(p.token)
+	doc := r.variablesOf(p)
+	outer := t.parent
+	if p.interruption != nil {
+		t = t.scopeFor(p.element)
+		outer = t
+	}
+	if p.isMessage() {
+		doc = r.inst.inbox[p.interruption.inboxName()][0].variables
+	}
 	var writes []write
 	switch {
-	case t.isListenerPostponed():
+	case p.interruption == nil && t.element != p.element: // An ad-hoc path has not begun.
+	case p.interruption == nil && t.isListenerPostponed():
 		writes = r.listenerWrites(t, doc)
-	case len(t.element.Outputs) == 0:
+	case len(p.element.Outputs) == 0:
 		writes = r.spread(t, doc)
 	default:
 		r.scope.reset(t)
 		r.scope.lent.set(doc)
-		if mapped, f := r.mapVariables(t.element.Outputs, t.parent); f == nil {
-			writes = r.spread(t.parent, mapped)
+		if mapped, f := r.mapVariables(p.element.Outputs, outer); f == nil {
+			writes = r.spread(outer, mapped)
 		}
 	}
 	if r.inst.fits(writes, 0) {
@@ -371,6 +424,10 @@ func (b *backlog) append(dst []byte) []byte {
 			p.doc = nil
 		}
 		dst = appendBytes(appendNumbers(dst, p.version, p.token, uint64(element), uint64(p.destination)), p.doc)
+		dst = appendNumbers(dst, bit(p.interruption != nil))
+		if i := p.interruption; i != nil {
+			dst = appendNumbers(appendBytes(appendBytes(dst, i.name), i.correlationKey), bit(i.published), uint64(i.dueAt))
+		}
 	}
 	return dst
 }
@@ -379,8 +436,14 @@ func (b *backlog) append(dst []byte) []byte {
 func (r *restorer) backlog() {
 	r.inst.backlog.waited = r.below(maxWaitedSteps + 1)
 	r.repeat(func() {
-		p := postponed{r.uint(), r.uint(), r.element(), nil, destination(r.below(int(destinationCount)))}
+		p := postponed{r.uint(), r.uint(), r.element(), nil, destination(r.below(int(destinationCount))), nil}
 		p.doc = r.bytes()
+		if r.uint() != 0 {
+			p.interruption = &interruption{r.string(), r.string(), r.uint() != 0, int64(r.uint())}
+			if p.element.Trigger == nil {
+				r.fail()
+			}
+		}
 		if p.element.Kind == bpmn.Root {
 			p.element = nil
 		}

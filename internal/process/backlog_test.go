@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/model/dmn"
 	"github.com/millrace-io/millrace/internal/model/dmn/dmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func suspend(resume bool) input { return request((*Runner).Suspend, &api.Suspend{Resume: resume}) }
@@ -111,8 +111,7 @@ func TestATerminationKeepsPostponedResults(t *testing.T) {
 func TestAnInterruptionOfASuspendedInstanceLetsEarlierPathsRun(t *testing.T) {
 	h := scanned(t, `{"depot":"Leeds"}`, `{"depot":"Hull"}`)
 	h.must(end(h.waitAt("lost"), nil))
-	route := h.finalVariables("route")
-	knownissue.Expect(t, "interruption-cuts-off-paths", func(t testing.TB) { require.Equal(t, `{"route":["Leeds","Hull"]}`, route) })
+	require.Equal(t, `{"route":["Leeds","Hull"]}`, h.finalVariables("route"))
 }
 
 func TestAFullBacklogKeepsFurtherVariablesOnDisk(t *testing.T) {
@@ -183,43 +182,64 @@ func (w *Wait) isPostponable() bool {
 		return t.hasListenerJob() && !t.listeners.stage.changesTask() || t.element.AdHoc == nil && !t.hasListenerJob()
 	}
 	// A process may be about to stop listening, which the suspended copy cannot know.
-	return w.StaysOpen() && t.parent != nil || t.children == 0
+	return !w.StaysOpen() || t.parent != nil
 }
 
-// compareWithSuspended ends a few waits of an instance, and of a suspended copy that is resumed afterwards.
-func (h *harness) compareWithSuspended(d dice) {
+// compareWithPaused ends a few waits of an instance, and of a copy that is suspended or has no budget, and catches up afterwards.
+func (h *harness) compareWithPaused(d dice, suspends bool) {
 	r := NewRunner(quietHost{})
 	c := Cause{Time: h.now}
 	plain := h.live
-	suspended := h.restore(plain.Snapshot())
-	suspend(false)(r, suspended, c)
-	waits := slices.DeleteFunc(slices.Clone(plain.waits), func(w *Wait) bool { return !w.isPostponable() })
-	for range min(3, 2*len(waits)) {
-		w := waits[d.IntN(len(waits))]
-		if plain.Wait(w.ID) != nil && suspended.Wait(w.ID) != nil {
-			in := end(w, d.document())
-			in(r, plain, c)
-			in(r, suspended, c)
-		}
+	paused := h.restore(plain.Snapshot())
+	if suspends {
+		suspend(false)(r, paused, c)
 	}
-	suspend(true)(r, suspended, c)
-	for _, inst := range []*Instance{plain, suspended} {
+	waits := slices.DeleteFunc(slices.Clone(plain.waits), func(w *Wait) bool { return !w.isPostponable() })
+	for range min(4, 2*len(waits)) {
+		id := waits[d.IntN(len(waits))].ID
+		w := paused.Wait(id)
+		if w == nil {
+			require.Nil(h.t, plain.Wait(id), "a pause has closed a wait")
+			continue
+		}
+		in := end(w, d.document())
+		if w.Kind == JobWait && d.IntN(3) == 0 && w.token.catcher(thrown{kind: bpmn.Error, code: "E"}) != nil && !w.token.hasListenerJob() {
+			in = request((*Runner).ThrowError, &api.ThrowError{JobKey: w.JobKey, ErrorCode: "E", Variables: d.document()})
+		}
+		// An interruption that comes too late must change nothing. A message would be kept for the next wait.
+		mayLapse := (w.Kind == SignalWait && !w.Pending || w.Kind == TimerWait) && w.element != w.token.element && w.token.endsScope(w.element)
+		if plain.Wait(id) != nil {
+			in(r, plain, c)
+		} else if !mayLapse {
+			continue
+		}
+		briefly(in)(r, paused, c)
+	}
+	if suspends {
+		suspend(true)(r, paused, c)
+	}
+	for _, inst := range []*Instance{plain, paused} {
 		for inst.paused() {
 			r.FireTimer(inst, c, inst.pause.ID)
 		}
 	}
-	require.ElementsMatch(h.t, outcome(plain), outcome(suspended))
+	require.ElementsMatch(h.t, outcome(plain), outcome(paused))
 }
 
-func TestASuspensionChangesNoOutcomeOfARandomModel(t *testing.T) {
-	for seed := range uint64(1500) {
+func FuzzAPauseChangesNoOutcomeOfARandomModel(f *testing.F) {
+	for seed := range uint64(3000) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
 		d := dice{rand.New(rand.NewPCG(seed, 2))}
-		h := newHarness(t, sketch(t, bpmntest.Random{Shape: seed, Trim: seed, Calls: "q"}.Sketch()))
+		model := bpmntest.Random{Shape: seed, Trim: seed, Calls: "q", Crowded: seed >= 1500 && seed%2 == 0}.Sketch()
+		t.Log(model)
+		h := newHarness(t, sketch(t, model))
 		h.start(d.document())
 		for round := 0; round < 12 && h.live.State == api.State_ACTIVE && !h.live.paused(); round++ {
-			h.compareWithSuspended(d)
+			h.compareWithPaused(d, seed < 1500 || round%2 == 0)
 		}
-	}
+	})
 }
 
 func TestAJoinThatAPostponedEventFreesSeesItsVariables(t *testing.T) {

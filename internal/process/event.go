@@ -110,6 +110,8 @@ const (
 	resultsDiscarded
 	variablesPostponed
 	timerMoved
+	interruptionPostponed
+	publicationConsumed
 )
 
 var eventKinds = [...]struct {
@@ -225,6 +227,9 @@ var eventKinds = [...]struct {
 	variablesPostponed: {name: "VARIABLES_POSTPONED"},
 
 	timerMoved: {name: "TIMER_SCHEDULED", request: true},
+
+	interruptionPostponed: {name: "INTERRUPTION_POSTPONED"},
+	publicationConsumed:   {name: "RESULT_RESUMED"},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be
@@ -244,7 +249,8 @@ type event struct {
 	// number depends on the kind. It is a start's definition key, the 1-based position of the flow
 	// that an exclusive gateway took, 1 for an incident raised while leaving an element, 1 for a call
 	// with a deadline, a caller's wait ID, a listener's stage, the key of a decision's DMN file,
-	// the ID of a termination's sequel, a count of discarded results, withoutPath or unrequested.
+	// the ID of a termination's sequel, a count of discarded results, 1 for an interruption by a published message,
+	// withoutPath, inTurn, toInbox or unrequested.
 	number               uint64
 	dueAt                int64
 	retries              int32

@@ -301,7 +301,7 @@ func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
 	// An event subprocess is activated before its start event happens.
 	cause := events[bit(events[0].Type == "ELEMENT_ACTIVATED")]
 	unrequested := slices.Contains([]string{"TIMER_FIRED", "JOB_RETRIED", "EXECUTION_RESUMED", "SIGNAL_WAIT_OPENED",
-		"CHILD_STARTED", "CHILD_COMPLETED", "THROW_RETURNED", "ERROR_CAUGHT", "ESCALATION_CAUGHT",
+		"CHILD_STARTED", "CHILD_COMPLETED", "THROW_RETURNED", "ERROR_CAUGHT", "ESCALATION_CAUGHT", "INTERRUPTION_POSTPONED",
 		"USER_TASK_CREATED", "USER_TASK_CREATING", "USER_TASK_NOT_CREATED", "CALL_FAILED", "DECISION_FAILED", "DECISION_EVALUATED"}, cause.Type)
 	require.Equal(h.t, int(bit(!unrequested)), shown, "events that show the request id")
 	actors := ""
@@ -379,11 +379,13 @@ func (h *harness) checkTree(t *token) {
 			h.t.Fatalf("%s (token %d) %s", t.element.ID, t.id, what)
 		}
 	}
+	// A postponed interruption has closed the waits of the elements that it will terminate.
+	isDoomed := inst.awaitsInterruption(t)
 	check(inside == t.children, "has miscounted its children")
 	check(t.arrivals == 0 || inst.paused(), "has arrivals that nothing will run")
 	check(t.id == 0 || t.key == 0 || inst.tokenWith(t.key) == t, "is not found by its key")
-	check(t.job.key == 0 || t.incident != nil || t.waitFor(JobWait) != nil || t.waitFor(TimerWait) != nil || t.waitFor(ParentWait) != nil, "has a job that nothing will offer")
-	check(!t.listeners.stage.changesTask() || t.job.key != 0 || t.incident != nil, "has a change of its task that nothing will make")
+	check(t.job.key == 0 || isDoomed || t.incident != nil || t.waitFor(JobWait) != nil || t.waitFor(TimerWait) != nil || t.waitFor(ParentWait) != nil, "has a job that nothing will offer")
+	check(!t.listeners.stage.changesTask() || isDoomed || t.job.key != 0 || t.incident != nil, "has a change of its task that nothing will make")
 	awaited := 0
 	for _, u := range inst.tokens {
 		awaited += int(bit(t.id != 0 && u.termination.sequel == t.id))
@@ -398,9 +400,9 @@ func (h *harness) checkTree(t *token) {
 	if t.element.IsScope() || t.spawns() {
 		// An ad-hoc subprocess may wait for a client to activate something.
 		isIdle := t.element.AdHoc != nil && !t.interrupted
-		check(inside > 0 || t.job.key != 0 || isIdle || t.incident != nil || t.postponedAt != 0 || t.id == 0 && (inst.paused() || inst.State != api.State_ACTIVE), "is empty and has not ended")
+		check(inside > 0 || t.job.key != 0 || isIdle || isDoomed || t.incident != nil || t.postponedAt != 0 || t.id == 0 && (inst.paused() || inst.State != api.State_ACTIVE), "is empty and has not ended")
 	} else {
-		check(t.waits != nil || t.incident != nil || t.termination.awaited > 0 || t.postponedAt != 0, "waits for nothing")
+		check(t.waits != nil || isDoomed || t.incident != nil || t.termination.awaited > 0 || t.postponedAt != 0, "waits for nothing")
 	}
 	if len(t.joined) > 0 && t.arrivals == 0 && !t.hasChildTokens() {
 		for flow := range t.joined {
@@ -408,7 +410,7 @@ func (h *harness) checkTree(t *token) {
 		}
 	}
 	check(!t.termination.begun || len(t.joined) == 0, "is terminating and has tokens at a join")
-	if t.listens() && !t.termination.begun && !t.holdsPaths() && inst.State == api.State_ACTIVE {
+	if t.listens() && !t.termination.begun && !t.holdsPaths() && !isDoomed && inst.State == api.State_ACTIVE {
 		for _, catch := range t.element.Catches {
 			// A timer may have fired for the last time.
 			mayBeClosed := isTimer(catch.Trigger) || catch.Kind == bpmn.StartEvent && t.interrupted

@@ -92,6 +92,9 @@ func (r *Runner) ResolveIncident(inst *Instance, c Cause, req *api.ResolveIncide
 	if t.incident.kind == jobNoRetries && t.job.retries == 0 {
 		return nil, refuse(api.Code_INVALID_STATE, "job %d has no retries left: update its retries, then resolve the incident", t.job.key)
 	}
+	if inst.isDoomed(t) {
+		return nil, beingInterrupted(t)
+	}
 	leaving := t.incident.leaving
 	holdsPaths := t.holdsPaths()
 	r.begin(inst, &c)

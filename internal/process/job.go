@@ -59,7 +59,7 @@ func (r *Runner) evaluateRetries(text bpmn.Text) (int32, *failure) {
 }
 
 func (inst *Instance) jobToken(jobKey uint64) (*token, *Refusal) {
-	if t := inst.tokenWith(jobKey); t != nil && t.job.key == jobKey {
+	if t := inst.tokenWith(jobKey); t != nil && t.job.key == jobKey && !inst.isDoomed(t) {
 		return t, nil
 	}
 	return nil, refuse(api.Code_NOT_FOUND, "there is no job %d: it may have been completed, or cancelled with its task", jobKey)

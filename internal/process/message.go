@@ -74,7 +74,9 @@ func (r *Runner) Send(inst *Instance, c Cause, req *api.SendMessage) ([]byte, *R
 	if inst.Awaits(MessageWait) {
 		inst.loadAll()
 	}
-	i := slices.IndexFunc(inst.waits, func(w *Wait) bool { return w.Kind == MessageWait && w.Name == req.Name })
+	i := slices.IndexFunc(inst.waits, func(w *Wait) bool {
+		return w.Kind == MessageWait && w.Name == req.Name && inst.doomedSince(w.token, w.element) == 0
+	})
 	// A paused or overfull instance can have both an open wait and older messages for it. Those go
 	// first, so this one joins the inbox.
 	if i < 0 || len(inst.inbox[req.Name]) > 0 || inst.tooFullFor(inst.waits[i].element) {
@@ -104,27 +106,61 @@ func (r *Runner) drainInbox() {
 	r.inst.loadAll()
 	r.work += len(r.inst.waits)
 	var receiver *Wait
-	var oldest inboxMessage
+	var oldest *inboxMessage
+	var name string
+	reserved := r.reservedMessages()
 	for _, w := range r.inst.waits {
-		messages := r.inst.inbox[w.Name]
-		if w.Kind != MessageWait || len(messages) == 0 {
+		if w.Kind != MessageWait {
+			continue
+		}
+		under, first := r.inst.firstInInbox(w, reserved)
+		if first == nil {
+			continue
+		}
+		if since := r.inst.doomedSince(w.token, w.element); since != 0 && since < first.version {
 			continue
 		}
 		if r.inst.tooFullFor(w.element) {
 			r.inboxNeedsRoom = true
-		} else if receiver == nil || messages[0].version < oldest.version {
+		} else if receiver == nil || first.version < oldest.version {
 			receiver = w
-			oldest = messages[0]
+			oldest = first
+			name = under
 		}
 	}
 	if receiver != nil {
-		r.noteServedFromInbox(receiver)
-		behind := r.behind
-		r.behind = behind || r.inst.awaitsCatalog()
-		r.trigger(receiver, &event{kind: messageConsumed, name: receiver.Name}, oldest.variables, inboxSize(receiver.Name, oldest.variables))
-		r.behind = behind
-		r.inboxDue = true
+		r.takeFromInbox(receiver, name, *oldest)
 	}
+}
+
+// takeFromInbox gives w a message, which is the first under some name in the inbox.
+func (r *Runner) takeFromInbox(w *Wait, name string, m inboxMessage) {
+	r.noteServedFromInbox(w)
+	behind := r.behind
+	r.behind = behind || r.inst.awaitsCatalog() || w.token.endsScope(w.element) && r.inst.backlog.hasResultBefore(m.version)
+	e := consumption(w.Name, w.CorrelationKey, name != w.Name, m.variables)
+	r.trigger(w, &e, m.variables, inboxSize(name, m.variables))
+	r.behind = behind
+	r.inboxDue = true
+}
+
+// consumption returns the event that takes a message from the inbox.
+func consumption(name, correlationKey string, published bool, variables []byte) event {
+	if published {
+		return event{kind: publicationConsumed, name: name, correlationKey: correlationKey, variables: variables}
+	}
+	return event{kind: messageConsumed, name: name}
+}
+
+// firstInInbox returns the oldest message that w can take, or nil, and its name in the inbox. It passes over some of those names.
+func (inst *Instance) firstInInbox(w *Wait, except map[string]bool) (name string, first *inboxMessage) {
+	for _, under := range [...]string{w.Name, publishedName(w.Name, w.CorrelationKey)} {
+		if messages := inst.inbox[under]; len(messages) > 0 && !except[under] && (first == nil || messages[0].version < first.version) {
+			name = under
+			first = &messages[0]
+		}
+	}
+	return name, first
 }
 
 // noteServedFromInbox keeps a wait for Host.WaitServedFromInbox, if the message that it is about to take closes it
@@ -140,8 +176,22 @@ func (r *Runner) noteServedFromInbox(w *Wait) {
 }
 
 // An inbox holds, by name and oldest first, the messages sent to an instance
-// that no catch has taken yet.
+// that no catch has taken yet. A published message gets there only as an interruption.
 type inbox map[string][]inboxMessage
+
+// toInbox is the number of an event that puts a published message into the inbox.
+const toInbox = 3
+
+// publishedName is the name of a published message in the inbox. It is not valid UTF-8, so no sent message has it.
+func publishedName(name, correlationKey string) string { return name + "\xff" + correlationKey }
+
+// inboxName returns the name under which the message of an event is in the inbox.
+func inboxName(e *event) string {
+	if e.key != 0 || e.kind == publicationConsumed {
+		return publishedName(e.name, e.correlationKey)
+	}
+	return e.name
+}
 
 type inboxMessage struct {
 	version   uint64

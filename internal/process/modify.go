@@ -176,6 +176,8 @@ func (r *Runner) place(a *api.Activation) *Refusal {
 			return refuse(api.Code_INVALID_ARGUMENT, "that would add an instance to the multi-instance %q: name a running one as the ancestor", t.element.ID)
 		case t.termination.begun:
 			return refuse(api.Code_INVALID_STATE, "%q around it is terminating: give an ancestor further out, to get a new scope", t.element.ID)
+		case r.inst.awaitsInterruption(t):
+			return beingInterrupted(t)
 		case t.incident != nil:
 			return refuse(api.Code_INVALID_STATE, "%q around it has incident %d: resolve that first", t.element.ID, t.incident.key)
 		case t.hasListenerJob():
@@ -324,6 +326,11 @@ func (inst *Instance) terminations(instructions []*api.Termination) (toTerminate
 	for _, t := range inst.tokens {
 		if elements[t.element] {
 			toTerminate = append(toTerminate, t.id)
+		}
+	}
+	for _, id := range toTerminate {
+		if t := inst.token(id); inst.awaitsInterruption(t) {
+			return nil, beingInterrupted(t)
 		}
 	}
 	return toTerminate, nil

@@ -208,6 +208,7 @@ func (r *Runner) emitAbout(t *token, e *event) {
 func (r *Runner) finish() []byte {
 	if r.inst.State == api.State_ACTIVE {
 		r.run()
+		r.closeNewDoomedWaits()
 	}
 	return r.finishWithoutRunning()
 }
@@ -223,6 +224,9 @@ func (r *Runner) run() {
 	forgiven := min(r.work, requestWork)
 	r.earlierWork = r.earlierWork + forgiven
 	r.work = r.work - forgiven
+	if r.behind && len(r.conditions.changes) > 0 {
+		r.checkInterruptingConditions()
+	}
 	r.behind = false
 	r.overdue = inst.backlog.waited >= maxWaitedSteps
 	r.suspendIfNew()

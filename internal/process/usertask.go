@@ -161,6 +161,9 @@ func (inst *Instance) taskToken(key uint64) (*token, *Refusal) {
 // changeableTask returns the token of an open task that does not wait for its listeners.
 func (inst *Instance) changeableTask(key uint64) (*token, *Refusal) {
 	t, refusal := inst.taskToken(key)
+	if refusal == nil && inst.isDoomed(t) {
+		return nil, beingInterrupted(t)
+	}
 	if refusal == nil && t.listeners.stage.changesTask() {
 		return nil, refuse(api.Code_INVALID_STATE, "user task %d is %s: try again when its listeners are done", key, taskChanges[t.listeners.stage].state)
 	}

@@ -89,6 +89,7 @@ func TestAMultiInstanceCanBeInterruptedWhileItBegins(t *testing.T) {
 	h, _ := started(t, wideSubProcess+"\nstop: boundaryEvent; on each; message stop k", `{"items":`+numbers(5000)+`}`)
 	require.True(t, h.live.paused())
 	h.must(request((*Runner).Send, &api.SendMessage{Name: "stop"}))
+	h.hurry(func() { require.Empty(t, h.jobs()) })
 	require.Equal(t, api.State_COMPLETED, h.live.State)
 	require.Empty(t, h.open)
 }

@@ -134,6 +134,8 @@ type sequenceModeller struct {
 	*rand.Rand
 	// ids and sketches list the processes, a child before its parent.
 	ids, sketches []string
+	// scopes has it draw subprocesses with side paths, which an event can interrupt.
+	scopes bool
 }
 
 func (m *sequenceModeller) message() string {
@@ -201,6 +203,10 @@ func (m *sequenceModeller) element(id, process string, depth int) string {
 	case kind == 11 && depth == 0: // A message can interrupt the call. No child waits for that one.
 		m.process(id+"c", depth+1, "")
 		return "@: callActivity; call @c\n@-b: boundaryEvent; on @; message stop k1\n@-b -> @-out\n" + through
+	case kind >= 12 && kind < 15 && m.scopes: // Each "scan" begins a path that takes several steps.
+		return "@: subProcess\n  @-gate: serviceTask; job @-gate\n  @-scan: boundaryEvent; on @-gate; message scan k2; non-interrupting\n" +
+			"  @-long: " + longScript + "\n  @-log: scriptTask; script logged =1\n  @-start -> @-gate\n  @-scan -> @-long -> @-log\n" +
+			"@-b: boundaryEvent; on @; " + []string{"message halt k3", signal}[m.IntN(2)] + "\n@-b -> @-out\n" + through
 	default:
 		return "@: receiveTask; " + m.message() + "\n" + through
 	}
@@ -239,6 +245,24 @@ func (c *cluster) inputs() string {
 	return strings.Join(inputs, "\n")
 }
 
+// mustHaveRunEachScan demands that no interruption has cut off the path of an earlier "scan". A child can be cancelled at any time.
+func (c *cluster) mustHaveRunEachScan() {
+	for _, key := range c.allInstances() {
+		open := 0
+		for _, e := range c.journal(key, 1) {
+			switch {
+			case e.Type == "MESSAGE_RECEIVED" && e.Name == "scan":
+				open++
+			case e.Type == "SCRIPT_EVALUATED" && strings.HasSuffix(e.ElementId, "-log"):
+				open--
+			case e.Type == "INSTANCE_TERMINATED":
+				open = 0
+			}
+		}
+		require.Zero(c.t, open, "paths that were cut off in %s", c.processOf(key))
+	}
+}
+
 func (c *cluster) processOf(key uint64) string { return c.home(key).instances.get(key).Model.ID }
 
 // instanceWith returns the instance that has an open job.
@@ -264,7 +288,7 @@ type twinClusters struct {
 func newTwinClusters(t *testing.T, seed uint64) *twinClusters {
 	w := &twinClusters{Rand: rand.New(rand.NewPCG(seed, 0)), one: newCluster(t), many: newImpatientClient(newCluster(t), seed), suspended: map[*cluster]uint64{}}
 	w.one.shards = []*replica{newReplica(t, keys.Range{Last: keys.Slots - 1}, 64<<20)}
-	w.models = &sequenceModeller{Rand: w.Rand}
+	w.models = &sequenceModeller{Rand: w.Rand, scopes: seed >= 150}
 	w.unstarted = []string{"p", "q"}[:1+w.IntN(2)]
 	for _, id := range w.unstarted {
 		w.models.process(id, 0, "")
@@ -319,6 +343,10 @@ func (w *twinClusters) act() {
 		op = publish("stop", "k1", 0, nil)
 	case len(w.suspended) > 0 && kind < 15:
 		w.resume()
+	case w.models.scopes && kind >= 22:
+		op = publish("halt", "k3", 0, nil)
+	case w.models.scopes && kind >= 18:
+		op = publish("scan", "k2", 0, nil)
 	default:
 		op = publish(fmt.Sprint("m", w.IntN(2)), fmt.Sprint("k", 1+w.IntN(3)), []int64{0, 0, 0, hour}[w.IntN(4)], numbered(w.requests))
 	}
@@ -328,10 +356,11 @@ func (w *twinClusters) act() {
 }
 
 func (w *twinClusters) resume() {
-	if len(w.suspended) > 0 {
+	// A suspended child is terminated if its call is interrupted.
+	if key := w.suspended[w.one]; key != 0 && w.one.home(key).instances.get(key).State == api.State_ACTIVE {
 		w.both(func(c *cluster) *api.Request { return suspension(w.suspended[c], true) })
-		clear(w.suspended)
 	}
+	clear(w.suspended)
 }
 
 // actOnJob completes a job, or has an operator step in where it is.
@@ -373,7 +402,7 @@ func (w *twinClusters) sketchOf(process string) string {
 
 // The same requests must leave the same histories in both clusters.
 func FuzzPlacementChangesNoHistory(f *testing.F) {
-	for seed := range uint64(150) {
+	for seed := range uint64(220) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -388,6 +417,7 @@ func FuzzPlacementChangesNoHistory(f *testing.F) {
 		w.resume()
 		w.many.settle()
 		require.Equal(t, w.one.inputs(), w.many.inputs())
+		w.many.mustHaveRunEachScan()
 		w.many.mustLeaveNothing()
 	})
 }

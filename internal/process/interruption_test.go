@@ -1,0 +1,196 @@
+package process
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+)
+
+const trip = `
+trip: subProcess
+  travel: serviceTask; job travel
+  scan: boundaryEvent; on travel; message scan k; non-interrupting
+  log: scriptTask; script route =append(route, depot)
+  file: serviceTask; job file
+  inner-start -> travel
+  scan -> log -> file
+start -> trip
+`
+
+func send(name, doc string) input {
+	return request((*Runner).Send, &api.SendMessage{Name: name, Variables: []byte(doc)})
+}
+
+// inEachPause runs a test with and without a pause. take gives the instance an input, and catchUp ends the pause.
+func inEachPause(t *testing.T, model string, test func(h *harness, take func(input), catchUp func())) {
+	for _, pause := range []string{"no pause", "no budget", "a suspension"} {
+		t.Run(pause, func(t *testing.T) {
+			h, _ := started(t, model, `{"route":[]}`)
+			if pause == "a suspension" {
+				h.must(suspend(false))
+			}
+			take := func(in input) {
+				if pause == "no budget" {
+					in = briefly(in)
+				}
+				h.must(in)
+			}
+			test(h, take, func() {
+				if pause == "a suspension" {
+					h.must(suspend(true))
+				}
+				h.catchUp()
+			})
+		})
+	}
+}
+
+func (h *harness) route() string { return string(h.live.root.lookup("route")) }
+
+func TestAnInterruptionLetsEarlierPathsRun(t *testing.T) {
+	lost := []byte(`{"why":"lost"}`)
+	atWait := func(h *harness) input { return end(h.waitAt("stop"), lost) }
+	const note = "note: scriptTask; script route =append(route, why)\n"
+	for name, c := range map[string]struct {
+		trigger, why string
+		input        func(*harness) input
+	}{
+		"a signal":            {"signal stop", `"lost"`, atWait},
+		"a published message": {"message stop k", `"lost"`, atWait},
+		"a sent message":      {"message stop k", `"lost"`, func(*harness) input { return send("stop", string(lost)) }},
+		"a timer":             {"duration PT1S", "null", atWait},
+		"a condition":         {`when =why = "lost"`, `"lost"`, atWait},
+		"a job's error": {"error E", `"lost"`, func(h *harness) input {
+			return request((*Runner).ThrowError, &api.ThrowError{JobKey: h.waitAt("travel").JobKey, ErrorCode: "E", Variables: lost})
+		}},
+	} {
+		for place, catch := range map[string]string{
+			"a boundary event":    "stop: boundaryEvent; on trip; %s\n" + note + "stop -> note",
+			"an event subprocess": "stops: eventSubProcess\n  stop: startEvent; %s\n  " + note + "  stop -> note",
+		} {
+			t.Run(name+" at "+place, func(t *testing.T) {
+				inEachPause(t, trip+fmt.Sprintf(catch, c.trigger), func(h *harness, take func(input), catchUp func()) {
+					job := h.waitAt("travel").JobKey
+					take(send("scan", `{"depot":"Leeds"}`))
+					take(send("scan", `{"depot":"Hull"}`))
+					take(c.input(h))
+					require.False(h.t, h.live.Awaits(JobWait) || h.live.Awaits(MessageWait), "later inputs could still reach the subprocess")
+					h.refuses(request((*Runner).CompleteJob, &api.CompleteJob{JobKey: job}), api.Code_NOT_FOUND)
+					if h.live.State == api.State_ACTIVE {
+						take(send("scan", `{"depot":"Kiel"}`))
+					}
+					catchUp()
+					require.Equal(h.t, `["Leeds","Hull",`+c.why+`]`, h.route())
+					require.Equal(h.t, api.State_COMPLETED, h.live.State)
+					h.checkHistory()
+				})
+			})
+		}
+	}
+}
+
+const shortTrip = `
+trip: subProcess
+  travel: serviceTask; job travel
+  inner-start -> travel -> inner-end
+recalled: scriptTask; script route =["recalled"]
+stop -> recalled
+`
+
+func TestATimerDoesNotBeatAnEarlierResultThatEndsItsScope(t *testing.T) {
+	h, _ := started(t, shortTrip+"stop: boundaryEvent; on trip; duration PT1S\nstart -> trip", `{"route":[]}`)
+	h.must(briefly(end(h.waitAt("travel"), nil)))
+	events := h.must(end(h.waitAt("stop"), nil))
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+	require.Equal(t, "[]", h.route())
+	require.Zero(t, count(events, "TIMER_FIRED"))
+}
+
+func TestAMessageThatComesTooLateToInterruptGoesToTheNextWait(t *testing.T) {
+	const model = shortTrip + `
+stop: boundaryEvent; on trip; message stop k
+other: receiveTask; message stop elsewhere
+next: receiveTask; message stop k
+log: scriptTask; script route =append(route, depot)
+start -> trip -> next -> log
+trip -> other`
+	inEachPause(t, model, func(h *harness, take func(input), catchUp func()) {
+		take(end(h.waitAt("travel"), nil))
+		wait := "next"
+		if h.live.paused() {
+			wait = "stop"
+		}
+		take(end(h.waitAt(wait), []byte(`{"depot":"Hull"}`)))
+		catchUp()
+		require.Equal(h.t, `["Hull"]`, h.route())
+		require.NotNil(h.t, h.waitAt("other"))
+		require.Empty(h.t, h.live.inbox)
+	})
+}
+
+func TestSentMessagesKeepTheirOrderIfTheFirstComesTooLateToInterrupt(t *testing.T) {
+	const model = shortTrip + "stop: boundaryEvent; on trip; message stop k\nnext: receiveTask; message stop k" + logDepot + "start -> trip -> next -> log -> next"
+	inEachPause(t, model, func(h *harness, take func(input), catchUp func()) {
+		take(end(h.waitAt("travel"), nil))
+		take(send("stop", `{"depot":"Leeds"}`))
+		take(send("stop", `{"depot":"Hull"}`))
+		catchUp()
+		require.Equal(h.t, `["Leeds","Hull"]`, h.route())
+	})
+}
+
+func TestAMessageFromTheInboxDoesNotInterruptBeforeAnEarlierResult(t *testing.T) {
+	inEachPause(t, `
+gate: serviceTask; job gate
+trip: subProcess
+  travel: serviceTask; job travel
+  inner-start -> travel
+stop: boundaryEvent; on trip; message stop k
+scan: intermediateCatchEvent; signal scan
+seen: scriptTask; script route =append(route, depot)
+start -> gate -> trip
+start -> scan -> seen`, func(h *harness, take func(input), catchUp func()) {
+		take(end(h.waitAt("gate"), nil))
+		take(end(h.waitAt("scan"), []byte(`{"depot":"Hull"}`)))
+		take(send("stop", `{"depot":"Kiel"}`))
+		catchUp()
+		require.Equal(h.t, `{"depot":"Kiel","route":["Hull"]}`, string(h.live.Variables([]string{"depot", "route"})))
+	})
+}
+
+func TestAnEndlessLoopIsInterrupted(t *testing.T) {
+	h, _ := started(t, "trip: subProcess\n  spin: task\n  inner-start -> spin -> spin\nstop: boundaryEvent; on trip; duration PT1S\nstart -> trip", "")
+	h.must(end(h.waitAt("stop"), nil))
+	for range maxWaitedSteps {
+		h.quickly(end(h.live.pause, nil))
+	}
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+}
+
+func TestACancellationKeepsTheVariablesOfAPostponedInterruption(t *testing.T) {
+	h := scanned(t, `{"depot":"Leeds"}`, `{"depot":"Hull"}`)
+	h.must(end(h.waitAt("lost"), []byte(`{"why":"lost"}`)))
+	h.refuses(request((*Runner).Modify, &api.Modify{Terminate: []*api.Termination{{ElementId: "travel"}}}), api.Code_INVALID_STATE)
+	h.must(cancel)
+	require.Equal(t, `{"depot":"Hull","why":"lost"}`, string(h.live.Variables([]string{"depot", "why"})))
+}
+
+func TestAnInterruptionWaitsForTheEndOfAVeryLongPath(t *testing.T) {
+	h, _ := started(t, `
+trip: subProcess
+  add: scriptTask; script n =n + 1
+  more: exclusiveGateway
+  file: serviceTask; job file
+  inner-start -> add -> more
+  more -> add if =n < 20000
+  more -> file by default
+stop: boundaryEvent; on trip; signal stop
+start -> trip`, `{"n":0}`)
+	h.must(end(h.waitAt("stop"), nil))
+	h.hurry(func() {})
+	knownissue.Expect(t, "interruption-cuts-off-paths", func(t testing.TB) { require.Equal(t, "20000", string(h.live.root.lookup("n"))) })
+}
