@@ -158,7 +158,10 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		return t.element.AdHoc != nil
 	case adHocPathBegun:
 		return inst.applyPath(t, e.element, e.destination)
+	case variablesKept:
+		inst.put(t, toHeld, e.variables)
 	case decisionEvaluated:
+		inst.put(t, toHeld, nil)
 		inst.backlog.noteStep()
 		inst.applyResult(t, e.destination, e.variables)
 	case scriptEvaluated, childCompleted, pathResumed:
@@ -191,6 +194,7 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		inst.openWait(t, FormWait, e, now)
 		return t.element.UserTask != nil
 	case callFailed, decisionFailed, userTaskNotCreated:
+		inst.put(t, toHeld, nil)
 		inst.finish(t)
 		t.finished = false // Resolving its incident enters it again.
 	case thrownToParent:

@@ -134,12 +134,16 @@ func (b *backlog) removeFirst() {
 	}
 }
 
-// isBehind reports whether the instance may have work left from earlier steps. A signal that has just reached
-// another wait has found any deferred condition and any message in the inbox already.
 func (inst *Instance) isBehind(c *Cause) bool {
-	mayHaveChecks := inst.paused() && !c.Repeat && (inst.Awaits(ConditionWait) || len(inst.inbox) > 0)
+	return inst.hasWorkLeft(c.Repeat) || inst.awaitsCatalog()
+}
+
+// hasWorkLeft reports whether the instance may have work left from earlier steps. repeat says that a signal has just
+// reached another wait. That step has found any deferred condition and any message in the inbox already.
+func (inst *Instance) hasWorkLeft(repeat bool) bool {
+	mayHaveChecks := inst.paused() && !repeat && (inst.Awaits(ConditionWait) || len(inst.inbox) > 0)
 	isCompleting := inst.paused() && inst.root.children == 0
-	return len(inst.arrivals) > 0 || !inst.backlog.empty() || mayHaveChecks || inst.awaitsCatalog() || isCompleting
+	return len(inst.arrivals) > 0 || !inst.backlog.empty() || mayHaveChecks || isCompleting
 }
 
 func (inst *Instance) awaitsCatalog() bool { return inst.Awaits(DecisionWait) || inst.Awaits(FormWait) }

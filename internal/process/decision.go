@@ -69,6 +69,6 @@ func (inst *Instance) Reevaluate(record *Record, decision *dmn.Decision, journal
 
 // evaluateDecision must come first in its step, so that Reevaluate finds the same seed.
 func (r *Runner) evaluateDecision(t *token, decision *dmn.Decision) dmn.Outcome {
-	r.scope.reset(t)
+	r.scope.reset(t.asEntered())
 	return decision.Evaluate(r.seededScope(), r.clock())
 }

@@ -112,6 +112,7 @@ const (
 	timerMoved
 	interruptionPostponed
 	publicationConsumed
+	variablesKept
 )
 
 var eventKinds = [...]struct {
@@ -230,6 +231,7 @@ var eventKinds = [...]struct {
 
 	interruptionPostponed: {name: "INTERRUPTION_POSTPONED"},
 	publicationConsumed:   {name: "RESULT_RESUMED"},
+	variablesKept:         {name: "VARIABLES_KEPT"},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be

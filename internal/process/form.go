@@ -29,7 +29,7 @@ func (r *Runner) taskWithForm(t *token, id string, formKey uint64) (string, *fai
 	if formKey == 0 {
 		return "", fail(formNotFound, "no such version of form %q is deployed: deploy it, then resolve this", id)
 	}
-	r.scope.reset(t)
+	r.scope.reset(t.asEntered())
 	encoded, f := r.evaluateTask(t.element.UserTask)
 	task := decodeTask(encoded)
 	task.FormId = id

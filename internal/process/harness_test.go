@@ -301,7 +301,7 @@ func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
 	// An event subprocess is activated before its start event happens.
 	cause := events[bit(events[0].Type == "ELEMENT_ACTIVATED")]
 	unrequested := slices.Contains([]string{"TIMER_FIRED", "JOB_RETRIED", "EXECUTION_RESUMED", "SIGNAL_WAIT_OPENED",
-		"CHILD_STARTED", "CHILD_COMPLETED", "THROW_RETURNED", "ERROR_CAUGHT", "ESCALATION_CAUGHT", "INTERRUPTION_POSTPONED",
+		"CHILD_STARTED", "CHILD_COMPLETED", "THROW_RETURNED", "ERROR_CAUGHT", "ESCALATION_CAUGHT", "INTERRUPTION_POSTPONED", "VARIABLES_KEPT",
 		"USER_TASK_CREATED", "USER_TASK_CREATING", "USER_TASK_NOT_CREATED", "CALL_FAILED", "DECISION_FAILED", "DECISION_EVALUATED"}, cause.Type)
 	require.Equal(h.t, int(bit(!unrequested)), shown, "events that show the request id")
 	actors := ""

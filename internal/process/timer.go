@@ -126,8 +126,10 @@ func (r *Runner) FireTimer(inst *Instance, c Cause, waitID uint64) []byte {
 	case w.isBackOff():
 		r.retryJob(w.token)
 	case w.element.NonInterrupting && w.Name != "":
+		r.passCatalogWaits(w)
 		r.fireCycle(w)
 	default:
+		r.passCatalogWaits(w)
 		r.timeOutDirectly(w)
 		r.trigger(w, &event{kind: timerFired, dueAt: w.DueAt}, nil, 0)
 	}

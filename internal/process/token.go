@@ -46,7 +46,7 @@ type token struct {
 	listeners   listenerProgress
 	// item counts from 1 the instances of a multi-instance activity.
 	item int32
-	// held is a result that could not go straight to the instance's variables.
+	// held is a result that could not go straight to the instance's variables, or what a task has kept for its decision or form.
 	held []byte
 	// postponedAt is the version of the token's result while that is in the backlog, and otherwise zero.
 	postponedAt uint64

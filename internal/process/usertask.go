@@ -75,6 +75,7 @@ func (inst *Instance) applyToTask(t *token, e *event, now int64) {
 	case userTaskCreated, userTaskCreating:
 		if w := t.waitFor(FormWait); w != nil {
 			inst.closeWait(w)
+			inst.put(t, toHeld, nil)
 		}
 		if t.waitFor(UserTaskWait) == nil {
 			inst.takeOwnKey(t, e)

@@ -88,3 +88,18 @@ func TestReplicasDrawAlikeAndInstancesDoNot(t *testing.T) {
 	require.Equal(t, first, drawn())
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(first))), 8)
 }
+
+func TestATimerMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("one: =1")
+	c.deploy("p", "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\n"+
+		"nap: intermediateCatchEvent; duration PT1S\nwork: serviceTask; job work\nstart -> rule\nstart -> nap -> work")
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.now += 10 * second
+	c.workOff() // No envelope is carried, as while a node cannot look the decision up.
+	require.True(t, c.hasEvent(instance, "TIMER_FIRED"))
+	movedOn := c.hasEvent(instance, "JOB_CREATED")
+	c.settle()
+	require.True(t, c.hasEvent(instance, "JOB_CREATED"))
+	require.True(t, movedOn)
+}

@@ -162,17 +162,15 @@ func TestAnInstanceThatAlwaysHasADecisionPendingAcknowledgesItsRequests(t *testi
 	knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.Greater(t, underLoad, requests/10) })
 }
 
-func TestATimerMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog(t *testing.T) {
+func TestAResultMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deployDecisions("one: =1")
 	c.deploy("p", "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\n"+
-		"nap: intermediateCatchEvent; duration PT1S\nwork: serviceTask; job work\nstart -> rule\nstart -> nap -> work")
-	instance := c.must("r", "k1", start("p", "", nil))
-	c.now += 10 * second
-	c.workOff() // No envelope is carried, as while a node cannot look the decision up.
-	require.True(t, c.hasEvent(instance, "TIMER_FIRED"))
-	movedOn := c.hasEvent(instance, "JOB_CREATED")
+		"first: serviceTask; job first\nsecond: serviceTask; job second\nstart -> rule\nstart -> first -> second")
+	c.must("r", "k1", start("p", "", nil))
+	c.must("c", "", complete(c.openJobs()["first"], numbered(1)))
+	movedOn := c.openJobs()["second"] != 0
 	c.settle()
-	require.True(t, c.hasEvent(instance, "JOB_CREATED"))
+	require.NotZero(t, c.openJobs()["second"])
 	knownissue.Expect(t, "timer-waits-for-decision", func(t testing.TB) { require.True(t, movedOn) })
 }
