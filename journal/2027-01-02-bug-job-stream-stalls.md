@@ -4,10 +4,11 @@
 
 **Cause.** The stream took a job for unfinished as long as its retries were the same.
 
-**Fix.** A job counts only while it is leased.
+**Fix.** A job counts only while it is leased to that stream.
 
 **Test.** `TestAStreamLeasesNoMoreThanItsWorkerFinishes` in `internal/gateway/zeebe` has a new last step, which fails without the fix. The original reproduction holds.
 
-**Cost.** None.
+**Cost.** A lease takes 8 more bytes, and a poll and a wait have one more field.
 
-**Review.** A second person found that the stream still stopped once another worker had got the failed jobs. It now goes by the name on the lease too, and the test has a step for that. Workers of one name are not told apart, so the stream then waits for them, at most for the length of its own lease.
+**Review.** A second person found that the stream still stopped once another worker had got the failed jobs, and a third that going by the worker's name left the same stall among workers of one name.
+Each stream now puts a random number on its leases and counts only those. The test has a step for each case.

@@ -115,7 +115,7 @@ func (h *Host) endLease(place shard.JobPlace) {
 func (j *jobLeaser) renew(c shard.JobChange) {
 	if earlier, leased := j.leases.byJob[c.Place.Key]; leased || j.leases.roomFor(c.Type) > 0 {
 		until := j.Runtime.Now() + time.Duration(*c.Lease)*time.Millisecond
-		j.leases.put(lease{c.Type, c.Place, until, earlier.worker, 0}) // Somebody has the job, whatever became of its fetch.
+		j.leases.put(lease{c.Type, c.Place, until, earlier.worker, earlier.holder, 0}) // Somebody has the job, whatever became of its fetch.
 		j.nextExpiry = min(j.nextExpiry, until)
 	}
 }
@@ -200,7 +200,7 @@ func (j *jobLeaser) activate(ask *api.ActivateJobs, fetch uint64) (found []*api.
 		job.Deadline = deadline
 		found = append(found, job)
 		size += job.SizeVT()
-		j.leases.put(lease{ask.Type, place, until, ask.Worker, fetch})
+		j.leases.put(lease{ask.Type, place, until, ask.Worker, ask.Holder, fetch})
 		j.nextExpiry = min(j.nextExpiry, until)
 	}
 	if drained {
@@ -218,6 +218,7 @@ func (j *jobLeaser) showHolders(instance *api.Instance) {
 	for _, w := range instance.GetWaits() {
 		if l, leased := j.leases.byJob[w.Key]; leased && w.Kind == "JOB" && l.until > now {
 			w.Worker = l.worker
+			w.Holder = l.holder
 			w.LeasedUntil = j.env.Now() + (l.until - now).Milliseconds()
 		}
 	}

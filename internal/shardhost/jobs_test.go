@@ -71,6 +71,21 @@ func TestAbandoningAFetchDoesNotEndARenewedLease(t *testing.T) {
 	require.Empty(t, r.fetch(activation("release", 2)))
 }
 
+func TestALeaseShowsTheStreamThatHoldsItEvenAfterARenewal(t *testing.T) {
+	r := newRig(t)
+	r.store(1)
+	r.clock.Advance(midnight + time.Second)
+	ask := activation("release", 1)
+	ask.Activate.Holder = 7
+	held := r.host.leases.byJob[r.fetch(ask)[0]]
+	timeout := time.Hour.Milliseconds()
+	r.host.leader.jobs.renew(shard.JobChange{Type: held.jobType, Place: held.place, Lease: &timeout})
+
+	wait := &api.Wait{Kind: "JOB", Key: held.place.Key}
+	r.host.leader.jobs.showHolders(&api.Instance{Waits: []*api.Wait{wait}})
+	require.EqualValues(t, 7, wait.Holder)
+}
+
 func TestTheLeasesOfOneTypeLeaveRoomForOthers(t *testing.T) {
 	r := newRig(t)
 	r.store(1)

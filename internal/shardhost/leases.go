@@ -17,6 +17,8 @@ type lease struct {
 	until   time.Duration
 	// worker is the name that it gave, if any. It is empty too for a lease that a renewal has restored.
 	worker string
+	// holder names the job stream that has the job, if any.
+	holder uint64
 	// fetch names the activation, until the lease is renewed.
 	fetch uint64
 }

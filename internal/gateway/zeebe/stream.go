@@ -2,6 +2,7 @@ package zeebe
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -28,10 +29,10 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerSt
 		return err
 	}
 	ctx := rpc.Context()
-	w := window{server: s, worker: in.Worker, lease: time.Duration(min(in.Timeout, gateway.MaxDuration)) * time.Millisecond}
+	w := window{server: s, holder: rand.Uint64() | 1, lease: time.Duration(min(in.Timeout, gateway.MaxDuration)) * time.Millisecond}
 	for w.awaitRoom(ctx) {
 		jobs, err := s.activate(ctx, &api.ActivateJobs{
-			Type: in.Type, Worker: in.Worker, Timeout: in.Timeout, MaxJobs: streamBatch,
+			Type: in.Type, Worker: in.Worker, Holder: w.holder, Timeout: in.Timeout, MaxJobs: streamBatch,
 			FetchVariables: in.FetchVariables, RequestTimeout: gateway.MaxPollWait,
 		})
 		if err != nil {
@@ -54,8 +55,9 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerSt
 // Nor need its results pass through this node. So the window asks the instances of
 // a sample of the jobs.
 type window struct {
-	server  *server
-	worker  string
+	server *server
+	// holder is on each of the stream's leases, and on no other.
+	holder  uint64
 	lease   time.Duration
 	sent    int
 	samples []sample
@@ -109,11 +111,6 @@ func (w *window) isOver(ctx context.Context, s sample) bool {
 	defer cancel()
 	resp, _ := w.server.ask(ctx, &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: s.instance}}})
 	return !slices.ContainsFunc(resp.GetInstance().GetWaits(), func(wait *api.Wait) bool {
-		return wait.Key == s.job && wait.Retries == s.retries && w.holds(wait)
+		return wait.Key == s.job && wait.Retries == s.retries && wait.Holder == w.holder
 	})
-}
-
-// holds reports whether a job is leased, and not to a worker of another name.
-func (w *window) holds(job *api.Wait) bool {
-	return job.LeasedUntil != 0 && (job.Worker == w.worker || job.Worker == "")
 }

@@ -82,6 +82,9 @@ func TestScripts(t *testing.T) {
 			var out strings.Builder
 			for _, req := range engine.Seen() {
 				reached[d.Cmd] = true
+				if poll := req.GetActivateJobs(); poll != nil {
+					poll.Holder = 0 // It is random.
+				}
 				fmt.Fprintln(&out, "engine:", text(req))
 			}
 			return out.String() + answers
@@ -201,12 +204,18 @@ type backlog struct {
 	backingOff atomic.Bool
 	// takenOver says that another worker has got those since.
 	takenOver atomic.Bool
+	// byNamesake says that this worker has the name of the stream's.
+	byNamesake atomic.Bool
+	// holder is that of the latest poll.
+	holder atomic.Uint64
 }
 
 func (b *backlog) Submit(_ context.Context, req *api.Request, done func(*api.Response)) {
 	if key := req.GetGetInstance().GetInstanceKey(); key != 0 {
 		instance := new(api.Instance)
 		if key > b.finished.Load() || key == b.stuck.Load() {
+			instance.Waits = []*api.Wait{{Kind: "JOB", Key: key, LeasedUntil: 1, Holder: b.holder.Load()}}
+		} else if b.byNamesake.Load() {
 			instance.Waits = []*api.Wait{{Kind: "JOB", Key: key, LeasedUntil: 1}}
 		} else if b.takenOver.Load() {
 			instance.Waits = []*api.Wait{{Kind: "JOB", Key: key, LeasedUntil: 1, Worker: "another"}}
@@ -216,6 +225,7 @@ func (b *backlog) Submit(_ context.Context, req *api.Request, done func(*api.Res
 		done(&api.Response{Result: &api.Response_Instance{Instance: instance}})
 		return
 	}
+	b.holder.Store(req.GetActivateJobs().Holder)
 	jobs := new(api.Jobs)
 	for range req.GetActivateJobs().MaxJobs {
 		key := b.leased.Add(1)
@@ -265,6 +275,10 @@ func TestAStreamLeasesNoMoreThanItsWorkerFinishes(t *testing.T) {
 		jobs.takenOver.Store(true)
 		jobs.finished.Store(3 * full)
 		require.EqualValues(t, 4*full, leasedAfter(2*time.Second), "nor one that has gone to another worker")
+
+		jobs.byNamesake.Store(true)
+		jobs.finished.Store(4 * full)
+		require.EqualValues(t, 5*full, leasedAfter(2*time.Second), "even if that has the same name")
 	})
 }
 

@@ -2524,8 +2524,10 @@ type ActivateJobs struct {
 	RequestTimeout int64 `protobuf:"varint,5,opt,name=request_timeout,json=requestTimeout,proto3" json:"request_timeout,omitempty"`
 	// Empty means all.
 	FetchVariables []string `protobuf:"bytes,6,rep,name=fetch_variables,json=fetchVariables,proto3" json:"fetch_variables,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A job stream tells its own leases by this random number, since workers may share a name.
+	Holder        uint64 `protobuf:"varint,7,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ActivateJobs) Reset() {
@@ -2598,6 +2600,13 @@ func (x *ActivateJobs) GetFetchVariables() []string {
 		return x.FetchVariables
 	}
 	return nil
+}
+
+func (x *ActivateJobs) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
 }
 
 type CompleteJob struct {
@@ -3121,8 +3130,10 @@ func (x *UpdateJob) GetTimeout() int64 {
 }
 
 type ResolveIncident struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IncidentKey   uint64                 `protobuf:"varint,1,opt,name=incident_key,json=incidentKey,proto3" json:"incident_key,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	IncidentKey uint64                 `protobuf:"varint,1,opt,name=incident_key,json=incidentKey,proto3" json:"incident_key,omitempty"`
+	// A job that has no retries left is given one, in the same step.
+	GiveRetry     bool `protobuf:"varint,2,opt,name=give_retry,json=giveRetry,proto3" json:"give_retry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3162,6 +3173,13 @@ func (x *ResolveIncident) GetIncidentKey() uint64 {
 		return x.IncidentKey
 	}
 	return 0
+}
+
+func (x *ResolveIncident) GetGiveRetry() bool {
+	if x != nil {
+		return x.GiveRetry
+	}
+	return false
 }
 
 type SetVariables struct {
@@ -6880,6 +6898,7 @@ type Wait struct {
 	// Set for a job that a worker holds, by the shard's present leader.
 	Worker        string `protobuf:"bytes,170,opt,name=worker,proto3" json:"worker,omitempty"`
 	LeasedUntil   int64  `protobuf:"varint,171,opt,name=leased_until,json=leasedUntil,proto3" json:"leased_until,omitempty"`
+	Holder        uint64 `protobuf:"varint,172,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6994,6 +7013,13 @@ func (x *Wait) GetWorker() string {
 func (x *Wait) GetLeasedUntil() int64 {
 	if x != nil {
 		return x.LeasedUntil
+	}
+	return 0
+}
+
+func (x *Wait) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
 	}
 	return 0
 }
@@ -9355,14 +9381,15 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
 	"\tvariables\x18\x03 \x01(\fR\tvariables\"+\n" +
 	"\x06Cancel\x12!\n" +
-	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\"\xc1\x01\n" +
+	"\finstance_key\x18\x01 \x01(\x04R\vinstanceKey\"\xd9\x01\n" +
 	"\fActivateJobs\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x18\n" +
 	"\atimeout\x18\x03 \x01(\x03R\atimeout\x12\x19\n" +
 	"\bmax_jobs\x18\x04 \x01(\x05R\amaxJobs\x12'\n" +
 	"\x0frequest_timeout\x18\x05 \x01(\x03R\x0erequestTimeout\x12'\n" +
-	"\x0ffetch_variables\x18\x06 \x03(\tR\x0efetchVariables\"\xae\x01\n" +
+	"\x0ffetch_variables\x18\x06 \x03(\tR\x0efetchVariables\x12\x16\n" +
+	"\x06holder\x18\a \x01(\x04R\x06holder\"\xae\x01\n" +
 	"\vCompleteJob\x12\x17\n" +
 	"\ajob_key\x18\x01 \x01(\x04R\x06jobKey\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\x122\n" +
@@ -9403,9 +9430,11 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\aretries\x18\x02 \x01(\x05R\aretries\x12\x1d\n" +
 	"\atimeout\x18\x03 \x01(\x03H\x00R\atimeout\x88\x01\x01B\n" +
 	"\n" +
-	"\b_timeout\"4\n" +
+	"\b_timeout\"S\n" +
 	"\x0fResolveIncident\x12!\n" +
-	"\fincident_key\x18\x01 \x01(\x04R\vincidentKey\"_\n" +
+	"\fincident_key\x18\x01 \x01(\x04R\vincidentKey\x12\x1d\n" +
+	"\n" +
+	"give_retry\x18\x02 \x01(\bR\tgiveRetry\"_\n" +
 	"\fSetVariables\x12\x1b\n" +
 	"\tscope_key\x18\x01 \x01(\x04R\bscopeKey\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\x12\x14\n" +
@@ -9746,7 +9775,7 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\asummary\x18\x01 \x01(\v2\x11.millrace.v1.ViewR\asummary\x12\x1c\n" +
 	"\tvariables\x18\x02 \x01(\fR\tvariables\x12'\n" +
 	"\x05waits\x18\x03 \x03(\v2\x11.millrace.v1.WaitR\x05waits\x125\n" +
-	"\belements\x18Z \x03(\v2\x19.millrace.v1.ElementCountR\belements\"\xe3\x02\n" +
+	"\belements\x18Z \x03(\v2\x19.millrace.v1.ElementCountR\belements\"\xfc\x02\n" +
 	"\x04Wait\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -9761,7 +9790,8 @@ const file_millrace_v1_api_proto_rawDesc = "" +
 	"\rerror_message\x18\n" +
 	" \x01(\tR\ferrorMessage\x12\x17\n" +
 	"\x06worker\x18\xaa\x01 \x01(\tR\x06worker\x12\"\n" +
-	"\fleased_until\x18\xab\x01 \x01(\x03R\vleasedUntil\"^\n" +
+	"\fleased_until\x18\xab\x01 \x01(\x03R\vleasedUntil\x12\x17\n" +
+	"\x06holder\x18\xac\x01 \x01(\x04R\x06holder\"^\n" +
 	"\aJournal\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.millrace.v1.EventR\x06events\x12'\n" +
 	"\x0fjournal_version\x18\x02 \x01(\x04R\x0ejournalVersion\"\xee\x03\n" +

@@ -2548,6 +2548,11 @@ func (m *ActivateJobs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Holder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Holder))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.FetchVariables) > 0 {
 		for iNdEx := len(m.FetchVariables) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FetchVariables[iNdEx])
@@ -3079,6 +3084,16 @@ func (m *ResolveIncident) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GiveRetry {
+		i--
+		if m.GiveRetry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.IncidentKey != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncidentKey))
@@ -6553,6 +6568,13 @@ func (m *Wait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Holder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Holder))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.LeasedUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeasedUntil))
 		i--
@@ -9878,6 +9900,9 @@ func (m *ActivateJobs) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Holder != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Holder))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10068,6 +10093,9 @@ func (m *ResolveIncident) SizeVT() (n int) {
 	_ = l
 	if m.IncidentKey != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IncidentKey))
+	}
+	if m.GiveRetry {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11499,6 +11527,9 @@ func (m *Wait) SizeVT() (n int) {
 	}
 	if m.LeasedUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeasedUntil))
+	}
+	if m.Holder != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Holder))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17021,6 +17052,25 @@ func (m *ActivateJobs) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FetchVariables = append(m.FetchVariables, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
+			}
+			m.Holder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Holder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18238,6 +18288,26 @@ func (m *ResolveIncident) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GiveRetry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GiveRetry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27506,6 +27576,25 @@ func (m *Wait) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeasedUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
+			}
+			m.Holder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Holder |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
