@@ -6,6 +6,9 @@
 
 **Fix.** The node that a worker has polled reports the time of that poll too, and the cluster's view takes the latest of all.
 
-**Test.** `TestAWorkerThatTakesTheLastJobOfAShardCountsAsAWorker` in `internal/testing/sim` fails without the fix. The browser test is unchanged. The metrics of a node still come from its shards alone.
+**Test.** `TestAWorkerThatTakesTheLastJobOfAShardCountsAsAWorker` in `internal/testing/sim` fails without the fix. The browser test is unchanged.
 
 **Cost.** None.
+
+**Review.** A second person found that a node's metrics still came from its shards alone, so `MillraceJobsUnserved` could page beside such a worker. They now include the node's polls of the last 130 s, and `TestAPollIsReportedAlthoughNoShardHasJobsForIt` fails without that.
+A node remembers only 256 workers, and further ones are known only to the shards.

@@ -153,8 +153,11 @@ groups:
           summary: "{{ $labels.instance }} has a replica that is not caught up and voting. Its /readyz says why."
 
       # Damage is usually found at start-up, before the first scrape, so increase() alone would miss it.
+      # A node that has restarted within the hour may have counted as far as it had before.
       - alert: MillraceFileDamaged
-        expr: millrace_damaged_files_total > 0 unless millrace_damaged_files_total == millrace_damaged_files_total offset 1h
+        expr: |
+          millrace_damaged_files_total > 0 unless (millrace_damaged_files_total == millrace_damaged_files_total offset 1h
+            unless on (job, instance) time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has found a damaged file in the last hour. Check its disk."

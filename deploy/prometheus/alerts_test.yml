@@ -28,6 +28,20 @@ tests:
             exp_annotations: {summary: "a has found a damaged file in the last hour. Check its disk."}
       - {eval_time: 70m, alertname: MillraceFileDamaged}
 
+  - name: damage that is found again at a restart warns again
+    interval: 1m
+    input_series:
+      - {series: 'millrace_damaged_files_total{job="millrace", instance="a"}', values: "1x200"}
+      - {series: 'process_start_time_seconds{job="millrace", instance="a"}', values: "0x99 6000x100"}
+    alert_rule_test:
+      - {eval_time: 90m, alertname: MillraceFileDamaged}
+      - eval_time: 105m
+        alertname: MillraceFileDamaged
+        exp_alerts:
+          - exp_labels: {job: millrace, instance: a, severity: warning}
+            exp_annotations: {summary: "a has found a damaged file in the last hour. Check its disk."}
+      - {eval_time: 170m, alertname: MillraceFileDamaged}
+
   - name: a difference that was repaired and one that lasts
     interval: 1m
     input_series:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/cluster/dispatch"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -46,6 +47,8 @@ type Health struct {
 	// These count how often other nodes have asked this one who leads a group, asked it for a report, and
 	// told it of jobs.
 	Pings, Reports, JobHints uint64
+	// Workers says when each worker last polled this node.
+	Workers []*api.JobQueue
 }
 
 // Health reports how the node is.
@@ -60,6 +63,7 @@ func (e *Engine) Health(done func(Health)) {
 			Trouble: e.surveyor.whyNotReady(replicas), Replicas: replicas, LogBytes: e.log.Bytes(), LogWrites: e.host.LogWrites(),
 			Relayed: e.mesh.Relayed(), Timings: e.router.Timings(), Links: e.mesh.Links(), Scrubbed: e.host.Scrubbed(),
 			Pings: e.router.PingsReceived(), Reports: e.surveyor.reportsSent, JobHints: e.dispatcher.HintsReceived(),
+			Workers: e.dispatcher.Workers(dispatch.RememberedFor),
 		})
 	})
 }

@@ -141,7 +141,7 @@ func (s *surveyor) beginSurvey() {
 func (s *surveyor) report(survey uint64) *wire.Report {
 	replicas := s.host.Status()
 	report := &wire.Report{Survey: survey, Answer: true, Trouble: s.whyNotReady(replicas), Activity: s.activity(), Version: s.version}
-	report.Queues = api.MergeQueues(append(s.counters.Queues(replicas), s.dispatcher.Workers()...))
+	report.Queues = api.MergeQueues(append(s.counters.Queues(replicas), s.dispatcher.Workers(dispatch.ListedFor)...))
 	for _, r := range replicas {
 		if r.Leading {
 			report.Leads = append(report.Leads, &wire.Leadership{Group: r.Group, Term: r.Term, TimerLateness: r.Lateness.Milliseconds()})

@@ -73,7 +73,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	for _, link := range h.Links {
 		s.with("peer", strconv.FormatUint(link.Node, 10)).link(link)
 	}
-	s.queues(c.engine.Counters.Queues(h.Replicas))
+	s.queues(api.MergeQueues(append(c.engine.Counters.Queues(h.Replicas), h.Workers...)))
 	s.tally(c.engine.Counters.Tally())
 	for _, r := range h.Replicas {
 		s.with("group", strconv.FormatUint(r.Group, 10)).replica(r, c.engine.Counters.ViewLag(r.Group))
@@ -184,7 +184,7 @@ func (s scrape) queues(all []*api.JobQueue) {
 func (s scrape) queue(q *api.JobQueue) {
 	s.gauge("jobs_waiting", "Jobs that no worker holds, on the shards that this node leads.", float64(q.Waiting))
 	s.gauge("jobs_oldest_seconds", "How long the oldest waiting job has been queued.", float64(q.OldestAge)/1000)
-	s.gauge("jobs_idle_seconds", "How long ago a worker last asked for the waiting jobs, or else their leader was elected.", float64(q.Unasked)/1000)
+	s.gauge("jobs_idle_seconds", "How long ago a worker last asked this node or its shards for these jobs, or else their leader was elected.", float64(q.Unasked)/1000)
 	s.gauge("jobs_unserved_seconds", "How long jobs have been waiting since a worker last asked for them.", float64(q.Idle)/1000)
 }
 

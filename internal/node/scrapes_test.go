@@ -3,6 +3,7 @@ package node
 import (
 	"compress/gzip"
 	"io"
+	"net/http"
 	"net/http/httptest"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
 )
 
 func TestScrapesThatArriveTogetherAreMadeOnce(t *testing.T) {
@@ -41,4 +43,15 @@ func TestScrapesThatArriveTogetherAreMadeOnce(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, string(text), "\nmade 2\n")
 	})
+}
+
+// A shard forgets a worker that has taken its last job. If the node did too, the jobs of other shards would page as unserved.
+func TestAPollIsReportedAlthoughNoShardHasJobsForIt(t *testing.T) {
+	l := startSmall(t)
+	require.Eventually(t, func() bool { return get(t, l, "localhost", "/readyz").StatusCode == http.StatusOK }, patience, 10*time.Millisecond)
+	poll, err := zeebepb.NewGatewayClient(dial(t, l)).ActivateJobs(t.Context(), &zeebepb.Poll{Type: "book", Timeout: 1, MaxJobs: 1, RequestTimeout: -1})
+	require.NoError(t, err)
+	_, err = poll.Recv()
+	require.ErrorIs(t, err, io.EOF)
+	require.NotEmpty(t, metric(t, l, `jobs_idle_seconds{job_type="book"}`))
 }

@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// workerLife is how long a worker is listed after its last poll began. It outlasts the longest poll.
-	workerLife = 70 * time.Second
+	// ListedFor is how long a worker is named after its last poll began. It outlasts the longest poll.
+	ListedFor = 70 * time.Second
+	// RememberedFor outlasts the two minutes without a poll after which an alert pages.
+	RememberedFor = 130 * time.Second
 	// maxWorkers bounds the list, because clients choose the names. Further workers are served, but not listed.
 	maxWorkers = 256
 )
@@ -26,7 +28,7 @@ type workerList struct {
 type workerID struct{ jobType, name string }
 
 func (l *workerList) note(ask *api.ActivateJobs, now time.Duration) {
-	if now-l.prunedAt > workerLife {
+	if now-l.prunedAt > RememberedFor {
 		l.prune(now)
 	}
 	id := workerID{ask.Type, ask.Worker}
@@ -37,17 +39,18 @@ func (l *workerList) note(ask *api.ActivateJobs, now time.Duration) {
 
 func (l *workerList) prune(now time.Duration) {
 	l.prunedAt = now
-	maps.DeleteFunc(l.polledAt, func(_ workerID, at time.Duration) bool { return now-at > workerLife })
+	maps.DeleteFunc(l.polledAt, func(_ workerID, at time.Duration) bool { return now-at > RememberedFor })
 }
 
-// Workers returns one queue, without jobs, for each worker that has lately polled this node.
-func (d *Dispatcher) Workers() []*api.JobQueue {
+// Workers returns one queue, without jobs, for each worker that has polled this node within a time.
+func (d *Dispatcher) Workers(within time.Duration) []*api.JobQueue {
 	d.workers.prune(d.Runtime.Now())
 	byName := func(a, b workerID) int { return cmp.Or(cmp.Compare(a.jobType, b.jobType), cmp.Compare(a.name, b.name)) }
 	var polled []*api.JobQueue
 	for _, id := range slices.SortedFunc(maps.Keys(d.workers.polledAt), byName) {
-		since := d.Runtime.Now() - d.workers.polledAt[id]
-		polled = append(polled, &api.JobQueue{Type: id.jobType, Workers: []string{id.name}, Unasked: since.Milliseconds()})
+		if since := d.Runtime.Now() - d.workers.polledAt[id]; since <= within {
+			polled = append(polled, &api.JobQueue{Type: id.jobType, Workers: []string{id.name}, Unasked: since.Milliseconds()})
+		}
 	}
 	return polled
 }
