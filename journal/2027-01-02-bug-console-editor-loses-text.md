@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person only ran the test, which passes on a busy machine too.
+**Review.** A second person let the read of local variables fail, or answer without their shard, while the instance changed. That closed their editor and lost its text. The last answer now stays, and "the editor of a local variable keeps…" fails without that.

@@ -2,12 +2,12 @@
 
 **How it showed.** Somebody had given the job 10 retries and resolved its incident. "Retry" on the old row set them to 1.
 
-**Cause.** The console changed the job before it knew that the incident was still open.
+**Cause.** The console changed the job and resolved the incident in separate requests, and the incident could change between them.
 
-**Fix.** It tries to resolve the incident first, and gives the job a retry only if the engine answers that it has none. These are two requests, so retries that somebody gives in the milliseconds between them are still replaced.
+**Fix.** A retry is one write. A resolution with `giveRetry` gives the job one retry in the same step, and only if that incident is still open and the job has none.
 
-**Test.** "a retry of an incident that has been resolved leaves the job as it is" in `console/test/slips.spec.ts`. It fails without the fix.
+**Test.** The scenario `give_retry` in `internal/process`, and the two tests of a retry that leaves a job's retries in `console/test/slips.spec.ts`. Each fails without the fix.
 
-**Cost.** One more request for a job without retries.
+**Cost.** One more member of a request, which Camunda does not have.
 
-**Review.** A second person only read the fix, and the refusal in the engine on which it relies. The gap between the two requests remains.
+**Review.** The first fix only asked the engine before it changed the job. A second person gave the job 10 retries between those two requests, in a browser, and saw them replaced. The single write is the mend for that.

@@ -13,4 +13,5 @@ It now also waits for its tasks before it opens their list, which is read only o
 
 **Cost.** A form's expressions are evaluated after each key.
 
-**Review.** A second person ran all the browser tests seven times on three cores of a busy machine, mostly three files at a time, and for a while beside six busy loops. None failed. But a whole file was killed after two minutes, although some took over 70 s and one test asks for three minutes, so now only each test has a limit.
+**Review.** A second person ran all the browser tests seven times on three cores of a busy machine, mostly three files at a time, and for a while beside six busy loops. None failed. But a whole file was killed after two minutes, although some took over 70 s, so now only each test has a limit.
+That left the test of a backlog with three minutes, and it now has two again. All others keep their 90 s.

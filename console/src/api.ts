@@ -3,20 +3,21 @@ import type { Definition, Found } from "./replies";
 /** timeout is longer than a node takes to give up on a shard, so its own answer comes first. */
 const timeout = 20_000;
 
-/** A Problem is a call that failed. Its status is zero if no reply came. byNode says that it is a node's own answer, and not a proxy's. */
+/** A Problem is a call that failed. Its status is zero if no reply came. */
 export class Problem extends Error {
   constructor(
     readonly status: number,
     detail: string,
-    readonly byNode = false,
   ) {
     super(detail);
   }
 }
 
-/** outcomeUnknown says that a write which failed like this may take effect all the same. Only a node's own 503 rules that out. */
-export const outcomeUnknown = (error: unknown) =>
-  error instanceof Problem && (error.status === 0 || (error.status >= 500 && !(error.status === 503 && error.byNode)));
+/**
+ * outcomeUnknown says that a write which failed like this may take effect all the same. Even a node's 503 does not rule that
+ * out, because a browser whose connection is dropped repeats the request by itself, and shows the page only the last reply.
+ */
+export const outcomeUnknown = (error: unknown) => error instanceof Problem && (error.status === 0 || error.status >= 500);
 
 /** parseJSON keeps the digits of numbers that a float would round, such as a variable's 64-bit id. */
 export function parseJSON(text: string) {
@@ -75,8 +76,7 @@ async function attempt(method: string, path: string, body?: object, requestId?: 
   }
   session.offered ||= reply.headers.has("Millrace-Sign-In");
   if (reply.ok) return text;
-  if (reply.headers.get("Content-Type") === "application/problem+json")
-    throw new Problem(reply.status, parseReply(text).detail, true);
+  if (reply.headers.get("Content-Type") === "application/problem+json") throw new Problem(reply.status, parseReply(text).detail);
   throw new Problem(reply.status, `the reply was ${reply.status} ${reply.statusText}`);
 }
 

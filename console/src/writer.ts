@@ -3,6 +3,7 @@
 // - An intention is what the user has confirmed: one content, for one purpose. It has one request id.
 // - To send it again is to run the write that was first confirmed, whatever the page has read since.
 // - An intention ends when a write is acknowledged, or when its button comes to mean something else. The next press gets a new id.
+// - Where each write overwrites the last, an intention also ends once a later one may have taken effect.
 // - A refusal speaks for one attempt. An outcome that was once unknown stays so until a write is acknowledged.
 import { useMemo, useRef, useState } from "preact/hooks";
 import { newRequestId, outcomeUnknown } from "./api";
@@ -33,7 +34,7 @@ export interface Writer {
 }
 
 /** useWriter takes the purpose of a button whose meaning follows what the page reads, such as Suspend and Resume. */
-export function useWriter(purpose = ""): Writer {
+export function useWriter({ purpose = "", overwrites = false } = {}): Writer {
   const intentions = useMemo(() => new Map<string, Intention>(), [purpose]);
   const sending = useRef(false);
   const [shown, show] = useState<{ busy?: boolean; doubted?: Intention; refusal?: Error }>({});
@@ -50,6 +51,8 @@ export function useWriter(purpose = ""): Writer {
     } catch (error) {
       if (intention.doubt || outcomeUnknown(error)) {
         intention.doubt = error as Error;
+        if (overwrites) intentions.clear();
+        intentions.set(content, intention);
         show({ doubted: intention });
       } else {
         show({ doubted: [...intentions.values()].find((other) => other.doubt), refusal: error as Error });
@@ -65,3 +68,8 @@ export function useWriter(purpose = ""): Writer {
 
 /** isRepeatedClick is true of the second click of a double click, by which time something else may be under the pointer. */
 export const isRepeatedClick = (click: MouseEvent) => click.detail > 1;
+
+// A key that is held down would go on to press whatever has the focus next, such as Resume after Suspend.
+addEventListener("keydown", (event) => {
+  if (event.key === "Enter" && event.repeat && !(event.target instanceof HTMLTextAreaElement)) event.preventDefault();
+});

@@ -5,7 +5,7 @@ import { order, rows, shipment, test } from "./cluster";
 const patience = 60_000;
 
 test("a backlog that nobody polls is not healthy, until a worker comes", async ({ page, programs }) => {
-  test.setTimeout(3 * patience);
+  test.setTimeout(2 * patience);
   await programs.deploy(shipment);
   await Promise.all(Array.from({ length: 20 }, (_, n) => programs.start("shipment", `S-${n}`, order)));
   await page.goto("/");

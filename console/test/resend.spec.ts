@@ -1,6 +1,9 @@
 // These tests lose the reply to each kind of write that the console can make, and press its button again.
 import { expect, type Locator, type Page, type Request, type Route } from "@playwright/test";
-import { button, heading, shape, test, type Programs } from "./cluster";
+import { once } from "node:events";
+import { createServer, request as forward } from "node:http";
+import type { AddressInfo } from "node:net";
+import { button, card, cluster, heading, shape, submit, test, type Programs } from "./cluster";
 import { awaits, awaitsSignal, job, manyJobs, model, timer, userTask } from "./models";
 
 const isWrite = (request: Request) => "idempotency-key" in request.headers();
@@ -154,25 +157,17 @@ test("a retry", async ({ page, programs }) => {
   const key = await programs.run("retried", [job("flaky")]);
   await programs.work("flaky", 1, "failure", { retries: 0 });
   await page.goto(`/#/instances/${key}`);
-  await expect(button(page, "Retry")).toBeVisible();
-  network.deaf = true;
-  // A retry is three requests. Each of them loses its reply once.
-  let lose = 0;
-  await page.route(/\/resolution$|\/jobs\//, async (route) => {
-    if (--lose !== 0) return route.fallback();
-    await route.fetch();
-    await route.abort("connectionreset");
-  });
-  for (const nth of [1, 2]) {
-    lose = nth;
-    await button(page, "Retry").click();
-    await expect.poll(() => lose).toBe(0);
-    await expect(button(page, "Retry")).toHaveAttribute("aria-busy", "false");
-    await expect(doubt(page)).toBeVisible();
-  }
-  await pressTwice(page, button(page, "Retry"));
+  await onPage(page, "Retry", () => programs.work("flaky", 1, "failure", { retries: 0 }));
   expect(await programs.events(key, "JOB_UPDATED")).toHaveLength(1);
   expect(await programs.events(key, "INCIDENT_RESOLVED")).toHaveLength(1);
+});
+
+test("a retry of a page of incidents", async ({ page, programs }) => {
+  const keys = [await programs.run("paged", [job("shaky")]), await programs.start("paged", "paged-2", {})];
+  await programs.work("shaky", 2, "failure", { retries: 0 });
+  await page.goto("/#/incidents?process=paged");
+  await onPage(page, "Retry these 2", () => programs.work("shaky", 2, "failure", { retries: 0 }));
+  for (const key of keys) expect(await programs.events(key, "INCIDENT_RESOLVED")).toHaveLength(1);
 });
 
 test("a claim, its release and the completion of a task", async ({ page, programs }) => {
@@ -219,6 +214,8 @@ test("a deployment, a start, an index, and the suspension and resumption of a pr
   const process = page.url();
 
   await inDialog(page, "Index a variable", "Apply", { Variable: "port" }, headed(page, "Indexed variables: port"));
+  await inDialog(page, "Index a variable", "Apply", { Variable: "port", Change: "drop" });
+  await expect(heading(page)).not.toContainText("Indexed variables");
   await inDialog(page, "Start instance", "Start", {});
   const { items } = await programs.call("/v2/process-instances/search", { filter: { processDefinitionId: "whole" } });
   expect(items).toMatchObject([{ processDefinitionVersion: 1 }]);
@@ -253,6 +250,28 @@ test("batch operations, although their lists have emptied", async ({ page, progr
     emptied("INSTANCE_TERMINATED"),
   );
   expect(await operations(programs)).toBe(before + 2);
+});
+
+test("each other kind of batch operation", async ({ page, programs }) => {
+  const key = await programs.run("changed", [job("check"), job("pay")]);
+  const { deployments } = await programs.deployText("changed.bpmn", model("changed", [job("check"), job("pay"), job("ship")]));
+  const target = deployments[0].processDefinition.processDefinitionKey;
+  async function change(Operation: string, verb: string, fields: Record<string, string> = {}) {
+    const before = await operations(programs);
+    await page.goto("/#/instances?process=changed");
+    await inDialog(page, "Change all matching", verb, { Operation, ...fields });
+    await expect(heading(page)).toContainText("Completed");
+    expect(await operations(programs)).toBe(before + 1);
+  }
+  await change("SUSPEND_PROCESS_INSTANCE", "Suspend instances");
+  await change("RESUME_PROCESS_INSTANCE", "Resume instances");
+  await change("MIGRATE_PROCESS_INSTANCE", "Migrate instances", { "Target definition key": target, Elements: "check=check" });
+  await change("MODIFY_PROCESS_INSTANCE", "Move to another element", { Elements: "check=pay" });
+  for (const type of ["SUSPENDED", "RESUMED", "MIGRATED", "MODIFIED"])
+    expect(await programs.events(key, `INSTANCE_${type}`)).toHaveLength(1);
+  await programs.call(`/v2/process-instances/${key}/cancellation`, {});
+  await change("DELETE_PROCESS_INSTANCE", "Erase ended instances");
+  expect(await programs.read(`/api/v1/instances/${key}`)).toMatchObject({ status: 404 });
 });
 
 /** A Cancellation is a batch operation with the instances that it is to cancel. */
@@ -381,6 +400,70 @@ test("a suspension after one whose reply was lost takes effect, whoever has resu
     await expect(button(page, "Suspend")).toHaveAttribute("aria-busy", "false");
   }
   expect(await programs.events(key, "INSTANCE_SUSPENDED")).toHaveLength(4);
+});
+
+test("a release after one whose reply was lost takes effect if somebody else has the task", async ({ page, programs }) => {
+  const task = await programs.taskOf(await openTask(page, programs, "released"));
+  const assign = (assignee: string) => programs.call(`/v2/user-tasks/${task}/assignment`, { assignee });
+  await assign("ada");
+  await expect(card(page, "Details")).toContainText("ada");
+  network.losing = network.deaf = true;
+  await button(page, "Unassign").click();
+  await expect(doubt(page)).toBeVisible();
+  await assign("grace");
+  network.losing = network.deaf = false;
+  await expect(card(page, "Details")).toContainText("grace");
+  await button(page, "Unassign").click();
+  await expect(button(page, "Claim")).toBeVisible();
+});
+
+test("a value is stored although it was sent before, if another may have replaced it since", async ({ page, programs }) => {
+  const key = await open(page, programs, "wavered", [job("check")]);
+  async function waver(field: Locator, verb: string, first: string, second: string) {
+    for (const [text, losing] of [
+      [first, true],
+      [second, true],
+      [first, false],
+    ] as const) {
+      network.losing = losing;
+      const count = network.writes.length;
+      await field.fill(text);
+      await button(page, verb).click();
+      await expect.poll(() => network.writes.length).toBe(count + 1);
+      await idle(page);
+    }
+    return programs.read(`/api/v1/instances/${key}`);
+  }
+  await button(page, "Edit ref").click();
+  expect((await waver(page.getByLabel("Value of ref"), "Save", "1", "2")).variables).toEqual({ ref: 1 });
+  await button(page, "Set variables").click();
+  const variables = page.getByRole("dialog").getByLabel("Variables");
+  expect((await waver(variables, "Set", '{"ref": 3}', '{"ref": 4}')).variables).toEqual({ ref: 3 });
+});
+
+test("a start is not shown as refused when the browser has repeated it by itself", async ({ browser, programs }) => {
+  const { deployments } = await programs.deployText("repeated.bpmn", model("repeated", [job("check")]));
+  // The proxy passes the first start on and drops its connection. The next meets a node whose shard has no leader.
+  let starts = 0;
+  const proxy = createServer((request, reply) => {
+    const isStart = request.url === "/v2/process-instances";
+    if (isStart && ++starts > 1)
+      return reply.writeHead(503, { "Content-Type": "application/problem+json" }).end('{"detail": "the shard has no leader"}');
+    const passed = forward(cluster.nodes[0].url + request.url, { method: request.method, headers: request.headers }, (answer) =>
+      isStart ? request.socket.destroy() : answer.pipe(reply.writeHead(answer.statusCode!, answer.headers)),
+    );
+    request.pipe(passed.on("error", () => reply.destroy()));
+  });
+  proxy.keepAliveTimeout = 0;
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  const page = await browser.newPage({ baseURL: `http://127.0.0.1:${(proxy.address() as AddressInfo).port}` });
+  await page.goto(`/#/processes/${deployments[0].processDefinition.processDefinitionKey}`);
+  await submit(page, "Start instance", {}, "Start");
+  await expect(page.getByRole("dialog").locator(".notice")).toHaveText([/^This may have taken effect/]);
+  const { items } = await programs.call("/v2/process-instances/search", { filter: { processDefinitionId: "repeated" } });
+  expect(items).toHaveLength(1);
+  await page.close();
+  proxy.close();
 });
 
 test("an outcome that was once unknown is not shown as refused", async ({ page, programs }) => {

@@ -1,7 +1,7 @@
 // An action must change what was on the screen when it was confirmed, and nothing else.
 import { expect, type Page } from "@playwright/test";
 import { button, card, heading, rows, shape, test, type Programs } from "./cluster";
-import { job, timer } from "./models";
+import { awaits, job, manyJobs, timer } from "./models";
 
 /** incidentsAt returns the elements of a process's open incidents. */
 async function incidentsAt(programs: Programs, processDefinitionId: string): Promise<string[]> {
@@ -55,6 +55,52 @@ test("the second click of a double click retries nothing", async ({ page, progra
   await Promise.all([page.waitForResponse("**/incidents/search"), button(page, "Refresh").click()]);
   expect(writes).toHaveLength(count);
   expect(await incidentsAt(programs, "clicked")).toHaveLength(2);
+});
+
+test("a key that is held down presses one button once", async ({ page, programs }) => {
+  const key = await programs.run("leaned", [awaits("cleared")]);
+  await page.goto(`/#/instances/${key}`);
+  const writes = writesOf(page);
+  async function hold(name: string, next: string) {
+    await button(page, name).focus();
+    await page.keyboard.down("Enter");
+    await expect(button(page, next)).toHaveAttribute("aria-busy", "false");
+    await page.keyboard.down("Enter");
+    await page.keyboard.up("Enter");
+    await page.waitForResponse(`**/instances/${key}`);
+  }
+  await hold("Suspend", "Resume");
+  await hold("Send message", "Send");
+  expect(writes).toEqual([`/v2/process-instances/${key}/suspension`]);
+});
+
+test("a retry leaves the retries that somebody gives while it is on its way", async ({ page, programs }) => {
+  const key = await programs.run("raced", [job("contested")]);
+  await fail(programs, "contested", 1);
+  const { items } = await programs.call("/v2/incidents/search", { filter: { processInstanceKey: key } });
+  await page.goto("/#/incidents?process=raced");
+  await page.route(
+    "**/resolution",
+    async (route) => {
+      const response = await route.fetch();
+      await expect(await page.request.patch(`/v2/jobs/${items[0].jobKey}`, { data: { changeset: { retries: 10 } } })).toBeOK();
+      await route.fulfill({ response });
+    },
+    { times: 1 },
+  );
+  await button(page, "Retry").click();
+  await expect(page.getByText("No open incident matches")).toBeVisible();
+  expect((await programs.read(`/api/v1/instances/${key}`)).waits).toMatchObject([{ retries: 10 }]);
+});
+
+test("a retry of several incidents says how many of them were refused", async ({ page, programs }) => {
+  await programs.run("partly", [manyJobs("split", 3)]);
+  await fail(programs, "split", 3);
+  await page.goto("/#/incidents?process=partly");
+  const refusal = { status: 409, contentType: "application/problem+json", json: { detail: "not now" } };
+  await page.route("**/resolution", (route) => route.fulfill(refusal), { times: 2 });
+  await button(page, "Retry these 3").click();
+  await expect(page.getByRole("alert")).toHaveText("Refused: 2 of the 3 retries: not now");
 });
 
 test("a retry of an incident that has been resolved leaves the job as it is", async ({ page, programs }) => {
@@ -121,4 +167,21 @@ test("the editor keeps what was typed when the instance gets another variable", 
   ).toBeOK();
   await expect(card(page, "Variables")).toContainText("earlier");
   expect(await page.getByLabel("Value of ref").inputValue()).toBe('"typed"');
+});
+
+test("the editor of a local variable keeps what was typed while its shard does not answer", async ({ page, programs }) => {
+  const key = await programs.run("local", [job("check")]);
+  const set = async (scopeKey: string, data: object) =>
+    expect(await page.request.put(`/v2/element-instances/${scopeKey}/variables`, { data })).toBeOK();
+  await set((await programs.read(`/api/v1/instances/${key}`)).waits[0].elementInstanceKey, {
+    variables: { weight: 1 },
+    local: true,
+  });
+  await page.goto(`/#/instances/${key}`);
+  await button(page, "Edit weight").click();
+  await page.getByLabel("Value of weight").fill("2");
+  await page.route("**/variables/search?*", (route) => route.fulfill({ json: { items: [], page: {}, missingShards: [1] } }));
+  await set(key, { variables: { later: 1 } });
+  await expect(page.getByRole("alert")).toContainText("This is what was last seen");
+  expect(await page.getByLabel("Value of weight").inputValue()).toBe("2");
 });

@@ -58,6 +58,9 @@ func fingerprint(req *api.Request) uint64 {
 		}
 	case *api.Request_ResolveIncident:
 		f = f.number(10)
+		if op.ResolveIncident.GiveRetry {
+			f = f.number(1)
+		}
 	case *api.Request_SetVariables:
 		f = f.number(11).variables(op.SetVariables.Variables)
 		if op.SetVariables.Local {

@@ -71,7 +71,7 @@ func (a ActiveElement) IsTerminating() bool { return a.token.termination.begun }
 
 // LacksRetries reports whether the element's job needs retries before its incident can be resolved.
 func (a ActiveElement) LacksRetries() bool {
-	return a.HasIncident() && a.token.incident.kind == jobNoRetries && a.token.job.retries == 0
+	return a.HasIncident() && a.token.lacksRetries()
 }
 
 // HasIncident reports whether the element has an open incident.

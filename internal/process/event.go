@@ -395,6 +395,10 @@ func (e *event) shown(at position, requestID []byte) *api.Event {
 	}
 	switch e.kind {
 	case instanceStarted, elementCompleted, jobCreated, variablesSet:
+	case jobUpdated:
+		if e.number == unrequested {
+			return shown
+		}
 	case callReceived:
 		shown.Retries = 0 // The field holds the call's depth here.
 		shown.DueAt = 0   // It only says whether the call has a deadline.

@@ -82,6 +82,11 @@ func (inst *Instance) setIncident(t *token, next *incident) {
 	}
 }
 
+// lacksRetries reports whether t's job needs retries before its incident can be resolved.
+func (t *token) lacksRetries() bool {
+	return t.incident != nil && t.incident.kind == jobNoRetries && t.job.retries == 0
+}
+
 // ResolveIncident tries again what failed. If that fails again, there is a new
 // incident.
 func (r *Runner) ResolveIncident(inst *Instance, c Cause, req *api.ResolveIncident) ([]byte, *Refusal) {
@@ -89,7 +94,8 @@ func (r *Runner) ResolveIncident(inst *Instance, c Cause, req *api.ResolveIncide
 	if t == nil || t.incident == nil || t.incident.key != req.IncidentKey {
 		return nil, refuse(api.Code_NOT_FOUND, "there is no incident %d: it may have been resolved, or have ended with its element", req.IncidentKey)
 	}
-	if t.incident.kind == jobNoRetries && t.job.retries == 0 {
+	lacksRetries := t.lacksRetries()
+	if lacksRetries && !req.GiveRetry {
 		return nil, refuse(api.Code_INVALID_STATE, "job %d has no retries left: update its retries, then resolve the incident", t.job.key)
 	}
 	if inst.isDoomed(t) {
@@ -99,6 +105,9 @@ func (r *Runner) ResolveIncident(inst *Instance, c Cause, req *api.ResolveIncide
 	holdsPaths := t.holdsPaths()
 	r.begin(inst, &c)
 	r.emitAbout(t, &event{kind: incidentResolved, key: req.IncidentKey})
+	if lacksRetries {
+		r.emitAbout(t, &event{kind: jobUpdated, key: t.job.key, retries: 1, number: unrequested})
+	}
 	switch {
 	case holdsPaths:
 		r.resuming = t.id

@@ -41,7 +41,7 @@ func shipment(t testing.TB) *bpmn.Process {
 //	complete|fail|throw|update  job= [retries=] [backoff=] [error=]
 //	judge job= [deny=] [to=] [groups=] [due=] [priority=]    completes a task listener
 //	steer job=|subprocess= [activate=] [done] [cancel]    the input is each activation's variables
-//	resolve incident= | set scope= [local] | send name= | move at= | cancel
+//	resolve incident= [give-retry] | set scope= [local] | send name= | move at= | cancel
 //	describe | flows | job job= [fetch=]
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
@@ -167,7 +167,7 @@ func (s *scenario) input(doc []byte) input {
 	case "update":
 		return request((*Runner).UpdateJob, &api.UpdateJob{JobKey: job, Retries: retries})
 	case "resolve":
-		return request((*Runner).ResolveIncident, &api.ResolveIncident{IncidentKey: arg[uint64](s, "incident")})
+		return request((*Runner).ResolveIncident, &api.ResolveIncident{IncidentKey: arg[uint64](s, "incident"), GiveRetry: s.d.HasArg("give-retry")})
 	case "set":
 		return request((*Runner).SetVariables, &api.SetVariables{ScopeKey: arg[uint64](s, "scope"), Local: s.d.HasArg("local"), Variables: doc})
 	case "assign":

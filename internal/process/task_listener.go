@@ -12,7 +12,7 @@ import (
 // deny it. After the last listener, the usual event makes the change. The variables of a completion are
 // held in the token meanwhile.
 
-// unrequested is the number of a user task's event that listeners have led to, although a request usually does.
+// unrequested is the number of an event that usually records a request, but that listeners or a resolution have led to.
 const unrequested = 1
 
 var taskChanges = map[stage]struct {

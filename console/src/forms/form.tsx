@@ -72,6 +72,8 @@ export class Entries {
 interface FormProps {
   verb: string;
   dangerous?: boolean;
+  /** overwrites says that each of its writes can undo an earlier one, as when a variable is set. */
+  overwrites?: boolean;
   /** cancel gives a form that is not in a dialog a way out. */
   cancel?: () => void;
   submit: (entries: Entries, requestId: string) => Promise<unknown>;
@@ -79,8 +81,8 @@ interface FormProps {
 }
 
 /** A Form sends one write, and shows how that failed. */
-export function Form({ verb, dangerous, cancel, submit, children }: FormProps) {
-  const writer = useWriter();
+export function Form({ verb, dangerous, overwrites, cancel, submit, children }: FormProps) {
+  const writer = useWriter({ overwrites });
   const send = (event: Event) => {
     event.preventDefault();
     const entries = new Entries(new FormData(event.currentTarget as HTMLFormElement));
@@ -154,7 +156,7 @@ interface ActionProps {
 
 /** An Action is a button that sends one write at once. */
 export function Action({ label, subject = "", primary, send }: ActionProps) {
-  const writer = useWriter(`${label} ${subject}`);
+  const writer = useWriter({ purpose: `${label} ${subject}` });
   return (
     <div class="retry">
       <button

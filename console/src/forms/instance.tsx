@@ -35,7 +35,7 @@ export function InstanceActions({ of }: { of: Instance }) {
       {timers.length > 0 && (
         <Dialog button="Move timer" title="Move a timer, or fire it now">
           {(close) => (
-            <Form verb="Move" submit={(e, id) => moveTimer(e, id).then(close)}>
+            <Form verb="Move" overwrites submit={(e, id) => moveTimer(e, id).then(close)}>
               <Choice label="Timer" name="element" options={timers.map((id) => [id, id])} />
               <Field
                 label="Due"
@@ -74,6 +74,7 @@ export function InstanceActions({ of }: { of: Instance }) {
         {(close) => (
           <Form
             verb="Set"
+            overwrites
             submit={(e, id) =>
               write("PUT", `v2/element-instances/${key}/variables`, { variables: e.variables() }, id).then(close)
             }

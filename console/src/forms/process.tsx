@@ -58,7 +58,7 @@ export function IndexVariable({ of: { processDefinitionId, indexedVariables } }:
   return (
     <Dialog button="Index a variable" title={`Index a variable of ${processDefinitionId}`}>
       {(close) => (
-        <Form verb="Apply" submit={(entries, id) => send(entries, id).then(close)}>
+        <Form verb="Apply" overwrites submit={(entries, id) => send(entries, id).then(close)}>
           <p>
             A search by the value of an indexed variable need not read every instance. The index covers all versions, and is built
             in the background.

@@ -2,27 +2,21 @@ import { outcomeUnknown, Problem, write } from "../api";
 import type { Incident } from "../replies";
 import { Action } from "./form";
 
-const hasStatus = (error: unknown, status: number) => error instanceof Problem && error.status === status;
-
-/** resolve changes a job only after the engine has said that the incident is still open, and that the job has no retries. */
-async function resolve({ incidentKey, jobKey, errorType }: Incident, requestId: string) {
-  const path = `v2/incidents/${incidentKey}/resolution`;
-  try {
-    await write("POST", path, {}, requestId);
-  } catch (error) {
-    if (errorType !== "JOB_NO_RETRIES" || !hasStatus(error, 409)) throw error;
-    await write("PATCH", `v2/jobs/${jobKey}`, { changeset: { retries: 1 } }, `${requestId}-job`);
-    await write("POST", path, {}, requestId);
-  }
-}
+/** An incident that is gone has been seen to by somebody else. */
+const isGone = (error: unknown) => error instanceof Problem && error.status === 404;
 
 async function retry(incidents: Incident[], requestId: string) {
-  const outcomes = await Promise.allSettled(incidents.map((incident, n) => resolve(incident, `${requestId}-${n}`)));
-  // If one is gone, somebody else has seen to it.
-  const errors = outcomes.flatMap((outcome) =>
-    outcome.status === "fulfilled" || hasStatus(outcome.reason, 404) ? [] : [outcome.reason],
+  const outcomes = await Promise.allSettled(
+    incidents.map(({ incidentKey }, n) =>
+      write("POST", `v2/incidents/${incidentKey}/resolution`, { giveRetry: true }, `${requestId}-${n}`),
+    ),
   );
-  if (errors.length > 0) throw errors.find(outcomeUnknown) ?? errors[0];
+  const errors = outcomes.flatMap((outcome) =>
+    outcome.status === "fulfilled" || isGone(outcome.reason) ? [] : [outcome.reason],
+  );
+  if (errors.length === 0) return;
+  const partly = new Error(`${errors.length} of the ${incidents.length} retries: ${errors[0].message}`);
+  throw errors.find(outcomeUnknown) ?? (errors.length < incidents.length ? partly : errors[0]);
 }
 
 /** Retry resolves incidents. A job that has no retries left is given one. */

@@ -56,7 +56,8 @@ function Claim({ task }: { task: UserTask }) {
   const path = `v2/user-tasks/${task.userTaskKey}`;
   const claim = (assignee: string, requestId: string) =>
     write("POST", `${path}/assignment`, { assignee, allowOverride: false }, requestId);
-  if (task.assignee) return <Action label="Unassign" send={(id) => write("DELETE", `${path}/assignee`, {}, id)} />;
+  if (task.assignee)
+    return <Action label="Unassign" subject={task.assignee} send={(id) => write("DELETE", `${path}/assignee`, {}, id)} />;
   if (!me.choose) return me.name ? <Action label="Claim" primary send={(id) => claim(me.name!, id)} /> : null;
   return (
     <Dialog button="Claim" title="Claim this task" primary>

@@ -1,6 +1,6 @@
 import type { ComponentChildren as Children } from "preact";
-import { useState } from "preact/hooks";
-import { parseJSON, searchUpTo, write } from "../api";
+import { useRef, useState } from "preact/hooks";
+import { parseJSON, Problem, searchUpTo, write } from "../api";
 import { count } from "../format";
 import { Form, type Entries } from "../forms/form";
 import { useRead } from "../hooks";
@@ -37,6 +37,7 @@ async function readLocalVariables(processInstanceKey: Key) {
     ),
     searchUpTo<ElementInstance>("v2/element-instances/search", { processInstanceKey, state: "ACTIVE" }, 1000),
   ]);
+  if (variables.missingShards.length > 0) throw new Problem(503, "the shard that has the local variables did not answer");
   const elementIds = new Map(elements.items.map((element) => [element.elementInstanceKey, element.elementId]));
   return { scopes: [...Map.groupBy(variables.items, (variable) => variable.scopeKey)], elementIds, more: variables.more };
 }
@@ -44,9 +45,12 @@ async function readLocalVariables(processInstanceKey: Key) {
 /** LocalVariables come first, because they hide the instance's variables of the same names from their element. */
 function LocalVariables({ of, model }: { of: Instance; model?: Model }) {
   const reading = useRead(() => readLocalVariables(of.processInstanceKey), [of.journalVersion]);
-  if (!reading.value && !reading.error) return null;
+  // If a later version cannot be read, the earlier one stays, and with it what has been typed into its editor.
+  const seen = useRef(reading.value);
+  seen.current = reading.value ?? seen.current;
+  if (!seen.current && !reading.error) return null;
   return (
-    <Loaded reading={reading}>
+    <Loaded reading={{ ...reading, value: seen.current }}>
       {({ scopes, elementIds, more }) => (
         <>
           {scopes.map(([scopeKey, variables]) => {
@@ -116,7 +120,7 @@ function Editor({ scopeKey, name, value, close }: { scopeKey: Key; name: string;
     close();
   }
   return (
-    <Form verb="Save" submit={save} cancel={close}>
+    <Form verb="Save" overwrites submit={save} cancel={close}>
       <textarea
         name="value"
         aria-label={`Value of ${name}`}

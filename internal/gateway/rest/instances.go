@@ -87,8 +87,12 @@ func cancel(c *call, _ *emptyRequest) *api.Request {
 	return &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: c.path("key")}}}
 }
 
-func resolveIncident(c *call, _ *emptyRequest) *api.Request {
-	return &api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: c.path("key")}}}
+type resolutionRequest struct {
+	GiveRetry bool `json:"giveRetry,omitempty" doc:"Gives one retry to the incident's job if it has none left. Camunda lacks this."`
+}
+
+func resolveIncident(c *call, b *resolutionRequest) *api.Request {
+	return &api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: c.path("key"), GiveRetry: b.GiveRetry}}}
 }
 
 type variablesRequest struct {
