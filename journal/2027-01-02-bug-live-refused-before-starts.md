@@ -1,11 +1,14 @@
-# Under a mixed overload, publications to live instances are refused while starts are accepted
+# Under a mixed overload, publications to live instances were refused while starts were accepted
 
-**How it showed.** Three nodes on one core were offered more starts of 40 processes than they could take. In three runs of five, 75 to 473 of about 20,000 publications got 503, and some got 504. A sampled timer was up to 8.9 s late. All that was accepted ended.
+**How it showed.** Three nodes on one core were offered more starts of 40 processes than they could take. In three runs of five, 75 to 473 of about 20,000 publications got 503, and some got 504. A sampled timer was up to 8.9 s late.
 
-**Cause.** The publications of one name are one flow, and get one share beside the starts, timers and job results of each process. Admission holds no process to less than that share, so 40 of them can fill the shard. A model of a leader shows this. The real runs may have a second cause, since their leaders also compete for the core.
+**Cause.** The publications of one name are one flow, and got one share beside the starts, timers and job results of each process. Admission held no process to less than that share, and allowed each a start in every tick whatever that cost.
+So 40 of them could fill the shard. Changing the weights of single flows, or only bounding the starts, had not helped.
 
-**Still open.** Three fixes were tried in that model. Less weight for the starts had a bystander's refused beside a flood of messages. More weight for the oldest queue left refusals, or made timers three times as late if it counted against them too.
-A bound on the starts of all processes together, while such a queue is overdue, ended most refusals after the first seconds, but refused a light process's starts. On real nodes it did not help: three runs of five had 342 to 1,101 publications refused, and timers up to 11 s late. So none was kept.
-Fair queueing between the kinds of work first, and between processes only within each, has not been tried. A refused publication is not stored, and can be sent again with the same id.
+**Fix.** Due work, requests and starts share a leader by weight first, and their flows only within that. All processes together take on no more than one alone may.
+Once a queue of requests is 400 ms old, starts together are cut to a third of the shard or less, the heaviest first, and a process with a backlog of timers gets none.
 
-**Test.** `TestNoRequestToALiveInstanceIsRefusedWhileStartsAreAccepted` in `internal/flow/known_issues_test.go` is expected to fail.
+**Test.** `TestNoRequestToALiveInstanceIsRefusedWhileStartsAreAccepted`, `TestStartsYieldToRequestsThatNeedMostOfTheCore` and `TestManyProcessesTakeOnNoMoreThanTheirTimersCanFire` in `internal/flow/scheduler_test.go` fail without the fix. The reproduction had 1,071 publications refused just before the fix, and none in three runs after it, with timers at most 1.6 s late.
+
+**Cost.** Beside one process's backlog of timers, the starts of all others share a fifth of the leader, where each had a share before. Once starts have had to yield, their limit rises by about 16% a second for as long as any are refused.
+A light process's starts are still accepted while a flood of one message name is refused, as P10 demands.

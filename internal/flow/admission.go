@@ -18,6 +18,10 @@ type admission struct {
 	level float64
 	// floor is the rate below which no process is refused for the shard's sake.
 	floor float64
+	// wary says that starts have had to yield since the level was last zero. It then rises only by degrees for as long
+	// as any are refused, since each jump would let in a second of starts whose work comes later. refusedAt is when one last was.
+	wary      bool
+	refusedAt time.Duration
 }
 
 // An account is what a shard has learned about one process. Its sums fade with time.
@@ -54,13 +58,13 @@ func (a *admission) account(process uint64, now time.Duration) *account {
 // costOfStart is the work that has been done for each start, and that the timers still to fire will take.
 //
 // The work may be for instances that were started long ago, as in a storm. So one start is never
-// charged more than the bucket holds, and a process is always allowed a few.
-func (c *account) costOfStart(depth float64) float64 {
+// charged more than a limit, and a process is always allowed a few.
+func (c *account) costOfStart(limit float64) float64 {
 	promised := 0.0
 	if c.timersFired > 0 {
 		promised = max(0, c.timersAdded) * c.timerWork / c.timersFired
 	}
-	return min(float64(commandWork)+(c.work+promised)/(c.starts+1), depth/burstTicks)
+	return min(float64(commandWork)+(c.work+promised)/(c.starts+1), limit)
 }
 
 func (a *admission) currentLevel(speed float64) float64 {
@@ -69,6 +73,10 @@ func (a *admission) currentLevel(speed float64) float64 {
 	}
 	return a.level
 }
+
+// maxCharge does not follow a low level down. Each process would otherwise be allowed one start
+// in every tick whatever that costs, and enough processes would overload a shard at any level.
+func maxCharge(level, speed float64) float64 { return max(level, yieldingLevel*speed) }
 
 // admit charges each process that a command may start, unless one of them refuses it.
 func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration) Refusal {
@@ -82,15 +90,17 @@ func (a *admission) admit(ticket Ticket, speed float64, delay, now time.Duration
 	for _, c := range accounts {
 		switch {
 		case now < c.suspendedUntil:
+			a.refusedAt = now
 			return c.suspension
 		case c.spent >= depth, congested && c.rate+c.charged > a.floor:
+			a.refusedAt = now
 			return OverShare
 		case ticket.DiskBehind && c.rate+c.charged > lightLevel*speed:
 			return DiskBehind
 		}
 	}
 	for _, c := range accounts {
-		cost := c.costOfStart(depth)
+		cost := c.costOfStart(maxCharge(a.currentLevel(speed), speed))
 		c.spent += cost
 		c.charged += cost
 		c.starts++
@@ -121,33 +131,35 @@ func (a *admission) observe(usage Usage, now time.Duration) {
 	}
 }
 
-// tick is given the work that the busiest flow with a backlog was served in it. A backlog
-// saturates a shard whatever is refused, so no process is held to less than that flow gets.
-func (a *admission) tick(saturated bool, speed float64, mostServed Work, now time.Duration) {
-	heaviest := 0.0
+// pressure is what the queues have shown in a tick.
+type pressure struct {
+	saturated bool
+	// liveBehind says that requests to running instances have waited for a good part of the time after which they are refused.
+	liveBehind bool
+	// mostServed is the work that the busiest flow with a backlog was served.
+	mostServed Work
+}
+
+// tick moves the level, and lets the accounts fade.
+func (a *admission) tick(p pressure, speed float64, now time.Duration) {
+	var heaviest, total float64
 	for _, c := range a.all {
 		c.rate += (c.charged - c.rate) / 4
 		c.charged = 0
 		heaviest = max(heaviest, c.rate)
+		total += c.rate
 	}
-	a.floor = max(minLevel*speed, float64(mostServed))
-	switch {
-	case saturated && a.level == 0:
-		a.level = max(heaviest, a.floor)
+	unlimited := a.level == 0
+	a.moveLevel(p, speed, heaviest, total, now)
+	if unlimited && (p.saturated || p.liveBehind) {
 		// The heaviest process has had its burst.
 		for _, c := range a.all {
 			c.spent = max(c.spent, min(c.rate, a.level)*(burstTicks-1))
 		}
-	case saturated:
-		a.level = max(a.level*(1-levelCut), a.floor)
-	case a.level > 2*heaviest || a.level > maxLevel*speed:
-		a.level = 0
-	case a.level > 0:
-		a.level += a.level*levelRise + minLevel*speed/10
 	}
 	level := a.currentLevel(speed)
 	a.all = slices.DeleteFunc(a.all, func(c *account) bool {
-		c.fade(level)
+		c.fade(level, speed)
 		idle := now-c.usedAt > forgetAfter
 		if idle {
 			delete(a.accounts, c.process)
@@ -156,8 +168,41 @@ func (a *admission) tick(saturated bool, speed float64, mostServed Work, now tim
 	})
 }
 
-func (c *account) fade(level float64) {
-	c.spent = max(0, min(c.spent, burstTicks*level)-level)
+// moveLevel is given the rate of the heaviest process, and that of all together.
+//
+// A backlog saturates a shard whatever is refused, so no process is held to less than the busiest flow gets. There are two
+// exceptions, or else enough processes would fill a shard at that floor. All together take on no more than one alone may. And
+// starts must be refused before requests to running instances are, so they yield while those are behind.
+func (a *admission) moveLevel(p pressure, speed, heaviest, total float64, now time.Duration) {
+	a.floor = max(minLevel*speed, float64(p.mostServed))
+	cut := levelCut
+	yields := p.liveBehind && total > 0
+	if yields {
+		a.floor = min(a.floor, yieldingLevel*speed*heaviest/total, a.currentLevel(speed))
+		cut = yieldingCut
+		a.wary = true
+	}
+	held := a.wary && now-a.refusedAt < shedFor
+	switch {
+	case yields, p.saturated && (!held || a.level > a.floor):
+		if a.level == 0 {
+			a.level = max(heaviest, a.floor)
+		} else {
+			a.level = max(a.level*(1-cut), a.floor)
+		}
+	case a.level > 2*heaviest && !held || a.level > maxLevel*speed:
+		a.level = 0
+		a.wary = false
+	case a.level > 0:
+		a.level += a.level*levelRise + min(a.level, minLevel*speed)/10
+	}
+	if total-heaviest > lightLevel*speed && total > maxLevel*speed {
+		a.level = min(a.currentLevel(speed), maxLevel*speed*heaviest/total)
+	}
+}
+
+func (c *account) fade(level, speed float64) {
+	c.spent = max(0, min(c.spent, (burstTicks-1)*level+maxCharge(level, speed))-level)
 	c.starts *= memory
 	c.work *= memory
 	c.timersAdded *= memory

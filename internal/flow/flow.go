@@ -14,11 +14,12 @@
 //     in front of the log, in one queue for each flow. A flow is one class of one source's
 //     commands, such as the timers of one process, the results of one type of its jobs, or the
 //     publications of one message name.
-//  3. The queues share the window by weighted fair queueing. So a flow that asks for little is served
-//     at once, however long the other queues are, and a backlog delays only the flow that has it.
+//  3. The classes share the window by weighted fair queueing, and the flows of a class share its part equally. So a flow that
+//     asks for little is served at once, however long the other queues are, and many processes' starts count for no more than one's.
 //  4. A start is charged for all the work that its process has been seen to cause for each start.
 //     Each process may take on work at the same rate, the level. The level falls while requests are
-//     delayed, and rises otherwise. So the heaviest processes are refused first, and alone.
+//     delayed, and rises otherwise. So the heaviest processes are refused first, and alone. While requests to
+//     running instances are behind, all starts together are held to a small share.
 //  5. Other nodes hear of refusals, and shed the same process's starts before they send them.
 //     Whatever else is refused is sent again within a window that shrinks with each refusal.
 //  6. The shard sizes its batches of timers and deliveries by the leader's Pace, and admits signals
@@ -35,7 +36,7 @@ import (
 // Work is processor time as the shard's meter counts it, in units of roughly 10 ns.
 type Work int64
 
-// A Class says how much of a contended window a flow gets, and whether its commands may be refused.
+// A Class says how much of a contended window its flows get together, and whether their commands may be refused.
 type Class uint8
 
 const (
@@ -48,6 +49,8 @@ const (
 	Due
 	// Background is for sweeps and other upkeep. It is never refused either.
 	Background
+
+	classes
 )
 
 func (c Class) weight() Work {

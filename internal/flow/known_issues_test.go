@@ -28,25 +28,3 @@ func TestAStartIsRefusedUnlessItsTimerCanFireInTime(t *testing.T) {
 		})
 	}
 }
-
-// The publications need a third of the core. That is far more than the starts of any one of the 40 processes get.
-func TestNoRequestToALiveInstanceIsRefusedWhileStartsAreAccepted(t *testing.T) {
-	publications := ID{Live, 100}
-	for name, start := range map[string]job{
-		"the starts are costly":   {cost: 300 * time.Microsecond},
-		"their timers are costly": {cost: 50 * time.Microsecond, later: 500 * time.Microsecond},
-	} {
-		t.Run(name, func(t *testing.T) {
-			l := newLeader()
-			l.run(10*time.Second, func() {
-				for process := range uint64(40) {
-					start.flow = ID{Start, 1 + process}
-					l.offer(1, start)
-				}
-				l.offer(10, job{flow: publications, cost: 330 * time.Microsecond})
-			})
-			require.Positive(t, l.done[start.flow])
-			knownissue.Expect(t, "live-refused-before-starts", func(t testing.TB) { require.Zero(t, l.refused[publications]) })
-		})
-	}
-}

@@ -43,6 +43,9 @@ const (
 	levelCut, levelRise = 0.07, 0.015
 	// The level stays between these shares of the machine's speed.
 	minLevel, maxLevel = 0.005, 0.8
+	// While requests to running instances are behind, the level is cut by yieldingCut in each tick,
+	// until all processes together take on the share yieldingLevel.
+	yieldingLevel, yieldingCut = 0.33, 0.3
 	// A process that takes on less than this share is not why a disk falls behind, and is not refused for that.
 	lightLevel = 0.02
 	// burstTicks is how much of its level a process can save up.

@@ -2,7 +2,6 @@ package flow
 
 import (
 	"cmp"
-	"container/heap"
 	"fmt"
 	"slices"
 	"time"
@@ -15,12 +14,10 @@ import (
 type Scheduler[T any] struct {
 	flows map[ID]*queue[T]
 	// all has the flows in the order in which they were first seen, since a map's order would spoil a replay.
-	all []*queue[T]
-	// waiting has the flows with commands, ordered by the virtual time at which each is next served.
-	waiting     queueHeap[T]
-	virtualTime Work
-	commands    int
-	bytes       int
+	all      []*queue[T]
+	turns    turns[T]
+	commands int
+	bytes    int
 	// subjects has the flow of each subject that has commands queued.
 	subjects map[uint64]pin[T]
 
@@ -34,7 +31,7 @@ type Scheduler[T any] struct {
 	fixedDelay time.Duration
 	// commitDelay is the recent time from the proposal of an entry to its commit.
 	commitDelay time.Duration
-	// rivals is the recent sum of the weights of the flows with a backlog, apart from Deliveries.
+	// rivals is how much the other flows with a backlog have lately got for each unit that Deliveries would.
 	rivals float64
 	// promptAt is when a request last came through within the target, or none was under way.
 	promptAt  time.Duration
@@ -49,9 +46,9 @@ type queue[T any] struct {
 	// estimate is the recent cost of one of its commands.
 	estimate Work
 	learned  bool
-	// nextServed is in virtual time, which advances by cost over weight.
-	nextServed Work
-	usedAt     time.Duration
+	// nextServed and turnEnds are when its next command would begin and end, in the virtual time of its class.
+	nextServed, turnEnds Work
+	usedAt               time.Duration
 	// served is the cost of what it has been given since the last tick.
 	served Work
 	// unapplied is the cost of its commands in the log.
@@ -110,12 +107,11 @@ func (s *Scheduler[T]) Add(ticket Ticket, value T, now time.Duration) Refusal {
 	if ticket.Subject != 0 {
 		s.subjects[ticket.Subject] = pin[T]{q, pinned.commands + 1}
 	}
-	if q.empty() {
-		// A flow earns no credit by being idle, and keeps its debt.
-		q.nextServed = max(q.nextServed, s.virtualTime)
-		heap.Push(&s.waiting, q)
-	}
+	wasEmpty := q.empty()
 	q.items = append(q.items, item[T]{value, ticket.Bytes, ticket.Cost, now, ticket.Subject})
+	if wasEmpty {
+		s.turns.join(q)
+	}
 	q.bytes += ticket.Bytes
 	s.bytes += ticket.Bytes
 	s.commands++
@@ -124,11 +120,7 @@ func (s *Scheduler[T]) Add(ticket Ticket, value T, now time.Duration) Refusal {
 
 func (s *Scheduler[T]) judge(q *queue[T], ticket Ticket, now time.Duration) Refusal {
 	class := ticket.Flow.Class
-	// A leader also holds its queue for reasons that no refusal helps, as while the clocks are compared.
-	var backlog time.Duration
-	if s.isBusy() {
-		backlog = q.age(now)
-	}
+	backlog := s.backlog(q, now)
 	switch {
 	case !class.refusable():
 		return ""
@@ -141,6 +133,15 @@ func (s *Scheduler[T]) judge(q *queue[T], ticket Ticket, now time.Duration) Refu
 	default:
 		return s.admission.admit(ticket, s.speed.perTick(), s.delay(now), now)
 	}
+}
+
+// backlog returns the age of a queue, as far as work is the reason for it. A leader also holds its queues
+// for reasons that no refusal helps, as while the clocks are compared.
+func (s *Scheduler[T]) backlog(q *queue[T], now time.Duration) time.Duration {
+	if !s.isBusy() {
+		return 0
+	}
+	return q.age(now)
 }
 
 // isBusy reports whether the log holds enough unapplied work to be the reason for a queue.
@@ -173,7 +174,7 @@ func (s *Scheduler[T]) HasRoom() bool {
 	if s.commands == 0 {
 		return false
 	}
-	q := s.waiting[0]
+	q := s.turns.next()
 	inTransit := s.fixedDelay
 	if q.id.Class == Due {
 		// Work that has a deadline must not leave the apply loop idle while slow followers store it.
@@ -188,25 +189,19 @@ func (s *Scheduler[T]) HasRoom() bool {
 
 // Next returns the command that Take would.
 func (s *Scheduler[T]) Next() T {
-	q := s.waiting[0]
+	q := s.turns.next()
 	return q.items[q.head].value
 }
 
 // Take returns the command that is next in turn. HasRoom must hold. The caller calls Logged
 // once for each log entry that it makes of the commands taken, in their order.
 func (s *Scheduler[T]) Take() T {
-	q := s.waiting[0]
+	q := s.turns.next()
 	cost := q.nextCost()
 	claim := q.nextClaim()
 	next := s.pop(q)
-	s.virtualTime = q.nextServed
-	q.nextServed += cost / q.id.Class.weight()
+	s.turns.served(q, cost)
 	q.served += cost
-	if q.empty() {
-		heap.Pop(&s.waiting)
-	} else {
-		heap.Fix(&s.waiting, 0)
-	}
 	s.unapplied += claim
 	s.taking.estimate += claim
 	q.unapplied += claim
@@ -330,21 +325,22 @@ func (s *Scheduler[T]) Tick(now, fixedDelay time.Duration, refuse func(T)) {
 	if s.commands == 0 && len(s.logged) == 0 {
 		s.promptAt = now
 	}
-	var mostServed, rivals Work
+	var mostServed Work
+	var backlogs [classes]int
+	liveBehind := s.putLiveFirst(now)
 	for _, q := range s.all {
 		if !q.empty() {
 			mostServed = max(mostServed, q.served)
 		}
 		if q.age(now) > window && q.id != Deliveries {
-			rivals += q.id.Class.weight()
+			backlogs[q.id.Class]++
 		}
 		q.served = 0
 		for q.id.Class.refusable() && q.age(now) > maxWait {
 			refuse(s.pop(q).value)
 		}
 	}
-	s.waiting = slices.DeleteFunc(s.waiting, (*queue[T]).empty)
-	heap.Init(&s.waiting)
+	s.turns.dropEmpty()
 	s.all = slices.DeleteFunc(s.all, func(q *queue[T]) bool {
 		idle := q.empty() && now-q.usedAt > forgetAfter
 		if idle {
@@ -352,16 +348,40 @@ func (s *Scheduler[T]) Tick(now, fixedDelay time.Duration, refuse func(T)) {
 		}
 		return idle
 	})
-	s.rivals += (float64(rivals) - s.rivals) / 4
+	s.rivals += (rivalsOfDeliveries(backlogs) - s.rivals) / 4
 	s.speed.decay()
-	s.admission.tick(s.Saturated(now), s.speed.perTick(), mostServed, now)
+	s.admission.tick(pressure{s.Saturated(now), liveBehind, mostServed}, s.speed.perTick(), now)
+}
+
+// putLiveFirst reports whether requests to running instances are behind. If so, it refuses the starts of
+// each process with a backlog of timers, since those go before such requests.
+func (s *Scheduler[T]) putLiveFirst(now time.Duration) (behind bool) {
+	if !slices.ContainsFunc(s.all, func(q *queue[T]) bool { return q.id.Class == Live && s.backlog(q, now) > saturatedAfter+s.fixedDelay }) {
+		return false
+	}
+	for _, q := range s.all {
+		if q.id.Class == Due && !q.empty() && s.speed.timeFor(Work(len(q.items)-q.head)*q.nextCost()) > window/entriesPerWindow {
+			s.admission.suspend(q.id.Source, TimersLate, now)
+		}
+	}
+	return true
+}
+
+// rivalsOfDeliveries is given the number of other flows with a backlog in each class.
+func rivalsOfDeliveries(backlogs [classes]int) float64 {
+	weights := Due.weight()
+	for class := range classes {
+		if class != Due && backlogs[class] > 0 {
+			weights += class.weight()
+		}
+	}
+	return float64(weights)/float64(Due.weight())*float64(1+backlogs[Due]) - 1
 }
 
 // Pace returns how the shard's own work is to be sized. A batch takes one entry. Deliveries never count
 // on more than half of the machine, since a rival may appear at any moment.
 func (s *Scheduler[T]) Pace() Pace {
-	own := float64(Deliveries.Class.weight())
-	share := own / (own + max(own, s.rivals))
+	share := 1 / (1 + max(1, s.rivals))
 	return Pace{
 		Slice:      max(1, Work(float64(window/entriesPerWindow)/s.speed.nanosecondsPerUnit(windowPrior))),
 		Deliveries: max(1, Work(share*s.speed.perTick()/float64(Tick.Milliseconds()))),
@@ -373,12 +393,12 @@ func (s *Scheduler[T]) Saturated(now time.Duration) bool { return now-s.promptAt
 
 // Drain hands over every queued command.
 func (s *Scheduler[T]) Drain(take func(T)) {
-	for _, q := range s.waiting {
+	for _, q := range s.all {
 		for !q.empty() {
 			take(s.pop(q).value)
 		}
 	}
-	s.waiting = nil
+	s.turns.dropEmpty()
 }
 
 func (q *queue[T]) nextCost() Work { return cmp.Or(q.items[q.head].cost, q.estimate) }
@@ -400,19 +420,6 @@ func (q *queue[T]) age(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - q.items[q.head].queuedAt
-}
-
-type queueHeap[T any] []*queue[T]
-
-func (h queueHeap[T]) Len() int           { return len(h) }
-func (h queueHeap[T]) Less(i, j int) bool { return h[i].nextServed < h[j].nextServed }
-func (h queueHeap[T]) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *queueHeap[T]) Push(q any)        { *h = append(*h, q.(*queue[T])) }
-
-func (h *queueHeap[T]) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
 }
 
 // speed is how fast this machine has lately applied work.

@@ -309,3 +309,97 @@ func TestOnlyAFewCommandsOfANewFlowAreLoggedBeforeTheirCostIsKnown(t *testing.T)
 	l.propose()
 	require.Equal(t, 100-5, l.Len())
 }
+
+// The publications need a third of the core. That is far more than the starts of any one of the 40 processes get.
+func TestNoRequestToALiveInstanceIsRefusedWhileStartsAreAccepted(t *testing.T) {
+	publications := ID{Live, 100}
+	for name, start := range map[string]job{
+		"the starts are costly":   {cost: 300 * time.Microsecond},
+		"their timers are costly": {cost: 50 * time.Microsecond, later: 500 * time.Microsecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLeader()
+			l.run(10*time.Second, func() {
+				for process := range uint64(40) {
+					start.flow = ID{Start, 1 + process}
+					l.offer(1, start)
+				}
+				l.offer(10, job{flow: publications, cost: 330 * time.Microsecond})
+			})
+			require.Positive(t, l.done[start.flow])
+			require.Zero(t, l.refused[publications])
+		})
+	}
+}
+
+// offerMany offers one start of each of many processes, beside those of heavyStarts and lightStarts.
+func (l *leader) offerMany(processes uint64, start job) {
+	for process := range processes {
+		start.flow = ID{Start, 10 + process}
+		l.offer(1, start)
+	}
+}
+
+func TestStartsYieldToRequestsThatNeedMostOfTheCore(t *testing.T) {
+	publications := ID{Live, 100}
+	l := newLeader()
+	load := func() {
+		refused := l.refused[publications]
+		l.offer(10, job{flow: publications, cost: 550 * time.Microsecond})
+		queued := l.Len()
+		l.offerMany(40, job{cost: 50 * time.Microsecond, later: 500 * time.Microsecond})
+		if l.refused[publications] > refused {
+			require.Equal(t, queued, l.Len(), "a start was accepted")
+		}
+		if l.now%Tick == 0 {
+			l.offer(1, light)
+		}
+	}
+	// The first second's starts are accepted before any of their timers has shown its cost.
+	l.run(15*time.Second, load)
+	require.Zero(t, l.refused[lightStarts])
+	l.forget()
+	l.run(30*time.Second, load)
+	require.Zero(t, l.refused[publications])
+	require.Positive(t, l.done[ID{Start, 10}])
+	l.requireLightIsUnharmed(t)
+}
+
+func TestManyProcessesTakeOnNoMoreThanTheirTimersCanFire(t *testing.T) {
+	l := newLeader()
+	start := job{cost: 20 * time.Microsecond, later: 2 * ms}
+	for range 10 {
+		l.offerMany(100, start)
+		l.run(time.Second, func() {})
+	}
+	l.run(30*time.Second, func() {
+		if l.now%Tick == 0 {
+			l.offerMany(100, start)
+		}
+	})
+	require.Positive(t, l.done[ID{Start, 10}])
+	require.Less(t, l.longestWait[ID{Due, 10}], MaxLateness)
+}
+
+func TestAFloodOfRequestsRefusesNoModestProcess(t *testing.T) {
+	l := newLeader()
+	l.run(20*time.Second, func() {
+		l.offer(10, job{flow: ID{Live, 100}, cost: 2 * ms})
+		l.offer(10, light)
+	})
+	require.Positive(t, l.refused[ID{Live, 100}])
+	l.requireLightIsUnharmed(t)
+}
+
+func TestACostlyCommandDoesNotMakeItsClassWait(t *testing.T) {
+	l := newLeader()
+	l.offer(1, job{flow: heavyTimers, cost: 2 * ms})
+	l.offer(1, job{flow: heavyStarts, cost: 40 * ms})
+	l.run(time.Second, func() {})
+	l.offer(10_000, job{flow: heavyTimers, cost: 2 * ms})
+	l.run(10*time.Second, func() {
+		l.offer(1, job{flow: heavyStarts, cost: 40 * ms})
+		l.offer(1, light)
+	})
+	l.requireLightIsUnharmed(t)
+}
