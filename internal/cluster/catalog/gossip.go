@@ -7,6 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 	"github.com/millrace-io/millrace/internal/transport/router"
@@ -32,6 +33,9 @@ type GossipConfig struct {
 	Bootstrap *Bootstrap
 	// Forked stops a node whose cache has changes that the catalog has lost and replaced.
 	Forked func()
+	// RecognizedBy returns the peers that have confirmed, since the node started, that its replica of a shard is the
+	// latest that they know. It returns none until all the peers have stored that replica's incarnation.
+	RecognizedBy func(shard uint64) []uint64
 }
 
 // Gossip keeps a member's local cache up to date, and those of its neighbours.
@@ -52,6 +56,8 @@ type Gossip struct {
 	GossipConfig
 	// versions has the latest version that each node has said it has on disk.
 	versions map[uint64]uint64
+	// unrecognized has the highest version that each of some nodes has stated only while it was not recognized.
+	unrecognized map[uint64]uint64
 	// sources are the nodes that have sent changes. They are told when those are saved.
 	sources []uint64
 	pull    pull
@@ -66,6 +72,11 @@ type Gossip struct {
 	next       []func(ok bool)
 
 	verification verification
+	// shared has the node's sharedShards of one map, which each message needs.
+	shared struct {
+		of     *Map
+		shards []*record.Placement
+	}
 }
 
 // A pull is this node's asking another for changes.
@@ -78,7 +89,7 @@ type pull struct {
 
 // NewGossip starts the gossip.
 func NewGossip(config GossipConfig) *Gossip {
-	g := &Gossip{GossipConfig: config, versions: map[uint64]uint64{}, awaitedBy: map[uint64]uint64{}}
+	g := &Gossip{GossipConfig: config, versions: map[uint64]uint64{}, unrecognized: map[uint64]uint64{}, awaitedBy: map[uint64]uint64{}}
 	mesh.Handle(g.Mesh, mesh.Gossip, g.receive)
 	g.Cache.Watch(g.saved)
 	loop.Every(g.Loop, gossipEvery, g.tick)
@@ -86,6 +97,7 @@ func NewGossip(config GossipConfig) *Gossip {
 }
 
 func (g *Gossip) send(node uint64, priority mesh.Priority, gossip *wire.Gossip) {
+	gossip.Unrecognized = !g.recognized()
 	g.Mesh.Send(node, mesh.Gossip, priority, gossip)
 }
 
@@ -129,6 +141,7 @@ func (g *Gossip) receive(from uint64, gossip *wire.Gossip) {
 		return
 	}
 	g.versions[from] = gossip.Version
+	g.noteRecognition(from, gossip.Version, !gossip.Unrecognized)
 	g.handleNonce(from, gossip)
 	switch mine := g.Cache.Map().Version(); {
 	case gossip.Confirms:
@@ -204,7 +217,8 @@ func (g *Gossip) Announce(version uint64, members []uint64, done func(unreached 
 			delete(g.versions, member.Id)
 		}
 		g.await(version, everyone, began+AnnounceFor-g.Runtime.Now(), func(lacking []uint64) {
-			done(m.withUnwitnessed(append(lacking, away...)))
+			g.noteRecognition(g.Self, m.Version(), g.recognized())
+			done(m.withUnwitnessed(append(lacking, away...), func(node uint64) bool { return g.unrecognized[node] >= version }))
 		})
 	})
 }

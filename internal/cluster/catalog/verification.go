@@ -17,12 +17,13 @@ import (
 //
 //  1. It has caught up with the catalog's group.
 //  2. If that group does not answer, a high-water mark shows that the cache is complete, and the node
-//     has caught up with a majority of one of its shards.
+//     has caught up with another replica of one of its shards, which recognizes it.
 //  3. With no mark either, all the other replicas of one of its shards have stated their versions,
 //     and it has caught up with them.
 //
-// A mark alone would not be enough, since the node may have run on another machine meanwhile. It has
-// to do only for a node that shares no shard with another.
+// For the second, a mark alone would not be enough, since the node may have run on another machine meanwhile.
+// So Announce counts a node as reached only if all the other replicas of its shards have either the deployment, or
+// the incarnation under which the node got it. Those then recognize no earlier one; see package recovery.
 //
 // For the third, the word of whichever nodes answer would not be enough, since the deployment may
 // have reached none of them. So Announce counts a node as reached only if, in each of its shards,
@@ -74,13 +75,7 @@ func (g *Gossip) askCatalog() {
 func (g *Gossip) settleWithoutCatalog() {
 	s := &g.verification
 	m := g.Cache.Map()
-	shards := slices.DeleteFunc(slices.Clone(m.Shards), func(p *record.Placement) bool {
-		return len(p.Replicas) == 1 || !slices.Contains(p.Replicas, g.Self)
-	})
-	marked := g.Cache.verifiedByMark()
-	if marked && len(shards) == 0 {
-		g.settle()
-	}
+	shards := m.sharedShards(g.Self)
 	if s.done == nil {
 		return
 	}
@@ -95,11 +90,38 @@ func (g *Gossip) settleWithoutCatalog() {
 		g.send(node, mesh.Immediate, gossip)
 	}
 	shards = slices.DeleteFunc(shards, func(p *record.Placement) bool {
-		sure := slices.DeleteFunc(slices.Clone(p.Replicas), func(node uint64) bool { return slices.Contains(unsure, node) })
-		return len(sure) < len(p.Replicas) && (!marked || len(sure) <= len(p.Replicas)/2)
+		vouched := g.Cache.verifiedByMark() && slices.ContainsFunc(g.RecognizedBy(p.Id), func(node uint64) bool { return !slices.Contains(unsure, node) })
+		return !vouched && slices.ContainsFunc(p.Replicas, func(node uint64) bool { return slices.Contains(unsure, node) })
 	})
 	if len(shards) > 0 && !s.checking {
 		g.settleUnlessEnded(shards[s.checks%len(shards)].Id)
+	}
+}
+
+// sharedShards returns the shards that a node holds together with others.
+func (m *Map) sharedShards(node uint64) (shards []*record.Placement) {
+	for _, p := range m.Shards {
+		if len(p.Replicas) > 1 && slices.Contains(p.Replicas, node) {
+			shards = append(shards, p)
+		}
+	}
+	return shards
+}
+
+// recognized reports whether the peers in all the node's shards have stored its present incarnation.
+func (g *Gossip) recognized() bool {
+	if m := g.Cache.Map(); g.shared.of != m {
+		g.shared.of = m
+		g.shared.shards = m.sharedShards(g.Self)
+	}
+	return !slices.ContainsFunc(g.shared.shards, func(p *record.Placement) bool { return len(g.RecognizedBy(p.Id)) == 0 })
+}
+
+func (g *Gossip) noteRecognition(node, version uint64, recognized bool) {
+	if !recognized {
+		g.unrecognized[node] = max(g.unrecognized[node], version)
+	} else if version >= g.unrecognized[node] {
+		delete(g.unrecognized, node)
 	}
 }
 
@@ -138,10 +160,10 @@ func (g *Gossip) handleNonce(from uint64, gossip *wire.Gossip) {
 	}
 }
 
-// withUnwitnessed extends the list of the nodes that lack a version. It adds those that could not
-// recover the version after a rollback, because they alone have it in one of their shards. These
-// then no longer count as witnesses for others.
-func (m *Map) withUnwitnessed(lacking []uint64) []uint64 {
+// withUnwitnessed extends the list of the nodes that lack a version. It adds those that could not recover the
+// version after a rollback, because in one of their shards they alone have it, or a replica that lacks it may not
+// know their incarnation. These then no longer count as witnesses for others.
+func (m *Map) withUnwitnessed(lacking []uint64, unrecognized func(node uint64) bool) []uint64 {
 	lacks := map[uint64]bool{}
 	for _, node := range lacking {
 		lacks[node] = true
@@ -150,9 +172,11 @@ func (m *Map) withUnwitnessed(lacking []uint64) []uint64 {
 		known = len(lacking)
 		for _, p := range m.Shards {
 			have := slices.DeleteFunc(slices.Clone(p.Replicas), func(node uint64) bool { return lacks[node] })
-			if len(have) == 1 && len(p.Replicas) > 1 {
-				lacking = append(lacking, have[0])
-				lacks[have[0]] = true
+			for _, node := range have {
+				if len(have) < len(p.Replicas) && (len(have) == 1 || unrecognized(node)) {
+					lacking = append(lacking, node)
+					lacks[node] = true
+				}
 			}
 		}
 	}

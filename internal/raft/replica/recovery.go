@@ -383,6 +383,15 @@ func (h *Host) Verified(id uint64) bool {
 	return r != nil && r.verified() && !r.decision.Sealed
 }
 
+// RecognizedBy returns the peers that have said, since the node started, that they know no later incarnation of its
+// replica of a group. It returns none unless the replica is verified, which takes all peers to store that incarnation.
+func (h *Host) RecognizedBy(id uint64) []uint64 {
+	if r := h.byID[id]; r != nil && r.lifecycle.logReconciled() && !r.isObserver() && r.verified() {
+		return r.peersHeard
+	}
+	return nil
+}
+
 // AcceptLoss lets a replica that waits go on with what the replicas at hand hold. Writes that
 // only the others hold are then lost. It returns those others. Any of them that is down must
 // be wiped before it comes back.

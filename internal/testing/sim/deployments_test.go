@@ -3,12 +3,10 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -102,27 +100,46 @@ func TestAForgetfulNodeDoesNotBelieveStalePeers(t *testing.T) {
 	}
 }
 
-// returnToFormerMachine has the cell's first node get a second version on a spare machine, and stops
-// the nodes that have it. That node then goes back to the disk and the marks that it had before.
-// It returns the starts that got the first version all the same.
-func (w *world) returnToFormerMachine(o remoteCell, informed []*node) (stale []*record.Call) {
-	x := o.cell[0]
-	restartStale := w.stopAll(record.Kill, w.others(slices.Concat(o.keepers, informed)...)...)
+// A visit is a node's time on a spare machine, during which it gets a second version.
+type visit struct {
+	// informed are the other nodes that get the version, apart from the catalog's.
+	informed []*node
+	// seenByAll says that the nodes which miss the version go down only once the visit has begun.
+	seenByAll bool
+}
+
+// returnToFormerMachine has a node make a visit, and stops the others that have the second version. The node then goes
+// back to the disk and the marks that it had before. It returns whether the deployment named the node as not reached,
+// and the starts that got the first version.
+func (w *world) returnToFormerMachine(keepers []*node, x *node, v visit) (named bool, stale []*record.Call) {
+	informed := slices.Concat(keepers, v.informed)
+	stopStale := sync.OnceValue(func() func() { return w.stopAll(record.Kill, w.others(append(informed, x)...)...) })
+	if !v.seenByAll {
+		stopStale()
+	}
 	restartX := w.stop(record.Wipe, x)
 	former := x.disk
 	x.disk = newDir()
 	restartX()
 	w.sleep(10 * time.Second)
-	deploy := w.revise(o.keepers[0], 2)
-	w.must(!slices.Contains(deploy.Unreached, int(w.catalog().MemberAt(x.address).Id)), "%s is named as not reached", x)
+	restartStale := stopStale()
+	deploy := w.revise(keepers[0], 2)
+	named = slices.Contains(deploy.Unreached, int(w.catalog().MemberAt(x.address).Id))
 
-	defer w.stopAll(record.Kill, slices.Concat(o.keepers, informed[1:])...)()
+	defer w.stopAll(record.Kill, informed...)()
 	restartX = w.stop(record.Rollback, x)
 	x.disk = former
 	restartX()
 	restartStale()
 	w.sleep(15 * time.Second)
-	return slices.DeleteFunc(w.startRevised(x), func(c *record.Call) bool { return c.Version == deploy.Version })
+	return named, slices.DeleteFunc(w.startRevised(x), func(c *record.Call) bool { return c.Version == deploy.Version })
+}
+
+// mustNotStartStale is for a node that must count as reached.
+func (w *world) mustNotStartStale(keepers []*node, x *node, v visit) {
+	named, stale := w.returnToFormerMachine(keepers, x, v)
+	w.must(!named, "%s is named as not reached", x)
+	w.must(len(stale) == 0, "%d starts got the first version", len(stale))
 }
 
 func TestANodeOnItsFormerMachineDoesNotTrustItsMarkAlone(t *testing.T) {
@@ -132,27 +149,43 @@ func TestANodeOnItsFormerMachineDoesNotTrustItsMarkAlone(t *testing.T) {
 		p.joinList = p.size
 		mustHold(t, p, func(w *world) {
 			o := w.newOutpost()
-			stale := w.returnToFormerMachine(o, o.cell)
-			w.must(len(stale) == 0, "%d starts got the first version", len(stale))
+			w.mustNotStartStale(o.keepers, o.cell[0], visit{informed: o.cell[1:]})
 		})
 	})
 }
 
-// The only other replica that has the second version is down. The third has never heard of the spare machine.
+// The only other replica that has the second version is down.
 func TestANodeOnItsFormerMachineDoesNotBelieveAStaleMajority(t *testing.T) {
 	t.Parallel()
-	p := reliablePlan(1, 12)
-	p.joinList = p.size
-	var stale []*record.Call
-	w := simulate(t, p, logs(), func(w *world) {
-		w.open()
-		w.awaitReady()
-		o := w.newOutpost()
-		stale = w.returnToFormerMachine(o, o.cell[:2])
-	})
-	require.Empty(t, w.failures)
-	knownissue.Expect(t, "former-machine-starts-older-version", func(t testing.TB) {
-		require.Zero(t, len(stale), "starts got the first version")
+	for _, seen := range []bool{false, true} {
+		eachSeed(t, fmt.Sprint("third-has-seen-the-visit-", seen), func(t *testing.T, seed uint64) {
+			p := reliablePlan(seed, 12)
+			p.joinList = p.size
+			mustHold(t, p, func(w *world) {
+				o := w.newOutpost()
+				named, stale := w.returnToFormerMachine(o.keepers, o.cell[0], visit{informed: o.cell[1:2], seenByAll: seen})
+				w.must(!named || !seen, "the node is named, although both its peers know its incarnation")
+				w.must(named || len(stale) == 0, "%d starts got the first version", len(stale))
+			})
+		})
+	}
+}
+
+func TestANodeWithoutShardsDoesNotTrustItsMark(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "12-nodes", func(t *testing.T, seed uint64) {
+		p := movingPlan(seed, 12)
+		p.joinList = p.size
+		p.replaceAfter = 0
+		mustHold(t, p, func(w *world) {
+			x := w.others(w.groups()[0].nodes...)[0]
+			w.drain(x, false)
+			w.sleep(time.Second)
+			w.settle(settleLimit)
+			keepers := w.groups()[0].nodes
+			w.revise(keepers[0], 1)
+			w.mustNotStartStale(keepers, x, visit{seenByAll: true})
+		})
 	})
 }
 
