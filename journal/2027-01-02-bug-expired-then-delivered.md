@@ -4,6 +4,9 @@
 
 **Cause.** The key's shard answers from what it knows, and cannot tell a wait that it has not heard of from no wait at all. A request that opens a wait is now held until the mailbox knows, so only timers, and requests that are not acknowledged yet, are left.
 
-**Still open.** No fix has been tried yet. A read that would say `EXPIRED` could first ask every shard, as a search does, and say `BUFFERED` if one has such a wait or does not answer.
+**Fix.** A read that finds a message past its time to live asks every shard for waits of which the mailbox has not heard, in [the same rounds](2027-01-02-bug-timer-message-signal.md) as publications do. Only then is the message marked as expired.
+The mark is stored, so a later outage cannot make it read as buffered again.
 
-**Test.** `TestAMessageThatWillBeDeliveredDoesNotReadExpired` in `internal/shard/known_issues_test.go` is expected to fail.
+**Test.** `TestAMessageThatWillBeDeliveredDoesNotReadExpired` and `FuzzAnExpiredMessageIsNeverDelivered` in `internal/shard`, and `TestAMessageReadsExpiredOnlyOnceNoWaitCanTakeIt` in the simulation, fail without the fix. Both forms of the reproduction hold.
+
+**Cost.** The first read of an expired message takes a round and a commit. While any shard is down it takes 2 s, and says `BUFFERED`.

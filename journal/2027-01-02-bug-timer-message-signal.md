@@ -4,6 +4,11 @@
 
 **Cause.** No request is held for a wait that a timer opens, so the mailbox can acknowledge a message without knowing of its taker. See [the rule for acknowledgements](2027-01-02-acknowledgements.md).
 
-**Still open.** No fix has been tried yet. A publication that finds no taker could ask every shard whether it has an unconfirmed wait for that mailbox, if a deployed model lets a timer open one. The questions must be batched, or their cost breaks P9.
+**Fix.** Each shard lists the mailboxes that may not have heard of one of its waits (`shard/message_horizon.go`). The catalog works out for which names a timer can lead to a wait, also through calls and thrown signals.
+A publication of such a name that has not been taken waits until no shard lists its mailbox. It is then repeated, and waits for the offers that were made meanwhile. A correlation is not refused before then either.
+A node asks in rounds, each for all its requests, so a shard's work does not grow with the traffic.
 
-**Test.** `TestASignalDoesNotOvertakeAMessageForAWaitThatATimerOpened` in `internal/shard/known_issues_test.go` is expected to fail, and so is its neighbour for two messages.
+**Test.** `TestAMessageForAWaitThatATimerOpenedIsTakenBeforeItIsAcknowledged` and its neighbours in `internal/testing/sim/horizon_test.go`, and `TestNothingOvertakesAMessageForAWaitThatATimerOpened` in `internal/shard`, fail without the fix. The reproduction now gets 504 during the outage, and its instance completes.
+
+**Cost.** A publication of such a name takes one more commit if it is taken. Otherwise it takes two more and a round, and is unknown while any shard is down. A node begins a round at most once a millisecond for each shard.
+Every wait for a key on another shard writes and deletes one more row. Commands, receipts, mailboxes and deployments have new fields.

@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/cluster/dispatch"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
-	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
@@ -35,6 +35,7 @@ type frontend struct {
 	calls       *caller
 	parking     *parking
 	broadcaster *broadcaster
+	horizons    *horizonFinder
 	dispatcher  *dispatch.Dispatcher
 	surveyor    *surveyor
 	backups     *backups
@@ -101,7 +102,9 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, done func(*api.
 		f.calls.send(router.Catalog, wire.Call_WRITE, marshal(&record.CatalogCommand{Drain: op.Drain}), deadline, done)
 	case *api.Request_GetInstance:
 		f.getInstance(ctx, op.GetInstance, done)
-	case *api.Request_GetView, *api.Request_GetUserTask, *api.Request_GetJournal, *api.Request_GetMessage, *api.Request_GetSignal:
+	case *api.Request_GetMessage:
+		f.getMessage(req, done)
+	case *api.Request_GetView, *api.Request_GetUserTask, *api.Request_GetJournal, *api.Request_GetSignal:
 		f.read(req, done)
 	default:
 		if req.RequestId == "" || forgetRequestIDs {
@@ -213,13 +216,8 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		}
 		return
 	case *api.Request_Publish:
-		// The shard decides what a message starts. This node's cache of the catalog only decides how it is admitted.
-		cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.Publish.CorrelationKey, req.RequestId))
-		if started := m.StartedBy(op.Publish.Name); len(started) > 0 {
-			kind = wire.Call_START
-			cmd.Definitions = started
-			done = f.unlessCaught(m, cmd, deadline, done)
-		}
+		f.publish(m, cmd, deadline, done)
+		return
 	case *api.Request_Broadcast:
 		cmd.Slot = keys.SlotOf(m.Salt, op.Broadcast.Name)
 		f.broadcaster.broadcast(cmd, op.Broadcast, deadline, done)
@@ -228,29 +226,20 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		key, _ := req.Target()
 		cmd.Slot = keys.Slot(key)
 	}
-	owner := m.Owner(cmd.Slot).Id
 	if kind == wire.Call_START {
-		if reason := f.calls.shedder.Judge(owner, cmd.Definitions[0], f.runtime.Now()); reason != "" {
-			done(overloaded(true, groupName(m, owner), string(reason)))
+		if refusal := f.shed(m, cmd); refusal != nil {
+			done(refusal)
 			return
 		}
 	}
-	if op := req.GetPublish(); op != nil && op.CorrelationKey == "" {
-		f.publishKeyless(cmd, kind, deadline, done)
-	} else {
-		f.calls.send(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, done)
-	}
+	f.calls.send(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, done)
 }
 
-// publishKeyless publishes a message without a correlation key. The first shard may refer it to a second;
-// see shard/message_keyless.go.
-func (f *frontend) publishKeyless(cmd *record.Command, kind wire.Call_Kind, deadline time.Duration, done func(*api.Response)) {
-	f.calls.sendForReceipt(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, func(response *api.Response, receipt *record.Receipt) {
-		if !receipt.GetReferred() {
-			done(response)
-			return
-		}
-		next := shard.Referred(cmd, f.catalog.Map().Salt)
-		f.calls.send(router.Slot(next.Slot), wire.Call_WRITE, marshal(next), deadline, done)
-	})
+// shed returns the refusal of a start that its shard would most likely refuse, or else nil.
+func (f *frontend) shed(m *catalog.Map, cmd *record.Command) *api.Response {
+	owner := m.Owner(cmd.Slot).Id
+	if reason := f.calls.shedder.Judge(owner, cmd.Definitions[0], f.runtime.Now()); reason != "" {
+		return overloaded(true, groupName(m, owner), string(reason))
+	}
+	return nil
 }

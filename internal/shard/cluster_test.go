@@ -118,6 +118,7 @@ var tableNames = map[byte]string{
 	tableBuffered: "buffered", tableMessageSubscription: "message-subscription", tableDirectory: "directory", tableFanout: "fan-out",
 	tableSignalSubscription: "subscription", tableTimer: "timer", tableJob: "job", tableOutbox: "outbox",
 	tablePastSignals: "past", tableFanoutBarrier: "fan-out-barrier", tableCall: "call", tableLastTaken: "last-taken", tableStays: "stays", tableKeptID: "kept-id",
+	tableUnheard: "unheard",
 }
 
 // A cluster is some shards, a clock, and no outbox sender: envelopes move when a test moves them.

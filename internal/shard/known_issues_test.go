@@ -10,52 +10,6 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
-// openWaitByTimer starts an instance whose timer has just opened a message wait, of which the mailbox has not heard.
-func (c *cluster) openWaitByTimer(rest string) uint64 {
-	c.deploy("p", "nap: intermediateCatchEvent; duration PT1S\ntake: receiveTask; message paid k2\nstart -> nap -> take\n"+rest)
-	instance := c.must("r", "k1", start("p", "", nil))
-	c.now += second
-	c.workOff()
-	require.True(c.t, c.awaitsMessage(instance))
-	return instance
-}
-
-func TestASignalDoesNotOvertakeAMessageForAWaitThatATimerOpened(t *testing.T) {
-	c := newDayLongCluster(t)
-	instance := c.openWaitByTimer("hear: intermediateCatchEvent; signal s3\ntake -> hear")
-	for !c.acknowledged("m", publish("paid", "k2", hour, nil)) {
-		c.carryOnce()
-	}
-	c.must("g", "", broadcast("s3", nil))
-	c.settle()
-	require.True(t, c.hasEvent(instance, "MESSAGE_RECEIVED"))
-	knownissue.Expect(t, "timer-message-signal", func(t testing.TB) { require.True(t, c.hasEvent(instance, "SIGNAL_RECEIVED")) })
-}
-
-func TestAMessageDoesNotOvertakeAMessageForAWaitThatATimerOpened(t *testing.T) {
-	c := newDayLongCluster(t)
-	instance := c.openWaitByTimer("more: receiveTask; message shipped k2\ntake -> more")
-	for !c.acknowledged("m", publish("paid", "k2", hour, nil)) {
-		c.carryOnce()
-	}
-	c.must("n", "", publish("shipped", "k2", 0, nil))
-	c.now += second
-	c.settle()
-	require.True(t, c.hasEvent(instance, "MESSAGE_RECEIVED"))
-	knownissue.Expect(t, "timer-message-signal", func(t testing.TB) { require.True(t, c.hasEvent(instance, "INSTANCE_COMPLETED")) })
-}
-
-func TestAMessageThatWillBeDeliveredDoesNotReadExpired(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.openWaitByTimer("")
-	message := c.must("m", "", publish("paid", "k2", second, nil))
-	c.now += 2 * second
-	early := c.messageStatus(message).State
-	c.settle()
-	require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(message).State)
-	knownissue.Expect(t, "expired-then-delivered", func(t testing.TB) { require.Equal(t, api.MessageStatus_BUFFERED, early) })
-}
-
 func TestALoopTakesNoMessageAtAWaitThatOpenedAfterItsTimeToLive(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", workingLoop)

@@ -151,6 +151,7 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		boxID = ""
 	}
 	b := mb.load(cmd.Slot, op.Name, op.CorrelationKey, boxID)
+	b.AwaitsOffers = b.AwaitsOffers || cmd.AwaitsHorizon
 	if first := mb.bufferedWithID(b, id); first != nil {
 		if first.Fingerprint != cmd.Fingerprint {
 			return reused(id)
@@ -246,9 +247,7 @@ func (mb *mailboxTable) hasReceiver(b *mailbox, starts []uint64) bool {
 func (mb *mailboxTable) publishAgain(cmd *record.Command, b *mailbox, known *record.BufferedMessage) Result {
 	if msg := mb.expiredUntaken(known); msg != nil {
 		if consumer := b.offerer(msg); consumer != nil {
-			consumer.OfferAwaited = true
-			mb.save(b)
-			return Result{Key: known.Message, Barrier: consumer.OfferedMessage, Provisional: true}
+			return mb.awaitAnswer(b, consumer, known.Message)
 		}
 		// A message that a loop has extended has not expired, and keeps its one place in the line.
 		if isPast(msg, mb.expiryOf(b, msg), mb.meta.Now) || !b.hasLoop() {
@@ -256,6 +255,13 @@ func (mb *mailboxTable) publishAgain(cmd *record.Command, b *mailbox, known *rec
 		}
 	}
 	return mb.publicationResult(cmd, b, known.Message)
+}
+
+// awaitAnswer has the publication of a message repeated once a consumer's offer has been answered.
+func (mb *mailboxTable) awaitAnswer(b *mailbox, consumer *record.Consumer, key uint64) Result {
+	consumer.OfferAwaited = true
+	mb.save(b)
+	return Result{Key: key, Barrier: consumer.OfferedMessage, Provisional: true}
 }
 
 // expiredUntaken returns a buffered message if its own time to live is over and no delivery of it is known, or else nil.
@@ -287,6 +293,7 @@ func (mb *mailboxTable) renew(cmd *record.Command, b *mailbox, known *record.Buf
 	msg.Position = b.Last + 1
 	timeToLive := cmd.Request.GetPublish().TimeToLive
 	msg.ExpiresAt = mb.meta.Now + timeToLive
+	msg.Expired = false
 	msg.Starts = cmd.Definitions
 	mb.rows.Put(rows.In(tableMessage).Key(known.Message), mb.encode(msg))
 	mb.enqueue(b, &record.BufferedMessage{Message: known.Message, Fingerprint: known.Fingerprint, MessageId: msg.MessageId, Renewal: true}, msg, timeToLive)
@@ -579,12 +586,13 @@ func (mb *mailboxTable) status(key uint64, msg *record.Message, now int64) *api.
 		Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, MessageId: msg.MessageId,
 		PublishedAt: msg.PublishedAt, ExpiresAt: msg.ExpiresAt, Deliveries: msg.Deliveries,
 	}
-	if len(msg.Deliveries) > 0 {
+	switch {
+	case len(msg.Deliveries) > 0:
 		status.State = api.MessageStatus_DELIVERED
-	} else if isPast(msg, msg.ExpiresAt, now) {
-		if b := mb.loadFor(key, msg); !b.offering(msg) && isPast(msg, mb.expiryOf(b, msg), now) {
-			status.State = api.MessageStatus_EXPIRED
-		}
+	case msg.Expired:
+		status.State = api.MessageStatus_EXPIRED
+	default:
+		status.Overdue = mb.hasLapsed(key, msg, now)
 	}
 	return status
 }

@@ -25,7 +25,8 @@ import (
 //     The instance's shard replies to that offer when the instance's barrier has ended.
 //  4. A mailbox refuses further publications while maxDelayedAcks of them wait in either way.
 //
-// That leaves the messages that were acknowledged before the mailbox knew of the wait:
+// A publication that may meet a wait of which the mailbox has not heard also waits for that; see message_horizon.go.
+// That leaves the messages that were acknowledged before the wait opened:
 //
 //  5. The mailbox does not confirm a wait's update while one of those may be owed to it. The update stays in
 //     the outbox, where it blocks its instance's barrier, and is sent again.
@@ -35,13 +36,13 @@ import (
 // maxDelayedAcks is a few offers' worth, so that only a consumer which is falling behind reaches it.
 const maxDelayedAcks = 4 * (maxFollowing + 1)
 
-// publicationResult returns the reply to a publication. One that can start instances can meet several barriers,
-// one after another, so its reply is provisional: the command is repeated to find the next.
+// publicationResult returns the reply to a publication. One that can start instances, or that awaits the horizon, can
+// meet several barriers, one after another. So its reply is provisional: the command is repeated to find the next.
 func (mb *mailboxTable) publicationResult(cmd *record.Command, b *mailbox, key uint64) Result {
 	if b.StartsDue && !mb.continueMessageStarts(key) {
 		return putOff
 	}
-	if len(cmd.Definitions) == 0 {
+	if len(cmd.Definitions) == 0 && !cmd.AwaitsHorizon {
 		if b.delaysAcks() {
 			return Result{Key: key, Barrier: key}
 		}
@@ -49,13 +50,17 @@ func (mb *mailboxTable) publicationResult(cmd *record.Command, b *mailbox, key u
 	}
 	mb.outbox.deliverLocal()
 	msg := mb.message(key)
-	if mb.loadFor(key, msg).barrierStands(key, msg) {
+	b = mb.loadFor(key, msg)
+	if b.barrierStands(key, msg) {
 		return Result{Key: key, Barrier: key, Provisional: true}
 	}
 	for _, d := range msg.Deliveries {
 		if mb.startedBy(msg, d.ProcessId) != nil && mb.barriers.blocks(mb.instances.get(d.InstanceKey)) {
 			return Result{Key: key, Barrier: d.InstanceKey, Provisional: true}
 		}
+	}
+	if cmd.AwaitsHorizon {
+		return mb.takersOf(b, key, msg)
 	}
 	return Result{Key: key}
 }

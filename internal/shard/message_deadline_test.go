@@ -238,7 +238,7 @@ func TestAMessageThatEndsAChildIsAcknowledgedOnlyOnceItHasBeatenTheParentsTimer(
 				c.settle()
 				message := c.must("m", "", publish("paid", "k2", hour, nil))
 				c.settleWithout(c.shards[0])
-				require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(message).State, "no child may take it while the parent cannot hear of that")
+				require.Equal(t, api.MessageStatus_BUFFERED, c.finalStatus(message).State, "no child may take it while the parent cannot hear of that")
 				require.False(t, c.acknowledged("m", publish("paid", "k2", hour, nil)), "the parent's timer can still fire")
 				c.settle()
 				require.True(t, c.acknowledged("m", publish("paid", "k2", hour, nil)))

@@ -364,12 +364,12 @@ func TestTheStatusOfAMessageInLineFollowsItsExtensions(t *testing.T) {
 			last := c.must("last", "", publish("item", "k2", 5*second, nil))
 			for range 10 {
 				c.finishTurn(instance, 4*second)
-				require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(last).State)
+				require.Equal(t, api.MessageStatus_BUFFERED, c.finalStatus(last).State)
 			}
 			c.now += 5 * second
-			require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(last).State)
+			require.Equal(t, api.MessageStatus_BUFFERED, c.finalStatus(last).State)
 			c.now++
-			require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(last).State)
+			require.Equal(t, api.MessageStatus_EXPIRED, c.finalStatus(last).State)
 			for range 100 {
 				c.finishTurn(instance, 1)
 			}
@@ -391,9 +391,9 @@ func TestAnInstanceThatDoesNotComeBackExtendsAMessageOnceAndForNoOther(t *testin
 		c.settle()
 	}
 	c.now += second
-	require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(left).State)
+	require.Equal(t, api.MessageStatus_BUFFERED, c.finalStatus(left).State)
 	c.now++
-	require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(left).State)
+	require.Equal(t, api.MessageStatus_EXPIRED, c.finalStatus(left).State)
 	c.mustLeaveNothing()
 }
 

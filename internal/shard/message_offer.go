@@ -54,7 +54,7 @@ func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, next match)
 		mb.addFollowing(b, consumer, m)
 	}
 	b.shortenAwaitedOffer(t, buffered.Position, 0) // After a loss, this replaces the same offer.
-	if consumer.BarrierFrom != 0 {
+	if consumer.BarrierFrom != 0 || b.AwaitsOffers {
 		b.awaitOffer(m.Offer)
 	}
 	mb.outbox.send(m)

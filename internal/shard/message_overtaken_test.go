@@ -50,7 +50,7 @@ func TestAnInstanceDoesNotExtendAMessageThatItHasOvertaken(t *testing.T) {
 		c.must(fmt.Sprint(n), "", publish("item", "k2", 5*second, nil))
 		c.settle()
 		c.finishTurn(near, 2*second)
-		states = append(states, c.messageStatus(left).State.String())
+		states = append(states, c.finalStatus(left).State.String())
 	}
 	require.Equal(t, []string{"BUFFERED", "BUFFERED", "EXPIRED", "EXPIRED"}, states)
 	require.Len(t, c.messagesTakenBy(near), 4)

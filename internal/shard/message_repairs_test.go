@@ -251,7 +251,7 @@ func TestInstancesThatWaitOnceDoNotPassAnExtensionOn(t *testing.T) {
 		c.settle()
 		c.now += 100
 		if turn >= 110 {
-			require.NotEqual(t, api.MessageStatus_BUFFERED, c.messageStatus(lastOfTurn[turn-110]).State, "turn %d", turn)
+			require.NotEqual(t, api.MessageStatus_BUFFERED, c.finalStatus(lastOfTurn[turn-110]).State, "turn %d", turn)
 		}
 	}
 	c.mustLeaveNothing()

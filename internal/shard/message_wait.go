@@ -208,8 +208,7 @@ func (mw *messageWaits) answerForClosedWait(answer *record.Envelope) {
 	} else if pending != nil {
 		// The closing was a local envelope, and so did not replace this older update in the outbox. That
 		// would queue the wait again each time that it is sent.
-		mw.rows.Delete(key)
-		mw.barriers.countEnvelope(pending, false)
+		mw.outbox.remove(key, pending)
 	}
 	mw.outbox.send(answer)
 }

@@ -174,7 +174,7 @@ func (s *script) gist(m *record.Envelope) string {
 
 func (s *script) status(name string) {
 	key := s.keys[name]
-	if m := s.messageStatus(key); m != nil {
+	if m := s.finalStatus(key); m != nil {
 		var receivers []uint64
 		for _, d := range m.Deliveries {
 			receivers = append(receivers, d.InstanceKey)

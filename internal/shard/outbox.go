@@ -38,6 +38,7 @@ type outbox struct {
 	mailboxes *mailboxTable
 	inbox     *inbox
 	barriers  *ackBarriers
+	unheard   *unheardClaims
 
 	// local holds the envelopes that the shard has sent to itself and not yet received.
 	local []*record.Envelope
@@ -118,8 +119,10 @@ func (ob *outbox) persist(m *record.Envelope) {
 		ob.rows.Insert(key, ob.encode(m))
 	} else {
 		ob.barriers.countEnvelope(replaced, false)
+		ob.unheard.remove(replaced)
 		ob.rows.Put(key, ob.encode(m))
 	}
+	ob.unheard.add(m)
 	m.Variables = variables
 	m.FollowingVariables = following
 	ob.effects.Envelopes = append(ob.effects.Envelopes, m)
@@ -184,7 +187,7 @@ func (ob *outbox) isStillHeld(h heldEnvelope) bool {
 
 // Confirmation returns what the sender of an envelope is to log once the receiver has committed it.
 func Confirmation(m *record.Envelope, receipt *record.Receipt) *record.Confirmation {
-	plain := receipt == nil && m.BarrierInstance == 0 && (m.Wait != nil || m.Offer != nil && !m.Offer.Awaited)
+	plain := receipt == nil && m.BarrierInstance == 0 && (m.Wait.GetTook() != 0 || m.Offer != nil && !m.Offer.Awaited)
 	return &record.Confirmation{OutboxKey: OutboxKey(m), Serial: m.Serial, Receipt: receipt, Plain: plain}
 }
 
@@ -198,10 +201,16 @@ func (ob *outbox) confirm(c *record.Confirmation) {
 	default:
 		m := new(record.Envelope)
 		rows.Decode(row, m)
-		ob.rows.Delete(c.OutboxKey)
-		ob.barriers.countEnvelope(m, false)
+		ob.remove(c.OutboxKey, m)
 		ob.inbox.onConfirmed(m, c.Receipt)
 	}
+}
+
+// remove deletes the row of an envelope.
+func (ob *outbox) remove(key []byte, m *record.Envelope) {
+	ob.rows.Delete(key)
+	ob.barriers.countEnvelope(m, false)
+	ob.unheard.remove(m)
 }
 
 // serialOf reads Envelope.serial from a row of the outbox without decoding the row. At most the slot

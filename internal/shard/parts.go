@@ -21,6 +21,7 @@ type parts struct {
 	trees        cancelledTrees
 	mailboxes    mailboxTable
 	messageWaits messageWaits
+	unheard      unheardClaims
 	directory    signalDirectory
 	signalWaits  signalWaits
 	fanouts      signalFanouts
@@ -82,6 +83,7 @@ func (s *Shard) connectParts() {
 		state: &s.state, instances: &s.instances, calls: &s.calls, fanouts: &s.fanouts, outbox: &s.outbox,
 		barriers: &s.barriers,
 	}
+	s.unheard = unheardClaims{state: &s.state}
 	s.directory = signalDirectory{
 		state: &s.state, keptIDs: &s.keptIDs, models: &s.models, instances: &s.instances, starts: &s.starts,
 		fanouts: &s.fanouts, outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
@@ -96,7 +98,7 @@ func (s *Shard) connectParts() {
 	s.fallback = fallbackBroadcasts{state: &s.state, signalWaits: &s.signalWaits, fanouts: &s.fanouts, outbox: &s.outbox}
 	s.outbox = outbox{
 		state: &s.state, instances: &s.instances, mailboxes: &s.mailboxes, inbox: &s.inbox,
-		barriers: &s.barriers,
+		barriers: &s.barriers, unheard: &s.unheard,
 	}
 	s.inbox = inbox{
 		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, decisions: &s.decisions, calls: &s.calls,

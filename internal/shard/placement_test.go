@@ -85,8 +85,11 @@ func (c *impatientClient) stepUntil(what string, done func() bool) {
 
 // ask returns a request's result once it is acknowledged or refused.
 func (c *impatientClient) ask(id, place string, req *api.Request) Result {
+	return c.complete(c.command(id, place, req))
+}
+
+func (c *impatientClient) complete(cmd *record.Command) Result {
 	c.slow = c.shards[c.random.IntN(len(c.shards))]
-	cmd := c.command(id, place, req)
 	for {
 		result := c.submit(cmd)
 		if r := c.owner(cmd.Slot); result.Barrier != 0 && r.HasBarrier(result.Barrier) {
@@ -95,7 +98,7 @@ func (c *impatientClient) ask(id, place string, req *api.Request) Result {
 				continue
 			}
 			delete(c.released, result.Barrier)
-			c.stepUntil(fmt.Sprint("the reply to ", req), func() bool { return c.released[result.Barrier] })
+			c.stepUntil(fmt.Sprint("the reply to ", cmd.Request), func() bool { return c.released[result.Barrier] })
 		} else if result.Provisional {
 			c.now += 100 // A signal can be put off for a while.
 			c.step()

@@ -75,6 +75,8 @@ type Result struct {
 	Started *api.StartedInstances
 	// Ended answers the repeat of an awaited start whose instance has passed its retention.
 	Ended *api.Instance
+	// Message answers an Expiry.
+	Message *api.MessageStatus
 	// Barrier, if set, is a key that must appear in Effects.Released before the
 	// result may be passed on.
 	Barrier uint64
@@ -263,6 +265,10 @@ func (s *Shard) execute(cmd *record.Command) Result {
 		}
 	case cmd.StartEvents != nil:
 		result = s.startEvents.apply(cmd.StartEvents)
+	case cmd.HorizonQuery != nil:
+		result.Receipt = &record.Receipt{Horizon: s.unheard.horizon(cmd.HorizonQuery)}
+	case cmd.Expiry != nil:
+		result = s.mailboxes.expire(cmd.Expiry)
 	case cmd.Batch != nil:
 		result = s.batches.update(cmd.Batch)
 	case cmd.BatchSlice != nil:

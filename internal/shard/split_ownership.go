@@ -63,7 +63,8 @@ var tableOwners = map[byte]owner{
 	tableProcessSettings: copied,
 	tableBatch:           copied, // See BatchPart.slot.
 
-	tableOutbox: sender,
+	tableOutbox:  sender,
+	tableUnheard: waitingInstance,
 }
 
 // sweepOwners are given an item's argument as the value.

@@ -51,6 +51,7 @@ const (
 	tableMessageStart        = store.Ordered | 20 // name
 	tableSignalStart         = store.Ordered | 21 // name
 	tableTreeSample          = store.Ordered | 22 // the instance and the wait of a top call, child
+	tableUnheard             = store.Ordered | 23 // hash of a mailbox, time of a claim, instance, wait
 	tableBatch               = store.Ordered | 40 // kind, ...
 )
 

@@ -180,6 +180,8 @@ func replyTo(r shard.Result) *wire.Reply {
 		response.Result = &api.Response_StartedInstances{StartedInstances: r.Started}
 	} else if r.Ended != nil {
 		response.Result = &api.Response_Instance{Instance: r.Ended}
+	} else if r.Message != nil {
+		response.Result = &api.Response_Message{Message: r.Message}
 	}
 	return &wire.Reply{Response: response, Receipt: r.Receipt}
 }

@@ -9,8 +9,8 @@ import (
 
 // A correlation is a publication without a time to live, whose caller wants to know who took it. The mailbox
 // refuses it if nobody can take it, so a 404 is a true refusal. If its wait closes while it is on its way, it expires.
-// That is not final, because an expired message can reach a wait that had opened in time. So it is published
-// again, and the mailbox either offers it to another wait, or withdraws it and refuses it.
+// A refusal must leave nothing stored, so it is then published again. The mailbox either offers it
+// to another wait, or withdraws it and refuses it.
 
 // maxCorrelationAttempts bounds how many waits in a row may close under one request, which is then unknown.
 const maxCorrelationAttempts = 4

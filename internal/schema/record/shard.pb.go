@@ -154,6 +154,8 @@ type Command struct {
 	Referred bool `protobuf:"varint,34,opt,name=referred,proto3" json:"referred,omitempty"`
 	// The envelope's sender has no room to wait for a barrier to end; see Receipt.ask_again.
 	SkipBarrierWait bool `protobuf:"varint,35,opt,name=skip_barrier_wait,json=skipBarrierWait,proto3" json:"skip_barrier_wait,omitempty"`
+	// A timer may open a wait for this message, so it is published again once the horizon has passed it; see Receipt.takers.
+	AwaitsHorizon bool `protobuf:"varint,200,opt,name=awaits_horizon,json=awaitsHorizon,proto3" json:"awaits_horizon,omitempty"`
 	// The form that the binding of an envelope names, if it is deployed.
 	FormKey       uint64          `protobuf:"varint,190,opt,name=form_key,json=formKey,proto3" json:"form_key,omitempty"`
 	Envelope      *Envelope       `protobuf:"bytes,5,opt,name=envelope,proto3" json:"envelope,omitempty"`
@@ -168,8 +170,10 @@ type Command struct {
 	// It may stand beside settings. An empty one changes nothing, and is sent for its receipt.
 	Losses *Losses `protobuf:"bytes,86,opt,name=losses,proto3" json:"losses,omitempty"`
 	// Creates the shard's part of a batch operation unless it exists, and adds the orders that it lacks.
-	Batch      *api.Batch  `protobuf:"bytes,170,opt,name=batch,proto3" json:"batch,omitempty"`
-	BatchSlice *BatchSlice `protobuf:"bytes,171,opt,name=batch_slice,json=batchSlice,proto3" json:"batch_slice,omitempty"`
+	Batch        *api.Batch    `protobuf:"bytes,170,opt,name=batch,proto3" json:"batch,omitempty"`
+	BatchSlice   *BatchSlice   `protobuf:"bytes,171,opt,name=batch_slice,json=batchSlice,proto3" json:"batch_slice,omitempty"`
+	HorizonQuery *HorizonQuery `protobuf:"bytes,201,opt,name=horizon_query,json=horizonQuery,proto3" json:"horizon_query,omitempty"`
+	Expiry       *Expiry       `protobuf:"bytes,202,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// Who sent the request, if the journal is to record that.
 	Actor         string `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -269,6 +273,13 @@ func (x *Command) GetSkipBarrierWait() bool {
 	return false
 }
 
+func (x *Command) GetAwaitsHorizon() bool {
+	if x != nil {
+		return x.AwaitsHorizon
+	}
+	return false
+}
+
 func (x *Command) GetFormKey() uint64 {
 	if x != nil {
 		return x.FormKey
@@ -356,6 +367,20 @@ func (x *Command) GetBatch() *api.Batch {
 func (x *Command) GetBatchSlice() *BatchSlice {
 	if x != nil {
 		return x.BatchSlice
+	}
+	return nil
+}
+
+func (x *Command) GetHorizonQuery() *HorizonQuery {
+	if x != nil {
+		return x.HorizonQuery
+	}
+	return nil
+}
+
+func (x *Command) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
 	}
 	return nil
 }
@@ -2452,6 +2477,10 @@ type Receipt struct {
 	Crowded bool `protobuf:"varint,161,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// Answers a batch operation: the slot after the last of the shard that has logged it.
 	BatchSlotsEnd uint32 `protobuf:"varint,170,opt,name=batch_slots_end,json=batchSlotsEnd,proto3" json:"batch_slots_end,omitempty"`
+	// Answers a publication with awaits_horizon: the ids of the processes that have taken the message.
+	Takers []string `protobuf:"bytes,200,rep,name=takers,proto3" json:"takers,omitempty"`
+	// Answers a HorizonQuery.
+	Horizon *Horizon `protobuf:"bytes,201,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// This refuses the repeat of a request that is stored. It must not be passed on to the call that stored it.
 	RefusesRepeat bool `protobuf:"varint,190,opt,name=refuses_repeat,json=refusesRepeat,proto3" json:"refuses_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2605,6 +2634,20 @@ func (x *Receipt) GetBatchSlotsEnd() uint32 {
 		return x.BatchSlotsEnd
 	}
 	return 0
+}
+
+func (x *Receipt) GetTakers() []string {
+	if x != nil {
+		return x.Takers
+	}
+	return nil
+}
+
+func (x *Receipt) GetHorizon() *Horizon {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
 }
 
 func (x *Receipt) GetRefusesRepeat() bool {
@@ -4517,7 +4560,9 @@ type Mailbox struct {
 	// The offers that have Offer.awaited, and have been neither confirmed nor declined.
 	AwaitedOffers []*AwaitedOffer `protobuf:"bytes,6,rep,name=awaited_offers,json=awaitedOffers,proto3" json:"awaited_offers,omitempty"`
 	// The key of the message that had position 1. It tells this mailbox from an earlier one of the same name and key.
-	FirstMessage  uint64 `protobuf:"fixed64,190,opt,name=first_message,json=firstMessage,proto3" json:"first_message,omitempty"`
+	FirstMessage uint64 `protobuf:"fixed64,190,opt,name=first_message,json=firstMessage,proto3" json:"first_message,omitempty"`
+	// It has had a publication with Command.awaits_horizon, so all its offers have Offer.awaited.
+	AwaitsOffers  bool `protobuf:"varint,200,opt,name=awaits_offers,json=awaitsOffers,proto3" json:"awaits_offers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4622,6 +4667,209 @@ func (x *Mailbox) GetFirstMessage() uint64 {
 	return 0
 }
 
+func (x *Mailbox) GetAwaitsOffers() bool {
+	if x != nil {
+		return x.AwaitsOffers
+	}
+	return false
+}
+
+// A HorizonQuery asks a shard which of a range of mailboxes may not have heard of one of its waits. It changes nothing.
+type HorizonQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are hashes of a name and a correlation key. Both are included.
+	FirstMailbox  uint64 `protobuf:"fixed64,1,opt,name=first_mailbox,json=firstMailbox,proto3" json:"first_mailbox,omitempty"`
+	LastMailbox   uint64 `protobuf:"fixed64,2,opt,name=last_mailbox,json=lastMailbox,proto3" json:"last_mailbox,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HorizonQuery) Reset() {
+	*x = HorizonQuery{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HorizonQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HorizonQuery) ProtoMessage() {}
+
+func (x *HorizonQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HorizonQuery.ProtoReflect.Descriptor instead.
+func (*HorizonQuery) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *HorizonQuery) GetFirstMailbox() uint64 {
+	if x != nil {
+		return x.FirstMailbox
+	}
+	return 0
+}
+
+func (x *HorizonQuery) GetLastMailbox() uint64 {
+	if x != nil {
+		return x.LastMailbox
+	}
+	return 0
+}
+
+// A Horizon answers a HorizonQuery.
+type Horizon struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard's time. No wait that it has opened so far began after now, and none that it opens later has a claim from before passed.
+	Passed   int64  `protobuf:"varint,1,opt,name=passed,proto3" json:"passed,omitempty"`
+	Now      int64  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
+	LastSlot uint32 `protobuf:"varint,3,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	// The mailboxes that have unconfirmed updates, in order, and when the oldest claim among those of each began.
+	Mailboxes    []uint64 `protobuf:"fixed64,4,rep,packed,name=mailboxes,proto3" json:"mailboxes,omitempty"`
+	ClaimedSince []int64  `protobuf:"varint,5,rep,packed,name=claimed_since,json=claimedSince,proto3" json:"claimed_since,omitempty"`
+	// The list is complete up to this mailbox.
+	LastMailbox   uint64 `protobuf:"fixed64,6,opt,name=last_mailbox,json=lastMailbox,proto3" json:"last_mailbox,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Horizon) Reset() {
+	*x = Horizon{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Horizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Horizon) ProtoMessage() {}
+
+func (x *Horizon) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
+func (*Horizon) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Horizon) GetPassed() int64 {
+	if x != nil {
+		return x.Passed
+	}
+	return 0
+}
+
+func (x *Horizon) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
+func (x *Horizon) GetLastSlot() uint32 {
+	if x != nil {
+		return x.LastSlot
+	}
+	return 0
+}
+
+func (x *Horizon) GetMailboxes() []uint64 {
+	if x != nil {
+		return x.Mailboxes
+	}
+	return nil
+}
+
+func (x *Horizon) GetClaimedSince() []int64 {
+	if x != nil {
+		return x.ClaimedSince
+	}
+	return nil
+}
+
+func (x *Horizon) GetLastMailbox() uint64 {
+	if x != nil {
+		return x.LastMailbox
+	}
+	return 0
+}
+
+// An Expiry tells a message's shard that its mailbox has heard of all the claims that began before a time.
+// It is answered with the message's status.
+type Expiry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Message       uint64                 `protobuf:"fixed64,1,opt,name=message,proto3" json:"message,omitempty"`
+	Horizon       int64                  `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expiry) Reset() {
+	*x = Expiry{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiry) ProtoMessage() {}
+
+func (x *Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *Expiry) GetMessage() uint64 {
+	if x != nil {
+		return x.Message
+	}
+	return 0
+}
+
+func (x *Expiry) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
 // AwaitedOffer is an offer of the messages from position first to position last.
 type AwaitedOffer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4635,7 +4883,7 @@ type AwaitedOffer struct {
 
 func (x *AwaitedOffer) Reset() {
 	*x = AwaitedOffer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4647,7 +4895,7 @@ func (x *AwaitedOffer) String() string {
 func (*AwaitedOffer) ProtoMessage() {}
 
 func (x *AwaitedOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +4908,7 @@ func (x *AwaitedOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedOffer.ProtoReflect.Descriptor instead.
 func (*AwaitedOffer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AwaitedOffer) GetInstance() uint64 {
@@ -4711,7 +4959,7 @@ type BufferedMessage struct {
 
 func (x *BufferedMessage) Reset() {
 	*x = BufferedMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4723,7 +4971,7 @@ func (x *BufferedMessage) String() string {
 func (*BufferedMessage) ProtoMessage() {}
 
 func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4736,7 +4984,7 @@ func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BufferedMessage.ProtoReflect.Descriptor instead.
 func (*BufferedMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BufferedMessage) GetPosition() uint64 {
@@ -4857,7 +5105,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4869,7 +5117,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4882,7 +5130,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Consumer) GetProcessId() string {
@@ -5072,7 +5320,7 @@ type InstanceStays struct {
 
 func (x *InstanceStays) Reset() {
 	*x = InstanceStays{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5084,7 +5332,7 @@ func (x *InstanceStays) String() string {
 func (*InstanceStays) ProtoMessage() {}
 
 func (x *InstanceStays) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5097,7 +5345,7 @@ func (x *InstanceStays) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstanceStays.ProtoReflect.Descriptor instead.
 func (*InstanceStays) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *InstanceStays) GetStays() []*Stay {
@@ -5125,7 +5373,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5137,7 +5385,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5150,7 +5398,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Stay) GetSince() int64 {
@@ -5178,7 +5426,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5190,7 +5438,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5203,7 +5451,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -5238,14 +5486,16 @@ type Message struct {
 	// Its sender is told which instance took it.
 	NeedsReceiver bool `protobuf:"varint,110,opt,name=needs_receiver,json=needsReceiver,proto3" json:"needs_receiver,omitempty"`
 	// It has no time to live, and the clock may stand still. So it has expired even at the time of expires_at.
-	Momentary     bool `protobuf:"varint,130,opt,name=momentary,proto3" json:"momentary,omitempty"`
+	Momentary bool `protobuf:"varint,130,opt,name=momentary,proto3" json:"momentary,omitempty"`
+	// The horizon has passed its expiry, so only a renewal can have it taken.
+	Expired       bool `protobuf:"varint,200,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5257,7 +5507,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5270,7 +5520,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Message) GetName() string {
@@ -5364,6 +5614,13 @@ func (x *Message) GetMomentary() bool {
 	return false
 }
 
+func (x *Message) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
+}
+
 // Interest is a shard's own record of having asked for a signal name.
 type Interest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5391,7 +5648,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5403,7 +5660,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5416,7 +5673,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{53}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -5528,7 +5785,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5540,7 +5797,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5553,7 +5810,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{54}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Broadcast) GetName() string {
@@ -5700,7 +5957,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5712,7 +5969,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5725,7 +5982,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{55}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -5780,7 +6037,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5792,7 +6049,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5805,7 +6062,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{56}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Fanout) GetSerial() uint64 {
@@ -5946,7 +6203,7 @@ type CostlyProcess struct {
 
 func (x *CostlyProcess) Reset() {
 	*x = CostlyProcess{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5958,7 +6215,7 @@ func (x *CostlyProcess) String() string {
 func (*CostlyProcess) ProtoMessage() {}
 
 func (x *CostlyProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5971,7 +6228,7 @@ func (x *CostlyProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CostlyProcess.ProtoReflect.Descriptor instead.
 func (*CostlyProcess) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{57}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CostlyProcess) GetHash() uint32 {
@@ -6010,7 +6267,7 @@ type BatchPart struct {
 
 func (x *BatchPart) Reset() {
 	*x = BatchPart{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6022,7 +6279,7 @@ func (x *BatchPart) String() string {
 func (*BatchPart) ProtoMessage() {}
 
 func (x *BatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6035,7 +6292,7 @@ func (x *BatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPart.ProtoReflect.Descriptor instead.
 func (*BatchPart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{58}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *BatchPart) GetBatch() *api.Batch {
@@ -6099,7 +6356,7 @@ type IncidentCursor struct {
 
 func (x *IncidentCursor) Reset() {
 	*x = IncidentCursor{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[59]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6111,7 +6368,7 @@ func (x *IncidentCursor) String() string {
 func (*IncidentCursor) ProtoMessage() {}
 
 func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[59]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6124,7 +6381,7 @@ func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentCursor.ProtoReflect.Descriptor instead.
 func (*IncidentCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{59}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *IncidentCursor) GetInstance() uint64 {
@@ -6167,7 +6424,7 @@ type BatchSlice struct {
 
 func (x *BatchSlice) Reset() {
 	*x = BatchSlice{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[60]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6179,7 +6436,7 @@ func (x *BatchSlice) String() string {
 func (*BatchSlice) ProtoMessage() {}
 
 func (x *BatchSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[60]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6192,7 +6449,7 @@ func (x *BatchSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSlice.ProtoReflect.Descriptor instead.
 func (*BatchSlice) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{60}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BatchSlice) GetBatchKey() uint64 {
@@ -6249,7 +6506,7 @@ type BatchTarget struct {
 
 func (x *BatchTarget) Reset() {
 	*x = BatchTarget{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[61]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6261,7 +6518,7 @@ func (x *BatchTarget) String() string {
 func (*BatchTarget) ProtoMessage() {}
 
 func (x *BatchTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[61]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6274,7 +6531,7 @@ func (x *BatchTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTarget.ProtoReflect.Descriptor instead.
 func (*BatchTarget) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{61}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *BatchTarget) GetInstance() uint64 {
@@ -6302,7 +6559,7 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\x1a\x17millrace/v1/views.proto\"\xa0\b\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\x1a\x17millrace/v1/views.proto\"\xc5\t\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
@@ -6312,7 +6569,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rbarrier_paths\x18  \x01(\rR\fbarrierPaths\x12'\n" +
 	"\x0fpostpone_starts\x18! \x01(\bR\x0epostponeStarts\x12\x1a\n" +
 	"\breferred\x18\" \x01(\bR\breferred\x12*\n" +
-	"\x11skip_barrier_wait\x18# \x01(\bR\x0fskipBarrierWait\x12\x1a\n" +
+	"\x11skip_barrier_wait\x18# \x01(\bR\x0fskipBarrierWait\x12&\n" +
+	"\x0eawaits_horizon\x18\xc8\x01 \x01(\bR\rawaitsHorizon\x12\x1a\n" +
 	"\bform_key\x18\xbe\x01 \x01(\x04R\aformKey\x128\n" +
 	"\benvelope\x18\x05 \x01(\v2\x1c.millrace.record.v1.EnvelopeR\benvelope\x12F\n" +
 	"\rconfirmations\x18\x06 \x03(\v2 .millrace.record.v1.ConfirmationR\rconfirmations\x12,\n" +
@@ -6326,7 +6584,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x06losses\x18V \x01(\v2\x1a.millrace.record.v1.LossesR\x06losses\x12)\n" +
 	"\x05batch\x18\xaa\x01 \x01(\v2\x12.millrace.v1.BatchR\x05batch\x12@\n" +
 	"\vbatch_slice\x18\xab\x01 \x01(\v2\x1e.millrace.record.v1.BatchSliceR\n" +
-	"batchSlice\x12\x15\n" +
+	"batchSlice\x12F\n" +
+	"\rhorizon_query\x18\xc9\x01 \x01(\v2 .millrace.record.v1.HorizonQueryR\fhorizonQuery\x123\n" +
+	"\x06expiry\x18\xca\x01 \x01(\v2\x1a.millrace.record.v1.ExpiryR\x06expiry\x12\x15\n" +
 	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\"l\n" +
 	"\x04Loss\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
@@ -6522,7 +6782,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
 	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x14\n" +
-	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xc0\x05\n" +
+	"\x05plain\x18\x04 \x01(\bR\x05plain\"\x91\x06\n" +
 	"\aReceipt\x123\n" +
 	"\x04past\x18\x01 \x01(\v2\x1f.millrace.record.v1.PastSignalsR\x04past\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x06R\x06signal\x12\x12\n" +
@@ -6544,7 +6804,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"lossRepair\x12<\n" +
 	"\abacklog\x18\xa0\x01 \x01(\v2!.millrace.record.v1.SignalBacklogR\abacklog\x12\x19\n" +
 	"\acrowded\x18\xa1\x01 \x01(\bR\acrowded\x12'\n" +
-	"\x0fbatch_slots_end\x18\xaa\x01 \x01(\rR\rbatchSlotsEnd\x12&\n" +
+	"\x0fbatch_slots_end\x18\xaa\x01 \x01(\rR\rbatchSlotsEnd\x12\x17\n" +
+	"\x06takers\x18\xc8\x01 \x03(\tR\x06takers\x126\n" +
+	"\ahorizon\x18\xc9\x01 \x01(\v2\x1b.millrace.record.v1.HorizonR\ahorizon\x12&\n" +
 	"\x0erefuses_repeat\x18\xbe\x01 \x01(\bR\rrefusesRepeat\"K\n" +
 	"\rSignalBacklog\x12\x12\n" +
 	"\x04wait\x18\x01 \x01(\x03R\x04wait\x12\x12\n" +
@@ -6742,7 +7004,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0flast_taken_rows\x18\x05 \x03(\fR\rlastTakenRows\"=\n" +
 	"\rInstanceQuery\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x10\n" +
-	"\x03row\x18\x02 \x01(\fR\x03row\"\xb1\x03\n" +
+	"\x03row\x18\x02 \x01(\fR\x03row\"\xd7\x03\n" +
 	"\aMailbox\x12\x1e\n" +
 	"\n" +
 	"starts_due\x18\x8c\x01 \x01(\bR\tstartsDue\x12\x12\n" +
@@ -6755,7 +7017,21 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fsegment_life\x18n \x01(\x03R\vsegmentLife\x12!\n" +
 	"\flongest_life\x18\b \x01(\x03R\vlongestLife\x12G\n" +
 	"\x0eawaited_offers\x18\x06 \x03(\v2 .millrace.record.v1.AwaitedOfferR\rawaitedOffers\x12$\n" +
-	"\rfirst_message\x18\xbe\x01 \x01(\x06R\ffirstMessage\"h\n" +
+	"\rfirst_message\x18\xbe\x01 \x01(\x06R\ffirstMessage\x12$\n" +
+	"\rawaits_offers\x18\xc8\x01 \x01(\bR\fawaitsOffers\"V\n" +
+	"\fHorizonQuery\x12#\n" +
+	"\rfirst_mailbox\x18\x01 \x01(\x06R\ffirstMailbox\x12!\n" +
+	"\flast_mailbox\x18\x02 \x01(\x06R\vlastMailbox\"\xb6\x01\n" +
+	"\aHorizon\x12\x16\n" +
+	"\x06passed\x18\x01 \x01(\x03R\x06passed\x12\x10\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\x12\x1b\n" +
+	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\x12\x1c\n" +
+	"\tmailboxes\x18\x04 \x03(\x06R\tmailboxes\x12#\n" +
+	"\rclaimed_since\x18\x05 \x03(\x03R\fclaimedSince\x12!\n" +
+	"\flast_mailbox\x18\x06 \x01(\x06R\vlastMailbox\"<\n" +
+	"\x06Expiry\x12\x18\n" +
+	"\amessage\x18\x01 \x01(\x06R\amessage\x12\x18\n" +
+	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\"h\n" +
 	"\fAwaitedOffer\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x14\n" +
@@ -6814,7 +7090,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"2\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\xb9\x03\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\xd4\x03\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -6832,7 +7108,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\breferred\x18\v \x01(\bR\breferred\x12%\n" +
 	"\x0efirst_position\x18\f \x01(\x04R\rfirstPosition\x12%\n" +
 	"\x0eneeds_receiver\x18n \x01(\bR\rneedsReceiver\x12\x1d\n" +
-	"\tmomentary\x18\x82\x01 \x01(\bR\tmomentary\"\xce\x02\n" +
+	"\tmomentary\x18\x82\x01 \x01(\bR\tmomentary\x12\x19\n" +
+	"\aexpired\x18\xc8\x01 \x01(\bR\aexpired\"\xce\x02\n" +
 	"\bInterest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tlistening\x18\x02 \x01(\bR\tlistening\x12\x1d\n" +
@@ -6943,7 +7220,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),             // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),             // 1: millrace.record.v1.Binding.Kind
@@ -6993,33 +7270,36 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*KeptID)(nil),                // 45: millrace.record.v1.KeptID
 	(*InstanceQuery)(nil),         // 46: millrace.record.v1.InstanceQuery
 	(*Mailbox)(nil),               // 47: millrace.record.v1.Mailbox
-	(*AwaitedOffer)(nil),          // 48: millrace.record.v1.AwaitedOffer
-	(*BufferedMessage)(nil),       // 49: millrace.record.v1.BufferedMessage
-	(*Consumer)(nil),              // 50: millrace.record.v1.Consumer
-	(*InstanceStays)(nil),         // 51: millrace.record.v1.InstanceStays
-	(*Stay)(nil),                  // 52: millrace.record.v1.Stay
-	(*Skip)(nil),                  // 53: millrace.record.v1.Skip
-	(*Message)(nil),               // 54: millrace.record.v1.Message
-	(*Interest)(nil),              // 55: millrace.record.v1.Interest
-	(*Broadcast)(nil),             // 56: millrace.record.v1.Broadcast
-	(*Span)(nil),                  // 57: millrace.record.v1.Span
-	(*Fanout)(nil),                // 58: millrace.record.v1.Fanout
-	(*CostlyProcess)(nil),         // 59: millrace.record.v1.CostlyProcess
-	(*BatchPart)(nil),             // 60: millrace.record.v1.BatchPart
-	(*IncidentCursor)(nil),        // 61: millrace.record.v1.IncidentCursor
-	(*BatchSlice)(nil),            // 62: millrace.record.v1.BatchSlice
-	(*BatchTarget)(nil),           // 63: millrace.record.v1.BatchTarget
-	(*api.Request)(nil),           // 64: millrace.v1.Request
-	(*api.Batch)(nil),             // 65: millrace.v1.Batch
-	(*api.Definition)(nil),        // 66: millrace.v1.Definition
-	(*api.Requirements)(nil),      // 67: millrace.v1.Requirements
-	(*api.Decision)(nil),          // 68: millrace.v1.Decision
-	(*api.StartedInstance)(nil),   // 69: millrace.v1.StartedInstance
-	(*api.Delivery)(nil),          // 70: millrace.v1.Delivery
-	(*api.Place)(nil),             // 71: millrace.v1.Place
+	(*HorizonQuery)(nil),          // 48: millrace.record.v1.HorizonQuery
+	(*Horizon)(nil),               // 49: millrace.record.v1.Horizon
+	(*Expiry)(nil),                // 50: millrace.record.v1.Expiry
+	(*AwaitedOffer)(nil),          // 51: millrace.record.v1.AwaitedOffer
+	(*BufferedMessage)(nil),       // 52: millrace.record.v1.BufferedMessage
+	(*Consumer)(nil),              // 53: millrace.record.v1.Consumer
+	(*InstanceStays)(nil),         // 54: millrace.record.v1.InstanceStays
+	(*Stay)(nil),                  // 55: millrace.record.v1.Stay
+	(*Skip)(nil),                  // 56: millrace.record.v1.Skip
+	(*Message)(nil),               // 57: millrace.record.v1.Message
+	(*Interest)(nil),              // 58: millrace.record.v1.Interest
+	(*Broadcast)(nil),             // 59: millrace.record.v1.Broadcast
+	(*Span)(nil),                  // 60: millrace.record.v1.Span
+	(*Fanout)(nil),                // 61: millrace.record.v1.Fanout
+	(*CostlyProcess)(nil),         // 62: millrace.record.v1.CostlyProcess
+	(*BatchPart)(nil),             // 63: millrace.record.v1.BatchPart
+	(*IncidentCursor)(nil),        // 64: millrace.record.v1.IncidentCursor
+	(*BatchSlice)(nil),            // 65: millrace.record.v1.BatchSlice
+	(*BatchTarget)(nil),           // 66: millrace.record.v1.BatchTarget
+	(*api.Request)(nil),           // 67: millrace.v1.Request
+	(*api.Batch)(nil),             // 68: millrace.v1.Batch
+	(*api.Definition)(nil),        // 69: millrace.v1.Definition
+	(*api.Requirements)(nil),      // 70: millrace.v1.Requirements
+	(*api.Decision)(nil),          // 71: millrace.v1.Decision
+	(*api.StartedInstance)(nil),   // 72: millrace.v1.StartedInstance
+	(*api.Delivery)(nil),          // 73: millrace.v1.Delivery
+	(*api.Place)(nil),             // 74: millrace.v1.Place
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	64, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	67, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	18, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
 	27, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	15, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
@@ -7030,75 +7310,78 @@ var file_millrace_record_v1_shard_proto_depIdxs = []int32{
 	13, // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	6,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
 	4,  // 10: millrace.record.v1.Command.losses:type_name -> millrace.record.v1.Losses
-	65, // 11: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
-	62, // 12: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
-	3,  // 13: millrace.record.v1.Losses.accepted:type_name -> millrace.record.v1.Loss
-	57, // 14: millrace.record.v1.LossRepair.unannounced:type_name -> millrace.record.v1.Span
-	10, // 15: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
-	8,  // 16: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
-	9,  // 17: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
-	66, // 18: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	67, // 19: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	68, // 20: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	32, // 21: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
-	33, // 22: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
-	36, // 23: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
-	37, // 24: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
-	40, // 25: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
-	35, // 26: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
-	38, // 27: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
-	32, // 28: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
-	19, // 29: millrace.record.v1.Envelope.binding:type_name -> millrace.record.v1.Binding
-	22, // 30: millrace.record.v1.Envelope.call:type_name -> millrace.record.v1.Call
-	23, // 31: millrace.record.v1.Envelope.child:type_name -> millrace.record.v1.ChildUpdate
-	24, // 32: millrace.record.v1.Envelope.throw:type_name -> millrace.record.v1.Throw
-	20, // 33: millrace.record.v1.Envelope.decide:type_name -> millrace.record.v1.Decide
-	46, // 34: millrace.record.v1.Envelope.instance_query:type_name -> millrace.record.v1.InstanceQuery
-	1,  // 35: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
-	0,  // 36: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
-	21, // 37: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
-	21, // 38: millrace.record.v1.ChildUpdate.caller:type_name -> millrace.record.v1.Caller
-	21, // 39: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
-	16, // 40: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
-	26, // 41: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
-	28, // 42: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
-	30, // 43: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
-	11, // 44: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
-	12, // 45: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
-	11, // 46: millrace.record.v1.Receipt.loss_repair:type_name -> millrace.record.v1.StartEventsProgress
-	29, // 47: millrace.record.v1.Receipt.backlog:type_name -> millrace.record.v1.SignalBacklog
-	31, // 48: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
-	31, // 49: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
-	31, // 50: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
-	34, // 51: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
-	17, // 52: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
-	5,  // 53: millrace.record.v1.Meta.losses:type_name -> millrace.record.v1.LossRepair
-	69, // 54: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
-	44, // 55: millrace.record.v1.ConditionalEvaluation.holding:type_name -> millrace.record.v1.HoldingStart
-	49, // 56: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
-	50, // 57: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
-	48, // 58: millrace.record.v1.Mailbox.awaited_offers:type_name -> millrace.record.v1.AwaitedOffer
-	31, // 59: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
-	53, // 60: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
-	31, // 61: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	52, // 62: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
-	52, // 63: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.Stay
-	52, // 64: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.Stay
-	52, // 65: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
-	70, // 66: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	57, // 67: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	37, // 68: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	59, // 69: millrace.record.v1.Fanout.costly:type_name -> millrace.record.v1.CostlyProcess
-	65, // 70: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
-	71, // 71: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
-	61, // 72: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
-	63, // 73: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
-	71, // 74: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	68, // 11: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
+	65, // 12: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
+	48, // 13: millrace.record.v1.Command.horizon_query:type_name -> millrace.record.v1.HorizonQuery
+	50, // 14: millrace.record.v1.Command.expiry:type_name -> millrace.record.v1.Expiry
+	3,  // 15: millrace.record.v1.Losses.accepted:type_name -> millrace.record.v1.Loss
+	60, // 16: millrace.record.v1.LossRepair.unannounced:type_name -> millrace.record.v1.Span
+	10, // 17: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
+	8,  // 18: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
+	9,  // 19: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
+	69, // 20: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	70, // 21: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	71, // 22: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	32, // 23: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
+	33, // 24: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
+	36, // 25: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
+	37, // 26: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
+	40, // 27: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
+	35, // 28: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
+	38, // 29: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
+	32, // 30: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
+	19, // 31: millrace.record.v1.Envelope.binding:type_name -> millrace.record.v1.Binding
+	22, // 32: millrace.record.v1.Envelope.call:type_name -> millrace.record.v1.Call
+	23, // 33: millrace.record.v1.Envelope.child:type_name -> millrace.record.v1.ChildUpdate
+	24, // 34: millrace.record.v1.Envelope.throw:type_name -> millrace.record.v1.Throw
+	20, // 35: millrace.record.v1.Envelope.decide:type_name -> millrace.record.v1.Decide
+	46, // 36: millrace.record.v1.Envelope.instance_query:type_name -> millrace.record.v1.InstanceQuery
+	1,  // 37: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
+	0,  // 38: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
+	21, // 39: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
+	21, // 40: millrace.record.v1.ChildUpdate.caller:type_name -> millrace.record.v1.Caller
+	21, // 41: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
+	16, // 42: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
+	26, // 43: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	28, // 44: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
+	30, // 45: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
+	11, // 46: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
+	12, // 47: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
+	11, // 48: millrace.record.v1.Receipt.loss_repair:type_name -> millrace.record.v1.StartEventsProgress
+	29, // 49: millrace.record.v1.Receipt.backlog:type_name -> millrace.record.v1.SignalBacklog
+	49, // 50: millrace.record.v1.Receipt.horizon:type_name -> millrace.record.v1.Horizon
+	31, // 51: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
+	31, // 52: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
+	31, // 53: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
+	34, // 54: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
+	17, // 55: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
+	5,  // 56: millrace.record.v1.Meta.losses:type_name -> millrace.record.v1.LossRepair
+	72, // 57: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
+	44, // 58: millrace.record.v1.ConditionalEvaluation.holding:type_name -> millrace.record.v1.HoldingStart
+	52, // 59: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
+	53, // 60: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
+	51, // 61: millrace.record.v1.Mailbox.awaited_offers:type_name -> millrace.record.v1.AwaitedOffer
+	31, // 62: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
+	56, // 63: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	31, // 64: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
+	55, // 65: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
+	55, // 66: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.Stay
+	55, // 67: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.Stay
+	55, // 68: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
+	73, // 69: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	60, // 70: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	37, // 71: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	62, // 72: millrace.record.v1.Fanout.costly:type_name -> millrace.record.v1.CostlyProcess
+	68, // 73: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	74, // 74: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	64, // 75: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	66, // 76: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	74, // 77: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_shard_proto_init() }
@@ -7112,7 +7395,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   62,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

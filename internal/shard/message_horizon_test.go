@@ -1,0 +1,215 @@
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// horizon asks every shard about one mailbox, as a node does. It reports whether the mailbox has heard of all claims.
+func (c *cluster) horizon(name, correlationKey string) (horizon int64, hasHeard bool) {
+	mailbox := MailboxHash(name, correlationKey)
+	horizon = math.MaxInt64
+	hasHeard = true
+	for _, r := range c.shards {
+		h := c.commit(r, &record.Command{HorizonQuery: &record.HorizonQuery{FirstMailbox: mailbox, LastMailbox: mailbox}})[0].Receipt.Horizon
+		horizon = min(horizon, slices.Min(append(h.ClaimedSince, h.Passed)))
+		hasHeard = hasHeard && len(h.Mailboxes) == 0
+	}
+	return horizon, hasHeard
+}
+
+// finalStatus is messageStatus as a node reads it, by finding out whether an overdue message has expired.
+func (c *cluster) finalStatus(key uint64) *api.MessageStatus {
+	status := c.messageStatus(key)
+	if !status.GetOverdue() {
+		return status
+	}
+	horizon, _ := c.horizon(status.Name, status.CorrelationKey)
+	return c.commit(c.home(key), &record.Command{Expiry: &record.Expiry{Message: key, Horizon: horizon}})[0].Message
+}
+
+// publishPastHorizon returns when a node would acknowledge a message for which a timer can open a wait.
+func (c *impatientClient) publishPastHorizon(id string, req *api.Request) {
+	op := req.GetPublish()
+	cmd := c.command(id, "", req)
+	cmd.AwaitsHorizon = true
+	if slices.Contains(c.complete(cmd).Receipt.GetTakers(), "p") {
+		return
+	}
+	c.stepUntil("the horizon", func() bool {
+		_, hasHeard := c.horizon(op.Name, op.CorrelationKey)
+		return hasHeard
+	})
+	c.complete(cmd)
+}
+
+// openWaitByTimer starts an instance whose timer has just opened a message wait, of which the mailbox has not heard.
+func (c *cluster) openWaitByTimer(rest string) uint64 {
+	c.deploy("p", "nap: intermediateCatchEvent; duration PT1S\ntake: receiveTask; message paid k2\nstart -> nap -> take\n"+rest)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.now += second
+	c.workOff()
+	require.True(c.t, c.awaitsMessage(instance))
+	return instance
+}
+
+func TestNothingOvertakesAMessageForAWaitThatATimerOpened(t *testing.T) {
+	for name, story := range map[string]struct {
+		rest     string
+		messages int
+		next     func() *api.Request
+	}{
+		"a signal":  {"hear: intermediateCatchEvent; signal s3\ntake -> hear", 1, func() *api.Request { return broadcast("s3", nil) }},
+		"a message": {"more: receiveTask; message shipped k2\ntake -> more", 1, func() *api.Request { return publish("shipped", "k2", 0, nil) }},
+		"a message for a child": {
+			"call: callActivity; call child\ntake -> call", 1, func() *api.Request { return publish("shipped", "k3", 0, nil) },
+		},
+		"a signal behind a message that was buffered earlier": {
+			"again: receiveTask; message paid k2\nhear: intermediateCatchEvent; signal s3\ntake -> again -> hear", 2,
+			func() *api.Request { return broadcast("s3", nil) },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(40) {
+				c := newImpatientClient(newDayLongCluster(t), seed)
+				c.repeats = true
+				c.deploy("child", "more: receiveTask; message shipped k3\nstart -> more")
+				for n := range story.messages - 1 {
+					c.must(fmt.Sprint("paid", n), "", publish("paid", "k2", hour, nil))
+				}
+				instance := c.openWaitByTimer(story.rest)
+				c.publishPastHorizon("m", publish("paid", "k2", hour, nil))
+				c.ask("next", "", story.next())
+				c.now += second
+				c.settle()
+				require.True(t, c.hasEvent(instance, "INSTANCE_COMPLETED"), "seed %d", seed)
+				c.mustLeaveNothing()
+			}
+		})
+	}
+}
+
+func TestAMessageThatWillBeDeliveredDoesNotReadExpired(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.openWaitByTimer("")
+	message := c.must("m", "", publish("paid", "k2", second, nil))
+	other := c.must("other", "", publish("shipped", "k2", second, nil))
+	c.now += 2 * second
+	require.Equal(t, api.MessageStatus_BUFFERED, c.finalStatus(message).State)
+	require.Equal(t, api.MessageStatus_EXPIRED, c.finalStatus(other).State, "only the mailbox of that wait is held up")
+	c.settle()
+	require.Equal(t, api.MessageStatus_DELIVERED, c.finalStatus(message).State)
+}
+
+func TestAnExpiredMessageStaysSoWithoutAskingAgainUntilItIsRenewed(t *testing.T) {
+	c := newDayLongCluster(t)
+	message := c.must("m", "", publish("paid", "k2", second, nil))
+	c.now += 2 * second
+	require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(message).State)
+	require.Equal(t, api.MessageStatus_EXPIRED, c.finalStatus(message).State)
+	require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(message).State)
+	c.must("m", "", publish("paid", "k2", second, nil))
+	require.Equal(t, api.MessageStatus_BUFFERED, c.finalStatus(message).State)
+}
+
+func TestAHorizonComesInPagesAndCostsTheSameBehindAnyNumberOfWaitsAtOneMailbox(t *testing.T) {
+	const mailboxes = maxHorizonMailboxes + 10
+	query := func(crowd int) (pages [][]uint64, cost int) {
+		c := newDayLongCluster(t)
+		c.deploy("spread", fmt.Sprintf("take: receiveTask; message =string(n) k2; each n =for i in 1..%d return i\nstart -> take", mailboxes-1))
+		c.deploy("crowd", fmt.Sprintf("take: receiveTask; message item k2; each n =for i in 1..%d return i\nstart -> take", crowd))
+		c.must("spread", "k1", start("spread", "", nil))
+		c.must("crowd", "k1", start("crowd", "", nil))
+		c.workOff()
+		for q := (&record.HorizonQuery{LastMailbox: math.MaxUint64}); ; {
+			result := c.commit(c.shards[0], &record.Command{HorizonQuery: q})[0]
+			h := result.Receipt.Horizon
+			pages = append(pages, h.Mailboxes)
+			cost += result.Cost.Work
+			if h.LastMailbox == q.LastMailbox {
+				return pages, cost
+			}
+			q.FirstMailbox = h.LastMailbox + 1
+		}
+	}
+	pages, cost := query(2)
+	require.Len(t, pages[0], maxHorizonMailboxes)
+	require.Len(t, slices.Compact(slices.Concat(pages...)), mailboxes)
+	crowdedPages, crowdedCost := query(1000)
+	require.Equal(t, pages, crowdedPages)
+	require.Equal(t, cost, crowdedCost)
+}
+
+// The client waits for no acknowledgement here, and envelopes are held up for longer than messages live.
+func FuzzAnExpiredMessageIsNeverDelivered(f *testing.F) {
+	for seed := range uint64(100) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		t.Parallel()
+		c := newImpatientClient(newCluster(t), seed)
+		c.configure(24*time.Hour, 24*time.Hour)
+		c.deployDecisions("one: =1")
+		models := &sequenceModeller{Rand: rand.New(rand.NewPCG(seed, 2))}
+		models.process("p", 0, "")
+		for n, id := range models.ids {
+			c.deploy(id, models.sketches[n])
+		}
+		c.deploy("q", "take: receiveTask; message m0 k1\nlate: boundaryEvent; on take; duration PT1S\nnap: intermediateCatchEvent; duration PT1S\n"+
+			"start -> take -> nap -> take\nlate -> nap")
+		c.deploy("r", "start: startEvent; message m1\nnap: intermediateCatchEvent; duration PT2S\nstart -> nap")
+		var messages, expired []uint64
+		for n := range 400 {
+			id := fmt.Sprint("r", n)
+			c.doubt = []int64{0, 0, 300}[c.random.IntN(3)]
+			switch kind := c.random.IntN(20); {
+			case kind == 0:
+				c.must(id, id, start([]string{"p", "q"}[c.random.IntN(2)], "", nil))
+			case kind < 5:
+				req := publish(fmt.Sprint("m", c.random.IntN(2)), fmt.Sprint("k", 1+c.random.IntN(3)), c.random.Int64N(3)*second, nil)
+				messages = append(messages, c.must(id, "", req))
+			case kind < 7:
+				for _, job := range slices.Sorted(maps.Values(c.openJobs())) {
+					c.submit(c.command(id, "", complete(job, nil)))
+				}
+			case kind < 10:
+				c.now += c.random.Int64N(second)
+			case kind == 10:
+				c.slow = c.shards[c.random.IntN(len(c.shards))]
+			case kind < 14:
+				messages = slices.DeleteFunc(messages, func(key uint64) bool {
+					state := c.finalStatus(key).State
+					if state == api.MessageStatus_EXPIRED {
+						expired = append(expired, key)
+					}
+					return state != api.MessageStatus_BUFFERED
+				})
+			default:
+				for range c.random.IntN(8) {
+					c.step()
+				}
+			}
+		}
+		for range 100 { // Some pauses end only as time passes.
+			c.now += second
+			c.carryOnce()
+			c.workOff()
+		}
+		c.settle()
+		for _, key := range expired {
+			status := c.messageStatus(key)
+			require.Equal(t, api.MessageStatus_EXPIRED, status.State, "%v", status)
+		}
+		c.mustLeaveNothing()
+	})
+}

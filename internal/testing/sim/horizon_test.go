@@ -1,0 +1,192 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// A timer opens the first wait of a sleeper. Whoever sends to it can then overtake nothing.
+const sleeperModel = `
+nap: intermediateCatchEvent; duration PT4S
+paid: receiveTask; message paid =box
+hear: intermediateCatchEvent; signal =box
+shipped: receiveTask; message shipped =box
+start -> nap -> paid -> hear -> shipped`
+
+func publication(name, box string, timeToLive time.Duration) *api.Request {
+	return &api.Request{Op: &api.Request_Publish{Publish: &api.Publish{Name: name, CorrelationKey: box, TimeToLive: timeToLive.Milliseconds()}}}
+}
+
+func (w *world) messageState(key uint64) api.MessageStatus_State {
+	_, response := w.ask(&api.Request{Op: &api.Request_GetMessage{GetMessage: &api.GetMessage{MessageKey: key}}})
+	return response.GetMessage().GetState()
+}
+
+func (w *world) shardOfBox(box string) group {
+	return w.shardOf(record.Key(keys.New(keys.SlotOf(w.catalog().Salt, box), 1)))
+}
+
+// withSleepers runs a script on five nodes that have sleeperModel.
+func withSleepers(t *testing.T, seed uint64, script func(w *world)) {
+	w := simulate(t, plainPlan(seed, 5), logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		w.deploy(sketched("sleeper", sleeperModel))
+		script(w)
+	})
+	require.Empty(t, w.failures)
+}
+
+// A sleeper is an instance of sleeperModel.
+type sleeper struct {
+	key uint64
+	box string
+}
+
+// wakeWhileSeparated has many timers open their waits during a partition, and calls f for each instance once its wait is open.
+func (w *world) wakeWhileSeparated(f func(sleeper)) {
+	sleepers := make([]*sleeper, 8*len(w.layout().Shards))
+	for n := range sleepers {
+		sleepers[n] = &sleeper{box: w.fresh("box")}
+	}
+	all(w, sleepers, func(s *sleeper) { s.key = w.startWith("sleeper", fmt.Sprintf(`{"box":%q}`, s.box)) })
+	faults := taskGroup{scheduler: &w.scheduler}
+	faults.spawn(func() { separations["partition"](w) })
+	all(w, sleepers, func(s *sleeper) {
+		w.mustHaveEvent(record.Key(s.key), record.MessageWaitOpened)
+		f(*s)
+	})
+	w.must(w.eventually(time.Minute, faults.idle), "the fault never ended")
+}
+
+func TestAMessageForAWaitThatATimerOpenedIsTakenBeforeItIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "partition", func(t *testing.T, seed uint64) {
+		withSleepers(t, seed, func(w *world) {
+			w.wakeWhileSeparated(func(s sleeper) {
+				w.command(publication("paid", s.box, 0))
+				w.command(&api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: s.box}}})
+				w.command(publication("shipped", s.box, 0))
+				w.mustHaveEvent(record.Key(s.key), "INSTANCE_COMPLETED")
+			})
+		})
+	})
+}
+
+func TestACorrelationIsNotRefusedBesideAWaitThatATimerOpened(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "partition", func(t *testing.T, seed uint64) {
+		withSleepers(t, seed, func(w *world) {
+			w.wakeWhileSeparated(func(s sleeper) {
+				req := publication("paid", s.box, 0)
+				req.GetPublish().NeedsReceiver = true
+				response := w.command(req)
+				w.must(response.Code == api.Code_OK, "the message for instance %d got %s: %s", s.key, response.Code, response.Detail)
+			})
+		})
+	})
+}
+
+// No timer is needed here, since the starts are not acknowledged.
+func TestAMessageReadsExpiredOnlyOnceNoWaitCanTakeIt(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "partition", func(t *testing.T, seed uint64) {
+		withSleepers(t, seed, func(w *world) {
+			w.deploy(sketched("reader", "read: receiveTask; message letter =box\nstart -> read"))
+			old := w.command(publication("letter", w.fresh("box"), 0)).Key
+			w.sleep(time.Second)
+			w.must(w.messageState(old) == api.MessageStatus_EXPIRED, "a message that nobody waits for has not expired")
+
+			faults := taskGroup{scheduler: &w.scheduler}
+			faults.spawn(func() { separations["partition"](w) })
+			w.sleep(3 * time.Second)
+			var expired, messages []uint64
+			all(w, slices.Repeat(w.nodes, 8), func(via *node) {
+				box := w.fresh("box")
+				w.exchange(via, &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "reader", Variables: fmt.Appendf(nil, `{"box":%q}`, box)}}})
+				message := w.command(publication("letter", box, 0)).Key
+				messages = append(messages, message)
+				w.sleep(time.Second)
+				if w.messageState(message) == api.MessageStatus_EXPIRED {
+					expired = append(expired, message)
+				}
+				w.must(w.messageState(old) == api.MessageStatus_EXPIRED, "an outage has made an expired message read as buffered again")
+			})
+			w.must(w.eventually(time.Minute, faults.idle), "the fault never ended")
+			w.sleep(15 * time.Second)
+			for _, message := range messages {
+				state := w.messageState(message)
+				w.must(state != api.MessageStatus_BUFFERED, "message %d neither expires nor is taken", message)
+				w.must(state == api.MessageStatus_EXPIRED || !slices.Contains(expired, message), "message %d has expired, and was then delivered", message)
+			}
+		})
+	})
+}
+
+func TestOnlyAMessageThatATimedWaitMayYetTakeNeedsEveryShard(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "two-dead", func(t *testing.T, seed uint64) {
+		withSleepers(t, seed, func(w *world) {
+			dead := w.groups()[1].nodes[:2]
+			isLive := func(g group) bool { return !slices.Contains(g.nodes, dead[0]) || !slices.Contains(g.nodes, dead[1]) }
+			liveBox := func() string {
+				for {
+					if box := w.fresh("box"); isLive(w.shardOfBox(box)) {
+						return box
+					}
+				}
+			}
+			var awake sleeper
+			for awake.key == 0 || !isLive(w.shardOf(record.Key(awake.key))) {
+				awake.box = liveBox()
+				awake.key = w.startWith("sleeper", fmt.Sprintf(`{"box":%q}`, awake.box))
+			}
+			defer w.stopAll(record.Kill, dead...)()
+			w.sleep(10 * time.Second)
+			mustGet := func(want api.Code, req *api.Request) {
+				_, response := w.exchange(w.others(dead...)[0], req)
+				w.must(response.GetCode() == want, "%v got %v", req, response)
+			}
+			mustGet(api.Code_OK, publication("paid", awake.box, time.Hour))
+			mustGet(api.Code_OK, publication("shipped", liveBox(), time.Hour))
+			mustGet(api.Code_UNKNOWN, publication("paid", liveBox(), time.Hour))
+		})
+	})
+}
+
+func TestAWorkersMessagesAreTakenAlthoughTheStartIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
+	missed := 0
+	withSleepers(t, 1, func(w *world) {
+		w.deploy(sketched("asker", "ask: serviceTask; job ask\nfirst: receiveTask; message first =box\nsecond: receiveTask; message second =box\n"+
+			"start -> ask\nstart -> first -> second"))
+		faults := taskGroup{scheduler: &w.scheduler}
+		faults.spawn(func() { separations["partition"](w) })
+		w.sleep(3 * time.Second)
+		all(w, slices.Repeat(w.nodes, 30), func(via *node) {
+			w.exchange(via, &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "asker", Variables: fmt.Appendf(nil, `{"box":%q}`, w.fresh("box"))}}})
+		})
+		all(w, w.activate("ask", 150), func(job *api.Job) {
+			var variables struct{ Box string }
+			require.NoError(t, json.Unmarshal(job.Variables, &variables))
+			w.command(publication("first", variables.Box, time.Hour))
+			second := w.command(publication("second", variables.Box, 0)).Key
+			w.must(w.eventually(time.Minute, faults.idle), "the fault never ended")
+			w.sleep(15 * time.Second)
+			if w.messageState(second) != api.MessageStatus_DELIVERED {
+				missed++
+			}
+		})
+	})
+	knownissue.Expect(t, "unacknowledged-wait", func(t testing.TB) { require.Zero(t, missed) })
+}
