@@ -329,6 +329,7 @@ func (n *node) spoil() {
 	n.diskFaulty = true
 	n.unsound = true
 	n.hasDiskBack = false
+	n.caughtUp = map[uint64]bool{}
 	if !n.spoiled {
 		n.spoiled = true
 		n.world.spawn(n.attendUntilSound)
@@ -341,8 +342,8 @@ func (n *node) attendUntilSound() {
 	w := n.world
 	for ; n.spoiled; w.sleep(time.Second) {
 		for _, other := range w.nodes {
-			if other.rebooted && (!other.spoiled || other.hasDiskBack) {
-				other.vouchForDisk(func(r replica.Status) bool { return n.holds(r.Group) && (!r.Wait.Lost || other.hasDiskBack) })
+			if other.rebooted && (!other.spoiled || other.hasDiskBack || other != n && len(other.caughtUp) > 0) {
+				other.vouchForDisk(func(r replica.Status) bool { return n.holds(r.Group) && other.hasSoundReplica(r) })
 			}
 		}
 		// A rebooted replica that is sealed reports no wait, so the order has to go to the one with the bad disk.
@@ -351,6 +352,11 @@ func (n *node) attendUntilSound() {
 			n.endWaits(func(r replica.Status) bool { return r.Wait.AtHand && w.anyRebooted(r.Wait.Nodes) })
 		}
 	}
+}
+
+// hasSoundReplica reports whether the operator knows that a waiting replica has lost nothing.
+func (n *node) hasSoundReplica(r replica.Status) bool {
+	return n.hasDiskBack || !r.Wait.Lost && (!n.spoiled || n.caughtUp[r.Group])
 }
 
 // anyRebooted reports whether a member with one of the ids has rebooted.
@@ -427,7 +433,7 @@ func (n *node) watchRecovery() {
 	joined := sync.OnceFunc(w.logFault(record.Delay, joiningNote, []*node{n}, nil))
 	for ; ; w.sleep(200 * time.Millisecond) {
 		n.orderFounding()
-		if p := n.process; n.unsound && !n.diskFaulty && n.ready() && p == n.process {
+		if n.unsound && !n.diskFaulty && n.checkReplicas() {
 			n.unsound = n.corrupted
 			n.spoiled = n.corrupted
 			joined()
@@ -436,4 +442,19 @@ func (n *node) watchRecovery() {
 			n.rebooted = false
 		}
 	}
+}
+
+// checkReplicas notes which replicas have caught up since the node had a bad disk, and reports whether it is ready.
+func (n *node) checkReplicas() bool {
+	p := n.process
+	health, ok := n.health()
+	if !ok || p != n.process {
+		return false
+	}
+	for _, r := range health.Replicas {
+		if r.Verified && n.spoiled && !n.corrupted {
+			n.caughtUp[r.Group] = true
+		}
+	}
+	return health.Trouble == ""
 }

@@ -57,6 +57,8 @@ type node struct {
 	spoiled, rebooted bool
 	// awaitsDisk says that its disk is one of several bad ones, and is going to be put back. hasDiskBack says that it has been.
 	awaitsDisk, hasDiskBack bool
+	// caughtUp has the groups whose replicas have been verified since it was last spoiled. Others may still keep it from being ready.
+	caughtUp map[uint64]bool
 	// keepsMark spares the log's mark when the power is lost, so that the node can notice an older disk.
 	// That is for the one loss which the contract excepts: two older copies that both come with a reboot.
 	keepsMark bool
