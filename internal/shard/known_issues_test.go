@@ -22,17 +22,20 @@ func TestALoopTakesNoMessageAtAWaitThatOpenedAfterItsTimeToLive(t *testing.T) {
 	knownissue.Expect(t, "taken-after-time-to-live", func(t testing.TB) { require.NotContains(t, c.messagesTakenBy(instance), sent[2]) })
 }
 
-func TestALoopKeepsUpWithItsSenderOrTheSenderIsRefused(t *testing.T) {
+// The worker completes its job only when its ten messages have been acknowledged.
+func TestALoopKeepsUpWithItsOwnWorker(t *testing.T) {
 	const timeToLive, turn = second, 100
 	c := newDayLongCluster(t)
 	c.deploy("p", workingLoop)
 	instance := c.must("r", "k1", start("p", "", nil))
 	c.settle()
 	accepted := 0
-	for round := range 30 {
-		for n := range 10 {
-			if c.submit(c.command(fmt.Sprint(round, "-", n), "", publish("item", "k2", timeToLive, nil))).Code == api.Code_OK {
+	for range 30 {
+		for until := accepted + 10; accepted < until; {
+			if c.submit(c.command(fmt.Sprint(accepted), "", publish("item", "k2", timeToLive, nil))).Code == api.Code_OK {
 				accepted++
+			} else {
+				c.now += api.RetryAfter.Milliseconds()
 			}
 		}
 		c.settle()

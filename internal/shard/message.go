@@ -184,11 +184,11 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
 			"%d messages of this name and correlation key have been taken, and the waits that follow them are not open yet; nothing was stored, try again later", maxDelayedAcks)
 	}
-	if consumer := mb.overdueConsumer(b); consumer != nil {
+	if consumer := mb.overdueConsumer(b, op.TimeToLive); consumer != nil {
 		mb.noteRefusal(b)
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
-			"process %q is %d messages of this name and correlation key behind, and they are outliving their time to live; "+
-				"nothing was stored, try again later", consumer.ProcessId, maxInLine)
+			"process %q is %d messages of this name and correlation key behind, and would not reach this one within its time to live; "+
+				"nothing was stored, try again later", consumer.ProcessId, b.acknowledgedInLine(consumer))
 	}
 
 	key := mb.newKey(cmd.Slot)

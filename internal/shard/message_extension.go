@@ -34,13 +34,9 @@ import (
 //     is what the cursor, the status and the sweep go by.
 //  4. The consumer's stays alone would let a stream of instances, which each wait once, pass an extension from one to
 //     the next. So it also keeps their reaches: an instance extends only what was alive at its first stay.
-//  5. A mailbox refuses publications while maxInLine messages are in line for an instance that has come back, and
-//     the first of them has outlived its own time to live. The sender may be the worker for whose job the instance is
-//     waiting. So the refusals end halfway through an extension, and each counts as a stay until it may be retried.
-const (
-	maxInLine = maxDelayedAcks
-	maxStays  = 16
-)
+//  5. A mailbox refuses publications that a loop would not reach in time (message_pace.go). The loop may be waiting for
+//     the sender, so each refusal counts as a stay until it may be retried.
+const maxStays = 16
 
 // noteDeparture extends the messages that are in line, if an update says that a wait has closed and
 // another may follow. Updates may be repeated, and may come in any order.
@@ -60,6 +56,9 @@ func (mb *mailboxTable) noteDeparture(b *mailbox, consumer *record.Consumer, upd
 	if earlier := mb.storedStays(b, consumer, t); len(earlier) > 0 && lastDeparture(earlier) != update.LeftAt {
 		consumer.ReturnedAt = max(consumer.ReturnedAt, lastDeparture(earlier), update.LeftAt)
 	}
+	if answersOffer && update.Took != 0 {
+		notePace(consumer, update.LeftAt, 1+len(update.TookFollowing))
+	}
 	mb.addStays(b, consumer, t, []*record.Stay{{Since: claimedSince(t), Until: update.LeftAt}})
 }
 
@@ -68,6 +67,8 @@ func dropStays(consumer *record.Consumer) {
 	consumer.Refusals = nil
 	consumer.Reaches = nil
 	consumer.ReturnedAt = 0
+	consumer.TookAt = 0
+	consumer.Turn = 0
 }
 
 // addStays records some stays of a subscription's instance.
@@ -297,24 +298,4 @@ func (mb *mailboxTable) expiryOf(b *mailbox, msg *record.Message) int64 {
 // hasLoop reports whether an instance has come back for the messages that are in line.
 func (b *mailbox) hasLoop() bool {
 	return slices.ContainsFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.ReturnedAt != 0 })
-}
-
-// overdueConsumer returns a consumer whose line is full and is kept alive only by extensions, or nil.
-func (mb *mailboxTable) overdueConsumer(b *mailbox) *record.Consumer {
-	for _, consumer := range b.Consumers {
-		passed := max(consumer.Cursor, consumer.OfferedPosition)
-		if consumer.ReturnedAt == 0 || b.Last-passed < maxInLine {
-			continue
-		}
-		first := mb.bufferedAfter(b, passed)
-		if first == nil || first.ExpiresAt >= mb.meta.Now {
-			continue
-		}
-		// This goes by departures alone, so that refusals cannot prolong themselves.
-		extendedUntil := min(extendedAt(consumer, first), consumer.ReturnedAt) + first.TimeToLive
-		if consumer.OfferedTo != nil || min(extendedUntil, extendedExpiry(consumer, first))-mb.meta.Now > first.TimeToLive/2 {
-			return consumer
-		}
-	}
-	return nil
 }

@@ -126,6 +126,26 @@ func (c *cluster) finishTurn(instance uint64, turn int64) {
 	c.settle()
 }
 
+func TestALoopKeepsUpWithItsSenderOrTheSenderIsRefused(t *testing.T) {
+	const timeToLive, turn = second, 100
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	accepted := 0
+	for round := range 30 {
+		for n := range 10 {
+			if c.submit(c.command(fmt.Sprint(round, "-", n), "", publish("item", "k2", timeToLive, nil))).Code == api.Code_OK {
+				accepted++
+			}
+		}
+		c.settle()
+		c.finishTurn(instance, turn)
+	}
+	behind := accepted - len(c.messagesTakenBy(instance))
+	require.LessOrEqual(t, behind, int(2*timeToLive/turn))
+}
+
 // A sender publishes ten messages for each turn of the loop, and they live for fifty turns.
 func TestALoopThatWorksBetweenItsWaitsTakesWhatIsAcknowledged(t *testing.T) {
 	for name, place := range places {
@@ -146,9 +166,9 @@ func TestALoopThatWorksBetweenItsWaitsTakesWhatIsAcknowledged(t *testing.T) {
 						c.finishTurn(instance, turn)
 					}
 				}
-				require.InDelta(t, maxInLine, len(accepted)-len(c.messagesTakenBy(instance)), 1, "the line is full, and no longer")
+				require.InDelta(t, 50, len(accepted)-len(c.messagesTakenBy(instance)), 1, "the line is full, and no longer")
 				require.Equal(t, accepted[0], c.must("0", "", publish("item", "k2", 50*turn, nil)), "a repeat is not refused")
-				for range maxInLine + 1 {
+				for range 50 + 1 {
 					c.finishTurn(instance, turn)
 				}
 				require.True(t, slices.Equal(accepted, c.messagesTakenBy(instance)))
@@ -159,7 +179,7 @@ func TestALoopThatWorksBetweenItsWaitsTakesWhatIsAcknowledged(t *testing.T) {
 }
 
 // A sender publishes a hundred messages a second, which live for 5 s. The loop's job takes 100 ms, and
-// envelopes move only every 20 ms. The loop needs minutes for what it is sent in 15 s.
+// envelopes move only every 20 ms. The loop would need minutes for what it is sent in 15 s.
 func TestALoopBehindSlowEnvelopesTakesWhatIsAcknowledged(t *testing.T) {
 	for name, place := range places {
 		t.Run(name, func(t *testing.T) {
@@ -172,7 +192,12 @@ func TestALoopBehindSlowEnvelopesTakesWhatIsAcknowledged(t *testing.T) {
 			for tick := range 25_000 {
 				c.now += 10
 				if tick < 1500 {
-					accepted = append(accepted, c.must(fmt.Sprint(tick), "", publish("item", "k2", 5*second, nil)))
+					if result := c.submit(c.command(fmt.Sprint(tick), "", publish("item", "k2", 5*second, nil))); result.Code == api.Code_OK {
+						accepted = append(accepted, result.Key)
+					} else {
+						require.Equal(t, api.Code_RESOURCE_EXHAUSTED, result.Code)
+						require.Greater(t, len(accepted)-len(c.messagesTakenBy(instance)), 30, "a short line refuses")
+					}
 				}
 				if tick%2 == 0 {
 					c.deliverOnce()
@@ -190,10 +215,35 @@ func TestALoopBehindSlowEnvelopesTakesWhatIsAcknowledged(t *testing.T) {
 	}
 }
 
+// The loop is away for most of its messages' time to live, and its sender goes on all the while.
+func TestALoopWithLongTurnsDoesNotFallEverFurtherBehind(t *testing.T) {
+	const timeToLive, step, stepsInTurn = 5 * second, 100, 45
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	var accepted []uint64
+	for n := range 100 * stepsInTurn {
+		if result := c.submit(c.command(fmt.Sprint(n), "", publish("item", "k2", timeToLive, nil))); result.Code == api.Code_OK {
+			accepted = append(accepted, result.Key)
+		}
+		c.settle()
+		c.now += step
+		if n%stepsInTurn == 0 {
+			c.finishTurn(instance, 0)
+		}
+	}
+	require.LessOrEqual(t, len(accepted)-len(c.messagesTakenBy(instance)), 2*leastLine)
+	for range 2 * leastLine {
+		c.finishTurn(instance, stepsInTurn*step)
+	}
+	require.Equal(t, accepted, c.messagesTakenBy(instance))
+}
+
 // The loop's own worker publishes in each of two jobs, and repeats a refused message before it completes its job.
 func TestALoopTakesAllThatItsOwnWorkerPublishes(t *testing.T) {
 	const turn, timeToLive = 100, 5 * second
-	for _, burst := range []int{30, maxInLine + 100} {
+	for _, burst := range []int{30, maxDelayedAcks + 100} {
 		t.Run(fmt.Sprint(burst), func(t *testing.T) {
 			c := newDayLongCluster(t)
 			c.deploy("p", workingLoop)
@@ -218,7 +268,7 @@ func TestALoopTakesAllThatItsOwnWorkerPublishes(t *testing.T) {
 			for range 60 {
 				c.finishTurn(instance, turn)
 			}
-			require.Equal(t, burst > maxInLine, publishBurst(30) > 0, "only a full line refuses")
+			require.Equal(t, burst > maxDelayedAcks, publishBurst(30) > 0, "only a full line refuses")
 			for range sent {
 				c.finishTurn(instance, turn)
 			}

@@ -222,7 +222,8 @@ func TestMessagesDoNotExpireWhileTheirLoopsWorkerIsRefused(t *testing.T) {
 		for range 20 {
 			cmd := c.command(fmt.Sprint(len(accepted)), "", publish("item", "k2", timeToLive, nil))
 			result := c.submit(cmd)
-			if result.Code == api.Code_RESOURCE_EXHAUSTED {
+			// Each wait lets the line be four times as long.
+			for line := leastLine; result.Code == api.Code_RESOURCE_EXHAUSTED && line <= len(accepted); line *= 4 {
 				refusals++
 				c.now += api.RetryAfter.Milliseconds()
 				result = c.submit(cmd)
@@ -230,7 +231,7 @@ func TestMessagesDoNotExpireWhileTheirLoopsWorkerIsRefused(t *testing.T) {
 			require.Equal(t, api.Code_OK, result.Code, "refusals do not prolong themselves")
 			accepted = append(accepted, result.Key)
 		}
-		require.Less(t, len(accepted), 2*maxInLine, "a full line goes on refusing")
+		require.Less(t, len(accepted), 2*maxDelayedAcks, "a full line goes on refusing")
 		c.finishTurn(instance, 100)
 	}
 	for range accepted {

@@ -5091,6 +5091,10 @@ type Consumer struct {
 	Reaches []*Stay `protobuf:"bytes,41,rep,name=reaches,proto3" json:"reaches,omitempty"`
 	// The latest departure of an instance that had left before.
 	ReturnedAt int64 `protobuf:"varint,42,opt,name=returned_at,json=returnedAt,proto3" json:"returned_at,omitempty"`
+	// When the process last left a wait with a message, and about how many microseconds it needs for each.
+	// Like the stays, they are dropped when its line is empty.
+	TookAt int64 `protobuf:"varint,60,opt,name=took_at,json=tookAt,proto3" json:"took_at,omitempty"`
+	Turn   int64 `protobuf:"varint,61,opt,name=turn,proto3" json:"turn,omitempty"`
 	// No subscription whose key ends in less than this may take a skipped message.
 	SearchFrom []byte `protobuf:"bytes,43,opt,name=search_from,json=searchFrom,proto3" json:"search_from,omitempty"`
 	// That search was put off, so a subscription may have a claim that it has not found yet.
@@ -5276,6 +5280,20 @@ func (x *Consumer) GetReaches() []*Stay {
 func (x *Consumer) GetReturnedAt() int64 {
 	if x != nil {
 		return x.ReturnedAt
+	}
+	return 0
+}
+
+func (x *Consumer) GetTookAt() int64 {
+	if x != nil {
+		return x.TookAt
+	}
+	return 0
+}
+
+func (x *Consumer) GetTurn() int64 {
+	if x != nil {
+		return x.Turn
 	}
 	return 0
 }
@@ -7049,7 +7067,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fsegment_life\x18n \x01(\x03R\vsegmentLife\x12\x18\n" +
 	"\arenewal\x18\a \x01(\bR\arenewal\x12 \n" +
 	"\ftime_to_live\x18\b \x01(\x03R\n" +
-	"timeToLive\"\x82\b\n" +
+	"timeToLive\"\xaf\b\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -7075,7 +7093,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\brefusals\x18( \x03(\v2\x18.millrace.record.v1.StayR\brefusals\x122\n" +
 	"\areaches\x18) \x03(\v2\x18.millrace.record.v1.StayR\areaches\x12\x1f\n" +
 	"\vreturned_at\x18* \x01(\x03R\n" +
-	"returnedAt\x12\x1f\n" +
+	"returnedAt\x12\x17\n" +
+	"\atook_at\x18< \x01(\x03R\x06tookAt\x12\x12\n" +
+	"\x04turn\x18= \x01(\x03R\x04turn\x12\x1f\n" +
 	"\vsearch_from\x18+ \x01(\fR\n" +
 	"searchFrom\x12\x1c\n" +
 	"\tsearching\x18, \x01(\bR\tsearching\x12'\n" +

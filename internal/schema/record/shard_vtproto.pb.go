@@ -4556,6 +4556,20 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.Turn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Turn))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.TookAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TookAt))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Searching {
 		i--
 		if m.Searching {
@@ -7704,6 +7718,12 @@ func (m *Consumer) SizeVT() (n int) {
 	}
 	if m.Searching {
 		n += 3
+	}
+	if m.TookAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TookAt))
+	}
+	if m.Turn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Turn))
 	}
 	if m.OfferedAfterLoss != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferedAfterLoss))
@@ -19997,6 +20017,44 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Searching = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TookAt", wireType)
+			}
+			m.TookAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TookAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Turn", wireType)
+			}
+			m.Turn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Turn |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 86:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OfferedAfterLoss", wireType)
