@@ -1,9 +1,22 @@
 # Some requests read the whole of a wide instance, and the memory budget is no hard limit
 
-**How it showed.** A message to the key of an instance with 4,000 waits costs four times as much as with 1,000. The same is true of a read of its elements, a modification, a migration and a signal.
+**How it showed.** A message to the key of an instance with 4,000 waits cost four times as much as with 1,000.
 
-**Cause.** A wide instance's pages are found by item. These requests look for a name or an element, for which there is no index. Queues to other nodes, and one log entry, have bounds that do not shrink with the memory budget.
+**Cause.** A wide instance's pages were found only by an ID or a key. A message looks for a name.
 
-**Still open.** No fix has been tried yet. The limit on an instance's active elements bounds the cost.
+**Fix.** The pages have an index of their message waits by name (`internal/process/paging_names.go`). A message to an instance's key, and one that is taken from its inbox, read one page.
 
-**Test.** `TestAMessageToAnInstancesKeyCostsTheSameAtAnyWidth` in `internal/shard/known_issues_test.go` is expected to fail.
+**Still open.** These read every page. The limit of 50,000 elements and waits bounds that, and the meter is charged for it, but it does not shrink with the memory budget.
+
+- A read of the instance, and a search of its elements, jobs, incidents or variables.
+- A modification, which copies the instance in order to undo a refusal, and a migration, which rewrites every token.
+- A suspension, a resumption, a cancellation, a move of its timers, and a batch operation that looks at its elements.
+- A signal for it, and any request to it while it waits for a signal and its shard is delivering one.
+- A step that ends or examines a crowded scope: an interruption, an inclusive join, or a change that a condition may see.
+- A message in the inbox of an instance that is overfull, has postponed an interruption, or whose inbox has more names than a hundredth of its waits.
+
+Queues to other nodes, and one log entry, also have bounds that do not shrink with the budget. `TestAModificationCostsTheSameAtAnyWidth` in `internal/shard/known_issues_test.go` is expected to fail.
+
+**Test.** `TestAMessageToAnInstancesKeyCostsTheSameAtAnyWidth` in `internal/shard/journal_pages_test.go` fails without the fix. `TestMessagesToAWideInstancesKeyGoToItsOldestWaits` checks the order.
+
+**Cost.** One more row for each message wait of a wide instance.

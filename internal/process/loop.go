@@ -86,7 +86,10 @@ func (l *loop) loadResults() {
 	}
 	l.resultsAbsent = false
 	saved.paging.absentBytes -= l.resultBytes
-	saved.paging.rows.Scan(resultRow, saved.bodyID, func(item uint64, value []byte) { l.setResult(int(item), value) })
+	saved.paging.rows.Scan(PageKey{resultRow, saved.bodyID, 0}, func(item uint64, value []byte) bool {
+		l.setResult(int(item), value)
+		return true
+	})
 	for _, result := range l.unsaved {
 		l.setResult(result.item, result.value)
 	}

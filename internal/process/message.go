@@ -1,7 +1,7 @@
 package process
 
 import (
-	"slices"
+	"unicode/utf8"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -71,15 +71,10 @@ func (r *Runner) Send(inst *Instance, c Cause, req *api.SendMessage) ([]byte, *R
 	}
 	r.begin(inst, &c)
 	e := event{kind: messageReceived, name: req.Name, variables: req.Variables}
-	if inst.Awaits(MessageWait) {
-		inst.loadAll()
-	}
-	i := slices.IndexFunc(inst.waits, func(w *Wait) bool {
-		return w.Kind == MessageWait && w.Name == req.Name && inst.doomedSince(w.token, w.element) == 0
-	})
+	w := inst.waitForSent(req.Name)
 	// A paused or overfull instance can have both an open wait and older messages for it. Those go
 	// first, so this one joins the inbox.
-	if i < 0 || len(inst.inbox[req.Name]) > 0 || inst.tooFullFor(inst.waits[i].element) {
+	if w == nil || len(inst.inbox[req.Name]) > 0 || inst.tooFullFor(w.element) {
 		if !inst.hasRoom(inboxSize(req.Name, req.Variables)) {
 			return nil, tooLarge()
 		}
@@ -87,12 +82,24 @@ func (r *Runner) Send(inst *Instance, c Cause, req *api.SendMessage) ([]byte, *R
 		r.emitAbout(&inst.root, &e)
 		return r.finish(), nil
 	}
-	w := inst.waits[i]
 	if _, fits := r.route(w.element, w.token.scopeFor(w.element), req.Variables, 0); !fits {
 		return nil, tooLarge()
 	}
 	r.trigger(w, &e, req.Variables, 0)
 	return r.finish(), nil
+}
+
+// waitForSent returns the oldest wait for a name that no postponed interruption will end, or nil.
+func (inst *Instance) waitForSent(name string) *Wait {
+	if oldest := inst.oldestMessageWait(name); oldest == nil || inst.doomedSince(oldest.token, oldest.element) == 0 {
+		return oldest
+	}
+	for w := range inst.Waits() {
+		if w.Kind == MessageWait && w.Name == name && inst.doomedSince(w.token, w.element) == 0 {
+			return w
+		}
+	}
+	return nil
 }
 
 // drainInbox delivers the oldest message in the inbox that has a wait. It delivers only one, so
@@ -103,13 +110,11 @@ func (r *Runner) drainInbox() {
 	if len(r.inst.inbox) == 0 || !r.inst.Awaits(MessageWait) {
 		return
 	}
-	r.inst.loadAll()
-	r.work += len(r.inst.waits)
 	var receiver *Wait
 	var oldest *inboxMessage
 	var name string
 	reserved := r.reservedMessages()
-	for _, w := range r.inst.waits {
+	for _, w := range r.waitsForInbox() {
 		if w.Kind != MessageWait {
 			continue
 		}
@@ -131,6 +136,38 @@ func (r *Runner) drainInbox() {
 	if receiver != nil {
 		r.takeFromInbox(receiver, name, *oldest)
 	}
+}
+
+// lookUpWork is the work of finding the oldest wait for a name, where looking at one wait is one unit.
+const lookUpWork = 100
+
+// waitsForInbox returns some waits, among which is the one that takes the next message from the inbox.
+func (r *Runner) waitsForInbox() []*Wait {
+	if work := len(r.inst.inbox) * lookUpWork; work < r.inst.waitCount() {
+		r.work += work
+		if waits, ok := r.inst.oldestWaitsForInbox(); ok {
+			return waits
+		}
+	}
+	r.inst.loadAll()
+	r.work += len(r.inst.waits)
+	return r.inst.waits
+}
+
+// oldestWaitsForInbox returns the oldest wait for each name in the inbox. It reports false if a later one may have to be served instead.
+func (inst *Instance) oldestWaitsForInbox() (waits []*Wait, ok bool) {
+	if len(inst.backlog.interruptions) > 0 || inst.overfull() {
+		return nil, false
+	}
+	for name := range inst.inbox {
+		if isPublishedName(name) {
+			return nil, false
+		}
+		if w := inst.oldestMessageWait(name); w != nil {
+			waits = append(waits, w)
+		}
+	}
+	return waits, true
 }
 
 // takeFromInbox gives w a message, which is the first under some name in the inbox.
@@ -184,6 +221,8 @@ const toInbox = 3
 
 // publishedName is the name of a published message in the inbox. It is not valid UTF-8, so no sent message has it.
 func publishedName(name, correlationKey string) string { return name + "\xff" + correlationKey }
+
+func isPublishedName(name string) bool { return !utf8.ValidString(name) }
 
 // inboxName returns the name under which the message of an event is in the inbox.
 func inboxName(e *event) string {

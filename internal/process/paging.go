@@ -23,7 +23,7 @@ import (
 //
 //   - A token with many children is crowded, and stays so. Each of its children heads a page, which also
 //     holds that child's descendants down to the next crowded ones. The root's page is in the core.
-//   - An index leads from the IDs and keys in a page to its head.
+//   - An index leads from the IDs and keys in a page, and the names of its message waits, to its head.
 //   - A large variable, and each piece of a long list of items that are yet to begin, is a blob.
 //   - Each result in an output collection has a row.
 //
@@ -45,6 +45,8 @@ type paging struct {
 	// pages describes the rows that have been read or written, by the ID of their head. A page that is here
 	// is never read again, even if its tokens have ended since.
 	pages map[uint64]*page
+	// openFrom has, for some groups of the index of names, an ID below which all their waits have closed.
+	openFrom map[uint64]uint64
 	// touched has the heads of the pages that may have changed.
 	touched []uint64
 
@@ -65,8 +67,8 @@ type PageStore interface {
 	// Get returns a row, or nil. Get and Scan hand out copies. They must not be charged to anything that
 	// replicas agree on, because which rows are read depends on what is in memory.
 	Get(key PageKey) []byte
-	// Scan visits the rows of one kind and group in the order of their numbers.
-	Scan(kind byte, group uint64, visit func(number uint64, value []byte))
+	// Scan visits the rows of one kind and group in the order of their numbers, from a key on, until visit returns false.
+	Scan(from PageKey, visit func(number uint64, value []byte) bool)
 	Put(key PageKey, value []byte)
 	Delete(key PageKey)
 	// Charge is called whenever a step needs many rows or a large one, whether or not they are in memory
@@ -82,11 +84,12 @@ type PageKey struct {
 
 // The kinds of row, with the group and number of each and, after the arrow, the value.
 const (
-	pageRow     = 'p' // 0, the ID of its head → the ID of the head's parent, tokens and waits
-	idIndexRow  = 'i' // 0, the ID of a token or a wait → the ID of the head
-	keyIndexRow = 'k' // 0, the key of an element, a job or an incident → the ID of the head
-	blobRow     = 'b' // the version of the Save that wrote it, a serial number → its bytes
-	resultRow   = 'r' // the ID of a multi-instance body, an item → its result
+	pageRow      = 'p' // 0, the ID of its head → the ID of the head's parent, tokens and waits
+	idIndexRow   = 'i' // 0, the ID of a token or a wait → the ID of the head
+	keyIndexRow  = 'k' // 0, the key of an element, a job or an incident → the ID of the head
+	nameIndexRow = 'n' // the hash of a message's name, the ID of a wait for it → the ID of the head
+	blobRow      = 'b' // the version of the Save that wrote it, a serial number → its bytes
+	resultRow    = 'r' // the ID of a multi-instance body, an item → its result
 )
 
 // A page is what is known of a page's row.
@@ -114,7 +117,7 @@ func (b *blob) load() []byte {
 }
 
 func newPaging(rows PageStore) *paging {
-	return &paging{rows: rows, pages: map[uint64]*page{}, savedFacts: map[Fact]int{}, absentFacts: map[Fact]int{}}
+	return &paging{rows: rows, pages: map[uint64]*page{}, openFrom: map[uint64]uint64{}, savedFacts: map[Fact]int{}, absentFacts: map[Fact]int{}}
 }
 
 // Open undoes Save, given the model that the instance had then.
@@ -203,6 +206,9 @@ func describePage(tokens []*token, hash uint64) *page {
 		}
 		for w := t.waits; w != nil; w = w.next {
 			described.owns = append(described.owns, PageKey{idIndexRow, 0, w.ID})
+			if w.Kind == MessageWait {
+				described.owns = append(described.owns, PageKey{nameIndexRow, hashOfName(w.Name), w.ID})
+			}
 		}
 		for _, key := range t.keys() {
 			if key != 0 {
@@ -362,13 +368,14 @@ func (inst *Instance) readAllPages() {
 	}
 	var orphans []orphan
 	if p.absentTokens > 0 {
-		p.rows.Scan(pageRow, 0, func(headID uint64, row []byte) {
+		p.rows.Scan(PageKey{Kind: pageRow}, func(headID uint64, row []byte) bool {
 			if p.pages[headID] == nil {
 				tokens, waits := inst.decodePage(headID, row)
 				inst.tokens = append(inst.tokens, tokens...)
 				inst.waits = append(inst.waits, waits...)
 				orphans = append(orphans, orphan{tokens[0], row})
 			}
+			return true
 		})
 	}
 	if p.absentTokens != 0 || p.absentWaits != 0 {

@@ -52,6 +52,7 @@ func (inst *Instance) Save(rows PageStore, limits PageLimits) (core []byte) {
 	}
 	w.deleteReleased()
 	p.touched = w.queue[:0]
+	clear(p.openFrom)
 	p.savedAt = inst.Version
 	p.savedTokens = inst.tokenCount() - len(tokens[1:])
 
@@ -130,7 +131,7 @@ func (w *pageWriter) replace(headID uint64, after *page) {
 	}
 	for _, key := range after.owns {
 		w.owned[key] = true
-		if !had[key] && (key.Kind == idIndexRow || key.Kind == keyIndexRow) {
+		if !had[key] && (key.Kind == idIndexRow || key.Kind == keyIndexRow || key.Kind == nameIndexRow) {
 			had[key] = true
 			p.rows.Put(key, appendNumbers(nil, headID))
 		}
@@ -152,7 +153,10 @@ func (w *pageWriter) deleteReleased() {
 			continue
 		}
 		var items []uint64
-		rows.Scan(resultRow, key.Group, func(item uint64, _ []byte) { items = append(items, item) })
+		rows.Scan(key, func(item uint64, _ []byte) bool {
+			items = append(items, item)
+			return true
+		})
 		for _, item := range items {
 			rows.Delete(PageKey{resultRow, key.Group, item})
 		}

@@ -22,16 +22,18 @@ func (m *memoryPages) Get(key PageKey) []byte {
 	return nil
 }
 
-func (m *memoryPages) Scan(kind byte, group uint64, visit func(uint64, []byte)) {
+func (m *memoryPages) Scan(from PageKey, visit func(uint64, []byte) bool) {
 	var numbers []uint64
 	for key := range m.rows {
-		if key.Kind == kind && key.Group == group {
+		if key.Kind == from.Kind && key.Group == from.Group && key.Number >= from.Number {
 			numbers = append(numbers, key.Number)
 		}
 	}
 	slices.Sort(numbers)
 	for _, number := range numbers {
-		visit(number, m.Get(PageKey{kind, group, number}))
+		if !visit(number, m.Get(PageKey{from.Kind, from.Group, number})) {
+			return
+		}
 	}
 }
 

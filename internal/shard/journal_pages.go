@@ -31,11 +31,10 @@ func (p pageRows) Get(key process.PageKey) []byte {
 	return bytes.Clone(p.table.rows.Unmetered.Get(p.key(key)))
 }
 
-func (p pageRows) Scan(kind byte, group uint64, visit func(number uint64, value []byte)) {
-	prefix := p.group(kind, group)
-	p.table.rows.Unmetered.Scan(prefix, p.group(kind, group).End(), func(key, value []byte) bool {
-		visit(rows.Number(key[len(prefix):]), bytes.Clone(value))
-		return true
+func (p pageRows) Scan(from process.PageKey, visit func(number uint64, value []byte) bool) {
+	prefix := p.group(from.Kind, from.Group)
+	p.table.rows.Unmetered.Scan(p.key(from), prefix.End(), func(key, value []byte) bool {
+		return visit(rows.Number(key[len(prefix):]), bytes.Clone(value))
 	})
 }
 

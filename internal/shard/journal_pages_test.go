@@ -134,3 +134,58 @@ func TestWhatIsCachedOfAWideInstanceChangesNoRowAndNoCost(t *testing.T) {
 		})
 	}
 }
+
+// costOnWideInstance returns the work of a request to an instance with many message waits, which is not in memory.
+func costOnWideInstance(t *testing.T, width int, request func(instance uint64) *api.Request) int {
+	c := newDayLongCluster(t)
+	c.deploy("p", fmt.Sprintf("take: receiveTask; message item =string(n); each n =for i in 1..%d return i\n", width)+
+		"next: receiveTask; message next k1\nmore: receiveTask; message more k1\nwork: serviceTask; job work\nstart -> take\nstart -> next -> more -> work")
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	c.must("early", "", send(instance, "more", nil))
+	c.home(instance).restart()
+	result := c.submit(c.command("m", "", request(instance)))
+	require.Equal(t, api.Code_OK, result.Code, result.Detail)
+	return result.Cost.Work
+}
+
+// The message "next" opens a wait that takes another from the inbox.
+func TestAMessageToAnInstancesKeyCostsTheSameAtAnyWidth(t *testing.T) {
+	for _, name := range []string{"item", "next", "unheard of"} {
+		message := func(instance uint64) *api.Request { return send(instance, name, nil) }
+		require.Less(t, costOnWideInstance(t, 4000, message), 2*costOnWideInstance(t, 1000, message), name)
+	}
+}
+
+// Every third wait is closed by a publication instead, and the messages come before, between and after the snapshots.
+func TestMessagesToAWideInstancesKeyGoToItsOldestWaits(t *testing.T) {
+	const items = 600
+	for _, cold := range []bool{false, true} {
+		c := newDayLongCluster(t)
+		c.deploy("p", fmt.Sprintf("gate: receiveTask; message go k1\ntake: receiveTask; message item =string(n); each n =for i in 1..%d return i; collect got =n - to\n", items)+
+			"start -> gate -> take -> end")
+		instance := c.must("r", "k1", start("p", "", nil))
+		for n := 1; n <= items; n++ {
+			variables := fmt.Appendf(nil, `{"to":%d}`, n)
+			if n > items/2 && n%3 == 0 {
+				continue
+			}
+			if n == items/2 {
+				c.must("go", "", send(instance, "go", nil))
+				c.settle()
+				for closed := items; closed > n; closed -= 3 {
+					c.must(fmt.Sprint("p", closed), "", publish("item", fmt.Sprint(closed), hour, fmt.Appendf(nil, `{"to":%d}`, closed)))
+					c.settle()
+				}
+			}
+			if cold {
+				c.home(instance).Reload()
+			}
+			c.must(fmt.Sprint(n), "", send(instance, "item", variables))
+		}
+		c.settle()
+		require.Contains(t, string(c.describe(instance).Variables), `"got":[0`+strings.Repeat(",0", items-1)+"]")
+		c.home(instance).mustFold(instance)
+		c.mustLeaveNothing()
+	}
+}

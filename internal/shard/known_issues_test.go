@@ -52,17 +52,10 @@ func TestAThrownSignalWithLargeVariablesArrivesInTime(t *testing.T) {
 	knownissue.Expect(t, "unfit-signals-accepted", func(t testing.TB) { require.LessOrEqual(t, took, int64(5*second)) })
 }
 
-func TestAMessageToAnInstancesKeyCostsTheSameAtAnyWidth(t *testing.T) {
-	cost := func(width int) int {
-		c := newDayLongCluster(t)
-		c.deploy("p", fmt.Sprintf("take: receiveTask; message item =string(n); each n =for i in 1..%d return i\nstart -> take", width))
-		instance := c.must("r", "k1", start("p", "", nil))
-		c.settle()
-		c.home(instance).restart()
-		return c.submit(c.command("m", "", send(instance, "item", nil))).Cost.Work
-	}
-	narrow := cost(1000)
-	wide := cost(4000)
+func TestAModificationCostsTheSameAtAnyWidth(t *testing.T) {
+	addJob := func(instance uint64) *api.Request { return activate(instance, "work", 1) }
+	narrow := costOnWideInstance(t, 1000, addJob)
+	wide := costOnWideInstance(t, 4000, addJob)
 	knownissue.Expect(t, "unbounded-wide-reads", func(t testing.TB) { require.Less(t, wide, 2*narrow) })
 }
 
