@@ -1,14 +1,19 @@
 # An instance that never comes to rest leaves its requests unknown
 
 **How it showed.** A start leads into an endless loop with an exit to a wait, or to the end of a child whose call is followed. It takes effect, but it and all its repeats get 504.
-So do the requests to an instance that gets them faster than its decisions are made, until that load ends. Nothing is lost or doubled.
+So did the requests to an instance that got them faster than its decisions were made, until that load ended. Nothing is lost or doubled.
 
-**Cause.** A request is [acknowledged once the waits that it leads to are in place](2027-01-02-acknowledgements.md). Whether a loop will take its exit cannot be told in advance.
-And a pending decision or a pause does not say whose work it is, so it holds up [every round](2027-01-02-bug-busy-instance-barrier.md) of the barrier.
+**Cause.** A request is [acknowledged once the waits that it leads to are in place](2027-01-02-acknowledgements.md). A pending decision or a pause did not say whose work it was, so it held up [every round](2027-01-02-bug-busy-instance-barrier.md) of the barrier.
 
-**Still open.** No fix was built. Answering after some number of steps would let the sender's next message or signal miss a wait behind a long but finite loop, and safety comes first.
-The second case could be mended by noting which request each decision and each postponed result belongs to.
+**Fix.** An instance takes its postponed results in order. So a round notes the instance's version, and stops waiting for the instance's own work once that has caught up to it. A result that continues the round's work, such as a child's, moves that mark on.
 
-**Test.** `TestAStartIsAcknowledgedAlthoughItsLoopNeverTakesItsExit` and `TestAnInstanceThatAlwaysHasADecisionPendingAcknowledgesItsRequests` in `internal/shard/known_issues_test.go`, which are expected to fail.
+**Still open.** That mark covers all the results before it. If each request's path has a decision and also a child's result or a buffered message, and the requests outrun the decisions, a round can grow for as long as the load lasts.
 
-**Cost.** None.
+The endless loop has no fix. Take a loop whose exit leads to a signal wait, and suppose that its start is acknowledged while it still runs. The exit may be taken in the very next step: its condition can read a counter or the time, or call a decision
+that is deployed later. Then the start was acknowledged before the wait that it opens, which P3 forbids, and a signal that is sent next is missed. The engine cannot know that the exit will never be taken, because the run so far is the same in both cases.
+So it may not acknowledge the start while the loop runs, and "unknown" is the only true answer. An operator can suspend or cancel the instance, which releases the reply.
+
+**Test.** `TestAnInstanceThatAlwaysHasADecisionPendingAcknowledgesItsRequests` and the paths with decisions in `TestABusyInstanceAcknowledgesEachRequestInItsTurn`, in `internal/shard/barrier_rounds_test.go`, fail without the fix.
+`TestAStartIsAcknowledgedAlthoughItsLoopNeverTakesItsExit` and `TestRequestsThatOutrunADecisionAndAChildAreAcknowledged` in `internal/shard/known_issues_test.go` are expected to fail.
+
+**Cost.** An instance's barrier row has two more fields, and is read and often written in each step of an instance that has work left.

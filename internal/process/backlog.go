@@ -212,9 +212,22 @@ func (r *Runner) variablesOf(p postponed) []byte {
 	return p.doc
 }
 
+// CaughtUpThrough returns a version up to which the latest step has found the work of all events done, although
+// later results were postponed. It returns zero if the step has found no such version.
+func (inst *Instance) CaughtUpThrough() uint64 { return inst.caughtUpThrough }
+
+func (r *Runner) hasOnlyBacklog() bool {
+	inst := r.inst
+	isWaiting := inst.awaitsCatalog() || inst.HasPending() || inst.Awaits(ParentWait)
+	return !isWaiting && len(inst.arrivals) == 0 && !r.conditions.outstanding() && r.resuming == 0 && !r.mayDrainInbox()
+}
+
 // resumeResult goes on with the first result of the backlog, or drops the first few that have lapsed.
 func (r *Runner) resumeResult() {
 	results := r.inst.backlog.results
+	if r.hasOnlyBacklog() {
+		r.inst.caughtUpThrough = results[0].version - 1
+	}
 	ended := 0
 	for ended < len(results) && r.inst.hasLapsed(results[ended]) {
 		r.inboxDue = r.inboxDue || results[ended].isMessage()

@@ -128,6 +128,8 @@ type execution struct {
 	pause *Wait
 	// resumePoint is the last one that the latest step passed; see bookmark.go.
 	resumePoint resumePoint
+	// caughtUpThrough is for CaughtUpThrough.
+	caughtUpThrough uint64
 
 	// spare is the last token removed, which the next element will use.
 	spare *token

@@ -163,6 +163,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	inst.closings = &r.closings
 	r.conditions.begin(inst)
 	inst.resumePoint = resumePoint{}
+	inst.caughtUpThrough = 0
 	clear(r.passedDown)
 }
 

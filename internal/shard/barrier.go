@@ -205,7 +205,7 @@ func (ab *ackBarriers) countEnvelope(m *record.Envelope, entered bool) {
 			row.left--
 		}
 	}
-	if row.envelopes() == 0 {
+	if row.envelopes() == 0 && row.workThrough == 0 {
 		row.barrierRounds = barrierRounds{}
 	}
 	ab.save(instance, row)
@@ -239,8 +239,9 @@ func (ab *ackBarriers) reviewInstance(key uint64) {
 	hasEnded := func(name uint64) bool { return i == nil || !busy && !row.blocks(name) }
 	if hasEnded(key) {
 		row.deepest = 0
-	} else if !busy {
-		ab.nextRound(&row)
+		row.barrierRounds = barrierRounds{}
+	} else {
+		ab.nextRound(&row, i, busy)
 	}
 	if i == nil || i.Pause() == nil {
 		row.pausedSteps = 0

@@ -47,12 +47,19 @@ type stepCause struct {
 	// buffered says that the step may take a message which was there before its wait. It then goes on with
 	// the work of the step that opened the wait.
 	buffered bool
+	// fromCall says that the step takes a child's result or throw, or the answer to its own throw.
+	fromCall bool
+	// childStarted says that it only notes the start of a child, which leads to nothing.
+	childStarted bool
 	// since is the Envelope.barrier_since of the call or the opening whose work the step continues, or zero.
 	since uint64
 }
 
 func causeOf(m *record.Envelope) stepCause {
-	return stepCause{depth: m.BarrierDepth, buffered: m.Offer != nil && !m.Offer.NothingOwed}
+	return stepCause{
+		depth: m.BarrierDepth, buffered: m.Offer != nil && !m.Offer.NothingOwed,
+		fromCall: m.Child != nil || m.Throw != nil, childStarted: m.Child != nil && !isLast(m.Child),
+	}
 }
 
 // causedBy runs some steps.
@@ -110,10 +117,14 @@ func (ab *ackBarriers) attachThrow(i *instance, m *record.Envelope) {
 
 // noteStep is called after each step of an instance, once all its envelopes are sent.
 func (ab *ackBarriers) noteStep(i *instance) {
-	if i.unsettled {
+	wasUnsettled := i.unsettled
+	if wasUnsettled {
 		ab.reviews = append(ab.reviews, i.Key)
 	}
 	i.unsettled = i.HeadsFor(bpmn.AllGoals)
+	if wasUnsettled || i.unsettled {
+		ab.noteProgress(i)
+	}
 	pause := i.Pause()
 	if pause == nil || !i.HeadsFor(bpmn.ToThrow) {
 		return

@@ -22,6 +22,8 @@ import (
 //     one from an instance that had work left, because it may be that work's.
 //  3. The round ends when its envelopes are confirmed and the instance is not busy. That releases whatever began to wait
 //     before the round did, and the next round begins.
+//  4. An instance with a backlog may be busy for as long as the requests last. But it takes its results in order. So the round
+//     notes the instance's version, and for this round the instance is no longer busy once it has caught up to that.
 
 // unknownOrigin is an Envelope.barrier_since that belongs to every round.
 const unknownOrigin = 1
@@ -41,7 +43,12 @@ type barrierRounds struct {
 	begun, passed uint64
 	// left counts the present round's unconfirmed envelopes.
 	left uint64
+	// workThrough is the version of the last event that may be the present round's, or zero if that is not known.
+	// doneThrough is the version up to which the instance's own work has been done since.
+	workThrough, doneThrough uint64
 }
+
+func (r barrierRounds) isWorkDone() bool { return r.workThrough != 0 && r.workThrough <= r.doneThrough }
 
 func (r barrierRounds) hasPassed(since uint64) bool { return since < r.passed }
 
@@ -52,12 +59,45 @@ func (ab *ackBarriers) raise(m *record.Envelope) {
 	ab.raised++
 	if m.BarrierSince == 0 && !m.Throw.GetEcho() {
 		m.BarrierSince = ab.cause.since
-		if i := ab.instances.cache.get(m.BarrierInstance); i == nil || i.unsettled {
+		if i := ab.instances.cache.get(m.BarrierInstance); i == nil || i.unsettled && !ab.isLaterWork(i) {
 			m.BarrierSince = unknownOrigin
 		}
 	}
 	if m.Wait != nil {
 		ab.oldestOpening = olderOrigin(ab.oldestOpening, m.BarrierSince)
+	}
+}
+
+// isLaterWork reports whether the present round has no part in what an instance has yet to do.
+func (ab *ackBarriers) isLaterWork(i *instance) bool {
+	row := ab.load(i.Key)
+	return row.isWorkDone() && !ab.mayContinueRound(row.barrierRounds)
+}
+
+// mayContinueRound reports whether the running step may go on with the work of one of a round's envelopes.
+func (ab *ackBarriers) mayContinueRound(r barrierRounds) bool {
+	switch {
+	case ab.cause.childStarted:
+		return false
+	case ab.cause.since != 0:
+		return ab.cause.since < r.begun
+	}
+	return ab.cause.buffered || ab.cause.fromCall || ab.cause.depth != 0 && ab.cause.depth != unfollowed
+}
+
+// noteProgress is called after each step of an instance that had work left, or that has now.
+func (ab *ackBarriers) noteProgress(i *instance) {
+	stored := ab.load(i.Key)
+	if stored.workThrough == 0 {
+		return
+	}
+	row := stored
+	row.doneThrough = max(row.doneThrough, i.CaughtUpThrough())
+	if ab.mayContinueRound(row.barrierRounds) {
+		row.workThrough = i.Version
+	}
+	if row != stored {
+		ab.save(i.Key, row)
 	}
 }
 
@@ -78,9 +118,13 @@ func (ab *ackBarriers) continueFromOpening(answer *record.Envelope) {
 // olderOrigin compares two values of Envelope.barrier_since, of which zero is the newest.
 func olderOrigin(a, b uint64) uint64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
-// nextRound ends the round of an instance that is not busy, and begins another, if the first has no envelopes left.
-func (ab *ackBarriers) nextRound(row *barrierRow) {
-	if row.left == 0 {
+// nextRound ends the round of an instance whose barrier stands, and begins another, if the first has nothing left.
+func (ab *ackBarriers) nextRound(row *barrierRow, i *instance, busy bool) {
+	hasBacklog := busy && i.HasBacklog()
+	if row.left == 0 && (!busy || row.isWorkDone() || hasBacklog && row.begun == 0) {
 		row.barrierRounds = barrierRounds{begun: ab.nextSerial(), passed: row.begun, left: row.envelopes()}
+	}
+	if hasBacklog && row.workThrough == 0 {
+		row.workThrough = i.Version
 	}
 }

@@ -112,20 +112,25 @@ func TestABusyInstanceAcknowledgesEachRequestInItsTurn(t *testing.T) {
 	const (
 		sent = "sent: receiveTask; message sent =string(mine)\n"
 		call = "call: callActivity; call waiter\n"
+		rule = "rule: businessRuleTask; with calledDecision decisionId one resultVariable one\n"
 	)
 	triggers := map[string]func(n int) *api.Request{
 		"message tick k2": func(n int) *api.Request { return publish("tick", "k2", 0, numbered(n)) },
 		"signal s3":       func(n int) *api.Request { return broadcast("s3", numbered(n)) },
 	}
 	for name, path := range map[string]string{
-		"a wait":                   sent + "in-start -> sent",
-		"a child":                  call + "in-start -> call",
-		"a wait after a child":     sent + "quick: callActivity; call quick\nin-start -> quick -> sent",
-		"a wait after an error":    sent + "fail: callActivity; call failer\ncaught: boundaryEvent; on fail; error E\nin-start -> fail\ncaught -> sent",
-		"a signal":                 "cry: endEvent; signal s2; input mine =mine\nin-start -> cry",
-		"a child's last signal":    "crier: callActivity; call crier\nin-start -> crier",
-		"a child after a message":  call + "take: receiveTask; message kept =string(mine)\nin-start -> take -> call",
-		"a child after a decision": call + "rule: businessRuleTask; with calledDecision decisionId one resultVariable one\nin-start -> rule -> call",
+		"a wait":                         sent + "in-start -> sent",
+		"a child":                        call + "in-start -> call",
+		"a wait after a child":           sent + "quick: callActivity; call quick\nin-start -> quick -> sent",
+		"a wait after an error":          sent + "fail: callActivity; call failer\ncaught: boundaryEvent; on fail; error E\nin-start -> fail\ncaught -> sent",
+		"a signal":                       "cry: endEvent; signal s2; input mine =mine\nin-start -> cry",
+		"a child's last signal":          "crier: callActivity; call crier\nin-start -> crier",
+		"a child after a message":        call + "take: receiveTask; message kept =string(mine)\nin-start -> take -> call",
+		"a child after a decision":       call + rule + "in-start -> rule -> call",
+		"a decision after a child":       sent + rule + "quick: callActivity; call quick\nin-start -> quick -> rule -> sent",
+		"a decision after an error":      sent + rule + "fail: callActivity; call failer\ncaught: boundaryEvent; on fail; error E\nin-start -> fail\ncaught -> rule -> sent",
+		"a decision, a child and a wait": sent + rule + "quick: callActivity; call quick\nin-start -> rule -> quick -> sent",
+		"a message after a decision":     sent + rule + "take: receiveTask; message kept =string(mine)\nin-start -> rule -> take -> sent",
 	} {
 		for trigger, request := range triggers {
 			t.Run(trigger+" leads to "+name, func(t *testing.T) {
@@ -156,9 +161,11 @@ func TestABusyInstanceAcknowledgesEachRequestInItsTurn(t *testing.T) {
 					})
 					network.advance(ticksApart)
 				}
-				if !strings.Contains(path, "businessRuleTask") { // An instance that always has a decision to wait for is busy.
-					require.Greater(t, acknowledged, requests/2, "acknowledged under load")
+				least := requests / 2
+				if strings.Contains(path, rule) { // Decisions are made one at a time, and about as fast as the requests come.
+					least = requests / 4
 				}
+				require.Greater(t, acknowledged, least, "acknowledged under load")
 				network.advance(500)
 				require.Equal(t, requests, acknowledged)
 				c.committed = nil
@@ -166,4 +173,25 @@ func TestABusyInstanceAcknowledgesEachRequestInItsTurn(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnInstanceThatAlwaysHasADecisionPendingAcknowledgesItsRequests(t *testing.T) {
+	const requests = 250
+	c := newDayLongCluster(t)
+	c.deployDecisions("one: =1")
+	c.deploy("p", "work: serviceTask; job work\non: boundaryEvent; on work; signal s3; non-interrupting\n"+
+		"rule: businessRuleTask; with calledDecision decisionId one resultVariable one\nsent: receiveTask; message sent =string(n)\n"+
+		"start -> work\non -> rule -> sent")
+	c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	network := newHoldingNetwork(c, 1)
+	acknowledged := 0
+	for n := range requests {
+		network.ask(fmt.Sprint("g", n), broadcast("s3", numbered(n)), func() { acknowledged++ })
+		network.advance(1)
+	}
+	underLoad := acknowledged
+	network.advance(2000)
+	require.Equal(t, requests, acknowledged)
+	require.Greater(t, underLoad, requests/10)
 }

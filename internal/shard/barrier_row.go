@@ -53,11 +53,13 @@ func (row *barrierRow) envelopes() uint64 {
 	return count
 }
 
-func (row *barrierRow) fields() [7 + 2*(maxDepth+1)]*uint64 {
-	fields := [7 + 2*(maxDepth+1)]*uint64{&row.waits, &row.cancellations, &row.deepest, &row.pausedSteps, &row.begun, &row.passed, &row.left}
+func (row *barrierRow) fields() [9 + 2*(maxDepth+1)]*uint64 {
+	fields := [9 + 2*(maxDepth+1)]*uint64{
+		&row.waits, &row.cancellations, &row.deepest, &row.pausedSteps, &row.begun, &row.passed, &row.left, &row.workThrough, &row.doneThrough,
+	}
 	for depth := range row.byDepth {
-		fields[7+2*depth] = &row.byDepth[depth].onward
-		fields[8+2*depth] = &row.byDepth[depth].echoes
+		fields[9+2*depth] = &row.byDepth[depth].onward
+		fields[10+2*depth] = &row.byDepth[depth].echoes
 	}
 	return fields
 }

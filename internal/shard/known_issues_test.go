@@ -91,13 +91,14 @@ func TestAStartIsAcknowledgedAlthoughItsLoopNeverTakesItsExit(t *testing.T) {
 	}
 }
 
-func TestAnInstanceThatAlwaysHasADecisionPendingAcknowledgesItsRequests(t *testing.T) {
+func TestRequestsThatOutrunADecisionAndAChildAreAcknowledged(t *testing.T) {
 	const requests = 250
 	c := newDayLongCluster(t)
 	c.deployDecisions("one: =1")
-	c.deploy("p", "work: serviceTask; job work\non: boundaryEvent; on work; signal s3; non-interrupting\n"+
+	c.deploy("quick", "start -> end")
+	c.deploy("p", "work: serviceTask; job work\non: boundaryEvent; on work; signal s3; non-interrupting\nquick: callActivity; call quick\n"+
 		"rule: businessRuleTask; with calledDecision decisionId one resultVariable one\nsent: receiveTask; message sent =string(n)\n"+
-		"start -> work\non -> rule -> sent")
+		"start -> work\non -> rule -> quick -> sent")
 	c.must("r", "k1", start("p", "", nil))
 	c.settle()
 	network := newHoldingNetwork(c, 1)
