@@ -7,11 +7,11 @@
 **Fix.** Such an event now joins the backlog (`internal/process/interruption.go`), whether it is a message, a signal, a timer, an error, an escalation, or a condition that a request has made true. The waits inside its scope close at once, so nothing later reaches them.
 The event happens in its turn. If the earlier paths have ended the scope by then, it lapses, as it would have come too late without the pause. A timer then has not fired, and a message stays in the inbox for the next wait with its name and key.
 
-**Still open.** The event waits for 32 steps at most, which is some 30,000 elements, and then interrupts whatever still runs. No bound can be right for every model: whether a loop ends cannot be decided, and an endless one must be interrupted.
+**Still open.** The event interrupts whatever still runs after 1,024 steps, or after 32 steps and 30 s. A timer waits for 3 s instead. No bound can be right for every model: whether a loop ends cannot be decided, and an endless one must be interrupted.
 A cancellation, also of a child by its parent or of an ad-hoc subprocess's paths, still takes effect at once. So does a message for an instance that is at its limit of 4 MiB.
 
 **Test.** `internal/process/interruption_test.go`. `TestAnInterruptionLetsEarlierPathsRun` fails without the fix for each kind of event, and so do `FuzzAPauseChangesNoOutcomeOfARandomModel` and `FuzzPlacementChangesNoHistory`, which now draw interruptions.
-`TestAnInterruptionWaitsForTheEndOfAVeryLongPath` is expected to fail.
+`TestAnInterruptionWaitsForAPathThatTakesMinutes` is expected to fail.
 
-**Cost.** The journal has the new event `INTERRUPTION_POSTPONED`, and an event for each wait that is closed early. Snapshots have new fields. A timer interrupts a busy scope up to 32 steps later, and a modification of that scope is refused meanwhile.
+**Cost.** The journal has the new event `INTERRUPTION_POSTPONED`, and an event for each wait that is closed early. Snapshots have new fields. An endless loop is interrupted only after those limits, and a modification of that scope is refused meanwhile.
 A published message that lapses has been delivered to its instance, and so neither expires nor passes to another.

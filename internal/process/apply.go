@@ -128,7 +128,7 @@ func (inst *Instance) applyToScope(t *token, e *event, now int64) bool {
 	case resultResumed:
 		return inst.applyResumption(t, e)
 	case interruptionPostponed:
-		return inst.applyPostponedInterruption(t, e)
+		return inst.applyPostponedInterruption(t, e, now)
 	case variablesPostponed:
 		inst.backlog.add(postponed{version: inst.Version, token: t.id, doc: e.variables, destination: toBacklog})
 	case flowsDiscarded:

@@ -153,12 +153,16 @@ func (inst *Instance) awaitsCatalog() bool { return inst.Awaits(DecisionWait) ||
 func (r *Runner) answersCatalog() { r.behind = r.inst.Suspended() && len(r.inst.arrivals) > 0 }
 
 func (r *Runner) mayResumeResult() bool {
-	return !r.inst.backlog.empty() && (r.overdue || !r.inst.awaitsCatalog())
+	return !r.inst.backlog.empty() && (r.isFirstResultOverdue() || !r.inst.awaitsCatalog())
+}
+
+func (r *Runner) isFirstResultOverdue() bool {
+	return r.overdue && !r.inst.backlog.empty() && !r.waitsLonger(r.inst.backlog.results[0])
 }
 
 func (b *backlog) noteStep() {
 	if !b.empty() {
-		b.waited = min(b.waited+1, maxWaitedSteps)
+		b.waited = min(b.waited+1, maxStepsBeforeInterruption)
 	}
 }
 
@@ -443,7 +447,7 @@ func (b *backlog) append(dst []byte) []byte {
 		dst = appendBytes(appendNumbers(dst, p.version, p.token, uint64(element), uint64(p.destination)), p.doc)
 		dst = appendNumbers(dst, bit(p.interruption != nil))
 		if i := p.interruption; i != nil {
-			dst = appendNumbers(appendBytes(appendBytes(dst, i.name), i.correlationKey), bit(i.published), uint64(i.dueAt))
+			dst = appendNumbers(appendBytes(appendBytes(dst, i.name), i.correlationKey), bit(i.published), uint64(i.dueAt), uint64(i.since))
 		}
 	}
 	return dst
@@ -451,12 +455,12 @@ func (b *backlog) append(dst []byte) []byte {
 
 // backlog undoes backlog.append.
 func (r *restorer) backlog() {
-	r.inst.backlog.waited = r.below(maxWaitedSteps + 1)
+	r.inst.backlog.waited = r.below(maxStepsBeforeInterruption + 1)
 	r.repeat(func() {
 		p := postponed{r.uint(), r.uint(), r.element(), nil, destination(r.below(int(destinationCount))), nil}
 		p.doc = r.bytes()
 		if r.uint() != 0 {
-			p.interruption = &interruption{r.string(), r.string(), r.uint() != 0, int64(r.uint())}
+			p.interruption = &interruption{r.string(), r.string(), r.uint() != 0, int64(r.uint()), int64(r.uint())}
 			if p.element.Trigger == nil {
 				r.fail()
 			}

@@ -25,7 +25,28 @@ type interruption struct {
 	// name is that of a message or a signal, or a thrown code.
 	name, correlationKey string
 	published            bool
-	dueAt                int64
+	// dueAt is a timer's, and since is when the event was postponed.
+	dueAt, since int64
+}
+
+// An endless loop must be interrupted, and cannot be told from a long path. So an interruption stops waiting after
+// maxStepsBeforeInterruption, or once it has waited for maxWaitedSteps and for some milliseconds. A timer has to be on time.
+const (
+	maxStepsBeforeInterruption = 1024
+	patienceOfTimers           = 3_000
+	patienceOfOtherEvents      = 30_000
+)
+
+// waitsLonger reports whether a result goes on waiting although the backlog has waited for maxWaitedSteps.
+func (r *Runner) waitsLonger(p postponed) bool {
+	i := p.interruption
+	if i == nil || r.inst.backlog.waited >= maxStepsBeforeInterruption || r.inst.hasLapsed(p) {
+		return false
+	}
+	if i.dueAt != 0 {
+		return r.now-max(i.dueAt, r.inst.resumedAt) < patienceOfTimers
+	}
+	return r.now-max(i.since, r.inst.resumedAt) < patienceOfOtherEvents
 }
 
 // inTurn is the number of an event by which a postponed interruption happens. Its subject is the scope.
@@ -228,8 +249,8 @@ func (r *Runner) resumeInterruption(t *token, p postponed, doc []byte) {
 	r.loan = loan{}
 }
 
-func (inst *Instance) applyPostponedInterruption(t *token, e *event) bool {
-	i := &interruption{e.name, e.correlationKey, e.number != 0, e.dueAt}
+func (inst *Instance) applyPostponedInterruption(t *token, e *event, now int64) bool {
+	i := &interruption{e.name, e.correlationKey, e.number != 0, e.dueAt, now}
 	inst.backlog.add(postponed{inst.Version, t.id, e.element, e.variables, e.destination, i})
 	return e.element.Trigger != nil && e.destination.postpones()
 }

@@ -163,12 +163,23 @@ start -> scan -> seen`, func(h *harness, take func(input), catchUp func()) {
 }
 
 func TestAnEndlessLoopIsInterrupted(t *testing.T) {
-	h, _ := started(t, "trip: subProcess\n  spin: task\n  inner-start -> spin -> spin\nstop: boundaryEvent; on trip; duration PT1S\nstart -> trip", "")
-	h.must(end(h.waitAt("stop"), nil))
-	for range maxWaitedSteps {
-		h.quickly(end(h.live.pause, nil))
+	for _, c := range []struct {
+		trigger string
+		steps   int
+		after   int64
+	}{
+		{"duration PT0S", maxWaitedSteps, patienceOfTimers},
+		{"signal stop", maxWaitedSteps, patienceOfOtherEvents},
+		{"signal stop", maxStepsBeforeInterruption, 0},
+	} {
+		h, _ := started(t, "trip: subProcess\n  spin: task\n  inner-start -> spin -> spin\nstop: boundaryEvent; on trip; "+c.trigger+"\nstart -> trip", "")
+		h.must(end(h.waitAt("stop"), nil))
+		h.now += c.after
+		for range c.steps {
+			h.runner.FireTimer(h.live, Cause{Time: h.now}, h.live.pause.ID)
+		}
+		require.Equal(t, api.State_COMPLETED, h.live.State)
 	}
-	require.Equal(t, api.State_COMPLETED, h.live.State)
 }
 
 func TestACancellationKeepsTheVariablesOfAPostponedInterruption(t *testing.T) {
@@ -179,7 +190,8 @@ func TestACancellationKeepsTheVariablesOfAPostponedInterruption(t *testing.T) {
 	require.Equal(t, `{"depot":"Hull","why":"lost"}`, string(h.live.Variables([]string{"depot", "why"})))
 }
 
-func TestAnInterruptionWaitsForTheEndOfAVeryLongPath(t *testing.T) {
+// turnsBeforeSignal returns how many turns of a long loop run before a signal interrupts it, if each step takes some milliseconds.
+func turnsBeforeSignal(t *testing.T, perStep int64) string {
 	h, _ := started(t, `
 trip: subProcess
   add: scriptTask; script n =n + 1
@@ -191,6 +203,18 @@ trip: subProcess
 stop: boundaryEvent; on trip; signal stop
 start -> trip`, `{"n":0}`)
 	h.must(end(h.waitAt("stop"), nil))
-	h.hurry(func() {})
-	knownissue.Expect(t, "interruption-cuts-off-paths", func(t testing.TB) { require.Equal(t, "20000", string(h.live.root.lookup("n"))) })
+	for h.live.paused() {
+		h.now += perStep
+		h.runner.FireTimer(h.live, Cause{Time: h.now}, h.live.pause.ID)
+	}
+	return string(h.live.root.lookup("n"))
+}
+
+func TestAnInterruptionWaitsForTheEndOfALongPath(t *testing.T) {
+	require.Equal(t, "20000", turnsBeforeSignal(t, 100))
+}
+
+func TestAnInterruptionWaitsForAPathThatTakesMinutes(t *testing.T) {
+	turns := turnsBeforeSignal(t, 2000)
+	knownissue.Expect(t, "interruption-cuts-off-paths", func(t testing.TB) { require.Equal(t, "20000", turns) })
 }

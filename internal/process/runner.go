@@ -242,7 +242,7 @@ func (r *Runner) run() {
 			r.timeOutIndirectly(false)
 			r.pause()
 			return
-		case r.overdue && !inst.backlog.empty():
+		case r.isFirstResultOverdue():
 			r.resumeResult()
 		case r.conditions.outstanding():
 			r.checkNextCondition()
