@@ -202,6 +202,9 @@ func (h *harness) compareWithPaused(d dice, suspends bool) {
 			require.Nil(h.t, plain.Wait(id), "a pause has closed a wait")
 			continue
 		}
+		if w.Kind == TimerWait && plain.awaitsCatalog() {
+			continue // It races with the catalog, which does not answer here.
+		}
 		in := end(w, d.document())
 		if w.Kind == JobWait && d.IntN(3) == 0 && w.token.catcher(thrown{kind: bpmn.Error, code: "E"}) != nil && !w.token.hasListenerJob() {
 			in = request((*Runner).ThrowError, &api.ThrowError{JobKey: w.JobKey, ErrorCode: "E", Variables: d.document()})

@@ -34,7 +34,8 @@ func (r *Runner) passCatalogWaits(timer *Wait) {
 		if w.OpenedAt >= max(timer.DueAt, timer.OpenedAt) || timer.Repeats() && r.leadsTo(timer.element, w.element) {
 			return
 		}
-		if w.token.held == nil {
+		isEnded := timer.IsDeadline() && w.token.within(timer.token)
+		if w.token.held == nil && !isEnded {
 			kept = append(kept, write{w.token, orEmptyDocument(w.token.visible())})
 			size += len(kept[len(kept)-1].doc)
 		}
