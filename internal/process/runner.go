@@ -232,11 +232,13 @@ func (r *Runner) run() {
 	r.overdue = inst.backlog.waited >= maxWaitedSteps
 	r.suspendIfNew()
 	mustStop := r.host.MustStop(inst)
+	// Each postponed result may have large variables to pass over, which are not the step's own work.
+	maxEarlierWork := r.earlierWork + BatchWork
 	for !r.mustTerminate && r.hasWork() {
 		switch {
 		case len(r.conditions.changes) > 0:
 			r.findAffectedConditions()
-		case r.work >= stepWork || r.brief || r.throttled || inst.Suspended():
+		case r.work >= stepWork || r.earlierWork >= maxEarlierWork || r.brief || r.throttled || inst.Suspended():
 			r.stopResuming()
 			r.deferConditions()
 			r.timeOutIndirectly(false)
