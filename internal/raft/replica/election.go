@@ -161,6 +161,7 @@ const (
 	hasHalted
 	// keepsWriteSets says that a leader has write sets for entries that the receiver has yet to store.
 	keepsWriteSets
+	isLogOnly
 )
 
 func (rn *raftNode) ownTraits(receiver uint64) (t traits) {
@@ -175,6 +176,9 @@ func (rn *raftNode) ownTraits(receiver uint64) (t traits) {
 	}
 	if rn.replica.breaker.state == halted {
 		t |= hasHalted
+	}
+	if rn.replica.logOnly {
+		t |= isLogOnly
 	}
 	return t
 }
@@ -381,6 +385,7 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 		return false
 	}
 	rn.peerTraits[from] = sender
+	rn.replica.noteShared(m, sender)
 
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:

@@ -31,6 +31,10 @@ import (
 //     applies nothing, and leads only to pass its log on to a replica that can.
 //  4. The follower installs a snapshot that reaches its log. The guard hears of that, and is lifted.
 //
+// So the third replica must not come to need a snapshot meanwhile. It has the log up to the checkpoint of step 3,
+// which was committed without the follower. The leader keeps the rest for it, as the follower does too, because
+// no replica releases an entry until another that is not log-only has stored it.
+//
 // A replica whose disk is in doubt may fast-forward once it has heard from all the others, and is
 // still bound by their floor; see package recovery. If it has lost writes, those have one copy fewer
 // until its snapshot has come, whether it fast-forwards or not. Should the last copy be lost too,
@@ -139,6 +143,26 @@ func (a *applier) findGuardedNode() uint64 {
 func (r *Replica) mayFastForward() bool {
 	expectsRows := r.uninitialized() && (r.Origin.Pending || r.birth.Forking() || r.restorer.active())
 	return r.guard.state == guardNone && !expectsRows
+}
+
+// noteShared records how much of the log a message shows its sender to have, unless that is log-only.
+func (r *Replica) noteShared(m *raftpb.Message, sender traits) {
+	switch {
+	case sender&isLogOnly != 0:
+	case m.GetType() == raftpb.MsgAppResp && !m.GetReject():
+		r.shared = max(r.shared, m.GetIndex())
+	case m.GetType() == raftpb.MsgApp, m.GetType() == raftpb.MsgHeartbeat:
+		r.shared = max(r.shared, m.GetCommit())
+	}
+}
+
+// retainUnshared lowers the index up to which the log may be released to what another replica could do without.
+// A group that has stopped writing holds up the deletion of the others' entries, so it does that only up to Config.LogLimit.
+func (r *Replica) retainUnshared(index uint64) uint64 {
+	if len(r.Replicas) == 1 || r.log.BytesSinceLastEntry() >= r.host.LogLimit {
+		return index
+	}
+	return min(index, r.shared)
 }
 
 // stranded reports whether a log-only leader has long had nobody to pass the lead to. Both of the

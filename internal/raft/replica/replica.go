@@ -31,6 +31,8 @@ type Replica struct {
 	durable store.Position
 	// replicated is how much of the log every reachable replica has, as the leader last said.
 	replicated uint64
+	// shared is how much of the log another replica has that is not log-only, as far as this one has heard.
+	shared uint64
 	// restartLogAt, if set, is where the log is to continue once the store has been reopened.
 	restartLogAt *store.Position
 	// latestCalls has the greatest call id that has arrived of each sequence; see Host.Serve.
@@ -196,11 +198,14 @@ func (r *Replica) appliedIndex() uint64 {
 //
 // A replica that is slow but reachable may be needed for a quorum at any moment, and a snapshot would
 // then take longer than timers can wait. So the others keep their logs for it, up to Config.LogLimit.
-// All of them do, because any may come to lead.
+// All of them do, because any may come to lead. More is kept beside a log-only replica; see logonly.go.
 func (r *Replica) releaseLog() (all bool) {
 	index := r.durable.Index
-	if r.host.Log.Bytes() < r.host.LogLimit && !r.host.disk.nearlyFull.Load() && !r.host.Log.HasDamagedSegment() {
-		index = r.observers.retain(min(index, r.replicated), r.host.Runtime.Now())
+	if !r.host.disk.nearlyFull.Load() && !r.host.Log.HasDamagedSegment() {
+		index = r.retainUnshared(index)
+		if r.host.Log.Bytes() < r.host.LogLimit {
+			index = r.observers.retain(min(index, r.replicated), r.host.Runtime.Now())
+		}
 	}
 	index = r.sender.retain(index)
 	r.log.Release(index)

@@ -264,6 +264,14 @@ func (g *Group) Keep(index uint64) { g.released = min(g.released, index) }
 // Pins reports whether the group's unreleased entries keep the log larger than SpareBytes.
 func (g *Group) Pins() bool { return g.needsBefore(g.log.excessEnd()) }
 
+// BytesSinceLastEntry returns how much the log has grown since the group's newest entry began, or zero if it holds none.
+func (g *Group) BytesSinceLastEntry() int64 {
+	if len(g.slots) == 0 {
+		return 0
+	}
+	return g.log.end - g.slots[len(g.slots)-1].position
+}
+
 func (g *Group) needsBefore(position int64) bool {
 	released := max(g.released, g.base.index)
 	return released < g.last() && g.slots[released-g.base.index].position < position

@@ -11,7 +11,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/replica"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -123,13 +122,17 @@ func TestOnlyOneReplicaIsLogOnlyAtATime(t *testing.T) {
 			b := w.nodes[1]
 			c := w.nodes[2]
 			starts, restartB := w.makeLogOnly()
-			// C's snapshots never come, so A lets go of the log that B lacks.
+			// C's snapshots never come, and a nearly full disk makes A let go of the log that B lacks.
 			w.stallBackground(c)
 			for range 8 {
 				all(w, make([]int, 10), func(int) { w.startWaiters() })
 				w.stop(record.Kill, c)()
 				w.stallBackground(c)
 			}
+			w.nodes[0].space.scarce = true
+			w.sleep(2 * time.Second)
+			w.nodes[0].space.scarce = false
+			w.sleep(2 * time.Second)
 			w.startWaiters()
 			logOnly := logOnlyGroups(c)
 			w.must(len(logOnly) > 0, "C has had all its snapshots too soon")
@@ -148,7 +151,7 @@ func TestOnlyOneReplicaIsLogOnlyAtATime(t *testing.T) {
 	})
 }
 
-// P8 has a replica count 10 s after its process restarts. B cannot, while C is the one that may go by its log alone.
+// P8 has a replica count 10 s after its process restarts. While C is the one that may go by its log alone, B can only if A has kept the log for it.
 func TestTheSecondReplicaToNeedASnapshotCountsInTime(t *testing.T) {
 	t.Parallel()
 	var counts bool
@@ -176,7 +179,36 @@ func TestTheSecondReplicaToNeedASnapshotCountsInTime(t *testing.T) {
 		all(w, make([]int, 24), func(int) { counts = w.call(a, w.waiter()).OK() && counts })
 	})
 	require.Empty(t, w.failures)
-	knownissue.Expect(t, "slow-to-count-again", func(t testing.TB) { require.True(t, counts, "A and B are no quorum") })
+	require.True(t, counts, "A and B are no quorum")
+}
+
+// C dies before B is back, and A restarts, so nobody tells A again that C is log-only.
+func TestALogIsKeptBesideALogOnlyReplicaThroughARestart(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, slowSnapshots(seed), func(w *world) {
+			a := w.nodes[0]
+			b := w.nodes[1]
+			c := w.nodes[2]
+			starts, restartB := w.makeLogOnly()
+			for range 8 {
+				w.stop(record.Kill, c)()
+				w.stallBackground(c)
+				all(w, make([]int, 10), func(int) { w.startWaiters() })
+			}
+			w.must(len(logOnlyGroups(c)) > 0, "C has had all its snapshots too soon")
+			restartC := w.stop(record.Kill, c)
+			w.stop(record.Kill, a)()
+			w.sleep(10 * time.Second)
+			restartB()
+			w.stallBackground(b)
+			w.sleep(10 * time.Second)
+			all(w, make([]int, 24), func(int) { w.must(w.call(a, w.waiter()).OK(), "A and B are no quorum") })
+			w.stop(record.Kill, b)()
+			restartC()
+			w.mustKeep(starts)
+		})
+	})
 }
 
 // C has the others' word on what it may have promised, and loses B before its snapshots have come.
