@@ -90,16 +90,37 @@ func TestTwoReplicasFireTimersInTimeOverAVerySlowLink(t *testing.T) {
 	knownissue.Expect(t, "slow-pair-late", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }
 
+// startsBesideSlowPair returns the answers to two starts a second through B, long after A has died and the link to C has become slow.
+func startsBesideSlowPair(t *testing.T, seed uint64, lag time.Duration, count int) (codes []api.Code) {
+	timersThrough(t, seed, func(w *world) {
+		w.meanwhile(0, func() { slowPair(lag, 40*time.Second)(w) })
+		w.sleep(20 * time.Second)
+		for range count {
+			w.meanwhile(0, func() {
+				_, response := w.exchange(w.nodes[1], startNap())
+				codes = append(codes, response.Code)
+			})
+			w.sleep(500 * time.Millisecond)
+		}
+		w.sleep(20 * time.Second)
+	})
+	return codes
+}
+
 func TestTwoReplicasAnswerWritesOverAVerySlowLink(t *testing.T) {
 	t.Parallel()
-	var response *api.Response
-	timersThrough(t, 1, func(w *world) {
-		w.meanwhile(0, func() { slowPair(860*time.Millisecond, 30*time.Second)(w) })
-		w.sleep(20 * time.Second)
-		_, response = w.exchange(w.nodes[1], startNap())
-		w.sleep(10 * time.Second)
+	eachSeed(t, "860ms", func(t *testing.T, seed uint64) {
+		require.Equal(t, []api.Code{api.Code_OK}, startsBesideSlowPair(t, seed, 860*time.Millisecond, 1))
 	})
-	knownissue.Expect(t, "slow-pair-late", func(t testing.TB) { require.Equal(t, api.Code_OK, response.Code) })
+	eachSeed(t, "700ms", func(t *testing.T, seed uint64) {
+		require.Equal(t, []api.Code{api.Code_OK}, slices.Compact(startsBesideSlowPair(t, seed, 700*time.Millisecond, 20)))
+	})
+}
+
+func TestTwoReplicasAnswerWritesOverAnEvenSlowerLink(t *testing.T) {
+	t.Parallel()
+	codes := startsBesideSlowPair(t, 1, 1300*time.Millisecond, 20)
+	knownissue.Expect(t, "slow-pair-late", func(t testing.TB) { require.Equal(t, []api.Code{api.Code_OK}, slices.Compact(codes)) })
 }
 
 // Whether the leader keeps its quorum depends on the moment at which its links slow down, and on how suddenly.

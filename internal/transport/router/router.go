@@ -35,7 +35,10 @@ const (
 	Timeout = 7 * time.Second
 	// resendAfter covers a frame that was lost between two healthy nodes.
 	resendAfter = 2500 * time.Millisecond
-	tick        = 50 * time.Millisecond
+	// writeRoundTrips is how many round trips a write takes at most: one to the leader, two while that waits out the
+	// uncertainty of the clocks for the batch before and for its own, and one to commit.
+	writeRoundTrips = 4
+	tick            = 50 * time.Millisecond
 	// earlyRetriesPerTick is how many attempts are repeated early over links that lose frames. A leader whose
 	// link flaps needs many tries, but a full queue also loses frames, and must not be sent more of them.
 	earlyRetriesPerTick = 16
@@ -76,6 +79,8 @@ type Transport interface {
 	Suspect(node uint64) bool
 	// LostSince reports whether a lost frame to or from a node, or its restart, was noticed after t.
 	LostSince(node uint64, t time.Duration) bool
+	// RoundTrip returns the time to a node and back, if that has lately been measured.
+	RoundTrip(node uint64) (shortest time.Duration, known bool)
 }
 
 // Replicas is what a Router needs of this node's replicas.
@@ -285,7 +290,7 @@ func (r *Router) reviewAttempts() {
 			continue
 		}
 		route := req.route
-		timedOut := now-req.sentAt > resendAfter
+		timedOut := now-req.sentAt > resendAfter && now-req.sentAt > resendAfter+r.linkDelay(req)
 		if timedOut && route.via == req.via && route.via != route.leader {
 			route.forgetLeader()
 		}
@@ -318,6 +323,18 @@ func (r *Router) reviewAttempts() {
 		req.InDoubt = true
 		r.retry(req)
 	}
+}
+
+// linkDelay returns how long an attempt may take for the distance alone. One that is given up sooner would only be
+// followed by another that takes as long.
+func (r *Router) linkDelay(req *Request) time.Duration {
+	var nearest time.Duration
+	for _, node := range r.ShardMap().Placement(req.route.group).GetReplicas() {
+		if roundTrip, known := r.Transport.RoundTrip(node); known && (nearest == 0 || roundTrip < nearest) {
+			nearest = roundTrip
+		}
+	}
+	return writeRoundTrips * nearest
 }
 
 // retry makes another attempt, unless the request is a call for jobs that may have been served. Each attempt of that takes other jobs.

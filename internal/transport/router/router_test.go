@@ -34,6 +34,8 @@ type rig struct {
 	sent     []message
 	suspects map[uint64]bool
 	lossAt   map[uint64]time.Duration
+	// roundTrips has those that are known.
+	roundTrips map[uint64]time.Duration
 
 	nodeCount int
 	// localLeader is whom the local replicas take for the leader.
@@ -85,6 +87,11 @@ func (r *rig) NodeCount() int                              { return r.nodeCount 
 func (r *rig) CatalogGroup() uint64                        { return shard }
 func (r *rig) Placement(group uint64) *record.Placement    { return r.groups[group] }
 func (r *rig) Ended(group uint64) bool                     { return r.ended && group == shard }
+
+func (r *rig) RoundTrip(node uint64) (time.Duration, bool) {
+	roundTrip, known := r.roundTrips[node]
+	return roundTrip, known
+}
 
 func (r *rig) Owner(slot uint32) *record.Placement {
 	switch {
@@ -265,6 +272,18 @@ func TestALostReplyPutsARequestInDoubtUntilTheLogAnswers(t *testing.T) {
 	require.True(t, req.done)
 	require.False(t, req.InDoubt)
 	r.answer(second, wire.Reply_DONE) // A duplicate must not finish the request again.
+}
+
+func TestAnAttemptIsGivenTimeForTheLinkToTheNearestReplica(t *testing.T) {
+	const near, far = 500 * time.Millisecond, time.Second
+	r := newRig(t)
+	r.roundTrips = map[uint64]time.Duration{2: far, 3: near}
+	req, _ := r.sendToLeader(wire.Call_START)
+	r.clock.Advance(resendAfter + writeRoundTrips*near - tick)
+	r.requireNoAttempt()
+	require.False(t, req.InDoubt)
+	r.clock.Advance(tick)
+	r.takeAttempt(2)
 }
 
 func TestARefusalDoesNotClearTheDoubtOfAnEarlierAttempt(t *testing.T) {
