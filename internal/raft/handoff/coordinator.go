@@ -110,6 +110,9 @@ func (c *Coordinator) Tick(now time.Duration, term uint64, participants []uint64
 	}
 }
 
+// HasProposed reports whether the leader has proposed a decision in the term of its latest Tick.
+func (c *Coordinator) HasProposed() bool { return c.state == proposed }
+
 // OnProposed says that Raft has taken the decision that Tick asked for.
 func (c *Coordinator) OnProposed() {
 	if c.state != watching {

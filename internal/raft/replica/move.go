@@ -171,7 +171,8 @@ func (m *mover) receive(from uint64, message *wire.MoveProgress) {
 		}
 	case r.serving() && slices.Contains(r.Move.Nodes, from):
 		m.coordinator.OnReport(now, r.node.term, from, handoff.Stage(message.Stage))
-		if handoff.Stage(message.Stage) == handoff.Stalled {
+		// A seal that is on its way rests on what the node reported before it lost its disk, and a read would miss it.
+		if handoff.Stage(message.Stage) == handoff.Stalled && !m.coordinator.HasProposed() {
 			m.confirmUnsealed(from, message.Move, message.Nonce)
 		}
 	}

@@ -352,6 +352,47 @@ func TestBlankSuccessorsDoNotBelieveADeposedLeaderOfTheirParent(t *testing.T) {
 	})
 }
 
+// X is wiped while the seal waits for the disks of the parent's followers. The other two successors go on without X,
+// and are wiped later.
+func TestASuccessorIsNotToldThatItIsNewWhileTheSealIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "drained-founders", func(t *testing.T, seed uint64) {
+		p := movingPlan(seed, 3)
+		p.replaceAfter = 0
+		mustHold(t, p, func(w *world) {
+			founders := slices.Clone(w.nodes)
+			w.revise(founders[0], 1)
+			cell := w.join(3)
+			w.settle(settleLimit)
+			for _, n := range founders {
+				w.must(w.drain(n, false), "%s cannot be drained", n)
+			}
+			leader := w.awaitLeaderOfMoveTo(cell)
+			endWait := w.logFault(record.SlowDisk, "three blank disks", w.nodes, nil)
+			for _, n := range w.others(append(slices.Clone(cell), leader)...) {
+				n.slowSyncsFor(time.Hour, 6*time.Second, w.now)
+			}
+			w.sleep(3 * time.Second)
+			x := cell[:1]
+			rest := cell[1:]
+			heal := w.sever(x, rest)
+			w.exchangeDisks(record.Wipe, x, []*inode{nil})
+			w.awaitSuccessorOn(cell)
+			w.sleep(3 * time.Second)
+			starts := w.startRevised(rest[0])
+			w.must(len(starts) > 0, "the successor has taken no start")
+			sound := w.exchangeDisks(record.Wipe, rest, []*inode{nil, nil})
+			heal()
+			w.sleep(10 * time.Second)
+			w.mustNotDeny(cell[0], starts)
+			w.exchangeDisks(record.Kill, rest, sound)
+			w.settle(settleLimit)
+			endWait()
+			w.mustKeep(starts)
+		})
+	})
+}
+
 // awaitLeaderOfMoveTo returns the leader of a shard that has just begun to move wholly to some other nodes.
 func (w *world) awaitLeaderOfMoveTo(cell []*node) *node {
 	isOutside := func(n *node) bool { return !slices.Contains(cell, n) }
