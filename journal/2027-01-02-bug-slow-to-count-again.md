@@ -1,11 +1,18 @@
-# The second replica to need a snapshot does not count within 10 s
+# A restarted replica did not count within 10 s, as the second to need a snapshot or after a flood
 
-**How it showed.** Two replicas of a shard have missed more log than the leader keeps. One goes on with its log alone. If that one fails, the shard waits until the other's snapshot has arrived. A node can also take over 10 s to become ready after a flood of costly steps, and once a shard had no leader in a flood.
+**How it showed.** (1) C went on with its log alone while B was away, and then failed. The shard waited until B's snapshot had arrived. (2) A node that had missed 200 s of costly steps was not ready three minutes after its restart.
+It did vote, and timers were on time when either other node was killed. (3) Once, a shard had no leader in a flood.
 
-**Cause.** Only one replica at a time may skip the log that it lacks, or else one disk would hold the only copy of those writes. After a flood, a replica has to run the steps whose rows its leader no longer keeps. The cause of the missing leader is not known.
+**Cause.** (1) Only one replica at a time may skip the log that it lacks, and the leader had released the entries that B lacked. (2) The leader keeps 8 MiB of write sets for an absent replica, which had to run all the steps before those.
 
-**Still open.** No change was made. Letting both replicas skip would trade this wait for a risk of losing acknowledged writes.
+**Fix.** (1) No replica releases an entry until another that is not log-only has stored it. B has the log up to where C skipped, because that was committed without C. So B needs no snapshot, and still only one replica ever skips.
+(2) When the dropped write sets took longer to compute than a snapshot would take to send, the leader drops their entries too. The replica then gets a snapshot, and the remaining write sets.
 
-**Test.** `TestTheSecondReplicaToNeedASnapshotCountsInTime` in `internal/testing/sim/log_only_test.go` is expected to fail. The two cases of floods have no test.
+**Still open.** A leader has write sets, and knows their cost, only for its own term. So a replica still runs the steps that it has missed under earlier leaders. Two such replicas would make timers late if the third failed.
+(3) did not recur in fourteen floods on real nodes with the same seed, seven of them with five nodes on one core. Its cause is not known, and it has no test.
 
-**Cost.** None.
+**Test.** `TestTheSecondReplicaToNeedASnapshotCountsInTime` and `TestALogIsKeptBesideALogOnlyReplicaThroughARestart` in `internal/testing/sim/log_only_test.go`, and `TestANodeThatWasAwayDuringALongFloodIsSoonReady`
+in `load_test.go` beside it, fail without the fixes. `TestANodeThatWasAwayDuringALongFloodIsSoonReadyUnderNewLeaders` is expected to fail.
+
+**Cost.** While one replica is log-only and another is away, the leader's log grows, as the log-only replica's always did, and B counts only once it has received all of it. The leader gives those entries up if its disk is nearly full
+or its log is damaged, or once the shard has stood still while the node logged another 4 GiB. B then waits for a snapshot as before.

@@ -12,7 +12,8 @@ import (
 // A follower that comes back has to apply all that it has missed. If the leader was kept busy by costly entries,
 // running them takes about as long as the follower was away. So the leader keeps their write sets, which are
 // small by comparison, and sends them as the follower's log catches up. Its Raft messages say so meanwhile,
-// or the follower would not wait for them.
+// or the follower would not wait for them. If too many have been dropped, the leader drops their entries too, so that
+// the follower gets a snapshot instead.
 
 const (
 	// writeSetSlack is how many entries a follower may lack before a write set's first entry, and still
@@ -20,12 +21,16 @@ const (
 	writeSetSlack = 16
 	// maxQueuedWriteSets bounds a writeSetQueue in bytes. Each write set counts for writeSetOverhead more.
 	maxQueuedWriteSets, writeSetOverhead = 8 << 20, 128
+	// shortestSnapshot is the time that is allowed for a snapshot of an empty store.
+	shortestSnapshot = time.Second
 )
 
 // A writeSetQueue has write sets in the order of their entries. When it is full, it drops the oldest.
 type writeSetQueue struct {
 	queued []queuedWriteSet
 	bytes  int
+	// overflow is how long the entries took whose write sets were dropped for want of room.
+	overflow time.Duration
 }
 
 // A queuedWriteSet remembers its size, because the contents may be recycled before it leaves the queue.
@@ -41,6 +46,7 @@ func (q *writeSetQueue) oldest() *writeSet { return q.queued[0].writeSet }
 func (q *writeSetQueue) add(ws *writeSet) {
 	bytes := cap(ws.packed) + writeSetOverhead
 	for !q.empty() && q.bytes+bytes > maxQueuedWriteSets {
+		q.overflow += time.Duration(q.oldest().took)
 		q.dropOldest()
 	}
 	q.queued = append(q.queued, queuedWriteSet{ws, bytes})
@@ -75,9 +81,10 @@ func (rn *raftNode) sendWriteSets(latest *writeSet) {
 		kept := rn.leadership.keptWriteSets[id]
 		for !kept.empty() && send(kept.oldest()) {
 			kept.dropOldest()
+			kept.overflow = 0
 		}
 		if latest != nil && !send(latest) && latest.costly() {
-			rn.leadership.keepWriteSet(id, latest)
+			rn.preferSnapshot(rn.leadership.keepWriteSet(id, latest))
 			inUse = true
 		}
 	})
@@ -86,7 +93,7 @@ func (rn *raftNode) sendWriteSets(latest *writeSet) {
 	}
 }
 
-func (l *leadership) keepWriteSet(follower uint64, ws *writeSet) {
+func (l *leadership) keepWriteSet(follower uint64, ws *writeSet) *writeSetQueue {
 	if l.keptWriteSets == nil {
 		l.keptWriteSets = map[uint64]*writeSetQueue{}
 	}
@@ -94,4 +101,12 @@ func (l *leadership) keepWriteSet(follower uint64, ws *writeSet) {
 		l.keptWriteSets[follower] = new(writeSetQueue)
 	}
 	l.keptWriteSets[follower].add(ws)
+	return l.keptWriteSets[follower]
+}
+
+// preferSnapshot drops the entries before a follower's write sets, if running them would take longer than a snapshot.
+func (rn *raftNode) preferSnapshot(kept *writeSetQueue) {
+	if kept.overflow > shortestSnapshot+time.Duration(rn.replica.vitals.DiskBytes/moveBytesPerSecond)*time.Second {
+		rn.log.DropReleased(kept.oldest().after)
+	}
 }

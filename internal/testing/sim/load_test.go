@@ -265,6 +265,52 @@ func TestANodeThatWasAwayDuringAFloodDoesNotRunWhatItMissed(t *testing.T) {
 	require.Empty(t, w.failures)
 }
 
+// readyAfterLongFlood reports whether a node is ready within 10 s, after it has missed more write sets than its leaders keep for it.
+func readyAfterLongFlood(t *testing.T, beforeRestart func(*world)) (ready bool) {
+	const away, perSecond = 3 * time.Minute, 12
+	p := slowPlan()
+	p.timePerWork *= 10
+	p.sizes.LogSpare = 256 << 20
+	w := simulate(t, p, logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("heavy", scriptOf10ms+"start -> work -> end"))
+		restart := w.stop(record.Kill, w.nodes[0])
+		for range perSecond * int(away/time.Second) {
+			w.meanwhile(away, func() { w.exchange(w.nodes[1], w.withNoise(startOf("heavy"), 20<<10)) })
+		}
+		w.sleep(away)
+		beforeRestart(w)
+		restart()
+		ready = w.eventually(10*time.Second, w.nodes[0].ready)
+	})
+	require.Empty(t, w.failures)
+	return ready
+}
+
+func TestANodeThatWasAwayDuringALongFloodIsSoonReady(t *testing.T) {
+	t.Parallel()
+	require.True(t, readyAfterLongFlood(t, func(*world) {}))
+}
+
+func TestANodeThatWasAwayDuringALongFloodIsSoonReadyUnderNewLeaders(t *testing.T) {
+	t.Parallel()
+	ready := readyAfterLongFlood(t, func(w *world) {
+		w.stopAll(record.Kill, w.nodes[1:]...)()
+		w.sleep(10 * time.Second)
+	})
+	knownissue.Expect(t, "slow-to-count-again", func(t testing.TB) { require.True(t, ready, "the node runs all that it has missed") })
+}
+
+// withNoise gives a start a variable that cannot be compressed.
+func (w *world) withNoise(start *api.Request, size int) *api.Request {
+	noise := make([]byte, size)
+	for i := range noise {
+		noise[i] = 'a' + byte(w.rand.IntN(26))
+	}
+	start.GetStart().Variables = fmt.Appendf(nil, `{"noise":%q}`, noise)
+	return start
+}
+
 func TestNodesStayReadyWhileCostlyTimersWriteLargeRows(t *testing.T) {
 	t.Parallel()
 	w := simulate(t, slowPlan(), logs(), func(w *world) {
