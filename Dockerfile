@@ -13,8 +13,9 @@ FROM scratch
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /out/millrace /usr/local/bin/millrace
 COPY --from=build --chown=10001:10001 /out/data /data
+COPY --from=build --chown=10001:10001 /out/data /state
 USER 10001:10001
-ENV PATH=/usr/local/bin
+ENV PATH=/usr/local/bin XDG_STATE_HOME=/state
 VOLUME /data
 EXPOSE 8080 26500 7400
 ENTRYPOINT ["millrace"]

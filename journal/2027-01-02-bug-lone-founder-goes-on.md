@@ -4,12 +4,12 @@
 
 **Cause.** Its flags, its disk and the silence were those of its first days.
 
-**Fix.** With an empty disk it now waits for a member or for `millrace init`; see [the seeds](2027-01-02-bug-seeds-found-second-cluster.md). That leaves a machine that is wiped and rebooted while its nodes listen on loopback.
+**Fix.** With an empty disk it waits for a member or for `millrace init`; see [the seeds](2027-01-02-bug-seeds-found-second-cluster.md), also [on loopback](2027-01-02-bug-loopback-seeds-found-again.md). For the older copy, it notes in `--state-dir` how far its cluster has grown, before it hears of the first move. An only replica whose disk knows less waits for a member, for the true disk or for `millrace recover`.
 
-**Still open.** The older copy. Take one run in which the node stays alone and loses power at some moment, and another in which its disk is copied at that moment, the cluster grows, and the node is rebooted on the copy out of reach. It sees the same in both. The contract has a cluster come back from a loss of power by itself, so it serves in the first run, and therefore in the second. Only a difference outside the disk would help, such as refusing a second member until the founder's `--join` names one. That was not built, because the contract has the same command line found, join and restart a node.
+**Still open.** The whole machine is set back, or `--state-dir` is lost. Take one run in which the node stays alone and loses power at some moment, and another in which its disks are copied at that moment, the cluster grows, and the node is rebooted on the copies out of reach. It sees the same in both. The contract has a cluster come back from a loss of power by itself, so it serves in the first run, and therefore in the second. Only other flags could tell them apart, but the contract has the same command line found, join and restart a node.
 
-**Test.** `TestAWipedClusterOfOneFoundsAnotherOnlyByOrder` in `internal/testing/sim/earlier_life_test.go` fails without the fix. `TestAFounderWithADiskFromBeforeItsClusterGrewGivesNoWrongAnswer` in `founder_test.go` is expected to fail.
+**Test.** `TestAWipedClusterOfOneFoundsAnotherOnlyByOrder` in `internal/testing/sim/earlier_life_test.go` and `TestAFounderWithADiskFromBeforeItsClusterGrewWaitsForItsCluster` in `founder_test.go` fail without the fix. `TestAFounderWithAMachineFromBeforeItsClusterGrewGivesNoWrongAnswer` is expected to fail.
 
-**Cost.** That of `millrace init`.
+**Cost.** That of `millrace init` and of `--state-dir`.
 
-**Review.** A second person ran the tests with 30 timings, and checked the argument for the older copy, which holds.
+**Review.** A second person ran the tests of the empty disk with 30 timings, and checked the argument for the older copy, which holds.

@@ -8,6 +8,6 @@
 
 **Test.** `TestWipedSeedsFoundNoSecondCluster`, `TestAWipedClusterOfOneFoundsAnotherOnlyByOrder` and `TestSeedsThatFoundedASecondClusterStopWhenTheFirstReachesThem` in `internal/testing/sim/earlier_life_test.go` fail without the fix. The simulation no longer changes a wiped founder's flags. In the original reproduction, which runs on loopback, the seeds wait and rejoin, or, if their marks are gone too, stop once the cut heals.
 
-**Cost.** A new command and route, which every installation off loopback must run once. A node on loopback whose folder is emptied on purpose needs it too. Greetings have new fields. On loopback, after a reboot, a second cluster can still serve until the first reaches it.
+**Cost.** A new command and route, which every installation off loopback must run once. A node on loopback whose folder is emptied on purpose needs it too. Greetings have new fields. On loopback, a reboot is [a case of its own](2027-01-02-bug-loopback-seeds-found-again.md).
 
 **Review.** A second person reran both reproductions, saw the test fail without the order, and founded clusters of one and three off loopback with `millrace init`. `up` and `dev` need no order, also after their data is deleted. The Helm chart and the systemd unit were only read, and [the case on loopback](2027-01-02-bug-loopback-seeds-found-again.md) now has a test that is expected to fail.

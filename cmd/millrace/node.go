@@ -3,6 +3,7 @@ package main
 import (
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -82,6 +83,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.StringSliceVar(&c.AllowedHosts, "allowed-hosts", nil, "answer HTTP only under these host names, besides IP addresses, localhost and the node's own name (default: any name, if the node has credentials or --insecure)")
 	f.BoolVar(&c.TrustDisks, "trust-disks", false, "declare that disks are never restored from older copies, so that a rebooted node need not hear from all the others; each write to the log then takes two fsyncs")
 	f.StringVar(&c.MarkDir, "mark-dir", "/dev/shm/millrace", "the folder for high-water marks; it must outlive the process but not a reboot, and must never be restored with --data")
+	f.StringVar(&c.StateDir, "state-dir", defaultStateDir(), "the folder in which this machine's nodes note their clusters; it should outlive a reboot, and must never be restored with --data; empty means none")
 	f.Int64Var(&c.LogSpare, "test-log-spare", 0, "for tests: bytes of log kept for replicas that lag")
 	f.StringVar(&c.TestClockFile, "test-clock-file", "", "for tests: a file with a duration to add to the clock")
 	f.StringVar(&freezeFile, "test-freeze-file", "", "for tests: while this file exists, every use of the disk waits")
@@ -89,4 +91,16 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	_ = f.MarkHidden("test-log-spare")
 	_ = f.MarkHidden("test-clock-file")
 	root.AddCommand(cmd)
+}
+
+// defaultStateDir follows the XDG Base Directory Specification. It returns "" for a user without a home.
+func defaultStateDir() string {
+	if dir := os.Getenv("XDG_STATE_HOME"); dir != "" {
+		return filepath.Join(dir, "millrace")
+	}
+	home, err := os.UserHomeDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(home, ".local", "state", "millrace")
 }

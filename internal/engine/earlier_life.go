@@ -34,9 +34,14 @@ type membershipFile struct {
 }
 
 func newMembershipFile(c *Config) membershipFile {
-	// The hash tells apart the nodes that share a folder for their marks.
-	name := fmt.Sprintf("membership-%016x", xxhash.Sum64String(c.Self.PeerAddress+" "+c.Dir))
-	return membershipFile{fs: c.MarkFS, path: c.MarkFS.PathJoin(c.MarkDir, name)}
+	return membershipFile{fs: c.MarkFS, path: c.MarkFS.PathJoin(c.MarkDir, noteName(c))}
+}
+
+const notePrefix = "membership-"
+
+// noteName tells apart the nodes that share a folder for their notes.
+func noteName(c *Config) string {
+	return fmt.Sprintf("%s%016x", notePrefix, xxhash.Sum64String(c.Self.PeerAddress+" "+c.Dir))
 }
 
 // read returns nil if there is no file.
@@ -71,6 +76,7 @@ func (f *membershipFile) update(m *catalog.Map, self uint64) error {
 }
 
 func (e *Engine) noteMembership() {
+	e.updateLastingNote()
 	if err := e.membershipFile.update(e.catalog.Map(), e.self); err != nil {
 		e.Logger.Warn("cannot record in --mark-dir that this node is a member, so it may not know that if it loses its disk", "error", err)
 	}
@@ -79,8 +85,14 @@ func (e *Engine) noteMembership() {
 // formerMembership returns the note of a node whose cache is gone, or nil. A backup that the former cluster
 // did not begin from is the operator's word that a new one is wanted.
 func (e *Engine) formerMembership() *membershipNote {
+	if e.catalog.Map().Version() > 0 {
+		return nil
+	}
 	note := e.membershipFile.read()
-	if note == nil || e.catalog.Map().Version() > 0 || e.origin != nil && e.origin.Name != note.Backup {
+	if survivors := e.survivors(); note == nil && len(survivors) > 0 {
+		note = &membershipNote{Peers: survivors, Backup: e.lastingNote.Backup}
+	}
+	if note == nil || e.origin != nil && e.origin.Name != note.Backup {
 		return nil
 	}
 	e.Logger.Warn("this node's data is gone, and it looks for its cluster; to found a new one instead, run millrace init", "members", note.Peers)
@@ -88,15 +100,19 @@ func (e *Engine) formerMembership() *membershipNote {
 }
 
 // clustersOnDisk returns the clusters of which the data folder has a member's log and stores.
-func (e *Engine) clustersOnDisk() (clusters []uint64, err error) {
+func (e *Engine) clustersOnDisk() ([]uint64, error) {
 	names, err := e.FS.List(e.Dir)
+	return clustersAmong(names), err
+}
+
+func clustersAmong(names []string) (clusters []uint64) {
 	for _, name := range names {
 		var cluster, node uint64
 		if _, err := fmt.Sscanf(name, "%16x-node-%d", &cluster, &node); err == nil {
 			clusters = append(clusters, cluster)
 		}
 	}
-	return clusters, err
+	return clusters
 }
 
 // catalogCutShort reports whether the node's cache is known to lack changes that it once had. The groups

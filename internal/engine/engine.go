@@ -71,6 +71,11 @@ type Config struct {
 	MarkFS     vfs.FS
 	MarkDir    string
 	TrustDisks bool
+	// StateDir, if set, outlives both Dir and a reboot, and is shared with the machine's other nodes; see lasting_note.go.
+	// ListFolder then lists the data folder of one of those.
+	StateFS    vfs.FS
+	StateDir   string
+	ListFolder func(address, dir string) ([]string, error)
 	// Backups is where backups go, and Restore is the one that the cluster begins from. Either may be nil.
 	Backups, Restore backup.Place
 
@@ -157,6 +162,8 @@ type Engine struct {
 	loneRun   loneRunFile
 
 	membershipFile membershipFile
+	// lastingNote is the latest that the node has read or written.
+	lastingNote lastingNote
 	// lastLoggedGroup is the highest group that the log had when it was opened.
 	lastLoggedGroup uint64
 	// idPrefix begins the request ids that this run of the node makes up.
@@ -224,6 +231,7 @@ func Start(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	e.lastingNote = e.readLastingNote(noteName(&config))
 	needsOrder := e.NeedsOrder
 	var former []string
 	if note := e.formerMembership(); note != nil {
@@ -363,6 +371,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Log: e.log, LogLimit: slowReplicaFactor * e.Sizes.LogSpare, Dir: e.FS.PathJoin(dir, "groups"), Store: store.Options{FS: e.FS, Cache: e.cache, Logger: e.Logger, Pacer: e.Pacer, Strict: e.Strict},
 		PollMembers:     e.pollMembers,
 		CatalogCutShort: e.catalogCutShort,
+		Outgrown:        e.outgrown,
 		Established:     func(move uint64) { e.membership.finishMove(move) },
 		Abandoned:       func(move uint64) { e.membership.abandonMove(move) },
 		CheckpointEvery: e.Sizes.CheckpointEvery, CheckpointLoops: 1 + int(e.Self.Cores)/coresPerCheckpointLoop, TrustDisks: e.TrustDisks,
@@ -401,6 +410,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	loop.Every(e.loop, watchEvery, func() {
 		e.membership.watch()
 		e.losses.watch()
+		e.updateLastingNote()
 	})
 	return nil
 }

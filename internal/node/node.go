@@ -34,7 +34,7 @@ import (
 
 // Config holds the flags of `millrace node`.
 type Config struct {
-	Data, MarkDir                  string
+	Data, MarkDir, StateDir        string
 	Listen, GRPCListen, PeerListen string
 	Advertise, Machine, Zone       string
 	Join                           []string
@@ -92,7 +92,7 @@ func run(ctx context.Context, c Config, opened func(*listeners)) error {
 	c.fitTo(machine.Own())
 	shares := divide(c.Memory)
 	tuneRuntime(c.Cores, shares.heap)
-	// The files in --mark-dir tell nodes apart by this path.
+	// The files in --mark-dir and --state-dir tell nodes apart by this path.
 	c.Data, err = filepath.Abs(c.Data)
 	if err != nil {
 		return fmt.Errorf("--data: %w", err)
@@ -242,6 +242,7 @@ func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.
 	config := engine.Config{
 		Runtime: system, Network: network, Logger: c.Logger, Fatal: func(err error) { stop(fatalError{err}) },
 		Pacer: loop.NewPacer(system), FS: cmp.Or(c.FS, vfs.Default), Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
+		StateFS: vfs.Default, StateDir: c.StateDir, ListFolder: func(_, dir string) ([]string, error) { return vfs.Default.List(dir) },
 		Version: version.Current(), Self: self, Join: c.Join, Expect: c.Expect, NeedsOrder: c.reachableByOtherMachines(),
 		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, FenceAfter: c.FenceAfter, Sizes: sizes,
 	}

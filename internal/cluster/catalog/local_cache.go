@@ -129,6 +129,9 @@ func (c *LocalCache) Map() *Map { return c.current.Load() }
 // Watch has f called after each new version.
 func (c *LocalCache) Watch(f func()) { c.watchers = append(c.watchers, f) }
 
+// BeforeNextSave runs f, which may wait for a disk, before any change that is added later is saved.
+func (c *LocalCache) BeforeNextSave(f func()) { c.disk.Post(f) }
+
 // Add saves the changes that follow version after. It skips those that the cache has already, stops
 // at one that is malformed, and ignores all if they would leave a gap.
 func (c *LocalCache) Add(after uint64, changes []*record.Change) {

@@ -67,6 +67,8 @@ type Config struct {
 	PollMembers func() (unsure []uint64, mustWait bool)
 	// CatalogCutShort, if set, reports whether the node's cache of the catalog is known to lack changes that it once had.
 	CatalogCutShort func() bool
+	// Outgrown, if set, reports whether the node's disk is known to date from before its cluster spread to other nodes.
+	Outgrown func() bool
 	// Fatal stops the node.
 	Fatal func(error)
 }

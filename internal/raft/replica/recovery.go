@@ -85,12 +85,17 @@ func (r *Replica) advanceRecovery() {
 // soleReplicaMayDecide looks for signs that the disk is from before the group moved on to
 // more nodes. Any of those then has a later catalog, which ends the group here too.
 func (r *Replica) soleReplicaMayDecide() bool {
-	if r.mayHaveEnded() {
+	if r.mayHaveEnded() || r.outgrown() {
 		return false
 	}
 	awaited, mustWait := r.host.PollMembers()
 	r.awaitedMembers = awaited
 	return !mustWait
+}
+
+// outgrown reports whether an only replica that has yet to prove its disk is known to be from before its cluster grew.
+func (r *Replica) outgrown() bool {
+	return len(r.Replicas) == 1 && !r.recovery.MayRun() && r.host.Outgrown != nil && r.host.Outgrown()
 }
 
 // mayHaveEnded reports whether an only replica may be empty because its group has ended, by a change
@@ -350,6 +355,8 @@ func (r *Replica) wait() Wait {
 		w.Reason = fmt.Sprintf("has none of the shard's data, and no replica at hand has any; it waits for the disks of nodes %v or for millrace recover", w.Nodes)
 	case r.mayHaveEnded():
 		w.Reason = "is empty, and this node's copy of the catalog is damaged; it waits for another member to tell it whether the shard has moved"
+	case r.outgrown():
+		w.Reason = "is on a disk from before its cluster grew, as --state-dir shows; it waits for another member, for its true disk or for millrace recover"
 	case state.Cause == recovery.TooManyLost && len(w.Nodes) == 0:
 		w.Reason = "has lost its data and has no other replica; it waits for its disk or for millrace recover"
 	case state.Cause == recovery.TooManyLost:

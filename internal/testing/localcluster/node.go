@@ -68,8 +68,8 @@ func nodeName(index int) string { return fmt.Sprintf("node-%d", index+1) }
 
 func logFile(dir string, index int) string { return filepath.Join(dir, nodeName(index)+".log") }
 
-// These stand for --memory and --cores. Unlike flags, they are ignored by a build that does not know them.
-const memoryVariable, coresVariable = "MILLRACE_MEMORY", "MILLRACE_CORES"
+// These stand for --memory, --cores and --state-dir. Unlike flags, they are ignored by a build that does not know them.
+const memoryVariable, coresVariable, stateVariable = "MILLRACE_MEMORY", "MILLRACE_CORES", "MILLRACE_STATE_DIR"
 
 // mostSharedCores bounds the cores of a node that is not pinned. Such a cluster is for trying things out
 // and for tests, and seldom has the machine to itself.
@@ -93,6 +93,7 @@ func newNode(cfg Config, index int, addresses Addresses, dir, marks string) *Nod
 	} else if cores == 0 {
 		cores = min(max(1, own.Cores/nodes), mostSharedCores)
 	}
+	n.setDefault(stateVariable, filepath.Join(dir, "state"))
 	n.setDefault(coresVariable, strconv.Itoa(cores))
 	n.setDefault(memoryVariable, memory.Default(memory.Bytes(own.Memory/int64(nodes)), cores).String())
 	return n

@@ -161,7 +161,39 @@ func TestWipedSeedsFoundNoSecondCluster(t *testing.T) {
 	}
 }
 
-// On loopback the cluster is on one machine, whose reboot has left these nodes no sign of it.
+func TestWipedSeedsOnLoopbackFoundNoSecondClusterAfterAReboot(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
+		p := movingPlan(seed, 3)
+		p.joinList = 3
+		p.onLoopback = true
+		p.keepsNotes = true
+		mustHold(t, p, func(w *world) {
+			starts, heal := w.wipeSeedsOutOfReach(record.Reboot)
+			all(w, w.nodes[:3], func(n *node) { w.mustNotForget(n, starts) })
+			heal()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+func TestNodesOnLoopbackBeginAfreshOnceAllTheirFoldersAreDeleted(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "4-nodes", func(t *testing.T, seed uint64) {
+		p := movingPlan(seed, 3)
+		p.onLoopback = true
+		p.keepsNotes = true
+		mustRecover(t, p, func(w *world) {
+			w.join(1)
+			w.awaitReady()
+			w.exchangeDisks(record.Reboot, w.nodes, make([]*inode, len(w.nodes)))
+			w.awaitReady()
+		})
+	})
+}
+
+// On loopback the cluster is on one machine. Without a --state-dir, its reboot has left these nodes no sign of it.
 func TestSeedsThatFoundedASecondClusterStopWhenTheFirstReachesThem(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "rebooted-on-loopback", func(t *testing.T, seed uint64) {

@@ -193,8 +193,52 @@ func TestALoneNodeThatIsRebootedWithAFullDiskWaitsForRoom(t *testing.T) {
 	})
 }
 
-// The founder's flags, its disk and the silence are those of a cluster of one after a loss of power.
-func TestAFounderWithADiskFromBeforeItsClusterGrewGivesNoWrongAnswer(t *testing.T) {
+func TestAFounderWithADiskFromBeforeItsClusterGrewWaitsForItsCluster(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "rebooted-twice", func(t *testing.T, seed uint64) {
+		p := movingPlan(seed, 1)
+		p.keepsNotes = true
+		mustHold(t, p, func(w *world) {
+			founder := w.nodes[0]
+			starts, heal := w.returnOutOfReach(founder.backUp())
+			end := w.logFault(record.Partition, "", []*node{founder}, w.others(founder))
+			w.sleep(10 * time.Second)
+			w.mustNotForget(founder, starts)
+			w.stop(record.Reboot, founder)()
+			w.sleep(10 * time.Second)
+			w.mustNotForget(founder, starts)
+			w.mustSay(founder, "from before its cluster grew")
+			heal()
+			w.awaitReady()
+			end()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+func TestAnOperatorCanLetAFounderGoOnFromBeforeItsClusterGrew(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "others-are-gone", func(t *testing.T, seed uint64) {
+		p := movingPlan(seed, 1)
+		p.keepsNotes = true
+		mustRecover(t, p, func(w *world) {
+			founder := w.nodes[0]
+			w.returnOutOfReach(founder.backUp())
+			w.stopAll(record.Kill, w.others(founder)...)
+			w.mustSay(founder, "from before its cluster grew")
+			w.recoverGroups(anyGroup)
+			w.must(w.eventually(20*time.Second, founder.ready), "the founder does not go on")
+			w.must(len(w.catalog().Losses().GetAccepted()) == len(w.catalog().Shards), "a shard went on without a record of its loss")
+			w.sleep(2 * time.Second)
+			w.stop(record.Reboot, founder)()
+			w.must(w.eventually(20*time.Second, founder.ready), "the founder needs the order again")
+		})
+	})
+}
+
+// The whole machine is set back, with its --state-dir. The founder's flags, its disks and the silence are then those of
+// a cluster of one after a loss of power.
+func TestAFounderWithAMachineFromBeforeItsClusterGrewGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "rebooted", func(t *testing.T, seed uint64) {
 		var read *record.Read

@@ -67,8 +67,8 @@ func TestAMachineThatIsSetBackWithItsMarkLosesNothing(t *testing.T) {
 	})
 }
 
-// Nodes on loopback need no order to found a cluster, and the reboot has erased their notes of the first one.
-func TestWipedSeedsOnLoopbackFoundNoSecondClusterAfterAReboot(t *testing.T) {
+// Nodes on loopback need no order to found a cluster, and these have lost their --state-dir along with their data and their marks.
+func TestWipedSeedsOnLoopbackWithoutTheirNotesFoundNoSecondCluster(t *testing.T) {
 	t.Parallel()
 	p := movingPlan(1, 3)
 	p.joinList = 3

@@ -3,6 +3,9 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/engine"
@@ -15,8 +18,8 @@ import (
 // The folders of a machine. The second is in memory, and is lost with the power.
 const dataDir, markDir = "data", "shm"
 
-// backupDir is on a disk that all the machines share, and that never fails.
-const backupDir = "backups"
+// These folders are on a disk that all the machines share, and that never fails.
+const backupDir, stateDir = "backups", "state"
 
 // maxSkew is how far a right clock may be from true time.
 const maxSkew = 2 * time.Millisecond
@@ -108,6 +111,11 @@ func (n *node) boot() {
 		DedupWindow: dedupWindow, Retention: retention, ReplaceAfter: w.replaceAfter, FenceAfter: w.fenceAfter, Sizes: w.sizes, Strict: true,
 		ClocksAreMoved: func() bool { return w.clockShift != 0 },
 	}
+	if w.keepsNotes {
+		config.StateFS = w.archive
+		config.StateDir = stateDir
+		config.ListFolder = w.listFolder
+	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.rand.Uint64())
 	var err error
 	p.engine, err = engine.Start(config)
@@ -118,6 +126,19 @@ func (n *node) boot() {
 	p.backend = gateway.Checked(p.engine)
 	p.listener = p.NewLoop(loop.Control)
 	n.orderFounding()
+}
+
+// listFolder looks at another node's disk, as nodes that share a machine can.
+func (w *world) listFolder(address, dir string) ([]string, error) {
+	n := w.byAddress[address]
+	root := n.disk
+	if n.process != nil {
+		root = n.process.files.root
+	}
+	if folder := root.find(dir); folder != nil {
+		return slices.Sorted(maps.Keys(folder.entries)), nil
+	}
+	return nil, fs.ErrNotExist
 }
 
 // orderFounding is the operator's `millrace init`, which is repeated until the cluster first serves or grows.

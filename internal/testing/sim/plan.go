@@ -56,6 +56,8 @@ type plan struct {
 	plantsRows bool
 	// onLoopback says that the nodes found a cluster without an operator's order.
 	onLoopback bool
+	// keepsNotes gives the nodes a --state-dir, which they share and which no fault touches.
+	keepsNotes bool
 }
 
 // writeSetSeeds is the first of the seeds whose followers apply their leaders' write sets. Below it

@@ -53,6 +53,7 @@ spec:
             - node
             - --data=/data/node
             - --mark-dir=/marks
+            - --state-dir=
             - --log-format=json
             - --listen=:8080
             - --grpc-listen=:26500
