@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person saw the test fail without the fix, and ran the reproduction again, which holds.
+**Review.** A second person saw the test fail without the fix, and a third gave stray words to eleven commands. Only `millrace help` still succeeded for an unknown command, which is mended and tested too.

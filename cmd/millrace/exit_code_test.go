@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,8 @@ func TestAnUnknownSubcommandFails(t *testing.T) {
 		if cmd.HasSubCommands() {
 			require.Error(t, run(append(path, "stop", "5")...), cmd.CommandPath())
 			require.Error(t, run(append(path, "")...), cmd.CommandPath())
+			require.NoError(t, run(slices.Concat([]string{"help"}, path)...), cmd.CommandPath())
+			require.Error(t, run(slices.Concat([]string{"help"}, path, []string{"stop"})...), cmd.CommandPath())
 		}
 		for _, sub := range cmd.Commands() {
 			try(sub, append(path, sub.Name())...)

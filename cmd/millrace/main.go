@@ -36,6 +36,7 @@ func execute(ctx context.Context, args []string) error {
 	root.SetArgs(args)
 	root.InitDefaultCompletionCmd()
 	refuseUnknownSubcommands(root)
+	refuseUnknownHelpTopics(root)
 	return root.ExecuteContext(ctx)
 }
 
@@ -51,6 +52,19 @@ func refuseUnknownSubcommands(cmd *cobra.Command) {
 	}
 	for _, sub := range cmd.Commands() {
 		refuseUnknownSubcommands(sub)
+	}
+}
+
+// refuseUnknownHelpTopics makes `help` fail for a command that does not exist. Cobra would complain and succeed.
+func refuseUnknownHelpTopics(root *cobra.Command) {
+	root.InitDefaultHelpCmd()
+	help, _, _ := root.Find([]string{"help"})
+	help.Args = func(_ *cobra.Command, topic []string) error {
+		found, rest, err := root.Find(topic)
+		if err == nil && found.HasSubCommands() {
+			return cobra.NoArgs(found, rest)
+		}
+		return err
 	}
 }
 
