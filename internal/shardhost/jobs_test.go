@@ -1,6 +1,7 @@
 package shardhost
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // A replica whose store is rebuilt keeps its leases, and replays the entries from before it granted them.
@@ -95,6 +97,20 @@ func TestTheLeasesOfOneTypeLeaveRoomForOthers(t *testing.T) {
 	}
 	require.Zero(t, r.host.leases.roomFor("export"))
 	require.Len(t, r.fetch(activation("release", 1)), 1)
+}
+
+func TestTheLeasesOfManyTypesLeaveRoomForOthers(t *testing.T) {
+	r := newRig(t)
+	r.store(1)
+	r.clock.Advance(midnight + time.Second)
+	for n := 0; len(r.host.leases.byJob) < 2*maxLeases; n++ {
+		jobType := fmt.Sprint("export-", n)
+		for range r.host.leases.roomFor(jobType) {
+			r.host.leases.put(lease{jobType: jobType, place: shard.JobPlace{Key: 1<<62 + uint64(len(r.host.leases.byJob))}, until: 1000 * time.Hour})
+		}
+	}
+	jobs := r.fetch(activation("release", 1))
+	knownissue.Expect(t, "many-types-use-up-leases", func(t testing.TB) { require.Len(t, jobs, 1) })
 }
 
 func TestALeaderKeepsTrackOfOnlySoManyJobTypes(t *testing.T) {
