@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** A second person read the fix, reran the reproduction, and ran the test with 30 timings. Nothing broke.
+**Review.** A second person ran the test with 30 timings. A third killed a real node after its drain, drained a paused one, brought both back, and killed one whose drain had been cancelled. The list was right each time.

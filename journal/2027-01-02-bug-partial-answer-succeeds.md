@@ -11,3 +11,5 @@
 **Test.** `TestEveryAnswerThatLacksAShardFails` and the two tests after it in `cmd/millrace/exit_code_test.go`. Each fails without the fix.
 
 **Cost.** One more member in a reply. `index list --json` has the form of the other lists.
+
+**Review.** A second person ran 13 commands that read against real nodes, with two of three killed. Each of them failed and said what it lacked.

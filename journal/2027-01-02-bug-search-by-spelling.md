@@ -13,3 +13,4 @@ A pattern is matched against that spelling too. In an object of more than 60,000
 An indexed value of more than 4 KiB that is not a plain string makes every search by an indexed value read its instance.
 
 **Review.** A second person read the fix, saw its test in `internal/view` fail with the comparison undone, fuzzed the canonical form for 40 s and ran the reproduction again. It held.
+A third ran 1,176 searches on real nodes, for 22 values in their spellings, with four operators, three routes, an escaped name, and with and without an index. All were right.

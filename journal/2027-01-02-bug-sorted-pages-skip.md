@@ -12,3 +12,4 @@
 
 **Review.** A second person read the fix and reran the original reproduction, which held. An item that stops matching and then matches again between pages can come a second time.
 That breaks no promise, because only an item that matches for the whole time is promised to come exactly once.
+A third paged through 123 orders of five kinds of item on real nodes, while variables, priorities, retries and versions changed. Each item came once.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Review.** A second person read the fix, saw the test fail without the check, and ran both reproductions again. They held.
+A third gave a writer's three orders through each node to an erasure and to a model's suspension, and repeated the admin's request under its id. All got 403.
