@@ -9,8 +9,13 @@
 **Still open.** With `--fence-after`, a fenced replica does not count within the contract's 10 s while the holder of its fence is down. `TestAFencedReplicaCountsBesideADeadOne` in
 `internal/testing/sim/witness_test.go` shows that and is expected to fail. It also checks that the same story passes without fences.
 
+The flag lets B go on with A alone after a reboot, and that rules a fix out. Suppose that B readmitted C once A had been silent for 10 s, and take two histories. In the first, C stays dead, and B's machine is down for a minute.
+In the second, A is cut off for that minute; C returns and acknowledges a write with B; C dies again, and B reboots on a copy from before. A and B see the same in both. If they go on, the second history loses a write with only one bad disk.
+If they wait, the flag does nothing.
+
 **Test.** `TestFencesAreOffByDefault` in `cmd/millrace/fence_test.go` fails without the fix. The reproduction with default flags now fires its timers on time. The one that sets `--fence-after 3s` still waits, as that flag now says.
 
 **Cost.** With the default flags, a replica that reboots or loses its disk now [waits](2027-01-02-bug-reboot-beside-dead.md) for a dead third one, however long that has been dead.
 
-**Review.** A second person reran the reproduction with default flags, and the random runs with fences on new seeds. Those held, and the reproduction with `--fence-after` still waits.
+**Review.** A second person reran the reproduction with default flags, and the random runs with fences on new seeds. Those held, and the reproduction with `--fence-after` still waits. A third person wrote the proof out, and weighed two ways round it on paper.
+A fence that lapses within 10 s escapes the proof, but helps only a machine that reboots in less than that, and rests on B's clock. A refused connection does not prove that A and its memory of the fence are gone, because a firewall refuses in the same way.

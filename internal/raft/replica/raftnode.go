@@ -261,7 +261,7 @@ func priorityOf(m *raftpb.Message, withEntries bool) mesh.Priority {
 }
 
 // send puts a header before a Raft message: the group, the sender's commit index (which Raft does not
-// show a follower that lags), how much of the log every replica has, and the sender's incarnation, condition and traits.
+// show a follower that lags), how much of the log every reachable replica has and how much all have had, and the sender's incarnation, condition and traits.
 func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	if rn.replica.recovery.Fences(m.GetTo()) {
 		return
@@ -272,6 +272,7 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 	rn.host.Mesh.SendBytes(m.GetTo(), mesh.Raft, priority, func(frame []byte) []byte {
 		frame = binary.AppendUvarint(binary.AppendUvarint(frame, rn.replica.ID), rn.committed)
 		frame = binary.AppendUvarint(frame, rn.replica.replicated)
+		frame = binary.AppendUvarint(frame, rn.commonFor(m))
 		frame = binary.AppendUvarint(frame, uint64(rn.replica.recovery.Durable().Own))
 		own := rn.condition()
 		frame = binary.AppendUvarint(frame, uint64(own.syncTime/time.Millisecond))
@@ -286,8 +287,8 @@ func (rn *raftNode) send(m *raftpb.Message, priority mesh.Priority) {
 
 func (h *Host) receiveRaft(from uint64, whole []byte) {
 	payload := whole
-	var id, committed, replicated, incarnation, syncMillis, lagMicros, reachMillis, work uint64
-	for _, field := range [...]*uint64{&id, &committed, &replicated, &incarnation, &syncMillis, &lagMicros, &reachMillis, &work} {
+	var id, committed, replicated, common, incarnation, syncMillis, lagMicros, reachMillis, work uint64
+	for _, field := range [...]*uint64{&id, &committed, &replicated, &common, &incarnation, &syncMillis, &lagMicros, &reachMillis, &work} {
 		value, n := binary.Uvarint(payload)
 		if n <= 0 || n == len(payload) {
 			return
@@ -315,7 +316,7 @@ func (h *Host) receiveRaft(from uint64, whole []byte) {
 	if from == rn.leader && msg.GetType() == raftpb.MsgHeartbeat {
 		rn.replica.replicated = replicated
 	}
-	if rn.admitRaft(msg, traits(payload[0])) {
+	if rn.admitsCommon(msg, common) && rn.admitRaft(msg, traits(payload[0])) {
 		rn.campaigning = msg.GetType() == raftpb.MsgTimeoutNow
 		_ = rn.raft.Step(msg)
 		rn.campaigning = false
@@ -377,12 +378,15 @@ func (raftLogger) Fatalf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }
 func (raftLogger) Panic(v ...any)                { panic(fmt.Sprint(v...)) }
 func (raftLogger) Panicf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }
 
-// updateReplicated works out, on the leader, how much of the log all reachable replicas have.
+// updateReplicated works out, on the leader, how much of the log all reachable replicas have, and how much all have had.
 func (rn *raftNode) updateReplicated() {
 	rn.replica.replicated = rn.appended
+	common := rn.raft.BasicStatus().GetCommit()
 	rn.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		common = min(common, p.Match)
 		if !rn.host.Mesh.Suspect(id) {
 			rn.replica.replicated = min(rn.replica.replicated, p.Match)
 		}
 	})
+	rn.log.RaiseCommon(common)
 }

@@ -164,6 +164,30 @@ func (r *Replica) admitsIncarnation(from uint64, sender recovery.Incarnation) bo
 	return true
 }
 
+// A machine that is set back together with its high-water mark looks sound from within. So a leader tells its followers how
+// much of the log all replicas have had, they store that, and a candidate repeats it to the voters.
+
+// commonFor returns that index for the messages that carry it, and otherwise zero.
+func (rn *raftNode) commonFor(m *raftpb.Message) uint64 {
+	if m.GetType() != raftpb.MsgHeartbeat && m.GetType() != raftpb.MsgVote {
+		return 0
+	}
+	return rn.log.Common()
+}
+
+// admitsCommon takes that index from a message. It returns false if a voter's own log turns out to fall short of it.
+func (rn *raftNode) admitsCommon(m *raftpb.Message, common uint64) bool {
+	switch {
+	case m.GetTerm() < rn.term:
+	case m.GetType() == raftpb.MsgHeartbeat:
+		rn.log.RaiseCommon(min(common, m.GetCommit(), rn.appended))
+	case common > rn.appended && rn.replica.recovery.Phase() == recovery.Verified:
+		rn.replica.onLogFoundShort()
+		return false
+	}
+	return true
+}
+
 // ForkMessage is logged by a replica whose leader contradicts an entry that it has applied.
 const ForkMessage = "the other replicas have lost entries that this one has applied; copy its data folder, and then empty it"
 

@@ -18,19 +18,19 @@ import (
 //
 //	segment  magic:8 version:4 crc:4 salt:8 record...
 //	record   magic:4 length:4 oldest:8 previous:8 chain:8 bodySum:8 headerSum:8 change...
-//	change   group:8 term:8 vote:8 commit:8 afterIndex:8 afterTerm:8 recovery:32 count:4 reset:1 entry...
+//	change   group:8 term:8 vote:8 commit:8 afterIndex:8 afterTerm:8 recovery:32 common:8 count:4 reset:1 entry...
 //	entry    crc:4 length:4 term:8 type:1 data
 //
 // Every version must keep the first 16 bytes as they are, so that a newer format
 // can be told from damage.
 const (
-	formatVersion = 3
+	formatVersion = 4
 	segmentMagic  = "millrlog"
 	recordMagic   = "\xf7rec"
 
 	segmentHeaderBytes = 24
 	recordHeaderBytes  = 48
-	changeHeaderBytes  = 85
+	changeHeaderBytes  = 93
 	entryHeaderBytes   = 17
 )
 
@@ -179,6 +179,8 @@ type change struct {
 	after entryID
 	// recovery is what Group.SetRecovery stores.
 	recovery Recovery
+	// common is what Group.RaiseCommon stores.
+	common uint64
 	// reset also drops the entries up to after.
 	reset bool
 	slots []slot
@@ -200,7 +202,7 @@ func changeBytes(entries []*raftpb.Entry) int64 {
 // appendTo encodes the change and fills in its slots, given the position of data[0].
 func (c *change) appendTo(data []byte, position int64) []byte {
 	data = appendWords(data, c.group, c.hard.term, c.hard.vote, c.hard.commit, c.after.index, c.after.term)
-	data = appendWords(data, c.recovery[:]...)
+	data = appendWords(appendWords(data, c.recovery[:]...), c.common)
 	data = append(le.AppendUint32(data, uint32(len(c.entries))), 0)
 	if c.reset {
 		data[len(data)-1] = 1
@@ -225,11 +227,12 @@ func (c *change) decode(data []byte, position int64) (size int, ok bool) {
 		hard:     hardState{le.Uint64(data[8:]), le.Uint64(data[16:]), le.Uint64(data[24:])},
 		after:    entryID{le.Uint64(data[32:]), le.Uint64(data[40:])},
 		recovery: Recovery{le.Uint64(data[48:]), le.Uint64(data[56:]), le.Uint64(data[64:]), le.Uint64(data[72:])},
-		reset:    data[84] != 0,
+		common:   le.Uint64(data[80:]),
+		reset:    data[92] != 0,
 		slots:    c.slots[:0],
 	}
 	size = changeHeaderBytes
-	for range le.Uint32(data[80:]) {
+	for range le.Uint32(data[88:]) {
 		entry := data[size:]
 		if len(entry) < entryHeaderBytes || int64(le.Uint32(entry[4:])) > int64(len(entry)-entryHeaderBytes) {
 			return 0, false

@@ -17,6 +17,7 @@ type Group struct {
 
 	hard     hardState
 	recovery Recovery
+	common   uint64
 	// base is the entry before the first one held. slots[i] locates entry base.index+1+i.
 	base  entryID
 	slots []slot
@@ -57,6 +58,7 @@ type staged struct {
 	skippedTo uint64
 	hard      hardState
 	recovery  Recovery
+	common    uint64
 	verified  bool
 
 	hardChanged bool
@@ -201,6 +203,7 @@ func (g *Group) Reset(index, term uint64) {
 	g.staged.reset = &entryID{index, term}
 	g.staged.entries = nil
 	g.staged.hard.commit = index
+	g.staged.common = min(g.staged.common, index)
 	g.Keep(index)
 	g.err = nil
 	g.log.pending = true
@@ -224,6 +227,17 @@ func (g *Group) SetRecovery(state Recovery) {
 		g.staged.recovery = state
 		g.staged.hardChanged = true
 		g.log.pending = true
+	}
+}
+
+// Common returns the index up to which all of the group's replicas are known to have stored committed entries.
+func (g *Group) Common() uint64 { return g.staged.common }
+
+// RaiseCommon stages what Common returns. Like a commit index, that waits for a batch that something else needs.
+func (g *Group) RaiseCommon(index uint64) {
+	if index > g.staged.common {
+		g.staged.common = index
+		g.staged.hardChanged = true
 	}
 }
 
@@ -323,9 +337,9 @@ func (g *Group) changed() bool {
 // follows directly on what the group holds.
 func (g *Group) takeChange() *change {
 	s := g.staged
-	g.staged = staged{hard: s.hard, recovery: s.recovery, verified: s.verified}
+	g.staged = staged{hard: s.hard, recovery: s.recovery, common: s.common, verified: s.verified}
 
-	c := &change{group: g.id, hard: s.hard, recovery: s.recovery, after: g.idAt(g.last()), entries: s.entries}
+	c := &change{group: g.id, hard: s.hard, recovery: s.recovery, common: s.common, after: g.idAt(g.last()), entries: s.entries}
 	votes := (s.hard.term != g.hard.term || s.hard.vote != g.hard.vote) && (s.skippedTo == 0 || s.hard.term != s.skippedTo)
 	advances := len(s.entries) > 0 && !s.carried || s.reset != nil || votes
 	c.promises = advances && !g.abstaining || s.promises
@@ -363,5 +377,6 @@ func (g *Group) apply(c *change) {
 	g.cached = append(slices.Delete(g.cached, max(0, len(g.cached)-replaced), len(g.cached)), c.entries...)
 	g.hard = c.hard
 	g.recovery = c.recovery
+	g.common = c.common
 	g.hard.commit = min(c.hard.commit, g.last())
 }

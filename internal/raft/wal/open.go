@@ -52,7 +52,7 @@ func open(o Options) (*Log, error) {
 		return nil, errors.Join(err, l.Close())
 	}
 	for _, g := range l.groups {
-		g.staged = staged{hard: g.hard, recovery: g.recovery, verified: g.verified}
+		g.staged = staged{hard: g.hard, recovery: g.recovery, common: g.common, verified: g.verified}
 	}
 	return l, nil
 }

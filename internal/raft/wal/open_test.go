@@ -16,7 +16,7 @@ import (
 // anywhere else damage. Either way the mark no longer verifies the log.
 func TestEveryBadByteIsNoticed(t *testing.T) {
 	r := newRig(t)
-	r.settings.SegmentBytes = 522 // Three batches fit.
+	r.settings.SegmentBytes = segmentHeaderBytes + 3*(recordHeaderBytes+changeHeaderBytes+entryHeaderBytes+10) // Three batches fit.
 	r.restart()
 	r.Group(1).SetVerified(true)
 	var lastBatch int64

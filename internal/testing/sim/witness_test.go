@@ -217,6 +217,38 @@ func TestANodeThatReturnsToItsFormerMachineDoesNotVote(t *testing.T) {
 	})
 }
 
+// B's machine is set back together with its memory, to a time before the last that C has heard of.
+func TestAMachineThatIsSetBackFurtherThanAPeerRemembersDoesNotVote(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 3), func(w *world) {
+			b := w.nodes[1]
+			restartB := w.stop(record.Kill, b)
+			machine := b.disk.clone()
+			restartB()
+			w.awaitReady()
+			for range 2 {
+				w.startWaiters()
+				w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: w.rand.Int()}))
+				w.sleep(time.Second)
+			}
+			restartC := w.stop(record.Kill, w.nodes[2])
+			starts := w.startWaiters()
+			restartA := w.stop(record.Kill, w.nodes[0])
+			restartB = w.stop(record.Rollback, b)
+			b.disk = machine
+			restartB()
+			restartC()
+			w.sleep(5 * time.Second)
+			w.mustNotDeny(b, starts)
+			w.mustSay(b, "waits to hear from nodes [1]")
+			restartA()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
 // On the spare machine B claims a later incarnation, of which only C hears. B then returns to its former machine and works with A.
 func TestAnIncarnationThatOnlyOnePeerKnowsHoldsNobodyUp(t *testing.T) {
 	t.Parallel()
