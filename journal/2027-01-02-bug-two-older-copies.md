@@ -12,4 +12,5 @@
 
 **Review.** A second person checked the proof. It holds for copies, which is the contract's exception: C has seen nothing that they lack, and the marks are gone. Two narrower cases lie outside it.
 Two logs that both lose their ends to damage can be told from a loss of power by [receipts](2027-01-02-bug-trusted-log-damaged-end.md), at a second fsync for each batch, which only `--trust-disks` pays.
-And if just one of the copies is older than [what C remembers of all three](2027-01-02-bug-machine-restored-with-mark.md), the probes could expose that one. That was not built, since a single older copy beside a loss of power would then need an operator.
+And if just one of the copies is older than [what C remembers of all three](2027-01-02-bug-machine-restored-with-mark.md), the probes could expose that one. So could a note of the log's progress in `--state-dir`, where that folder is not restored too.
+Neither was built. Both would narrow this loss, but a single older copy beside a loss of power would then need an operator, and the contract lets the shard go on here.
