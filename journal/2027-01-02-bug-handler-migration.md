@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Review.** A second person read the fix, saw its test fail with the heart of the fix removed, and ran the original reproduction again, which holds.
+A third tried to migrate a multi-instance handler to an ordinary multi-instance task, which is refused too.

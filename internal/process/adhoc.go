@@ -244,7 +244,13 @@ func (r *Runner) completeAdHocJob(inst *Instance, c Cause, t *token, req *api.Co
 	if !inst.accepts(writes) {
 		return nil, tooLarge()
 	}
-	r.emitRequest(t, &event{kind: jobCompleted, key: req.JobKey, variables: req.Variables}, writes)
+	e := event{kind: jobCompleted, key: req.JobKey, variables: req.Variables, destination: toMappings}
+	if len(t.element.Outputs) == 0 {
+		r.emitWithWrites(t, &e, writes)
+	} else {
+		r.emitAbout(t, &e)
+	}
+	r.protect(writes)
 	r.followInstruction(t, req.AdHoc)
 	return r.finish(), nil
 }

@@ -131,6 +131,8 @@ func (inst *Instance) applyToScope(t *token, e *event, now int64) bool {
 		return inst.applyPostponedInterruption(t, e, now)
 	case variablesPostponed:
 		inst.backlog.add(postponed{version: inst.Version, token: t.id, doc: e.variables, destination: toBacklog})
+	case scopeReopened:
+		t.interrupted = false
 	case flowsDiscarded:
 		inst.applyDiscard(t)
 	case joinOpened:

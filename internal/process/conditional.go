@@ -138,6 +138,29 @@ func (r *Runner) checkNextCondition() {
 	if c.mayHaveDeferred {
 		r.findDeferredConditions()
 	}
+	r.checkFirstDue()
+}
+
+// briefConditionWork lets a brief step check two simple conditions.
+const briefConditionWork = 2 * expressionWork
+
+// checkConditionsOfInput checks the conditions that a step's input has affected, before the step pauses. A later input could
+// otherwise end their waits first. In an instance that is behind, the events that they trigger join the backlog.
+func (r *Runner) checkConditionsOfInput() {
+	limit := stepWork
+	if r.brief {
+		limit = min(limit, r.work+briefConditionWork)
+	}
+	for c := &r.conditions; r.work < limit && !r.mustTerminate && len(c.changes)+len(c.due) > 0; {
+		if len(c.changes) > 0 {
+			r.findAffectedConditions()
+		}
+		r.checkFirstDue()
+	}
+}
+
+func (r *Runner) checkFirstDue() {
+	c := &r.conditions
 	if len(c.due) == 0 {
 		return
 	}

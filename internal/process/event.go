@@ -113,6 +113,7 @@ const (
 	interruptionPostponed
 	publicationConsumed
 	variablesKept
+	scopeReopened
 )
 
 var eventKinds = [...]struct {
@@ -232,6 +233,7 @@ var eventKinds = [...]struct {
 	interruptionPostponed: {name: "INTERRUPTION_POSTPONED"},
 	publicationConsumed:   {name: "RESULT_RESUMED"},
 	variablesKept:         {name: "VARIABLES_KEPT"},
+	scopeReopened:         {name: "SCOPE_REOPENED"},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be

@@ -175,13 +175,7 @@ func (inst *Instance) mayBeInterrupted(scope *token, catch *bpmn.Element) bool {
 		return false
 	}
 	// A completion condition may leave paths running, but they have lost their waits. So only another event subprocess counts.
-	inst.loadChildren(scope)
-	for child := scope.newestChild; child != nil; child = child.older {
-		if child.element.Kind == bpmn.EventSubProcess && !child.element.Start.NonInterrupting {
-			return false
-		}
-	}
-	return true
+	return !inst.hasChild(scope, (*token).hasTakenOver)
 }
 
 // inboxName returns the name under which the interruption's message is in the inbox.
@@ -275,20 +269,6 @@ func (inst *Instance) applyInterruption(e *event) bool {
 	}
 	doc, ok := inst.takeFromInbox(inboxName(e))
 	return ok && inst.applyCatch(t, e.element, e.destination, doc)
-}
-
-// checkInterruptingConditions is called when the input of an instance that is behind has been taken. If that has set
-// variables, the conditional events that they trigger come after the earlier paths too.
-func (r *Runner) checkInterruptingConditions() {
-	r.findAffectedConditions()
-	r.conditions.due = slices.DeleteFunc(r.conditions.due, func(id uint64) bool {
-		w := r.inst.Wait(id)
-		if w == nil || !w.token.endsScope(w.element) || r.work >= maxWork {
-			return false
-		}
-		r.checkCondition(w)
-		return true
-	})
 }
 
 func beingInterrupted(t *token) *Refusal {

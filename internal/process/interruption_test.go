@@ -218,3 +218,32 @@ func TestAnInterruptionWaitsForAPathThatTakesMinutes(t *testing.T) {
 	turns := turnsBeforeSignal(t, 2000)
 	knownissue.Expect(t, "interruption-cuts-off-paths", func(t testing.TB) { require.Equal(t, "20000", turns) })
 }
+
+const watchedWork = `
+work: serviceTask; job work
+alarm: boundaryEvent; on work; when =level = 1
+other: serviceTask; job other
+raise: scriptTask; script level =1
+note: scriptTask; script route =["alarm"]
+start -> work
+start -> other -> raise
+alarm -> note`
+
+func TestAPauseDoesNotLetAResultOvertakeACondition(t *testing.T) {
+	inEachPause(t, watchedWork, func(h *harness, take func(input), catchUp func()) {
+		job := h.waitAt("work").JobKey
+		take(end(h.waitAt("other"), []byte(`{"level":1}`)))
+		h.refuses(request((*Runner).CompleteJob, &api.CompleteJob{JobKey: job}), api.Code_NOT_FOUND)
+		catchUp()
+		require.Equal(h.t, `["alarm"]`, h.route())
+	})
+}
+
+func TestAResultDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue(t *testing.T) {
+	h, _ := started(t, watchedWork, `{"route":[]}`)
+	h.must(suspend(false))
+	h.must(end(h.waitAt("other"), nil))
+	h.must(end(h.waitAt("work"), nil))
+	route := h.finalVariables("route")
+	knownissue.Expect(t, "result-overtakes-condition", func(t testing.TB) { require.Equal(t, `{"route":["alarm"]}`, route) })
+}

@@ -101,7 +101,7 @@ func (r *Runner) resultWrites(t *token) ([]write, *failure) {
 		r.scope.lent.set(t.held) // A migration has added the mappings since the result came.
 		doc, f = r.mapVariables(t.element.Outputs, from)
 	case t.resultNames != nil: // A migration has removed the mappings since the result came.
-		doc = t.localResult()
+		doc = t.withLocalResult(doc)
 		r.scope.mapped.set(doc)
 	case t.loop != nil && t.element.Loop.Results != "":
 		doc = variables.Append(nil, []byte(t.element.Loop.Results), t.loop.collection(0, nil))
@@ -120,9 +120,9 @@ func (r *Runner) resultWrites(t *token) ([]write, *failure) {
 	return writes, nil
 }
 
-// noteResultNames is called just before a result is added to t's own variables.
+// noteResultNames is called just before a result is added to t's own variables. An ad-hoc subprocess can have many results.
 func (t *token) noteResultNames(doc []byte) {
-	t.resultNames = nil
+	t.resultNames = slices.Clone(t.resultNames) // It may be part of a snapshot.
 	for name := range variables.All(doc) {
 		if t.variables.sizeOf(string(name)) == 0 {
 			t.resultNames = variables.Append(t.resultNames, name, []byte("0"))
@@ -130,8 +130,12 @@ func (t *token) noteResultNames(doc []byte) {
 	}
 }
 
-// localResult returns the part of t's result that is local only for the sake of its output mappings.
-func (t *token) localResult() (doc []byte) {
+// withLocalResult adds to doc the part of t's result that is local only for the sake of its output mappings.
+func (t *token) withLocalResult(doc []byte) []byte {
+	if call := t.element.Call; call != nil && !call.AllUp {
+		return doc // Without mappings, the child's variables would not have come back.
+	}
+	doc = slices.Clone(doc)
 	for name := range variables.All(t.resultNames) {
 		doc = variables.Append(doc, name, t.variables.get(string(name)))
 	}

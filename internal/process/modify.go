@@ -208,13 +208,7 @@ func (inst *Instance) isEndingUnheard(scope *token) bool {
 	if !scope.interrupted || !slices.ContainsFunc(scope.element.Catches, isStart) && !slices.ContainsFunc(scope.element.Handlers, isStart) {
 		return false
 	}
-	inst.loadChildren(scope)
-	for child := scope.newestChild; child != nil; child = child.older {
-		if child.listeners.stage == endingProcess || child.element.Kind == bpmn.TerminateEnd {
-			return true
-		}
-	}
-	return false
+	return inst.hasChild(scope, (*token).isEndingScope)
 }
 
 func mayActivate(e *bpmn.Element, variables []*api.ScopedVariables, model *bpmn.Process) *Refusal {
@@ -357,6 +351,35 @@ func (inst *Instance) requireReplaceable(req *api.Modify) *Refusal {
 	return nil
 }
 
+// listenAgain opens the waits of a scope's event subprocesses, if a modification has terminated what kept them closed.
+// unopened says that it has terminated the scope's start event.
+func (r *Runner) listenAgain(scope *token, unopened bool) *Refusal {
+	switch {
+	case !scope.interrupted && !unopened, scope.interrupted && r.inst.staysInterrupted(scope):
+		return nil
+	case scope.interrupted:
+		r.emitAbout(scope, &event{kind: scopeReopened})
+	}
+	return r.subscribe(scope, slices.DeleteFunc(slices.Clone(scope.element.Catches), func(e *bpmn.Element) bool { return e.Kind != bpmn.StartEvent }))
+}
+
+// staysInterrupted reports whether the reason why a scope starts no event subprocess still holds.
+func (inst *Instance) staysInterrupted(scope *token) bool {
+	return scope.element.AdHoc != nil || inst.hasChild(scope, func(t *token) bool {
+		return !t.termination.begun && (t.isEndingScope() || t.hasTakenOver())
+	})
+}
+
+// isEndingScope reports whether t is about to complete its scope.
+func (t *token) isEndingScope() bool {
+	return t.listeners.stage == endingProcess || t.element.Kind == bpmn.TerminateEnd
+}
+
+// hasTakenOver reports whether t is an interrupting event subprocess.
+func (t *token) hasTakenOver() bool {
+	return t.element.Kind == bpmn.EventSubProcess && !t.element.Start.NonInterrupting
+}
+
 // terminateAll also terminates each scope that is left with nothing to do.
 func (r *Runner) terminateAll(toTerminate, placed []uint64) *Refusal {
 	inst := r.inst
@@ -399,10 +422,8 @@ func (r *Runner) terminateAll(toTerminate, placed []uint64) *Refusal {
 		if scope == nil {
 			continue
 		}
-		if unopened[id] && !scope.interrupted {
-			if refusal := r.subscribe(scope, scope.element.Catches); refusal != nil {
-				return refusal
-			}
+		if refusal := r.listenAgain(scope, unopened[id]); refusal != nil {
+			return refusal
 		}
 		r.openJoins(scope)
 		if r.work > maxChangeWork {

@@ -225,8 +225,8 @@ func (r *Runner) run() {
 	forgiven := min(r.work, requestWork)
 	r.earlierWork = r.earlierWork + forgiven
 	r.work = r.work - forgiven
-	if r.behind && len(r.conditions.changes) > 0 {
-		r.checkInterruptingConditions()
+	if r.behind || r.brief || inst.Suspended() {
+		r.checkConditionsOfInput()
 	}
 	r.behind = false
 	r.overdue = inst.backlog.waited >= maxWaitedSteps

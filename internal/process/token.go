@@ -78,6 +78,15 @@ func (t *token) within(scope *token) bool {
 
 func (t *token) hasChildTokens() bool { return t.newestChild != nil || t.absentChildren > 0 }
 
+func (inst *Instance) hasChild(scope *token, meets func(*token) bool) bool {
+	inst.loadChildren(scope)
+	child := scope.newestChild
+	for child != nil && !meets(child) {
+		child = child.older
+	}
+	return child != nil
+}
+
 // childTokens counts the tokens in this scope, whether or not they are in memory.
 func (t *token) childTokens() int {
 	count := t.children - t.arrivals
