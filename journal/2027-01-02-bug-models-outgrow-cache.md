@@ -1,11 +1,15 @@
-# Instances of more large models than the cache holds get another process's starts refused
+# Instances of more large models than the cache holds got another process's starts refused
 
-**How it showed.** Twenty processes had 1 MB of FEEL each, which is near the limit. One signal to 156 of their instances was not complete after 30 s on three one-core nodes. Meanwhile a third of another process's starts were refused. Its timers were up to 2.7 s late, which is within their bound.
+**How it showed.** Twenty processes had 1 MB of FEEL each, which is near the limit. One signal to 156 of their instances was not complete after 30 s on three one-core nodes. Meanwhile a third of another process's starts were refused.
 
-**Cause.** This is what remains of model-parsing-unmetered. The parsed models do not fit in the node's cache, and deliveries go by instance, so nearly each one parses a model again. That is charged, but it holds the apply loop for up to half a second, and a start is refused once its queue is 200 ms old.
+**Cause.** This is what remained of model-parsing-unmetered. The parsed models do not fit in the node's cache, and deliveries go by instance, so nearly each one parses a model again. That held the apply loop for up to half a second, and a start is refused once its queue is 200 ms old.
 
-**Still open.** The meter and the limit on one model were tried, and have brought the other process's timers within their bound. A lower limit would refuse files that do no harm by themselves. A real mend has to parse a model off the apply loop, before the entry that needs it is logged.
+**Fix.** A batch of timers or deliveries stops before a costly model that is not paid for. The leader parses it on a loop of its own, and says so in the next batch, which is then not charged (`internal/shard/model_ahead.go`, `internal/shardhost/parse_queue.go`). Where a batch stops follows from the rows alone.
 
-**Test.** `TestASignalToTheInstancesOfManyCostlyModels` in `internal/testing/sim/load_test.go` is expected to fail.
+**Still open.** A request or an envelope for such an instance still parses on the apply loop, as does a step that starts or calls such a process. Putting it off until the model is parsed
+was not built: other models can displace the payment before the repeat comes. Deliveries still go by instance, so a signal to models that do not fit in the cache is late, and holds up other signals on its shard.
+`TestRequestsToTheInstancesOfManyCostlyModels` in `internal/testing/sim/load_test.go` is expected to fail.
 
-**Cost.** None.
+**Test.** `TestASignalToTheInstancesOfManyCostlyModels` in the same file, and `TestBatchesLeaveCostlyModelsToTheLeaderWhateverIsCached` in `internal/shard/model_test.go`, fail without the fix.
+
+**Cost.** One more commit for each such parse. On a shard that has a costly model, and has paid for a second of parsing, a delivery reads its instance's row twice. A replica that replays an entry can spend one more second on models. Two records have new fields.

@@ -31,7 +31,7 @@ import (
 // free until maxPaidWork has been charged for others.
 //
 // The invariant: whatever a replica has cached, an entry parses no model twice, and spends at most
-// maxPaidWork on models that it is not charged for.
+// maxPaidWork on models that were paid for earlier, and as much on those that the leader has parsed for it.
 //
 // Reads are the affair of one replica. They watch ParseWork, and end their slice after a costly model.
 type modelTable struct {
@@ -43,6 +43,8 @@ type modelTable struct {
 	used map[uint64]usedModel
 	// payments are those of that entry.
 	payments []payment
+	// prepaid is the part of them for which the entry was not charged; see model_ahead.go.
+	prepaid int
 	// parseWork is what this replica has in fact spent on parsing.
 	parseWork int
 	// processOf is given to every instance as its Models. It is made once, to save an allocation for each.
@@ -109,10 +111,12 @@ func (mt *modelTable) install(m *record.Model) {
 	if m.Requirements != nil {
 		byteWork = dmn.ByteWork
 	}
+	parseWork := max(m.ParseWork, int64(byteWork*len(m.Xml)))
+	mt.meta.HasCostlyModel = mt.meta.HasCostlyModel || parseWork >= costlyParse
 	mt.rows.Insert(modelRow(key, modelSource), m.Xml)
 	mt.rows.Insert(modelRow(key, modelHead), mt.encode(&record.Model{
 		Definition: m.Definition, Requirements: m.Requirements, Decisions: m.Decisions,
-		XmlHash: xxhash.Sum64(m.Xml), ParseWork: max(m.ParseWork, int64(byteWork*len(m.Xml))),
+		XmlHash: xxhash.Sum64(m.Xml), ParseWork: parseWork,
 	}))
 }
 
@@ -155,19 +159,30 @@ func (mt *modelTable) lookUpProcess(key uint64) *bpmn.Process { return mt.load(k
 
 // pay charges the entry for parsing a model, unless that has lately been paid for. Between entries it does nothing.
 func (mt *modelTable) pay(key uint64) {
+	if mt.notePayment(key) {
+		mt.meter.ChargeWork(int(mt.head(key).ParseWork))
+	}
+}
+
+// notePayment makes a model count as paid for, and reports whether it did not before.
+func (mt *modelTable) notePayment(key uint64) bool {
 	use := mt.used[key]
 	if !mt.applying || use.paid || !mt.hasLogged(key) {
-		return
+		return false
 	}
 	use.paid = true
 	mt.used[key] = use
-	if last := mt.rows.Get(modelRow(key, modelPayment)); last != nil && mt.meta.ParseWork-rows.Number(last) <= maxPaidWork {
-		return
+	if mt.isLatelyPaid(key) {
+		return false
 	}
-	work := mt.head(key).ParseWork
-	mt.meter.ChargeWork(int(work))
-	mt.meta.ParseWork += uint64(work)
+	mt.meta.ParseWork += uint64(mt.head(key).ParseWork)
 	mt.payments = append(mt.payments, payment{key, mt.meta.ParseWork})
+	return true
+}
+
+func (mt *modelTable) isLatelyPaid(key uint64) bool {
+	last := mt.rows.Get(modelRow(key, modelPayment))
+	return last != nil && mt.meta.ParseWork-rows.Number(last) <= maxPaidWork
 }
 
 // save ends an entry. It writes the payments only now, because they may be made during a scan.
@@ -176,6 +191,7 @@ func (mt *modelTable) save() {
 		mt.rows.Put(modelRow(p.model, modelPayment), rows.NumberValue(p.total))
 	}
 	mt.payments = mt.payments[:0]
+	mt.prepaid = 0
 	clear(mt.used)
 }
 
@@ -203,17 +219,20 @@ func (mt *modelTable) cached(key uint64, head *record.Model) (_ parsed.Model, ok
 	return mt.Models.Get(parsed.ID{Key: key, Hash: head.XmlHash}, int(head.ParseWork/workPerByte))
 }
 
-func (mt *modelTable) parse(key uint64, head *record.Model) (m parsed.Model) {
+func (mt *modelTable) parse(key uint64, head *record.Model) parsed.Model {
 	mt.parseWork += int(head.ParseWork)
-	source := mt.rows.Unmetered.Get(modelRow(key, modelSource))
-	var err error
+	m, err := parseModel(head, mt.rows.Unmetered.Get(modelRow(key, modelSource)))
+	rows.Check(err)
+	return m
+}
+
+func parseModel(head *record.Model, source []byte) (m parsed.Model, err error) {
 	if d := head.Definition; d != nil {
 		m.Process, err = bpmn.ParseProcess(d.ResourceName, d.ProcessId, source)
 	} else {
 		m.Graph, err = dmn.Parse(head.Requirements.ResourceName, source)
 	}
-	rows.Check(err)
-	return m
+	return m, err
 }
 
 // ForgetModels drops from memory the models for which unwanted reports true.

@@ -13,6 +13,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/parsed"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 func TestAForgottenModelGivesItsMemoryBack(t *testing.T) {
@@ -85,6 +86,58 @@ func TestAnEntryParsesOnlySoManyModels(t *testing.T) {
 	for _, key := range keys {
 		require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
 	}
+}
+
+// Two names and the timers compete for the few models that stay paid for.
+func TestBatchesLeaveCostlyModelsToTheLeaderWhateverIsCached(t *testing.T) {
+	const processes, modelWork = 18, 10 * process.BatchWork
+	var padding string // FEEL is charged more than this takes to parse, which keeps the test short.
+	for n := range 5 {
+		padding += fmt.Sprintf("\nunused%d: scriptTask; script v =%q", n, strings.Repeat("x", 60_000))
+	}
+	run := func(forget bool) (costs []Cost) {
+		c := newDayLongCluster(t)
+		r := c.shards[0]
+		var instances []uint64
+		for n := range processes {
+			wait := []string{"signal s1", "signal s3", "duration PT1H"}[n%3]
+			c.deploy(fmt.Sprint("p", n), "wait: intermediateCatchEvent; "+wait+"\nstart -> wait -> end"+padding)
+		}
+		for n := range 2 * processes {
+			instances = append(instances, c.must(fmt.Sprint(n), "k1", start(fmt.Sprint("p", n%processes), "", nil)))
+		}
+		c.settle()
+		c.committed = func(_ *replica, _ entry, _ []Result, effects *Effects) {
+			require.Less(t, effects.Cost.Work, modelWork)
+			costs = append(costs, effects.Cost)
+		}
+		finish := func(batch *record.Work, isLeft func() bool) {
+			for batches := 0; isLeft(); batches++ {
+				require.Less(t, batches, 4*processes, "the batches make no progress")
+				if forget {
+					r.forgetAllModels()
+				}
+				batch.Parsed = c.commit(r, &record.Command{Work: batch})[0].Unparsed
+			}
+		}
+		c.submit(c.command("a", "", broadcast("s1", nil)))
+		c.submit(c.command("b", "", broadcast("s3", nil)))
+		for _, other := range c.shards[1:] {
+			for _, m := range other.outbox() {
+				c.deliver(m)
+			}
+		}
+		finish(&record.Work{Deliveries: 100, LeavesParsing: true}, func() bool { return r.Backlog().Delivering })
+		c.now += 2 * hour
+		for definition := uint64(3); definition <= processes; definition += 3 {
+			finish(&record.Work{Timers: 100, Process: definition, LeavesParsing: true}, func() bool { return r.NextTimer(definition) != Never })
+		}
+		for _, key := range instances {
+			require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
+		}
+		return costs
+	}
+	require.Equal(t, run(false), run(true))
 }
 
 func TestAModelIsChargedOnceWhateverIsCached(t *testing.T) {

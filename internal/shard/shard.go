@@ -75,6 +75,8 @@ type Result struct {
 	Started *api.StartedInstances
 	// Ended answers the repeat of an awaited start whose instance has passed its retention.
 	Ended *api.Instance
+	// Unparsed is the definition at which a batch has stopped, for the leader to parse.
+	Unparsed uint64
 	// Message answers an Expiry.
 	Message *api.MessageStatus
 	// Barrier, if set, is a key that must appear in Effects.Released before the
@@ -143,6 +145,7 @@ type state struct {
 	runner *process.Runner
 	// sliceEnd is the meter's reading at which the loops inside inSlice end.
 	sliceEnd int
+	ahead    parsingAhead
 	// processSettings is read when it is first needed.
 	processSettings *record.ProcessSettings
 	// effects collects what the current commit asks of the leader.
@@ -253,7 +256,7 @@ func (s *Shard) execute(cmd *record.Command) Result {
 		result = s.inbox.receive(cmd.Envelope, cmd)
 		result.SkipBarrierWait = cmd.SkipBarrierWait
 	case cmd.Work != nil:
-		s.work(cmd.Work)
+		result = s.work(cmd.Work)
 	case cmd.Model != nil:
 		s.models.install(cmd.Model)
 	case cmd.Schedules != nil:
@@ -297,18 +300,26 @@ func (s *Shard) execute(cmd *record.Command) Result {
 }
 
 // work does one batch of the shard's own work: due timers, fan-outs and sweeps.
-func (s *Shard) work(batch *record.Work) {
+func (s *Shard) work(batch *record.Work) (result Result) {
 	earlier := len(s.effects.Jobs)
 	s.meta.DeliverySpeed = cmp.Or(batch.DeliverySpeed, s.meta.DeliverySpeed)
+	if batch.Parsed != 0 {
+		s.models.prepay(batch.Parsed)
+	}
+	result.Unparsed = s.models.leavingParsing(batch.LeavesParsing, func() { s.runTimersAndDeliveries(batch) })
+	s.sweeper.runBatch(int(batch.Sweeps))
+	for n := earlier; n < len(s.effects.Jobs); n++ {
+		s.effects.Jobs[n].Batch = batch
+	}
+	return result
+}
+
+func (s *Shard) runTimersAndDeliveries(batch *record.Work) {
 	s.inSlice(int(cmp.Or(batch.Slice, int64(Budget.Work))), func() {
 		// No request waits for a timer.
 		s.barriers.causedBy(stepCause{depth: unfollowed}, func() { s.timers.runBatch(batch) })
 		s.fanouts.runBatch(int(batch.Deliveries))
 	})
-	s.sweeper.runBatch(int(batch.Sweeps))
-	for n := earlier; n < len(s.effects.Jobs); n++ {
-		s.effects.Jobs[n].Batch = batch
-	}
 }
 
 // batchSpent reports whether the steps since an earlier reading of the runner's work have used up a
@@ -328,7 +339,7 @@ func (s *state) inSlice(work int, f func()) {
 
 // sliceSpent is batchSpent for the loops inside inSlice. However small the slice is, they make one step.
 func (s *state) sliceSpent(since int) bool {
-	return s.batchSpent(since) || s.meter.Reading().Work >= s.sliceEnd && s.runner.Work() > since
+	return s.ahead.stoppedAt != 0 || s.batchSpent(since) || s.meter.Reading().Work >= s.sliceEnd && s.runner.Work() > since
 }
 
 // Commit ends the commit. The effects are valid until the next one begins.

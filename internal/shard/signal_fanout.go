@@ -167,7 +167,9 @@ func (sf *signalFanouts) begin(row *record.Fanout) {
 	sf.open().add(f)
 	sf.open().touch(f)
 	if len(sf.open().bySerial) <= maxOpenForFirst && sf.servedFirst < firstPerEntry && !f.Signal.GetCostly() {
-		sf.inSlice(firstBatchWork, func() { sf.servedFirst += sf.run(f, firstBatch, sf.runner.Work()) })
+		sf.instances.models.leavingParsing(true, func() {
+			sf.inSlice(firstBatchWork, func() { sf.servedFirst += sf.run(f, firstBatch, sf.runner.Work()) })
+		})
 	}
 	if f.Signal != nil && !f.Walked {
 		sf.estimate(f)
@@ -187,9 +189,14 @@ func (sf *signalFanouts) runBatch(limit int) {
 // runTurn runs a name's fan-outs, oldest first, and returns how much of the limit they used. An instance
 // takes all that it is owed at once, so the later ones often have nothing left to do but to end.
 func (sf *signalFanouts) runTurn(name string, limit, since int) (used int) {
+	before := sf.runner.Work()
 	for queue := sf.open().ofName(name); len(queue) > 0 && used < limit && !sf.sliceSpent(since); queue = sf.open().ofName(name) {
 		used += max(1, sf.run(queue[0], min(limit-used, max(firstDraw, used)), since))
 	}
+	if sf.ahead.stoppedAt != 0 && sf.runner.Work() == before {
+		return used // The name keeps its turn, or the models of other names could displace the one that is parsed for it.
+	}
+	sf.ahead.stoppedAt = 0
 	sf.open().sendToBack(name, sf.nextSerial(), sf.microseconds())
 	return used
 }
@@ -215,7 +222,7 @@ func (sf *signalFanouts) run(f *fanout, limit, since int) int {
 		return true
 	})
 	for _, key := range slices.Compact(owed) {
-		caughtUp := !sf.sliceSpent(since) && sf.serveSubscriber(f, key)
+		caughtUp := !sf.sliceSpent(since) && !sf.instances.models.stopsAtInstance(key) && sf.serveSubscriber(f, key)
 		sf.instances.cache.release()
 		if !caughtUp {
 			f.Cursor = rows.In(tableSignalSubscription).Text(f.Name).Key(key)

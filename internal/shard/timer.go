@@ -97,7 +97,7 @@ func (tq *timerQueue) runBatch(batch *record.Work) {
 	case limit == 0:
 	case batch.Process != 0:
 		for _, process := range queuesOf(batch) {
-			if limit > 0 && !tq.sliceSpent(since) {
+			if limit > 0 && !tq.sliceSpent(since) && !tq.instances.models.stopsAt(process&^ofPauses) {
 				tq.floors.set(process, max(tq.floors.get(process), batch.TimersFrom))
 				limit -= tq.fireDue(process, limit, since, batch.PostponeStarts)
 			}

@@ -69,6 +69,8 @@ type Config struct {
 	Node     Node
 	Runtime  loop.Runtime
 	Counters *Counters
+	// Parser, if set, is where the leader parses costly models for its timers and deliveries.
+	Parser loop.Loop
 	// Deletions, if set, is how the shard hears of deleted models.
 	Deletions *DeletionListener
 	// OnWork, if set, is told what each entry has cost.
@@ -165,6 +167,9 @@ func (h *Host) apply(cmd *record.Command) shard.Result {
 	case h.leader == nil:
 	case cmd.Work != nil:
 		h.leader.timers.applied(cmd.Work, result.Cost)
+		if result.Unparsed != 0 {
+			h.leader.parses.request(h.leader.timers.flowOf(cmd.Work), result.Unparsed)
+		}
 	case cmd.Schedules != nil:
 		h.leader.schedules.applied(cmd.Schedules)
 	case cmd.Request.GetStart() != nil && result.Process != 0:

@@ -36,6 +36,7 @@ type leaderState struct {
 	batches        *batchRunner
 	census         *queueCensus
 	readAhead      *readAhead
+	parses         *parseQueue
 
 	startEvents *startEventSync
 	disk        *diskReporter
@@ -45,6 +46,7 @@ func newLeaderState(s *Host) *leaderState {
 	l := &leaderState{Host: s, barriers: ackBarriers{held: map[uint64][]heldReply{}}}
 	l.schedules = &scheduleSync{leader: l}
 	l.timers = newTimerScheduler(l)
+	l.parses = &parseQueue{leaderState: l, awaited: map[flow.ID]*awaitedModel{}}
 	l.outbox = newOutboxSender(l)
 	l.jobs = newJobLeaser(l)
 	l.versionWaiters = &versionWaiters{leaderState: l}

@@ -202,7 +202,7 @@ func (t *timerScheduler) topUp(work dueWork, now int64) {
 	if state == nil {
 		state = new(batches)
 	}
-	for state.wantsMore() {
+	for state.wantsMore() && !t.parses.holdsUp(work.flow) {
 		release, ok := t.writes.admit(work.flow, t.env.BackedUp(), t.Runtime.Now())
 		if !ok {
 			return // A tick will look again.
@@ -212,12 +212,16 @@ func (t *timerScheduler) topUp(work dueWork, now int64) {
 			// The last batch may have been cheap by chance, and the next ones may each take a whole slice.
 			ticket.Cost = max(state.cost, flow.Work(batch.Slice))
 		}
+		parsed, releaseModel := t.parses.take(work.flow)
+		batch.Parsed = parsed
+		batch.LeavesParsing = t.Parser != nil
 		state.proposed++
 		batch.PausedFirst = batch.Timers > 0 && state.proposed%pausedFirstEvery == 0
 		t.busy[work.flow] = state
 		state.inFlight++
 		t.proposeAs(ticket, &record.Command{Work: batch}, func(applied bool) {
 			release()
+			releaseModel()
 			state.inFlight--
 			if state.inFlight == 0 {
 				t.drained = append(t.drained, work.flow)

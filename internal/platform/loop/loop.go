@@ -43,10 +43,12 @@ const (
 	Background
 	// Read loops fetch from the disk what another loop needs.
 	Read
+	// Parse loops work out what another loop needs, and never use the disk.
+	Parse
 )
 
 func (k Kind) String() string {
-	return [...]string{"control", "apply", "sync", "background", "read"}[k]
+	return [...]string{"control", "apply", "sync", "background", "read", "parse"}[k]
 }
 
 // A Loop runs functions one at a time, in the order they were posted. Its

@@ -1171,7 +1171,11 @@ type Work struct {
 	// timers_from holds for them too.
 	OtherVersions []uint64 `protobuf:"varint,9,rep,packed,name=other_versions,json=otherVersions,proto3" json:"other_versions,omitempty"`
 	// The instances that have paused go on before the timers fire, and not with what those leave of the batch.
-	PausedFirst   bool `protobuf:"varint,230,opt,name=paused_first,json=pausedFirst,proto3" json:"paused_first,omitempty"`
+	PausedFirst bool `protobuf:"varint,230,opt,name=paused_first,json=pausedFirst,proto3" json:"paused_first,omitempty"`
+	// The batch stops at a costly model that is not paid for, so that the leader can parse it on another loop.
+	LeavesParsing bool `protobuf:"varint,240,opt,name=leaves_parsing,json=leavesParsing,proto3" json:"leaves_parsing,omitempty"`
+	// A definition that the leader has parsed in that way.
+	Parsed        uint64 `protobuf:"varint,241,opt,name=parsed,proto3" json:"parsed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1274,6 +1278,20 @@ func (x *Work) GetPausedFirst() bool {
 		return x.PausedFirst
 	}
 	return false
+}
+
+func (x *Work) GetLeavesParsing() bool {
+	if x != nil {
+		return x.LeavesParsing
+	}
+	return false
+}
+
+func (x *Work) GetParsed() uint64 {
+	if x != nil {
+		return x.Parsed
+	}
+	return 0
 }
 
 // Model is a definition, or a DMN file's decisions, with the source.
@@ -3863,6 +3881,8 @@ func (x *FanoutResult) GetCost() int64 {
 // Meta is the shard's one row about itself.
 type Meta struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard has logged a model that is worth parsing off the apply loop.
+	HasCostlyModel bool `protobuf:"varint,240,opt,name=has_costly_model,json=hasCostlyModel,proto3" json:"has_costly_model,omitempty"`
 	// The identities of the commands that an operator has set aside, oldest first.
 	SetAside []uint64 `protobuf:"fixed64,140,rep,packed,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// The version of the shard's ProcessSettings, or zero if it has none.
@@ -3946,6 +3966,13 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
 	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Meta) GetHasCostlyModel() bool {
+	if x != nil {
+		return x.HasCostlyModel
+	}
+	return false
 }
 
 func (x *Meta) GetSetAside() []uint64 {
@@ -6661,7 +6688,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"\xc2\x02\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"\x83\x03\n" +
 	"\x04Work\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x1e\n" +
 	"\n" +
@@ -6675,7 +6702,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05slice\x18\a \x01(\x03R\x05slice\x12%\n" +
 	"\x0edelivery_speed\x18\b \x01(\x03R\rdeliverySpeed\x12%\n" +
 	"\x0eother_versions\x18\t \x03(\x04R\rotherVersions\x12\"\n" +
-	"\fpaused_first\x18\xe6\x01 \x01(\bR\vpausedFirst\"\x82\x02\n" +
+	"\fpaused_first\x18\xe6\x01 \x01(\bR\vpausedFirst\x12&\n" +
+	"\x0eleaves_parsing\x18\xf0\x01 \x01(\bR\rleavesParsing\x12\x17\n" +
+	"\x06parsed\x18\xf1\x01 \x01(\x04R\x06parsed\"\x82\x02\n" +
 	"\x05Model\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -6947,8 +6976,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12\x12\n" +
-	"\x04cost\x18\a \x01(\x03R\x04cost\"\xb1\b\n" +
-	"\x04Meta\x12\x1c\n" +
+	"\x04cost\x18\a \x01(\x03R\x04cost\"\xdc\b\n" +
+	"\x04Meta\x12)\n" +
+	"\x10has_costly_model\x18\xf0\x01 \x01(\bR\x0ehasCostlyModel\x12\x1c\n" +
 	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x129\n" +
 	"\x18process_settings_version\x18\xaa\x01 \x01(\x04R\x16processSettingsVersion\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x10\n" +

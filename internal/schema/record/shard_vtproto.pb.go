@@ -1069,6 +1069,25 @@ func (m *Work) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Parsed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Parsed))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.LeavesParsing {
+		i--
+		if m.LeavesParsing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.PausedFirst {
 		i--
 		if m.PausedFirst {
@@ -3497,6 +3516,18 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasCostlyModel {
+		i--
+		if m.HasCostlyModel {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.BehindAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BehindAt))
@@ -6290,6 +6321,12 @@ func (m *Work) SizeVT() (n int) {
 	if m.PausedFirst {
 		n += 3
 	}
+	if m.LeavesParsing {
+		n += 3
+	}
+	if m.Parsed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Parsed))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7307,6 +7344,9 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.BehindAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BehindAt))
+	}
+	if m.HasCostlyModel {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10913,6 +10953,45 @@ func (m *Work) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PausedFirst = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeavesParsing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeavesParsing = bool(v != 0)
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Parsed", wireType)
+			}
+			m.Parsed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Parsed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17530,6 +17609,26 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCostlyModel", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCostlyModel = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

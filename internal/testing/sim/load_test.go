@@ -328,23 +328,23 @@ start -> nap -> work -> work`))
 	require.Empty(t, w.failures)
 }
 
-// Each of these models takes a slow node almost half a second to parse, and together they are more than stays paid for.
-func TestASignalToTheInstancesOfManyCostlyModels(t *testing.T) {
-	t.Parallel()
+// refusalsBesideCostlyModels returns how many of a bystander's starts are refused while load moves the instances of
+// many models. Each takes a slow node almost half a second to parse, and together they are more than stays paid for.
+func refusalsBesideCostlyModels(t *testing.T, wait string, load func(w *world, instances []uint64)) (refused int) {
 	const processes, instancesEach = 60, 12
-	var refused int
 	w := simulate(t, slowPlan(), logs(), func(w *world) {
 		w.awaitReady()
 		w.deploy(sketched("bystander", bystanderSketch))
 		for range 20 {
 			w.command(startOf("bystander"))
 		}
-		sketch := fmt.Sprintf("wait: intermediateCatchEvent; signal go\nstart -> wait -> end\nunused: scriptTask; script v =%q", strings.Repeat("x", 55_000))
+		sketch := fmt.Sprintf("wait: intermediateCatchEvent; %s\nstart -> wait -> end\nunused: scriptTask; script v =%q", wait, strings.Repeat("x", 55_000))
 		for n := range processes {
 			w.deploy(sketched(fmt.Sprint("p", n), sketch))
 		}
+		var instances []uint64
 		for n := range processes * instancesEach {
-			w.command(startOf(fmt.Sprint("p", n%processes)))
+			instances = append(instances, w.command(startOf(fmt.Sprint("p", n%processes))).Key)
 		}
 		w.sleep(10 * time.Second)
 		w.repeatedly(20, func() {
@@ -352,9 +352,27 @@ func TestASignalToTheInstancesOfManyCostlyModels(t *testing.T) {
 				refused++
 			}
 		})
-		w.exchange(w.anyNode(), broadcastOf("go", nil))
+		load(w, instances)
 		w.must(w.eventually(time.Minute, w.storyTasks.idle), "the load does not end")
 	})
 	require.Empty(t, w.failures)
+	return refused
+}
+
+func TestASignalToTheInstancesOfManyCostlyModels(t *testing.T) {
+	t.Parallel()
+	refused := refusalsBesideCostlyModels(t, "signal go", func(w *world, _ []uint64) { w.exchange(w.anyNode(), broadcastOf("go", nil)) })
+	require.Zero(t, refused, "the bystander's starts were refused")
+}
+
+func TestRequestsToTheInstancesOfManyCostlyModels(t *testing.T) {
+	t.Parallel()
+	refused := refusalsBesideCostlyModels(t, "message go k", func(w *world, instances []uint64) {
+		for _, key := range instances[:60] {
+			w.meanwhile(time.Second, func() {
+				w.exchange(w.anyNode(), &api.Request{Op: &api.Request_SendMessage{SendMessage: &api.SendMessage{InstanceKey: key, Name: "go"}}})
+			})
+		}
+	})
 	knownissue.Expect(t, "models-outgrow-cache", func(t testing.TB) { require.Zero(t, refused, "the bystander's starts were refused") })
 }

@@ -1,0 +1,98 @@
+package shardhost
+
+import (
+	"cmp"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/model/parsed"
+)
+
+const (
+	// patiencePerWork is about ten times as long as a unit of work takes. A model lets smaller ones pass for so long.
+	patiencePerWork = 100 * time.Nanosecond
+	// keepParsedFor is how long a model waits for a batch to take it along.
+	keepParsedFor = 2 * time.Second
+)
+
+// A parseQueue parses the models at which the leader's batches have stopped, one at a time and off the
+// apply loop. shard/model_ahead.go has the protocol.
+type parseQueue struct {
+	*leaderState
+	// awaited has the model of each flow that has stopped, until a batch has taken it along.
+	awaited map[flow.ID]*awaitedModel
+	// queued has those that have not begun, and running says that one has.
+	queued  []*awaitedModel
+	running bool
+}
+
+type awaitedModel struct {
+	flow       flow.ID
+	definition uint64
+	turn       time.Duration
+	done       bool
+	model      parsed.Model
+}
+
+// request is told that a batch of a flow has stopped at a definition.
+func (q *parseQueue) request(id flow.ID, definition uint64) {
+	if q.awaited[id] != nil {
+		return
+	}
+	turn := q.Runtime.Now() + time.Duration(q.shard.CostOfParse(definition))*patiencePerWork
+	q.awaited[id] = &awaitedModel{flow: id, definition: definition, turn: turn}
+	q.queued = append(q.queued, q.awaited[id])
+	q.after(0, q.runNext) // An entry is being applied.
+}
+
+func (q *parseQueue) runNext() {
+	if q.running || len(q.queued) == 0 {
+		return
+	}
+	slices.SortStableFunc(q.queued, func(a, b *awaitedModel) int { return cmp.Compare(a.turn, b.turn) })
+	next := q.queued[0]
+	q.queued = slices.Delete(q.queued, 0, 1)
+	q.running = true
+	q.run(next)
+}
+
+func (q *parseQueue) run(awaited *awaitedModel) {
+	parse := q.shard.PrepareParse(awaited.definition)
+	work := flow.Work(q.shard.CostOfParse(awaited.definition))
+	q.Parser.Post(func() {
+		model := parse()
+		if q.OnWork != nil {
+			q.OnWork(work)
+		}
+		q.after(0, func() { q.finish(awaited, model) })
+	})
+}
+
+func (q *parseQueue) finish(awaited *awaitedModel, model parsed.Model) {
+	awaited.model = model
+	awaited.done = true
+	q.running = false
+	q.runNext()
+	q.timers.poll()
+	// The flow may have nothing left to do.
+	q.after(keepParsedFor, func() {
+		if q.awaited[awaited.flow] == awaited {
+			delete(q.awaited, awaited.flow)
+		}
+	})
+}
+
+// holdsUp reports whether a flow's model is not parsed yet.
+func (q *parseQueue) holdsUp(id flow.ID) bool { return q.awaited[id] != nil && !q.awaited[id].done }
+
+// take returns the definition that has been parsed for a flow, or zero. It stays in memory until release is called.
+func (q *parseQueue) take(id flow.ID) (definition uint64, release func()) {
+	awaited := q.awaited[id]
+	if awaited == nil {
+		return 0, func() {}
+	}
+	delete(q.awaited, id)
+	return awaited.definition, func() { runtime.KeepAlive(awaited.model) }
+}
