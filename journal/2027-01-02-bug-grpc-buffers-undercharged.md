@@ -9,3 +9,5 @@
 **Test.** `TestAMessageInTinyFramesIsChargedForEachUntilItIsWhole` and `TestTinyRepliesAreChargedForEachUntilTheyAreWritten` in `internal/gateway/serve/accounting_test.go`, and `TestAnEncodedMessageTakesLessThanTwiceItsLength` in `internal/gateway/exchange/codec_test.go`, fail without the fix. The frames of one byte now take less than they are charged.
 
 **Cost.** Two small allocations for each call. A reply stays charged in full until its end is written.
+
+**Review.** A second person looked for other memory that outlives its charge. A decoded request was charged by its encoded length, so a job stream that named 60,000 empty tenants held eight times its charge for as long as it liked. The items of lists are now charged (`TestAnOpenCallIsChargedForTheItemsOfItsLists` in `internal/node/memory_test.go`). Long headers and frames of settings are mended under [strangers-connections](2027-01-02-bug-strangers-connections.md).

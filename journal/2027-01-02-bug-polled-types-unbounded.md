@@ -9,3 +9,5 @@
 **Test.** `TestPollsForEverNewJobTypesLeaveABoundedNumberBehind` in `internal/cluster/dispatch/dispatch_test.go` fails without the fix.
 
 **Cost.** During such a flood, a worker that is between two polls may have to wait for the next hint of jobs.
+
+**Review.** A second person read the fix, and saw the test fail without it.

@@ -9,3 +9,5 @@
 **Test.** That seed is now one of those of `FuzzEntryIsBounded` in `internal/shard/meter_test.go`, and fails without the fix.
 
 **Cost.** Instances that throw signals with more than 16 KiB of variables are throttled sooner.
+
+**Review.** A second person had wide instances and modifications throw up to 3,000 signals of 1 to 250 KB under 1 to 30 names. No entry cost more than 5.3 million units.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -106,6 +107,19 @@ func TestAnsweredCallsLeaveNothingOnTheAccounts(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Eventually(t, func() bool { return metric(t, l, "client_memory_bytes") == "0" }, patience, 10*time.Millisecond)
+}
+
+// An empty string takes two bytes in a message, and sixteen in a list.
+func TestAnOpenCallIsChargedForTheItemsOfItsLists(t *testing.T) {
+	const items = 60_000
+	l := startSmall(t)
+	require.Eventually(t, func() bool { return get(t, l, "localhost", "/readyz").StatusCode == http.StatusOK }, patience, 10*time.Millisecond)
+	_, err := zeebepb.NewGatewayClient(dial(t, l)).StreamActivatedJobs(t.Context(), &zeebepb.Subscription{Type: "work", Timeout: 1000, Tenants: make([]string, items)})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		used, _ := strconv.ParseFloat(metric(t, l, "client_memory_bytes"), 64)
+		return used > 16*items
+	}, patience, 10*time.Millisecond)
 }
 
 // Each call stays within gRPC's own limits, and none ever reaches a handler.

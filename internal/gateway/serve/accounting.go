@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/stats"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
@@ -29,6 +30,8 @@ const (
 	callBytes = 16 << 10
 	// fieldBytes is about what a parsed header or value of metadata takes beside its text.
 	fieldBytes = 100
+	// itemBytes is the same for an item of a request's list. callBytes covers those of a small request.
+	itemBytes, smallRequestBytes = 64, 512
 )
 
 // A call is a gRPC call's part of its connection's account. A nil call holds nothing.
@@ -150,7 +153,7 @@ func (callAccounting) HandleRPC(ctx context.Context, event stats.RPCStats) {
 		size := 0
 		// A batch stays encoded, and package stream accounts for it.
 		if request, ok := event.Payload.(proto.Message); ok {
-			size = sizeOf(request)
+			size = decodedSize(request)
 		}
 		call.decoded.Add(int64(size))
 		call.update(func() { call.charge(size - call.requests.pass(event.WireLength)) })
@@ -161,6 +164,33 @@ func (callAccounting) HandleRPC(ctx context.Context, event stats.RPCStats) {
 		call := callOf(ctx)
 		call.update(func() { call.handling = false })
 	}
+}
+
+// decodedSize estimates the memory of a request. The items of its lists can take many times their encoded length.
+func decodedSize(request proto.Message) int {
+	size := sizeOf(request)
+	if size > smallRequestBytes {
+		size += itemBytes * countItems(request.ProtoReflect())
+	}
+	return size
+}
+
+// countItems counts the items of a message's lists, at all depths.
+func countItems(message protoreflect.Message) (items int) {
+	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch {
+		case field.IsList():
+			list := value.List()
+			items += list.Len()
+			for i := 0; field.Message() != nil && i < list.Len(); i++ {
+				items += countItems(list.Get(i).Message())
+			}
+		case field.Message() != nil && !field.IsMap():
+			items += countItems(value.Message())
+		}
+		return true
+	})
+	return items
 }
 
 func sizeOf(message proto.Message) int {
