@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
 
 func TestKillingEachNodeInTurnLosesNothing(t *testing.T) {
@@ -218,4 +220,32 @@ func TestRecoverGivesUpOnlyTheNodesThatAreNamedAsGone(t *testing.T) {
 
 	d.run("recover", "--accept-data-loss", "--gone", strings.Join(others, ","))
 	require.False(t, waits())
+}
+
+// Each replica needs two orders, and a shard obeys the first only once the catalog has obeyed both.
+func TestOneRecoverRevivesShardsThatHaveMovedAndLostEveryCopy(t *testing.T) {
+	t.Parallel()
+	c := launch(t, localcluster.Config{Nodes: 1, Spares: 2})
+	c.endpoint(0).must(deployment(orderModel))
+	_, err := c.Grow(2)
+	require.NoError(t, err)
+	c.awaitBalance(0, 3)
+	third := fmt.Sprintf("from nodes [%d]", c.endpoint(2).cluster().Self)
+	waitsForThird := func(d endpoint) bool { return strings.Contains(d.try(get("/readyz")).body, third) }
+	c.killAll()
+	folders, err := filepath.Glob(filepath.Join(c.Nodes[0].DataDir, "*-node-1"))
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(folders[0]))
+	require.NoError(t, os.RemoveAll(c.Nodes[1].DataDir))
+	require.NoError(t, c.Nodes[0].Start())
+	require.NoError(t, c.Nodes[1].Start())
+	d := c.endpoint(0)
+	await(t, "both nodes wait for the third", func() bool {
+		return waitsForThird(d) && waitsForThird(c.endpoint(1))
+	})
+
+	d.run("recover", "--accept-data-loss", "--timeout", hangTimeout.String())
+	require.NoError(t, c.Nodes[0].WaitReady(boundedContext(t)))
+	o := order{ref: "o-1"}
+	d.finish(d.start(o), o)
 }

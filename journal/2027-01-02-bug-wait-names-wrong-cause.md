@@ -9,3 +9,5 @@
 **Test.** `TestAPeerThatLacksWhatItOnceHadIsNamedAsTheCauseOfAWait` in `internal/raft/recovery/exhaustive_test.go` fails without the fix, and so did seed 4 of `TestSeeds`.
 
 **Cost.** None.
+
+**Review.** A second person read the fix, and tried a wait that it had not met: the only sound disk is wiped just after a loss was accepted. The replica pointed to the disks and to `millrace recover`, as it should.

@@ -47,6 +47,10 @@ type replicaEvidence struct {
 
 func (e replicaEvidence) waits() bool { return e.Replica != nil && e.Replica.Waiting }
 
+func (e replicaEvidence) waitsOrIsOrdered() bool {
+	return e.waits() || e.Replica != nil && e.Replica.Ordered
+}
+
 func (e replicaEvidence) hasData() bool {
 	return e.Replica != nil && max(e.Replica.Applied, e.Replica.LastIndex) > 0
 }
@@ -57,7 +61,7 @@ func recoverAll(ctx context.Context, r *remote, accept bool, gone []uint64) erro
 	if err := r.get(ctx, &cluster, "/api/v1/cluster"); err != nil {
 		return err
 	}
-	shards := findWaiting(ctx, r, cluster, allGroups(cluster))
+	shards := findWaiting(ctx, r, cluster, allGroups(cluster), replicaEvidence.waits)
 	if len(shards) == 0 {
 		return errors.New("no replica on a reachable node waits for others, so there is nothing to recover")
 	}
@@ -97,7 +101,7 @@ func allGroups(cluster rest.Cluster) []rest.Shard {
 	return groups
 }
 
-func findWaiting(ctx context.Context, r *remote, cluster rest.Cluster, groups []rest.Shard) []waitingShard {
+func findWaiting(ctx context.Context, r *remote, cluster rest.Cluster, groups []rest.Shard, waits func(replicaEvidence) bool) []waitingShard {
 	nodes := map[uint64]rest.Node{}
 	for _, n := range cluster.Nodes {
 		nodes[n.ID] = n
@@ -117,7 +121,7 @@ func findWaiting(ctx context.Context, r *remote, cluster rest.Cluster, groups []
 			shard.Replicas = append(shard.Replicas, evidence)
 		}
 		shard.Recoverable = 2*answered > len(group.Replicas)
-		if slices.ContainsFunc(shard.Replicas, replicaEvidence.waits) {
+		if slices.ContainsFunc(shard.Replicas, waits) {
 			waiting = append(waiting, shard)
 		}
 	}
@@ -167,22 +171,27 @@ func describeEvidence(replica *rest.Replica) string {
 	}
 }
 
-// acceptAllLosses goes on until none of the given shards waits, since a replica that has
-// given up the end of its log must be told once more when it has heard from its peers.
+// acceptAllLosses goes on until none of the given shards has waited for two polls, since a replica that
+// has obeyed one order may need another when it has heard from its peers.
 func acceptAllLosses(ctx context.Context, r *remote, cluster rest.Cluster, shards []waitingShard, gone []uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	groups := slices.DeleteFunc(allGroups(cluster), func(group rest.Shard) bool {
 		return !slices.ContainsFunc(shards, func(s waitingShard) bool { return s.ID == group.ID })
 	})
-	for len(shards) > 0 {
+	// Without a quorum of the catalog, the orders cannot take effect yet.
+	waits := replicaEvidence.waits
+	if 2*len(without(cluster.CatalogReplicas, absentNodes(cluster))) > len(cluster.CatalogReplicas) {
+		waits = replicaEvidence.waitsOrIsOrdered
+	}
+	for before := shards; len(before)+len(shards) > 0; {
 		select {
 		case <-time.After(recheckAfter):
 		case <-ctx.Done():
-			return fmt.Errorf("%d shards still wait after %s: run this again to see why", len(shards), r.timeout)
+			return fmt.Errorf("%d shards may still wait after %s: run this again to see why", max(len(before), len(shards)), r.timeout)
 		}
-		before := shards
-		shards = findWaiting(ctx, r, cluster, groups)
+		before = shards
+		shards = findWaiting(ctx, r, cluster, groups, waits)
 		for _, shard := range shards {
 			if shard.Recoverable && slices.ContainsFunc(before, func(s waitingShard) bool { return s.ID == shard.ID }) {
 				acceptShardLoss(ctx, r, shard, gone)

@@ -390,7 +390,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	mesh.Handle(e.mesh, mesh.Reply, e.router.ReceiveReply)
 	e.gossip = catalog.NewGossip(catalog.GossipConfig{
 		Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Cache: e.catalog, Bootstrap: e.bootstrap, Forked: e.stopOnFork,
-		RecognizedBy: e.host.RecognizedBy,
+		RecognizedBy: e.host.RecognizedBy, TermStartChanged: func() { e.holdings.arrange() },
 	})
 	e.dispatcher = dispatch.New(dispatch.Config{Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Map: e.catalog.Map, FirstFetch: e.rand.Uint64()})
 	e.makeParts()

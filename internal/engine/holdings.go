@@ -105,7 +105,7 @@ func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes
 	}
 	if m.HoldsCatalog(p.Id) {
 		g.Open = h.openCatalog
-		g.Preamble = marshal(m.TermStart())
+		g.Preamble = marshal(h.gossip.TermStart())
 		return g
 	}
 	g.CreatePart = h.backups.createPart(catalog.Slots(p))

@@ -72,17 +72,16 @@ func (s *membership) correctListing() {
 }
 
 // watch gives up on a neighbour that has been silent for too long. Only a node that leads a group may
-// do so, since it is in touch with a quorum and so is not the one that is cut off.
+// do so, since it is in touch with a quorum and so is not the one that is cut off. Any node may give up
+// one that has been emptied, because that moves no data, and all the neighbours of such a node may be empty too.
 func (s *membership) watch() {
 	s.correctListing()
 	before := s.silences
 	m := s.catalog.Map()
 	s.silences = map[uint64]int{}
-	if !s.leads() {
-		return
-	}
+	leads := s.leads()
 	for _, node := range s.neighbours() {
-		if m.Member(node).Gone || !s.mesh.Suspect(node) {
+		if m.Member(node).Gone || !leads && !isEmptied(m, node) || !s.mesh.Suspect(node) {
 			continue
 		}
 		s.silences[node] = before[node] + 1
@@ -100,7 +99,11 @@ func (s *membership) silentForTooLong(m *catalog.Map, node uint64) bool {
 	if s.replaceAfter != 0 && silence > s.replaceAfter {
 		return true
 	}
-	return silence > leftAfter && m.Member(node).Draining && !slices.Contains(catalog.NodesOf(m.Groups()...), node)
+	return silence > leftAfter && isEmptied(m, node)
+}
+
+func isEmptied(m *catalog.Map, node uint64) bool {
+	return m.Member(node).Draining && !slices.Contains(catalog.NodesOf(m.Groups()...), node)
 }
 
 func (s *membership) leads() bool {

@@ -85,7 +85,7 @@ func (s *self) Replica(ctx context.Context, shard uint64) (rest.Replica, error) 
 		if r.Group == shard {
 			return rest.Replica{
 				Leading: r.Leading, Term: r.Term, Applied: r.Applied, WhyNotReady: r.Trouble, WaitsFor: append([]uint64{}, r.Wait.Nodes...),
-				Waiting: r.Wait.Reason != "", Lost: r.Wait.Lost, LastIndex: r.Wait.Last.Index, NeededIndex: r.Wait.Needed.Index,
+				Waiting: r.Wait.Reason != "", Lost: r.Wait.Lost, LastIndex: r.Wait.Last.Index, NeededIndex: r.Wait.Needed.Index, Ordered: r.Ordered,
 			}, nil
 		}
 	}

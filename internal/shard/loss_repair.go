@@ -51,6 +51,10 @@ func (s *Shard) LacksLosses(losses *record.Losses) bool {
 	return len(accepted) > 0 && accepted[len(accepted)-1].Version > s.latestLoss() || losses.GetRepaired() > s.meta.Losses.GetRepaired()
 }
 
+// Setbacks returns, for each loss of the shard's own, the last row of the change log that it kept. The numbers
+// after that have been used again. The caller must not change the list.
+func (s *Shard) Setbacks() []uint64 { return s.meta.Losses.GetSetbacks() }
+
 // latestLoss returns the version of the last loss that the shard knows of, or zero.
 func (s *state) latestLoss() uint64 { return s.meta.Losses.GetLatest() }
 
@@ -83,6 +87,7 @@ func (lr *lossRepair) note(loss *record.Loss) {
 	if loss.FirstSlot <= lr.Slots.Last && loss.LastSlot >= lr.Slots.First {
 		lr.meta.Block += lossBlockGap
 		lr.meta.Serial += lossSerialGap
+		repair.Setbacks = append(repair.Setbacks, lr.meta.LastChange)
 		// Its waits may have closed in the time that it has forgotten, and then no mailbox has them.
 		concerned = &record.Span{Last: keys.Slots - 1}
 	}

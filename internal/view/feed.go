@@ -1,6 +1,7 @@
 package view
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -37,7 +38,7 @@ func (v *View) ReadFeed(req *api.ReadFeed) *FeedRead { return &FeedRead{view: v,
 func (r *FeedRead) Step() *api.Response {
 	r.beginStep()
 	r.watchParsing(r.view.shard)
-	if r.req.Cursor.Progress.Change > r.view.shard.LastChange() {
+	if _, wentBack := r.setback(); !wentBack && r.req.Cursor.Progress.Change > r.view.shard.LastChange() {
 		return api.Failure(api.Code_INVALID_ARGUMENT, "the cursor is ahead of its shard: it is from another cluster, or from after the backup that this one was restored from")
 	}
 	if !r.Begun() {
@@ -50,11 +51,27 @@ func (r *FeedRead) Step() *api.Response {
 	return nil
 }
 
+// setback reports whether the cursor has passed commits that the shard has since lost, and the last one before those.
+// A cursor that the client has made does not say when it dates from.
+func (r *FeedRead) setback() (kept uint64, wentBack bool) {
+	cursor := r.req.Cursor
+	all := r.view.shard.Setbacks()
+	if cursor.Cluster == 0 || int(cursor.Setbacks) >= len(all) {
+		return 0, false
+	}
+	kept = slices.Min(all[cursor.Setbacks:])
+	return kept, cursor.Progress.Change > kept || cursor.Progress.Change == kept && (cursor.Steps > 0 || cursor.Events > 0)
+}
+
 // Begun reports whether the read has a page, even if an empty one.
 func (r *FeedRead) Begun() bool { return r.page != nil }
 
 // Answer returns the page. It may be called as soon as the read has Begun, to cut it short.
 func (r *FeedRead) Answer() *api.Response {
+	if _, wentBack := r.setback(); wentBack && !r.req.AcceptLoss {
+		return api.Failure(api.Code_INVALID_STATE,
+			"this cursor has passed events whose loss an operator has accepted: send acceptLoss=true to go on from the last that was kept")
+	}
 	if r.page.Lost && !r.req.AcceptLoss {
 		return api.Failure(api.Code_INVALID_STATE,
 			"retention has passed this cursor, and events after it are gone: send acceptLoss=true to go on from what is left, and raise --retention or read sooner")
@@ -71,16 +88,26 @@ func (r *FeedRead) begin() {
 	r.slots = keys.Range{First: from.FirstSlot, Last: min(from.LastSlot, state.Slots.Last)}
 	r.page = new(api.Feed)
 	r.page.Next = &api.FeedCursor{Progress: &api.Progress{FirstSlot: r.slots.First, LastSlot: r.slots.Last, Change: from.Change}, Steps: steps, Events: events}
+	r.page.Next.Setbacks = uint32(len(state.Setbacks()))
 	if r.slots.Last < from.LastSlot {
 		r.page.Rest = &api.FeedCursor{Progress: &api.Progress{FirstSlot: r.slots.Last + 1, LastSlot: from.LastSlot, Change: from.Change}, Steps: steps, Events: events}
+		r.page.Rest.Setbacks = r.req.Cursor.Setbacks
 	}
-	r.page.Lost = from.Change < state.TrimmedChange()
-	if r.page.Lost {
-		r.page.Next.Progress.Change = state.TrimmedChange()
-		r.page.Next.Steps = 0
-		r.page.Next.Events = 0
+	if kept, wentBack := r.setback(); wentBack {
+		r.resumeAfter(kept)
+	}
+	if r.page.Next.Progress.Change < state.TrimmedChange() {
+		r.resumeAfter(state.TrimmedChange())
 	}
 	r.end = r.page.Next.Progress.Change + changesPerPage
+}
+
+// resumeAfter moves a cursor whose events are gone.
+func (r *FeedRead) resumeAfter(change uint64) {
+	r.page.Lost = true
+	r.page.Next.Progress.Change = change
+	r.page.Next.Steps = 0
+	r.page.Next.Events = 0
 }
 
 // fill adds to the page until the step is over, and reports whether the page is complete.

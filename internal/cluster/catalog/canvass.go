@@ -15,7 +15,8 @@ type canvass struct {
 	nonce uint64
 	// givenUp are the members whose silence is expected.
 	givenUp []uint64
-	// versions has the latest answer of each member that has echoed the nonce.
+	// version is this node's, and versions has the latest answer of each member that has echoed the nonce since then.
+	version  uint64
 	versions map[uint64]uint64
 	deadline time.Duration
 	done     func(silent, differing []uint64)
@@ -30,6 +31,11 @@ func (g *Gossip) Canvass(nonce uint64, givenUp []uint64, done func(silent, diffe
 }
 
 func (g *Gossip) canvassRound(c *canvass) {
+	if version := g.Cache.Map().Version(); version != c.version {
+		c.version = version
+		clear(c.versions)
+		g.expectLoss(version)
+	}
 	silent, differing := g.dissenters(c)
 	awaited := slices.ContainsFunc(silent, func(node uint64) bool { return !slices.Contains(c.givenUp, node) || !g.Mesh.Suspect(node) })
 	if !awaited && len(differing) == 0 || g.Runtime.Now() >= c.deadline {

@@ -33,6 +33,8 @@ type GossipConfig struct {
 	Bootstrap *Bootstrap
 	// Forked stops a node whose cache has changes that the catalog has lost and replaced.
 	Forked func()
+	// TermStartChanged is called when TermStart changes without a new version.
+	TermStartChanged func()
 	// RecognizedBy returns the peers that have confirmed, since the node started, that its replica of a shard is the
 	// latest that they know. It returns none until all the peers have stored that replica's incarnation.
 	RecognizedBy func(shard uint64) []uint64
@@ -65,6 +67,8 @@ type Gossip struct {
 	awaitedBy map[uint64]uint64
 	waits     []*versionWait
 	canvasses []*canvass
+	// lostAfter is the version of the latest canvass that the node has heard of, or zero.
+	lostAfter uint64
 
 	// refreshing says that a query to the catalog is in flight. next has the callers of Refresh
 	// that came after it was sent, and so need another.
@@ -98,6 +102,9 @@ func NewGossip(config GossipConfig) *Gossip {
 
 func (g *Gossip) send(node uint64, priority mesh.Priority, gossip *wire.Gossip) {
 	gossip.Unrecognized = !g.recognized()
+	if g.lostAfter >= g.Cache.Map().lastSkip {
+		gossip.LostAfter = g.lostAfter
+	}
 	g.Mesh.Send(node, mesh.Gossip, priority, gossip)
 }
 
@@ -142,6 +149,7 @@ func (g *Gossip) receive(from uint64, gossip *wire.Gossip) {
 	}
 	g.versions[from] = gossip.Version
 	g.noteRecognition(from, gossip.Version, !gossip.Unrecognized)
+	g.expectLoss(gossip.LostAfter)
 	g.handleNonce(from, gossip)
 	switch mine := g.Cache.Map().Version(); {
 	case gossip.Confirms:

@@ -27,10 +27,39 @@ import (
 //  4. A change that only the nodes given up had is lost, and its version is used again. Each change has an
 //     id and names the one before it, so no cache ever joins the two histories.
 //  5. Nodes whose ids differ each ask the catalog, and the one that is wrong stops.
+//  6. Clients and shards may still have the keys that such a change handed out. Every node hears of the loss in
+//     step 1, so the leader's term begins with that too, and the catalog skips keys once it has all the changes.
 
-// TermStart returns the first command of a term whose leader's cache holds m.
-func (m *Map) TermStart() *record.CatalogCommand {
-	return &record.CatalogCommand{TermStart: &record.TermStart{CachedVersion: m.Version()}}
+// keysPerLoss is more definitions, or other resources, than the lost changes are likely to have had.
+const keysPerLoss = 1 << 15
+
+// TermStart returns the first command of a term that this node leads.
+func (g *Gossip) TermStart() *record.CatalogCommand {
+	return &record.CatalogCommand{TermStart: &record.TermStart{CachedVersion: g.Cache.Map().Version(), LostAfter: g.lostAfter}}
+}
+
+// expectLoss notes that an operator accepts the loss of what follows a version. Gossip passes that on, also to
+// nodes that restart before the next term.
+func (g *Gossip) expectLoss(version uint64) {
+	if version > g.lostAfter {
+		g.lostAfter = version
+		g.TermStartChanged()
+	}
+}
+
+// skipKeys applies a change that does so. Its id keeps the keys apart from those of an earlier skip that is lost too.
+func (m *Map) skipKeys(c *record.Change, version uint64) {
+	used := max(m.lastDefinitionKey(), max(m.resources.lastKey, firstResourceKey)-firstResourceKey, m.skippedKeys())
+	m.keyFloor = used + keysPerLoss + c.Id%keysPerLoss
+	m.lastSkip = version
+}
+
+// skipKeysIfDue acts on a loss that a leader has heard of, once nothing more can be logged again.
+func (m *StateMachine) skipKeysIfDue() {
+	if m.rows.Get([]byte{tableSkipDue}) != nil && !m.lacksChanges() {
+		m.rows.Delete([]byte{tableSkipDue})
+		m.commit(&record.Change{SkipsKeys: true})
+	}
 }
 
 // changeID returns the id of the change that made a version, or zero for the version zero.
@@ -56,6 +85,10 @@ func (m *StateMachine) beginTerm(start *record.TermStart) *api.Response {
 	} else if m.rows.Get(key) != nil {
 		m.rows.Delete(key)
 	}
+	if start.LostAfter != 0 && start.LostAfter >= m.current.lastSkip {
+		m.rows.Put([]byte{tableSkipDue}, []byte{1})
+	}
+	m.skipKeysIfDue()
 	return &api.Response{Key: m.current.Version()}
 }
 
@@ -69,6 +102,7 @@ func (m *StateMachine) lacksChanges() bool {
 func (m *StateMachine) relog(a *record.Arrangement) *api.Response {
 	if version := m.current.Version(); a.After == version && a.Change.Follows == m.current.changeID(version) {
 		m.add(a.Change)
+		m.skipKeysIfDue()
 	}
 	return &api.Response{Key: m.current.Version()}
 }

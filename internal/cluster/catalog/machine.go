@@ -16,6 +16,7 @@ import (
 const (
 	tableAnswer  = 1                 // keyed by request id
 	tableAwaited = 2                 // one row; see lost_changes.go
+	tableSkipDue = 3                 // one row, likewise
 	tableChange  = store.Ordered | 1 // keyed by version
 )
 

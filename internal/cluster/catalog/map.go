@@ -65,6 +65,8 @@ type Map struct {
 	// processSettings is nil until an operator has made one.
 	processSettings *record.ProcessSettings
 	losses          *record.Losses
+	// keyFloor is how many keys a loss in the catalog may have used, and lastSkip the version that said so.
+	keyFloor, lastSkip uint64
 }
 
 // A Definition is one version of a process.
@@ -121,6 +123,9 @@ func (m *Map) apply(c *record.Change, version uint64) {
 	}
 	m.applyMoves(c)
 	m.applyLosses(c)
+	if c.SkipsKeys {
+		m.skipKeys(c, version)
+	}
 	m.ClusterVersion = max(m.ClusterVersion, c.ClusterVersion)
 	m.LastWholeBackup = max(m.LastWholeBackup, c.WholeBackup)
 	for _, member := range c.Members {

@@ -40,6 +40,7 @@ func (m *Map) ResourceChanges() (changes []*record.Change) {
 		c.WholeBackup = 0
 		c.ClusterVersion = 0
 		c.FoundedAt = 0
+		c.SkipsKeys = false
 		changes = append(changes, c)
 	}
 	return changes
@@ -56,13 +57,13 @@ func (m *Map) Restored() *record.Restoration {
 // keysPerGeneration is far more definitions, or other resources, than a catalog can hold.
 const keysPerGeneration = 1 << 23
 
-// skippedKeys returns how many keys of definitions, and of other resources, are not for this cluster to hand out. The
-// one that it was restored from may have used them after the backup. The cluster's id keeps two restores of one backup apart.
+// skippedKeys returns how many keys of definitions, and of other resources, are not for this cluster to hand out. Lost
+// changes may have used them, or the cluster that it was restored from. The cluster's id keeps two restores of one backup apart.
 func (m *Map) skippedKeys() uint64 {
 	if m.Restored() == nil {
-		return 0
+		return m.keyFloor
 	}
-	return uint64(m.Restored().Generation)*keysPerGeneration + m.Cluster%(keysPerGeneration/2)
+	return max(m.keyFloor, uint64(m.Restored().Generation)*keysPerGeneration+m.Cluster%(keysPerGeneration/2))
 }
 
 // foundingLength returns how many changes a cluster begins with, given the first.

@@ -6,7 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // A new part of a change is kept in a restored cluster unless ResourceChanges drops it. It must if it speaks of nodes or groups.
@@ -34,4 +36,15 @@ func TestALegacyHasOnlyResources(t *testing.T) {
 	})
 	onlyInTheFirst := []protoreflect.Name{"cluster", "shards", "catalog", "restored"}
 	require.ElementsMatch(t, append(onlyInTheFirst, "sources", "deleted", "suspended", "resumed", "index", "logged_at", "actor", "id", "follows", "loss", "repaired"), kept)
+}
+
+// The two clusters know nothing of each other, and have drawn ids that differ only in their upper bits.
+func TestTwoRestoresOfOneBackupShareNoKey(t *testing.T) {
+	firstKey := func(cluster uint64) uint64 {
+		first := Found(cluster, founders(3, 1, layouts["no zones"]))
+		Refound(first, "backup", new(Map).With(founding()), []keys.Range{{Last: keys.Slots - 1}})
+		return new(Map).With(first).skippedKeys() + 1
+	}
+	require.NotEqual(t, firstKey(9), firstKey(11))
+	knownissue.Expect(t, "two-restores-share-keys", func(t testing.TB) { require.NotEqual(t, firstKey(9), firstKey(9+1<<60)) })
 }

@@ -31,16 +31,18 @@ func (c *call) feedCursor() *api.FeedCursor {
 		return nil
 	}
 	place, name, named := strings.Cut(text, "_")
+	name, count, counted := strings.Cut(name, "_")
+	setbacks, badCount := strconv.ParseUint(count, 10, 32)
 	cluster, badName := strconv.ParseUint(name, 16, 64)
 	before, after, _ := strings.Cut(place, ".")
 	progress, ok := parseProgress(before)
 	whole, part, divided := strings.Cut(after, ".")
 	steps, err := strconv.ParseUint(whole, 10, 32)
 	events, badPart := strconv.ParseUint(part, 10, 32)
-	if !ok || err != nil || divided && badPart != nil || named && badName != nil {
+	if !ok || err != nil || divided && badPart != nil || named && badName != nil || counted && badCount != nil {
 		c.invalid("cursor is %.40q: send one that the feed gave, or none for the beginning", text)
 	}
-	return &api.FeedCursor{Progress: progress, Steps: uint32(steps), Events: uint32(events), Cluster: cluster}
+	return &api.FeedCursor{Progress: progress, Steps: uint32(steps), Events: uint32(events), Cluster: cluster, Setbacks: uint32(setbacks)}
 }
 
 func feedCursorOf(cursor *api.FeedCursor) string {
@@ -53,6 +55,9 @@ func feedCursorOf(cursor *api.FeedCursor) string {
 	}
 	if cursor.Cluster != 0 {
 		text += fmt.Sprintf("_%016x", cursor.Cluster)
+	}
+	if cursor.Setbacks != 0 {
+		text += fmt.Sprintf("_%d", cursor.Setbacks)
 	}
 	return text
 }

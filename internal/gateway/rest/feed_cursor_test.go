@@ -22,3 +22,9 @@ func TestACursorInsideAStepSurvivesAsText(t *testing.T) {
 	c := &call{r: httptest.NewRequest("GET", "/api/v1/feed?cursor="+feedCursorOf(cursor), nil)}
 	require.Equal(t, cursor.String(), c.feedCursor().String())
 }
+
+func TestACursorKeepsItsSetbacks(t *testing.T) {
+	cursor := &api.FeedCursor{Progress: &api.Progress{LastSlot: 99, Change: 7}, Cluster: 0xabc, Setbacks: 2}
+	c := &call{r: httptest.NewRequest("GET", feedPath+"?cursor="+feedCursorOf(cursor), nil)}
+	require.Equal(t, cursor.String(), c.feedCursor().String())
+}

@@ -36,6 +36,7 @@ type Replica struct {
 	Lost        bool     `json:"lost,omitempty" doc:"It knows that its disk has lost writes."`
 	LastIndex   uint64   `json:"lastIndex,omitempty" doc:"The index at which its log ends."`
 	NeededIndex uint64   `json:"neededIndex,omitempty" doc:"The index up to which it knows that a log of the shard has reached."`
+	Ordered     bool     `json:"ordered,omitempty" doc:"An operator has accepted a loss, which takes effect once the catalog has recorded it."`
 }
 
 // A Digest is a hash of the state of a replica.

@@ -253,6 +253,8 @@ type Status struct {
 	Verified bool
 	// Wait is set if it cannot go on until other nodes answer or an operator steps in.
 	Wait Wait
+	// Ordered says that an operator has stepped in, and that the order has yet to take effect.
+	Ordered bool
 	// Delay is how long its oldest unapplied entry has waited.
 	Delay time.Duration
 	// Lateness is how far behind a leader's own work is, as its state machine last reported.
@@ -289,6 +291,7 @@ func (h *Host) Status() []Status {
 		s.Scrubbed = r.scrub.verified
 		s.Verified = r.verified()
 		s.Wait = r.openWait()
+		s.Ordered = r.orderStands()
 		if rn := r.node; rn != nil {
 			s.Term = rn.term
 			s.Leading = rn.serving

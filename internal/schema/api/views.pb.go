@@ -1466,7 +1466,9 @@ type FeedCursor struct {
 	// How many events of the step after those have been given, if that step was too large for one page.
 	Events uint32 `protobuf:"varint,4,opt,name=events,proto3" json:"events,omitempty"`
 	// The id of the cluster that gave it, or zero if the client made it.
-	Cluster       uint64 `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster uint64 `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// How many accepted losses the shard had had when it gave the cursor.
+	Setbacks      uint32 `protobuf:"varint,5,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1525,6 +1527,13 @@ func (x *FeedCursor) GetEvents() uint32 {
 func (x *FeedCursor) GetCluster() uint64 {
 	if x != nil {
 		return x.Cluster
+	}
+	return 0
+}
+
+func (x *FeedCursor) GetSetbacks() uint32 {
+	if x != nil {
+		return x.Setbacks
 	}
 	return 0
 }
@@ -1670,13 +1679,14 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vaccept_loss\x18\x03 \x01(\bR\n" +
 	"acceptLoss\x12*\n" +
-	"\x11process_id_prefix\x18\x04 \x01(\tR\x0fprocessIdPrefix\"\x87\x01\n" +
+	"\x11process_id_prefix\x18\x04 \x01(\tR\x0fprocessIdPrefix\"\xa3\x01\n" +
 	"\n" +
 	"FeedCursor\x121\n" +
 	"\bprogress\x18\x01 \x01(\v2\x15.millrace.v1.ProgressR\bprogress\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x16\n" +
 	"\x06events\x18\x04 \x01(\rR\x06events\x12\x18\n" +
-	"\acluster\x18\x03 \x01(\x06R\aclusterB5Z3github.com/millrace-io/millrace/internal/schema/apib\x06proto3"
+	"\acluster\x18\x03 \x01(\x06R\acluster\x12\x1a\n" +
+	"\bsetbacks\x18\x05 \x01(\rR\bsetbacksB5Z3github.com/millrace-io/millrace/internal/schema/apib\x06proto3"
 
 var (
 	file_millrace_v1_views_proto_rawDescOnce sync.Once

@@ -1183,6 +1183,11 @@ func (m *FeedCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Setbacks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Setbacks))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Events != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Events))
 		i--
@@ -1680,6 +1685,9 @@ func (m *FeedCursor) SizeVT() (n int) {
 	}
 	if m.Events != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Events))
+	}
+	if m.Setbacks != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Setbacks))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4618,6 +4626,25 @@ func (m *FeedCursor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Events |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Setbacks", wireType)
+			}
+			m.Setbacks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Setbacks |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -64,7 +64,9 @@ type Change struct {
 	// An operator has accepted that a shard may have lost writes.
 	Loss *Loss `protobuf:"bytes,86,opt,name=loss,proto3" json:"loss,omitempty"`
 	// All shards have registered in the signals' directories again since the loss that made this version.
-	Repaired      uint64 `protobuf:"varint,87,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	Repaired uint64 `protobuf:"varint,87,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	// The catalog may have lost changes, so the keys that those may have used are not handed out.
+	SkipsKeys     bool `protobuf:"varint,88,opt,name=skips_keys,json=skipsKeys,proto3" json:"skips_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,13 @@ func (x *Change) GetRepaired() uint64 {
 		return x.Repaired
 	}
 	return 0
+}
+
+func (x *Change) GetSkipsKeys() bool {
+	if x != nil {
+		return x.SkipsKeys
+	}
+	return false
 }
 
 // Restoration says that a cluster began from a backup.
@@ -1176,6 +1185,8 @@ type TermStart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the cache on the leader's node.
 	CachedVersion uint64 `protobuf:"varint,1,opt,name=cached_version,json=cachedVersion,proto3" json:"cached_version,omitempty"`
+	// The version at which an operator last accepted a loss in the catalog, as far as that node has heard, or zero.
+	LostAfter     uint64 `protobuf:"varint,2,opt,name=lost_after,json=lostAfter,proto3" json:"lost_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1213,6 +1224,13 @@ func (*TermStart) Descriptor() ([]byte, []int) {
 func (x *TermStart) GetCachedVersion() uint64 {
 	if x != nil {
 		return x.CachedVersion
+	}
+	return 0
+}
+
+func (x *TermStart) GetLostAfter() uint64 {
+	if x != nil {
+		return x.LostAfter
 	}
 	return 0
 }
@@ -1326,7 +1344,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xd8\x06\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xf7\x06\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1351,7 +1369,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x02id\x18T \x01(\x06R\x02id\x12\x18\n" +
 	"\afollows\x18U \x01(\x06R\afollows\x12,\n" +
 	"\x04loss\x18V \x01(\v2\x18.millrace.record.v1.LossR\x04loss\x12\x1a\n" +
-	"\brepaired\x18W \x01(\x04R\brepaired\"s\n" +
+	"\brepaired\x18W \x01(\x04R\brepaired\x12\x1d\n" +
+	"\n" +
+	"skips_keys\x18X \x01(\bR\tskipsKeys\"s\n" +
 	"\vRestoration\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\tR\x06backup\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\x06R\x04salt\x12\x18\n" +
@@ -1442,9 +1462,11 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\brepaired\x18W \x01(\x04R\brepaired\"W\n" +
 	"\vArrangement\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x122\n" +
-	"\x06change\x18\x02 \x01(\v2\x1a.millrace.record.v1.ChangeR\x06change\"2\n" +
+	"\x06change\x18\x02 \x01(\v2\x1a.millrace.record.v1.ChangeR\x06change\"Q\n" +
 	"\tTermStart\x12%\n" +
-	"\x0ecached_version\x18\x01 \x01(\x04R\rcachedVersion\"?\n" +
+	"\x0ecached_version\x18\x01 \x01(\x04R\rcachedVersion\x12\x1d\n" +
+	"\n" +
+	"lost_after\x18\x02 \x01(\x04R\tlostAfter\"?\n" +
 	"\vMoveOutcome\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x1c\n" +
 	"\tabandoned\x18\x02 \x01(\bR\tabandoned\"i\n" +

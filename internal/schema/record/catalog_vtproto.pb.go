@@ -129,6 +129,18 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.SkipsKeys {
+		i--
+		if m.SkipsKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Repaired != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Repaired))
 		i--
@@ -1292,6 +1304,11 @@ func (m *TermStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAfter))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.CachedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CachedVersion))
 		i--
@@ -1476,6 +1493,9 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.Repaired != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Repaired))
+	}
+	if m.SkipsKeys {
+		n += 3
 	}
 	if m.LoggedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedAt))
@@ -1882,6 +1902,9 @@ func (m *TermStart) SizeVT() (n int) {
 	_ = l
 	if m.CachedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CachedVersion))
+	}
+	if m.LostAfter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2471,6 +2494,26 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 88:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsKeys = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LoggedAt", wireType)
@@ -5187,6 +5230,25 @@ func (m *TermStart) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CachedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostAfter", wireType)
+			}
+			m.LostAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostAfter |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -527,7 +527,9 @@ type LossRepair struct {
 	// The last since which the directories have confirmed all its interests.
 	Registered uint64 `protobuf:"varint,3,opt,name=registered,proto3" json:"registered,omitempty"`
 	// Its message waits at the mailboxes of these slots are still being announced again.
-	Unannounced   *Span `protobuf:"bytes,4,opt,name=unannounced,proto3" json:"unannounced,omitempty"`
+	Unannounced *Span `protobuf:"bytes,4,opt,name=unannounced,proto3" json:"unannounced,omitempty"`
+	// For each loss of this shard's own, the last row of the change log that it kept.
+	Setbacks      []uint64 `protobuf:"varint,5,rep,packed,name=setbacks,proto3" json:"setbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +588,13 @@ func (x *LossRepair) GetRegistered() uint64 {
 func (x *LossRepair) GetUnannounced() *Span {
 	if x != nil {
 		return x.Unannounced
+	}
+	return nil
+}
+
+func (x *LossRepair) GetSetbacks() []uint64 {
+	if x != nil {
+		return x.Setbacks
 	}
 	return nil
 }
@@ -6641,7 +6650,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\"Z\n" +
 	"\x06Losses\x124\n" +
 	"\baccepted\x18\x01 \x03(\v2\x18.millrace.record.v1.LossR\baccepted\x12\x1a\n" +
-	"\brepaired\x18\x02 \x01(\x04R\brepaired\"\x9c\x01\n" +
+	"\brepaired\x18\x02 \x01(\x04R\brepaired\"\xb8\x01\n" +
 	"\n" +
 	"LossRepair\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x04R\x06latest\x12\x1a\n" +
@@ -6649,7 +6658,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"registered\x18\x03 \x01(\x04R\n" +
 	"registered\x12:\n" +
-	"\vunannounced\x18\x04 \x01(\v2\x18.millrace.record.v1.SpanR\vunannounced\",\n" +
+	"\vunannounced\x18\x04 \x01(\v2\x18.millrace.record.v1.SpanR\vunannounced\x12\x1a\n" +
+	"\bsetbacks\x18\x05 \x03(\x04R\bsetbacks\",\n" +
 	"\tDiskState\x12\x1f\n" +
 	"\vnearly_full\x18\x01 \x01(\bR\n" +
 	"nearlyFull\"\xfe\x01\n" +

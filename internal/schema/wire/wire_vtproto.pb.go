@@ -916,6 +916,13 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAfter))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Unrecognized {
 		i--
 		if m.Unrecognized {
@@ -1837,6 +1844,9 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.Unrecognized {
 		n += 3
+	}
+	if m.LostAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4501,6 +4511,25 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unrecognized = bool(v != 0)
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostAfter", wireType)
+			}
+			m.LostAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -53,3 +53,25 @@ func TestADeadNodeThatIsDrainedLeavesTheListOfMembers(t *testing.T) {
 		})
 	})
 }
+
+// The nodes that watch the dead one on the ring are all drained too, and so lead nothing.
+func TestADeadNodeLeavesTheListAlthoughItsNeighboursAreDrained(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "7-nodes", func(t *testing.T, seed uint64) {
+		p := movingPlan(seed, 7)
+		p.replaceAfter = 0
+		p.lostReplies = 0
+		mustHold(t, p, func(w *world) {
+			drained := w.nodesOf(w.catalog(), []uint64{1, 2, 3, 5})
+			w.reshape(record.Drain, drained, func() {
+				all(w, drained, func(n *node) { w.must(w.drain(n, false), "the drain is refused") })
+			})
+			w.sleep(time.Second)
+			w.settle(settleLimit)
+			restart := w.stop(record.Kill, drained[0])
+			w.sleep(10 * time.Second)
+			w.must(len(w.describeCluster(drained[1]).Nodes) == 6, "the node is still listed")
+			restart()
+		})
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -267,6 +268,7 @@ func TestAnAcceptedLossDoesNotCoverADiskThatIsLostLater(t *testing.T) {
 			restartC()
 			w.sleep(10 * time.Second)
 			w.mustNotDeny(b, starts)
+			w.mustSay(b, "or for millrace recover")
 			w.exchangeDisks(record.Kill, []*node{a}, sound)
 			w.sleep(5 * time.Second)
 			w.recoverGroups(anyGroup)
@@ -335,6 +337,82 @@ func TestTheCatalogGetsBackFromTheCachesWhatItHasLost(t *testing.T) {
 				for _, c := range w.startRevised(n) {
 					w.must(c.Version == deploy.Version, "%s started version %d", n, c.Version)
 				}
+			}
+		})
+	})
+}
+
+// No cache has the lost deployments, and a new one is already waiting when the catalog gets a leader. That happens twice.
+func TestARecoveredCatalogUsesNoKeyOfALostDeployment(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 3), func(w *world) {
+			used := map[uint64]bool{}
+			deploy := func() {
+				w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: 1 + len(used)}))
+				key := w.catalog().Process(revised, 0).Definition.Key
+				w.must(!used[key], "the definition key %d is used again", key)
+				used[key] = true
+			}
+			for range 2 {
+				w.loseWrites(w.nodes, deploy)
+				w.spawn(func() { w.recoverGroups(anyGroup) })
+				deploy()
+				w.awaitReady()
+			}
+		})
+	})
+}
+
+// readFeeds follows some cursors until they have caught up, and returns the instances that they have met.
+func (w *world) readFeeds(cursors []*api.FeedCursor, acceptLoss bool) (next []*api.FeedCursor, met map[record.Key]bool, refused bool) {
+	met = map[record.Key]bool{}
+	for pending := slices.Clone(cursors); len(pending) > 0; pending = pending[1:] {
+		_, response := w.ask(&api.Request{Op: &api.Request_ReadFeed{ReadFeed: &api.ReadFeed{Cursor: pending[0], AcceptLoss: acceptLoss}}})
+		page := response.GetFeed()
+		if page == nil {
+			w.must(response.Code == api.Code_INVALID_STATE, "the feed answers %s: %s", response.Code, response.Detail)
+			return nil, nil, true
+		}
+		for _, step := range page.Steps {
+			met[record.Key(step.InstanceKey)] = true
+		}
+		if page.Rest != nil {
+			pending = append(pending, page.Rest)
+		}
+		if page.CaughtUp {
+			next = append(next, page.Next)
+		} else {
+			pending = append(pending, page.Next)
+		}
+	}
+	return next, met, false
+}
+
+// The shards pass the reader's cursors again before its next read.
+func TestTheFeedSkipsNothingThatFollowsAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 3), func(w *world) {
+			w.startWaiters()
+			early, _, _ := w.readFeeds([]*api.FeedCursor{nil}, false)
+			w.sleep(time.Second)
+			var late []*api.FeedCursor
+			w.loseWrites(w.nodes, func() {
+				w.startWaiters()
+				late, _, _ = w.readFeeds(early, false)
+			})
+			w.recoverGroups(anyGroup)
+			w.awaitReady()
+			after := slices.Concat(w.startWaiters(), w.startWaiters(), w.startWaiters())
+
+			_, _, refused := w.readFeeds(late, false)
+			w.must(refused, "a reader is not told that events which it has read are lost")
+			for i, cursors := range [][]*api.FeedCursor{early, late} {
+				next, met, _ := w.readFeeds(cursors, i > 0)
+				w.must(!slices.ContainsFunc(after, func(c *record.Call) bool { return !met[c.Key] }), "reader %d misses an instance", i)
+				_, met, refused = w.readFeeds(next, false)
+				w.must(!refused && len(met) == 0, "reader %d is set back again", i)
 			}
 		})
 	})
@@ -463,6 +541,8 @@ func TestAnOperatorCanReviveGroupsThatHaveMovedAndLostEveryCopy(t *testing.T) {
 				w.must(!slices.ContainsFunc(after, func(c *record.Call) bool {
 					return slices.ContainsFunc(lost, func(old *record.Call) bool { return old.Key == c.Key })
 				}), "a key is used again")
+				signals := w.freshSignals()
+				w.mustReachLookouts(signals, w.openLookouts(signals))
 			})
 		})
 	}

@@ -36,8 +36,8 @@ const (
 	lockFor, readFor = 30 * time.Second, 20 * time.Second
 )
 
-// ErrPassed says that retention has deleted events which were not exported.
-var ErrPassed = errors.New("retention has passed the export, and some events are gone")
+// ErrPassed says that retention has deleted events which were not exported, or that a shard has lost some that were.
+var ErrPassed = errors.New("retention has passed the export, or millrace recover has set a shard back, and some events are gone")
 
 // Config describes one copy of the export.
 type Config struct {
@@ -180,7 +180,7 @@ func (e *exporter) read(ctx context.Context, cursor string) (page rest.Feed, pau
 		e.Logger.Warn("cannot read the feed; trying again", "cursor", cursor, "error", err)
 		return rest.Feed{Cursor: cursor}, retryAfter, nil
 	case page.Lost:
-		e.Logger.Warn("retention has passed the export; going on without some events", "cursor", cursor)
+		e.Logger.Warn("retention has passed the export, or a shard has been set back; going on without some events", "cursor", cursor)
 	}
 	if page.CaughtUp {
 		pause = restFor

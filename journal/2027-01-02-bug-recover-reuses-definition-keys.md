@@ -1,0 +1,11 @@
+# A recovered catalog gave the key of a lost definition to another
+
+**How it showed.** Two of three nodes were wiped after a deployment that the third had missed. After `recover`, the next deployment got the lost one's key. A client that still had the key started the other model, and a shard that had logged the lost model would have run that in place of the new one.
+
+**Cause.** The catalog did not know that it had been recovered, and counted on from its last key.
+
+**Fix.** Every node hears of the order [before it takes effect](2027-01-02-bug-recover-strands-absent-nodes.md), and so begins its next term as the catalog's leader with that news. The catalog then skips between 32,768 and 65,535 keys of definitions, decisions and forms, before it makes any other change. See `cluster/catalog/lost_changes.go`.
+
+**Test.** `TestARecoveredCatalogUsesNoKeyOfALostDeployment` in `internal/testing/sim/recover_test.go` fails without the fix.
+
+**Cost.** New fields in gossip and in the catalog. The news is kept in memory and repeated by gossip, so no keys are skipped if all nodes restart in the second between the order and the election. If a second loss takes the skip too, the two ranges are [apart only by chance](2027-01-02-bug-two-restores-share-keys.md).
