@@ -1,10 +1,17 @@
-# Starts are accepted whose timers then fire far more than 5 s late
+# Starts were accepted whose timers then fired far more than 5 s late
 
-**How it showed.** 6,000 starts that were due at one instant, each with a costly script, were all accepted, and their last timer was 17 s late. A steady flood with a timer of 10 s was over 35 s late. Other processes were unharmed. It is also what remains of [late-cycles-unseen](2027-01-02-bug-late-cycles-unseen.md).
+**How it showed.** 6,000 starts that were due at one instant, each with a costly script, were all accepted, and their last timer was 17 s late. A steady flood with a timer of 10 s was over 35 s late.
 
-**Cause.** Admission limits a rate of work, and knows nothing of due times. It learns what a process's timers cost only once some have fired, and forgets that in about ten seconds.
+**Cause.** A firing ran the whole step that follows it, so its cost was unknown. Admission limited a rate of work, and knew nothing of due times.
 
-**Still open.** No fix has been tried. Charging a guess for each timer would refuse the loading of instances whose timers are cheap or far apart, and would still not see that many share an instant.
-A fix has to give a firing a fixed cost, by postponing the steps that follow it, and to book that cost for the second in which it is due, across splits and moved timers. Until then, spread the due times, or put costly work into a job.
+**Fix.** A timer that is half a second behind has a fixed cost on average. Costly steps after it wait in a second queue of its process, whose backlog refuses that process's starts (`shard/step_allowance.go`).
+One timer in 32 is booked in a table by due time (`shard/timer_bookings.go`). From that and its measured speed, the leader finds the times at which it would fall 3 s behind while leading twice its share (`shardhost/timer_admission.go`).
+It then previews the first step of that process's starts, and refuses those that would add a timer there, before they are logged (`shardhost/start_gate.go`). No command reads a booking or that speed.
 
-**Test.** `TestAStartIsRefusedUnlessItsTimerCanFireInTime` in `internal/flow/known_issues_test.go` is expected to fail. Its timers are 20 s and 10 s late.
+**Still open.** Instances that are running can set more timers for one instant than fit. That only gets their process's starts refused. No fix exists: the due time may come with a job's result, which P7 lets in, a timer may be neither
+dropped nor made an incident, and a shard fires only so many in 5 s. The same goes for a start by message or call until its first timers have shown the crowd.
+
+**Test.** `TestTimersFireInTimeWhateverTheStepsAfterThemCost` in `internal/shard/step_allowance_test.go`, `internal/shardhost/timer_admission_test.go` and `internal/testing/sim/storms_test.go` fail without the fix.
+In both reproductions the latest timer is now 0.6 s late. `TestAStormOfTimersThatRunningInstancesSetIsOnTime` is expected to fail.
+
+**Cost.** A postponed instance is loaded and written once more. Storms of over about 170,000 timers for each core are refused, although up to twice as many are on time if no machine is lost. Previews can take a fifth of the control loop.

@@ -139,8 +139,10 @@ func (c *call) replied(reply *wire.Reply) {
 		return
 	case reply.GetStatus() == wire.Reply_OVERLOADED:
 		// If a command starts several processes, the refusal does not say which of them is to be shed.
-		if ticket := shardhost.Classify(c.Body); c.Kind == wire.Call_START && len(ticket.AlsoStarts) == 0 {
-			c.caller.shedder.Refused(c.Group(), ticket.Flow.Source, flow.Refusal(reply.Reason), c.caller.runtime.Now())
+		// Nor does the refusal of one due time say anything about the next start's.
+		reason := flow.Refusal(reply.Reason)
+		if ticket := shardhost.Classify(c.Body); c.Kind == wire.Call_START && len(ticket.AlsoStarts) == 0 && reason != flow.TimersCrowded {
+			c.caller.shedder.Refused(c.Group(), ticket.Flow.Source, reason, c.caller.runtime.Now())
 		}
 		response = overloaded(c.isWrite(), c.groupName(), reply.Reason)
 	case c.WasInDoubt && c.receipt.GetRefusesRepeat():

@@ -88,6 +88,8 @@ type Ticket struct {
 	InDoubt bool
 	// Late says that the source's timers are so far behind that it should take on no more instances.
 	Late bool
+	// Crowded says that it would set a timer for a time at which too many are due.
+	Crowded bool
 	// DiskBehind says that the disk is not keeping up, so that only a light process may take on more instances.
 	DiskBehind bool
 	// NeedsRoom says that it is a client's request, and none of those that stop an instance or give its space back.
@@ -117,6 +119,8 @@ type Pace struct {
 	Slice Work
 	// Deliveries is how much work the flow of that name can expect to get in a millisecond.
 	Deliveries Work
+	// Assured is how much work the shard can count on in a second, at any time to come.
+	Assured Work
 }
 
 // A Refusal says why a command is not taken. It completes a sentence about the shard, and is empty if it is taken.
@@ -124,9 +128,10 @@ type Refusal string
 
 // The refusals.
 const (
-	QueueFull  Refusal = "its queue for such requests is full"
-	TimersLate Refusal = "the timers of this process are running late"
-	Throttled  Refusal = "the instances of this process throw signals faster than they can be delivered"
-	DiskBehind Refusal = "its disk is not keeping up"
-	OverShare  Refusal = "this process brings more work than the shard can do in time"
+	QueueFull     Refusal = "its queue for such requests is full"
+	TimersLate    Refusal = "the timers of this process are running late"
+	TimersCrowded Refusal = "this process sets timers for a time at which more are due than the shard can fire within 5 s: spread their due times, or add nodes"
+	Throttled     Refusal = "the instances of this process throw signals faster than they can be delivered"
+	DiskBehind    Refusal = "its disk is not keeping up"
+	OverShare     Refusal = "this process brings more work than the shard can do in time"
 )

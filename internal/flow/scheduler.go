@@ -27,6 +27,7 @@ type Scheduler[T any] struct {
 	unapplied Work
 
 	speed speed
+	usual usualSpeed
 	// fixedDelay is how long a commit waits for disks, distant links and clocks, which no refusal would shorten.
 	fixedDelay time.Duration
 	// commitDelay is the recent time from the proposal of an entry to its commit.
@@ -302,6 +303,7 @@ func (s *Scheduler[T]) Applied(report Report, now time.Duration) {
 		}
 	}
 	s.speed.observe(total, report.Took)
+	s.usual.observe(report)
 	for _, usage := range report.Usage {
 		s.admission.observe(usage, now)
 	}
@@ -383,6 +385,7 @@ func rivalsOfDeliveries(backlogs [classes]int) float64 {
 func (s *Scheduler[T]) Pace() Pace {
 	share := 1 / (1 + max(1, s.rivals))
 	return Pace{
+		Assured:    s.usual.perSecond(),
 		Slice:      max(1, Work(float64(window/entriesPerWindow)/s.speed.nanosecondsPerUnit(windowPrior))),
 		Deliveries: max(1, Work(share*s.speed.perTick()/float64(Tick.Milliseconds()))),
 	}
@@ -438,8 +441,7 @@ func (s *speed) decay() {
 
 // nanosecondsPerUnit leans towards the meter's nominal 10 ns while there is little to go by.
 func (s *speed) nanosecondsPerUnit(prior Work) float64 {
-	const nominal = 10
-	return (s.nanoseconds + nominal*float64(prior)) / (s.work + float64(prior))
+	return (s.nanoseconds + nominalNanoseconds*float64(prior)) / (s.work + float64(prior))
 }
 
 func (s *speed) timeFor(work Work) time.Duration {

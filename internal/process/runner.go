@@ -115,6 +115,8 @@ type Runner struct {
 	brief          bool
 	// behind is set while the step takes its input, if a result has to join the backlog. repeat is Cause.Repeat.
 	behind, repeat bool
+	// staysInEvent says that the instance only counts as behind because the step is brief. It has no earlier paths to wait for.
+	staysInEvent bool
 	// overdue is set until the step has resumed a result, if the backlog has waited too long.
 	overdue bool
 	// throttled ends the step, and has the next one wait for throttleFor.
@@ -153,6 +155,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.step = beginStep(r.step, inst.Key, c)
 	r.brief = c.Brief
 	r.behind = inst.isBehind(c)
+	r.staysInEvent = false
 	r.repeat = c.Repeat
 	r.throttled = false
 	r.resuming = 0
@@ -181,7 +184,8 @@ func (r *Runner) beginEvent(inst *Instance, c *Cause, w *Wait) {
 	isEvent := w.Kind == SignalWait || !w.Resumes() && !w.isBackOff()
 	// A start event opens its event subprocess, and an event without flows may complete its scope.
 	evaluates := len(catch.Outputs) > 0 || catch.Kind == bpmn.StartEvent || len(catch.Outgoing) == 0
-	r.behind = r.behind || c.Brief && isEvent && evaluates
+	r.staysInEvent = !r.behind && c.Brief && isEvent && evaluates
+	r.behind = r.behind || r.staysInEvent
 }
 
 func (r *Runner) emit(e *event) {

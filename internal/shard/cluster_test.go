@@ -116,7 +116,7 @@ var tableNames = map[byte]string{
 	tableInterest: "interest", tableSeenSignal: "seen-signal", tableAlias: "alias", tableBroadcast: "broadcast",
 	tableMessage: "message", tableInstance: "instance", tableChange: "change", tableSweep: "sweep", tableAnnex: "annex",
 	tableBuffered: "buffered", tableMessageSubscription: "message-subscription", tableDirectory: "directory", tableFanout: "fan-out",
-	tableSignalSubscription: "subscription", tableTimer: "timer", tableJob: "job", tableOutbox: "outbox",
+	tableSignalSubscription: "subscription", tableTimer: "timer", tableBooking: "booking", tableJob: "job", tableOutbox: "outbox",
 	tablePastSignals: "past", tableFanoutBarrier: "fan-out-barrier", tableCall: "call", tableLastTaken: "last-taken", tableStays: "stays", tableKeptID: "kept-id",
 	tableUnheard: "unheard",
 }

@@ -114,7 +114,9 @@ type Effects struct {
 	Jobs []JobChange
 	// Released holds the keys of the barriers that have ended.
 	Released []uint64
-	Tally    Tally
+	// Booked has the bookings of the timers that were set.
+	Booked []Booking
+	Tally  Tally
 	// Usage says what each process's instances did.
 	Usage []flow.Usage
 	// Cost is what the whole entry took.
@@ -203,7 +205,7 @@ func (s *Shard) Begin(earliest, latest int64) {
 	s.instances.cache.pinned = true
 	s.meta.Passed = max(s.meta.Passed, earliest)
 	s.meta.Now = max(s.meta.Now, latest)
-	s.effects = Effects{Envelopes: s.effects.Envelopes[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0], Usage: s.effects.Usage[:0]}
+	s.effects = Effects{Envelopes: s.effects.Envelopes[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0], Booked: s.effects.Booked[:0], Usage: s.effects.Usage[:0]}
 	s.outbox.localQuota = localEnvelopesPerCommit
 	s.decisions.work = 0
 	s.forgiveStepDebts()

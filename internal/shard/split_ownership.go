@@ -35,6 +35,7 @@ var tableOwners = map[byte]owner{
 	tableEvaluation: leadingSlot,
 	tableKeptID:     leadingSlot,
 	tableTimer:      waitingInstance,
+	tableBooking:    waitingInstance,
 	tableJob:        func(_ *Config, _, value []byte) uint32 { return keys.Slot(rows.Number(value)) },
 
 	tableMessage:             leadingKey,

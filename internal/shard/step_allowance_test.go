@@ -42,8 +42,9 @@ func (c *cluster) lastEventAt(instances []uint64, eventType string) (last int64)
 // costlyAfter returns models in which an event is followed by a costly expression.
 func costlyAfter(trigger string) map[string]string {
 	return map[string]string{
-		"a script":          fmt.Sprintf("wait: intermediateCatchEvent; %s\nprice: scriptTask; script n %s\nstart -> wait -> price", trigger, costlySum),
-		"an output mapping": fmt.Sprintf("wait: intermediateCatchEvent; %s; output n %s\nstart -> wait -> end", trigger, costlySum),
+		"a script":                         fmt.Sprintf("wait: intermediateCatchEvent; %s\nprice: scriptTask; script n %s\nstart -> wait -> price", trigger, costlySum),
+		"an output mapping":                fmt.Sprintf("wait: intermediateCatchEvent; %s; output n %s\nstart -> wait -> end", trigger, costlySum),
+		"an interrupting event subprocess": fmt.Sprintf("job: serviceTask; job hold\nescalate: eventSubProcess\n  wait: startEvent; %s\n  price: scriptTask; script n %s\n  wait -> price\nstart -> job", trigger, costlySum),
 	}
 }
 

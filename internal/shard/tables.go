@@ -52,6 +52,7 @@ const (
 	tableSignalStart         = store.Ordered | 21 // name
 	tableTreeSample          = store.Ordered | 22 // the instance and the wait of a top call, child
 	tableUnheard             = store.Ordered | 23 // hash of a mailbox, time of a claim, instance, wait
+	tableBooking             = store.Ordered | 29 // due time, instance, wait
 	tableBatch               = store.Ordered | 40 // kind, ...
 )
 

@@ -70,6 +70,7 @@ func (tq *timerQueue) insert(inst *process.Instance, w *process.Wait) {
 	tq.rows.Insert(timerKey(rows.In(tableTimer), inst, w), []byte{})
 	tq.floors.lower(queueOf(inst, w), queuedFor(inst, w))
 	tq.overdue.add(inst, w)
+	tq.book(inst, w)
 	tq.usageOf(inst.FirstDefinition()).TimersAdded++
 }
 
@@ -82,6 +83,7 @@ func (tq *timerQueue) cancel(inst *process.Instance, w *process.Wait) {
 func (tq *timerQueue) remove(inst *process.Instance, w *process.Wait) {
 	tq.rows.Delete(timerKey(rows.In(tableTimer), inst, w))
 	tq.overdue.remove(inst, w)
+	tq.unbook(inst, w)
 	tq.usageOf(inst.FirstDefinition()).TimersAdded--
 }
 

@@ -120,8 +120,10 @@ func (h *Host) Classify(command []byte) flow.Ticket {
 	if ticket.Flow.Class == flow.Start {
 		// The flow stays the definition's, because it must not change between two attempts at one start.
 		ticket.Process = h.processOf(ticket.Flow.Source)
+		ticket.Crowded = h.gate.refuses(ticket.Process, ticket.Flow.Source, command)
 		for i, definition := range ticket.AlsoStarts {
 			ticket.AlsoStarts[i] = h.processOf(definition)
+			ticket.Crowded = ticket.Crowded || h.gate.refuses(ticket.AlsoStarts[i], definition, command)
 		}
 	}
 	return ticket

@@ -101,6 +101,7 @@ type Host struct {
 	// back, but not the term of another leader.
 	leases  *leaseTable
 	sources sourceCache
+	gate    startGate
 	// leader is nil on a follower.
 	leader *leaderState
 }
@@ -117,6 +118,7 @@ func Open(env replica.Env, config Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{Config: config, env: env, loop: env.Loop(), shard: state, view: view.Open(state, env.Store()), leases: newLeaseTable()}
+	h.gate.runtime = config.Runtime
 	state.NewJudge = h.view.NewJudge
 	h.scheduleView()
 	h.inheritLeases()

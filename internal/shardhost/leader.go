@@ -27,6 +27,7 @@ type leaderState struct {
 
 	barriers       ackBarriers
 	timers         *timerScheduler
+	admission      *timerAdmission
 	schedules      *scheduleSync
 	outbox         *outboxSender
 	jobs           *jobLeaser
@@ -47,6 +48,7 @@ func newLeaderState(s *Host) *leaderState {
 	l.schedules = &scheduleSync{leader: l}
 	l.timers = newTimerScheduler(l)
 	l.parses = &parseQueue{leaderState: l, awaited: map[flow.ID]*awaitedModel{}}
+	l.admission = newTimerAdmission(l)
 	l.outbox = newOutboxSender(l)
 	l.jobs = newJobLeaser(l)
 	l.versionWaiters = &versionWaiters{leaderState: l}
@@ -64,6 +66,7 @@ func newLeaderState(s *Host) *leaderState {
 // end answers all callers that still wait, so that they try the next leader.
 func (l *leaderState) end() {
 	l.ended = true
+	l.gate.clear()
 	l.barriers.dropAll()
 	l.jobs.end()
 	l.Counters.setQueues(l.ID, nil)
@@ -103,6 +106,7 @@ func (l *leaderState) tick() {
 	l.startEvents.poll()
 	l.timers.writes.expire(now)
 	l.timers.poll()
+	l.admission.tick(now)
 	l.readAhead.tick()
 	l.outbox.tick()
 	l.jobs.expire(now)
@@ -150,6 +154,7 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	l.env.ReportLateness(l.lateness(at, effects))
 	l.startEvents.poll()
 	l.timers.committed()
+	l.admission.committed(effects.Booked)
 	l.readAhead.committed(&effects.Tally)
 }
 

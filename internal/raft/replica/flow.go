@@ -53,9 +53,21 @@ func (f *flowControl) tick() {
 	f.measureDelay()
 	if f.node.leading {
 		pace := f.node.leadership.proposals.scheduler.Pace()
+		pace.Assured = flow.Work(float64(pace.Assured) / f.node.host.leadersPerCore())
 		f.node.replica.applier.pace.Store(&pace)
 	}
 	f.node.replica.applier.scheduler.priority.Store(f.applyPriority())
+}
+
+// leadersPerCore returns how many shards would share a core if the node led twice its share, as it does after the loss of a machine.
+func (h *Host) leadersPerCore() float64 {
+	leaders := 0.0
+	for _, r := range h.replicas {
+		if r.classifier != nil && r.node != nil && r.Move.ID == 0 {
+			leaders += min(1, 2/float64(len(r.Replicas)))
+		}
+	}
+	return max(1, leaders/float64(max(1, h.Cores)))
 }
 
 // measureDelay takes the next sample, once the last one has been applied.
@@ -107,6 +119,8 @@ func (rn *raftNode) admit(call *wire.Call, reply Reply) {
 		refuse(reply, flow.DiskBehind)
 	case isStart && disk.nearlyFull.Load(), isLarge && disk.critical.Load(), ticket.NeedsRoom && disk.exhausted():
 		refuse(reply, "its disk is nearly full")
+	case isStart && ticket.Crowded:
+		refuse(reply, flow.TimersCrowded)
 	default:
 		ticket.InDoubt = !isStart
 		ticket.DiskBehind = r.vitals.backedUp || r.vitals.L0Sublevels > startSublevels

@@ -188,36 +188,6 @@ func TestASlowMachineRefusesStartsPromptly(t *testing.T) {
 	knownissue.Expect(t, "slow-refusals", func(t testing.TB) { require.Less(t, slices.Max(refusals), time.Second) })
 }
 
-// A storm that its shards cannot work off in 5 s is accepted all the same. So slow a machine keeps the test short.
-func TestAStormOfTimersIsOnTimeWhenAMachineIsLost(t *testing.T) {
-	t.Parallel()
-	const timers = 1500
-	p := withSeed(slowPlan(), 1)
-	p.timePerWork = 20 * time.Microsecond
-	var latest time.Duration
-	w := simulate(t, p, logs(), func(w *world) {
-		w.awaitReady()
-		const notice = 5 * time.Minute
-		due := w.now + notice
-		w.deploy(sketched("nap", "doze: intermediateCatchEvent; duration =duration(span)\nstart -> doze -> end"))
-		var naps []uint64
-		for range timers {
-			start := startNap()
-			start.GetStart().Variables = fmt.Appendf(nil, `{"span":"PT%.3fS"}`, (due - w.now).Seconds())
-			naps = append(naps, w.command(start).Key)
-		}
-		w.must(w.now < due, "the starts took too long")
-		w.sleep(due - w.now)
-		restart := w.stop(record.Kill, w.nodes[0])
-		w.sleep(time.Minute)
-		restart()
-		w.awaitReady()
-		latest = w.latestTimerOf(naps)
-	})
-	require.Empty(t, w.failures)
-	knownissue.Expect(t, "night-misses-5s", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
-}
-
 func withSeed(p plan, seed uint64) plan {
 	p.seed = seed
 	return p

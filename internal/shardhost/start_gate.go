@@ -1,0 +1,152 @@
+package shardhost
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+const (
+	// Starts that were admitted before a crowd was found may add to it for crowdGrace.
+	crowdGrace = 500 * time.Millisecond
+	// After that, a timer that is added closes the gate for firstHold, and each later one for twice as long, up to maxHold.
+	firstHold, maxHold = time.Second, 32 * time.Second
+	// A unit of a preview's work is paid for by a rest of previewRest, which keeps previews to a fifth of the control loop.
+	// They may be up to previewBurst ahead of that.
+	previewRest, previewBurst = 50 * time.Nanosecond, 100 * time.Millisecond
+	// previewWork is for setting a preview up, and one more unit for each previewBytesPerWork of the command.
+	previewWork, previewBytesPerWork = 300, 8
+)
+
+// A startGate refuses the starts that would add timers to a crowd; see timerAdmission. The apply loop tells it of
+// the crowds, and the control loop asks it about starts.
+//
+// A start does not say when its timers will be due. So while a process has a crowd, the gate previews the first step of
+// each of its starts, and lets those pass whose timers are due at other times. It cannot foresee a timer that a later
+// step sets, or one of an instance that a message or a call starts. If such timers join a crowd, it refuses all the
+// starts of their process for a while.
+type startGate struct {
+	runtime loop.Runtime
+	// inUse spares a shard without crowds the lock.
+	inUse atomic.Bool
+	mu    sync.Mutex
+	// processes has those with crowds.
+	processes map[uint64]*gatedProcess
+}
+
+type gatedProcess struct {
+	crowds []*crowd
+	// models has the definitions that have set timers since the first crowd was found.
+	models map[uint64]*bpmn.Process
+	// All its starts are refused until heldUntil. Its previews have been paid for at restedAt.
+	heldUntil, restedAt time.Duration
+}
+
+func (p *gatedProcess) crowdAt(due int64) *crowd {
+	if at := slices.IndexFunc(p.crowds, func(c *crowd) bool { return c.covers(due) }); at >= 0 {
+		return p.crowds[at]
+	}
+	return nil
+}
+
+// add takes a new crowd, and the model of its cause if that is at hand.
+func (g *startGate) add(c *crowd, model *bpmn.Process) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.processes == nil {
+		g.processes = map[uint64]*gatedProcess{}
+	}
+	p := g.processes[c.process]
+	if p == nil {
+		p = &gatedProcess{models: map[uint64]*bpmn.Process{}}
+		g.processes[c.process] = p
+	}
+	c.graceEnds = g.runtime.Now() + crowdGrace
+	c.nextHold = firstHold
+	p.crowds = append(p.crowds, c)
+	p.models[c.cause.Definition] = model
+	g.inUse.Store(true)
+}
+
+func (g *startGate) remove(c *crowd) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	p := g.processes[c.process]
+	p.crowds = slices.DeleteFunc(p.crowds, func(other *crowd) bool { return other == c })
+	if len(p.crowds) == 0 {
+		delete(g.processes, c.process)
+	}
+	g.inUse.Store(len(g.processes) > 0)
+}
+
+func (g *startGate) clear() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.processes = nil
+	g.inUse.Store(false)
+}
+
+// booked is told of a process's new booking, and reports whether that is part of a known crowd.
+func (g *startGate) booked(process uint64, b shard.Booking, modelOf func(definition uint64) *bpmn.Process) bool {
+	if !g.inUse.Load() {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	p := g.processes[process]
+	if p == nil {
+		return false
+	}
+	now := g.runtime.Now()
+	c := p.crowdAt(b.Due)
+	switch {
+	case c == nil:
+	case p.models[b.Definition] == nil:
+		p.models[b.Definition] = modelOf(b.Definition)
+		c.graceEnds = now + crowdGrace
+	case now >= c.graceEnds && now >= p.heldUntil:
+		p.heldUntil = now + c.nextHold
+		c.nextHold = min(2*c.nextHold, maxHold)
+	}
+	return c != nil
+}
+
+// refuses reports whether a command that may start a definition of a process is to be refused.
+func (g *startGate) refuses(process, definition uint64, command []byte) bool {
+	if !g.inUse.Load() {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	p := g.processes[process]
+	now := g.runtime.Now()
+	switch {
+	case p == nil:
+		return false
+	case now < p.heldUntil || now < p.restedAt-previewBurst:
+		return true
+	case p.models[definition] == nil:
+		return false
+	}
+	due, work := preview(p.models[definition], command, g.runtime.Wall().UnixMilli())
+	p.restedAt = max(p.restedAt, now) + time.Duration(work*len(g.processes))*previewRest
+	return slices.ContainsFunc(due, func(at int64) bool { return p.crowdAt(at) != nil })
+}
+
+// preview returns the due times of a start's first timers, and what it has cost to find them.
+func preview(model *bpmn.Process, command []byte, wall int64) (due []int64, work int) {
+	// A start that panics is left to the apply loop, which halts only its shard and says what to do.
+	defer func() { _ = recover() }()
+	var cmd record.Command
+	if cmd.UnmarshalVT(command) == nil && cmd.Request.GetStart() != nil {
+		due, work = process.PreviewStart(model, wall, cmd.Request.GetStart())
+	}
+	return due, work + previewWork + len(command)/previewBytesPerWork
+}

@@ -1,0 +1,176 @@
+package shardhost
+
+import (
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+const (
+	// A timer fits if the shard, at its assured speed, is no more than fireWithin behind when it has fired.
+	// The rest of the 5 s is for a change of leader.
+	fireWithin = 3 * time.Second
+	// A review looks so far before and after a due time.
+	reviewSpan = 8 * time.Second
+	// There is a review whenever one part in reviewsPerStorm of the largest storm that fits has been booked.
+	reviewsPerStorm = 32
+	// A process is no cause of a crowd unless it has minBookings in it, and one part in minShare of an equal share of
+	// what fits. Its few timers fire on time, because each process has its own flow.
+	minBookings, minShare = 2, 8
+	// A timer that is due up to crowdMargin before or after a crowd counts as part of it.
+	crowdMargin = time.Second
+	// One crowd is reviewed again in each recheckEvery, since its timers may have been cancelled.
+	recheckEvery = time.Second
+	// maxCrowds bounds their memory. One that has been forgotten is found again if it grows.
+	maxCrowds = 4096
+)
+
+// A timerAdmission finds the times at which more timers are due than the shard can fire in time.
+//
+// The problem: a start is cheap, and its timer may be due in a month, together with a million others. Once that timer is set
+// it must fire within 5 s, and cannot be taken back. So the start has to be refused.
+//
+// The steps:
+//
+//  1. A firing has a fixed cost, and the shard keeps a sample of its timers as bookings.
+//  2. As bookings are added, the leader reviews the seconds around the latest one. It works out how far behind the
+//     shard would fall there, on a node that has taken over as many shards again.
+//  3. If that is too far, and the booking's process has a real part in it, those seconds are a crowd for that process.
+//     The startGate refuses the starts that would add to it.
+//
+// All this is the leader's own opinion, and decides only what is logged. The next leader forms its own from the bookings.
+type timerAdmission struct {
+	leader *leaderState
+	// unreviewed is the work that has been booked since the last review.
+	unreviewed int64
+	// crowds has the one first that was reviewed longest ago.
+	crowds    []*crowd
+	recheckAt time.Duration
+}
+
+// A crowd is the due times at which a process is to set no more timers. They are in Unix milliseconds, and inclusive.
+type crowd struct {
+	process     uint64
+	first, last int64
+	// cause is the booking that led to it.
+	cause shard.Booking
+	// The gate keeps these, for the timers that are added to the crowd all the same.
+	graceEnds, nextHold time.Duration
+}
+
+func (c *crowd) covers(due int64) bool { return c.first <= due && due <= c.last }
+
+// newTimerAdmission reviews the first booking of the term, which may add to a crowd that an earlier leader knew.
+func newTimerAdmission(l *leaderState) *timerAdmission {
+	return &timerAdmission{leader: l, unreviewed: shard.Never / 2}
+}
+
+// committed is given the bookings of each commit.
+func (a *timerAdmission) committed(booked []shard.Booking) {
+	speed := int64(a.leader.env.Pace().Assured)
+	if speed == 0 {
+		return
+	}
+	var latest *shard.Booking
+	for n, b := range booked {
+		if !a.leader.gate.booked(a.leader.processOf(b.Definition), b, a.leader.shard.CachedModel) {
+			a.unreviewed += b.Work
+			latest = &booked[n]
+		}
+	}
+	if latest != nil && a.unreviewed >= workIn(fireWithin, speed)/reviewsPerStorm {
+		a.unreviewed = 0
+		if c := a.review(*latest, speed); c != nil {
+			a.add(c)
+		}
+	}
+}
+
+func workIn(span time.Duration, speed int64) int64 { return speed * span.Milliseconds() / 1000 }
+
+func (a *timerAdmission) add(c *crowd) {
+	if len(a.crowds) == maxCrowds {
+		a.leader.gate.remove(a.crowds[0])
+		a.crowds = a.crowds[1:]
+	}
+	a.crowds = append(a.crowds, c)
+	a.leader.gate.add(c, a.leader.shard.CachedModel(c.cause.Definition))
+}
+
+// tick drops the crowds that have passed or have thinned out.
+func (a *timerAdmission) tick(now time.Duration) {
+	if len(a.crowds) == 0 || now < a.recheckAt {
+		return
+	}
+	a.recheckAt = now + recheckEvery
+	oldest := a.crowds[0]
+	a.crowds = append(a.crowds[1:], oldest)
+	thinned := a.review(oldest.cause, int64(a.leader.env.Pace().Assured)) == nil
+	passed := a.leader.env.Now()
+	a.crowds = slices.DeleteFunc(a.crowds, func(c *crowd) bool {
+		gone := c.last < passed || c == oldest && thinned
+		if gone {
+			a.leader.gate.remove(c)
+		}
+		return gone
+	})
+}
+
+// review returns the crowd that a booking is part of, or nil.
+func (a *timerAdmission) review(cause shard.Booking, speed int64) *crowd {
+	process := a.leader.processOf(cause.Definition)
+	var found *crowd
+	var period busyPeriod
+	endPeriod := func() {
+		c := &crowd{process: process, first: period.first - crowdMargin.Milliseconds(), last: period.lastUnfit + crowdMargin.Milliseconds(), cause: cause}
+		if period.lastUnfit != 0 && c.covers(cause.Due) && a.hasPartIn(process, &period, speed) {
+			found = c
+		}
+	}
+	from := max(cause.Due-reviewSpan.Milliseconds(), a.leader.shard.Passed()-fireWithin.Milliseconds())
+	a.leader.shard.VisitBookings(from, cause.Due+reviewSpan.Milliseconds(), func(b shard.Booking) {
+		if period.bookings == nil || b.Due > period.doneAt(speed) {
+			endPeriod()
+			period = busyPeriod{first: b.Due, bookings: map[uint64]booked{}}
+		}
+		period.add(b, speed)
+	})
+	endPeriod()
+	return found
+}
+
+func (a *timerAdmission) hasPartIn(process uint64, period *busyPeriod, speed int64) bool {
+	var own booked
+	processes := map[uint64]bool{}
+	for definition, b := range period.bookings {
+		of := a.leader.processOf(definition)
+		processes[of] = true
+		if of == process {
+			own = booked{own.count + b.count, own.work + b.work}
+		}
+	}
+	return own.count >= minBookings && own.work >= workIn(fireWithin, speed)/int64(minShare*len(processes))
+}
+
+// A busyPeriod is a run of bookings, each of which is due before those ahead of it have fired.
+type busyPeriod struct {
+	first, work int64
+	// lastUnfit is the latest due time at which a timer would not fit, or zero if all do.
+	lastUnfit int64
+	// bookings is by definition.
+	bookings map[uint64]booked
+}
+
+type booked struct{ count, work int64 }
+
+func (p *busyPeriod) doneAt(speed int64) int64 { return p.first + p.work*1000/speed }
+
+func (p *busyPeriod) add(b shard.Booking, speed int64) {
+	p.work += b.Work
+	before := p.bookings[b.Definition]
+	p.bookings[b.Definition] = booked{before.count + 1, before.work + b.Work}
+	if fitsFrom := p.doneAt(speed) - fireWithin.Milliseconds(); fitsFrom > b.Due {
+		p.lastUnfit = fitsFrom
+	}
+}
