@@ -23,8 +23,9 @@ const (
 
 	// A request that has been queued for maxWait is refused, and none joins a queue that is half as old.
 	maxWait = 2 * time.Second
-	// No start joins a queue that is older than this.
-	maxStartWait = 200 * time.Millisecond
+	// No start joins a queue that is older than maxStartWait, and one that has waited behind other work for maxStartStay
+	// is refused. That is longer than the burst takes which a process can save up.
+	maxStartWait, maxStartStay = 200 * time.Millisecond, 500 * time.Millisecond
 	// These bound the bytes in one flow's queue, and in all of them.
 	maxFlowBytes, maxBytes = 16 << 20, 64 << 20
 	// MaxLateness is how late a process's timers may be before its starts are refused. It is half of their bound.

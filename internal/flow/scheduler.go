@@ -338,7 +338,7 @@ func (s *Scheduler[T]) Tick(now, fixedDelay time.Duration, refuse func(T)) {
 			backlogs[q.id.Class]++
 		}
 		q.served = 0
-		for q.id.Class.refusable() && q.age(now) > maxWait {
+		for s.hasWaitedTooLong(q, now) {
 			refuse(s.pop(q).value)
 		}
 	}
@@ -353,6 +353,11 @@ func (s *Scheduler[T]) Tick(now, fixedDelay time.Duration, refuse func(T)) {
 	s.rivals += (rivalsOfDeliveries(backlogs) - s.rivals) / 4
 	s.speed.decay()
 	s.admission.tick(pressure{s.Saturated(now), liveBehind, mostServed}, s.speed.perTick(), now)
+}
+
+// hasWaitedTooLong reports whether the oldest command of a queue is to be refused.
+func (s *Scheduler[T]) hasWaitedTooLong(q *queue[T], now time.Duration) bool {
+	return q.id.Class.refusable() && q.age(now) > maxWait || q.id.Class == Start && s.backlog(q, now) > maxStartStay+s.fixedDelay
 }
 
 // putLiveFirst reports whether requests to running instances are behind. If so, it refuses the starts of

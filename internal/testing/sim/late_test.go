@@ -164,7 +164,7 @@ func TestNoStartThroughAHealthyNodeIsLeftUnknownWhenALeadersLinksSlowDown(t *tes
 	}
 }
 
-// A start that has joined a queue before that was seen to be slow is refused only once it has waited there for 2 s.
+// Some of the starts join a queue before that is seen to be slow.
 func TestASlowMachineRefusesStartsPromptly(t *testing.T) {
 	t.Parallel()
 	var refusals []time.Duration
@@ -185,7 +185,7 @@ func TestASlowMachineRefusesStartsPromptly(t *testing.T) {
 	})
 	require.Empty(t, w.failures)
 	require.NotEmpty(t, refusals)
-	knownissue.Expect(t, "slow-refusals", func(t testing.TB) { require.Less(t, slices.Max(refusals), time.Second) })
+	require.Less(t, slices.Max(refusals), time.Second)
 }
 
 func withSeed(p plan, seed uint64) plan {
