@@ -1,13 +1,16 @@
-# Hundreds of processes with large writes made a bystander's timers late, and still take too much memory
+# Hundreds of processes with large writes made a bystander's timers late, and took too much memory
 
 **How it showed.** The load of large-writes was spread over 300 processes. A bystander's timers were 14 s late, its starts were refused, no signal was confirmed, and a node used 3.1 GB on a budget of 2 GB.
 
-**Cause.** A flow is throttled only once a batch has shown that it writes much. So all 300 first batches were queued at once, in front of everybody else.
+**Cause.** A flow is throttled only once a batch has shown that it writes much. So all 300 first batches were queued at once, and each was run however far the disk was behind.
 
-**Fix.** Flows of which nothing is known begin eight at a time, and each that turns out to be light makes room for eight more. The bystander is now 1.9 s late, and signals take up to 2.6 s.
+**Fix.** Flows of which nothing is known begin eight at a time, and each that turns out to be light makes room for eight more. While eight or more are heavy and the disk is behind, those trials share 4 MiB a second.
+The timers of the flows that wait fire meanwhile, without the steps after them. A batch that has left steps out does not count as light. It did once late timers had a fixed cost, which made the bystander 12 s late again.
 
-**Still open.** Each process still gets its first batch however far the disk is behind, and the nodes peaked at 2.7 GB. A light process that has had no timer for a minute waits among the unknown ones, as it did before. Holding all first batches back for the disk would delay that process for minutes. A mend needs the cost of a batch before it is run, from the model or from a record that outlasts the leader.
+**Still open.** A process that was light within the last minute gets its batch at once, and so does a timer start event. Hundreds of those can still write much together. Only the leader's disk holds a flow back.
+A mend needs a step that can stop before a large write. Making light flows wait as well would let a few processes delay all others.
 
-**Test.** `TestProcessesOfWhichNothingIsKnownBeginAFewAtATime` in `internal/shardhost/timer_scheduler_test.go` fails without the fix. `TestTheFirstBatchesOfManyHeavyProcessesWhileTheDiskIsBehind` is expected to fail.
+**Test.** `TestProcessesOfWhichNothingIsKnownBeginAFewAtATime`, `TestTheFirstBatchesOfManyHeavyProcessesWhileTheDiskIsBehind`, `TestTimersFireWhileTheirProcessesWaitForTheDisk` and `TestProcessesThatAreLateStillBeginAFewAtATime` in `internal/shardhost/timer_scheduler_test.go` fail without the fix.
+`TestManyProcessesTurnHeavyTogetherWhileTheDiskIsBehind` is expected to fail. In two runs of the reproduction the bystander was at most 1.5 s late. Five nodes peaked at 1.5 to 1.9 GB and one at 2.5 GB, against 2.6 to 2.9 GB just before.
 
-**Cost.** When many processes are due that have been idle, the last begins a few commits later. With 15,000 of them, that made 1.2 s of 0.6 s.
+**Cost.** Beside many heavy processes, a light one that has had no timer for a minute takes the step after its timer only once the disk has caught up. When many idle processes are due, the last begins a few commits later. The `Work` command has a new field.

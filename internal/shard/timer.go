@@ -35,6 +35,8 @@ type timerQueue struct {
 	fanouts   *signalFanouts
 	floors    timerFloors
 	overdue   overdueTimers
+	// withoutSteps is that of the last batch, and postponed says that it has fired a timer without its step.
+	withoutSteps, postponed bool
 }
 
 // Never is the due time when nothing is due.
@@ -93,6 +95,8 @@ const manySignalWaits = 64
 
 // runBatch fires the timers that a Work command asks for.
 func (tq *timerQueue) runBatch(batch *record.Work) {
+	tq.withoutSteps = batch.WithoutSteps
+	tq.postponed = false
 	limit := int(batch.Timers)
 	since := tq.runner.Work()
 	switch {
@@ -115,9 +119,20 @@ func (tq *timerQueue) runBatch(batch *record.Work) {
 	}
 }
 
+// PostponedSteps reports whether the last batch has left the step after a timer for later.
+func (s *Shard) PostponedSteps() bool { return s.timers.postponed }
+
+// HasPaused reports whether instances of a definition may be waiting for their next step.
+func (s *Shard) HasPaused(definition uint64) bool {
+	return s.timers.floors.get(definition|ofPauses) != Never
+}
+
 // queuesOf returns the queues of a batch's definitions, in the order in which they are served.
 func queuesOf(batch *record.Work) []uint64 {
 	timers := append([]uint64{batch.Process}, batch.OtherVersions...)
+	if batch.WithoutSteps {
+		return timers
+	}
 	pauses := make([]uint64, len(timers))
 	for n, definition := range timers {
 		pauses[n] = definition | ofPauses
@@ -251,6 +266,8 @@ func (tq *timerQueue) fireWait(i *instance, w *process.Wait) {
 	usage := tq.usageOf(i.FirstDefinition())
 	usage.TimersFired++
 	fire := func(brief bool) {
+		brief = brief || tq.withoutSteps
+		tq.postponed = tq.postponed || brief
 		tq.overdue.firing = w.DueAt
 		step := tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now, Brief: brief}, w.ID)
 		tq.overdue.firing = 0

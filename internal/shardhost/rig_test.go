@@ -48,6 +48,8 @@ type rig struct {
 	supplied map[string]bool
 
 	backedUp bool
+	// uncertainty is that of the time in each entry, in milliseconds.
+	uncertainty int64
 	// models and schedules are the catalog, and tickets has those of all proposals.
 	models    map[uint64]*record.Model
 	schedules []*record.Schedule
@@ -126,7 +128,7 @@ func (r *rig) commit() {
 	replies := r.replies
 	r.commands = nil
 	r.replies = nil
-	r.host.Apply(replica.Stamp{Earliest: r.Now(), Latest: r.Now()}, commands, replies)
+	r.host.Apply(replica.Stamp{Earliest: r.Now(), Latest: r.Now() + r.uncertainty}, commands, replies)
 }
 
 func (r *rig) ReadAhead(keys [][]byte, done func()) bool {

@@ -203,11 +203,15 @@ func (t *timerScheduler) topUp(work dueWork, now int64) {
 		state = new(batches)
 	}
 	for state.wantsMore() && !t.parses.holdsUp(work.flow) {
-		release, ok := t.writes.admit(work.flow, t.env.BackedUp(), t.Runtime.Now())
-		if !ok {
-			return // A tick will look again.
+		release, withSteps := t.writes.admit(work.flow, t.env.BackedUp(), t.Runtime.Now())
+		if !withSteps {
+			if !t.firesWithoutSteps(work, now) {
+				return // A tick will look again.
+			}
+			release = func() {}
 		}
 		ticket, batch := t.batchFor(work, now)
+		batch.WithoutSteps = !withSteps
 		if state.behind > 0 {
 			// The last batch may have been cheap by chance, and the next ones may each take a whole slice.
 			ticket.Cost = max(state.cost, flow.Work(batch.Slice))
@@ -233,10 +237,24 @@ func (t *timerScheduler) topUp(work dueWork, now int64) {
 	}
 }
 
+// firesWithoutSteps reports whether a flow that may not have a whole batch has timers that cannot wait for its trial.
+func (t *timerScheduler) firesWithoutSteps(work dueWork, now int64) bool {
+	if !t.writes.awaitsTrial(work.flow) {
+		return false
+	}
+	dueBy := now - maxWaitForTrial.Milliseconds()
+	if t.writes.postponesTrial(work.flow, t.env.BackedUp(), t.Runtime.Now()) {
+		dueBy = now
+	}
+	return slices.ContainsFunc(work.queues, func(q shard.TimerQueue) bool { return !q.OfPauses() && q.Next <= dueBy })
+}
+
 // applied notes what a batch has cost, and whether it has left work behind.
 func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
 	id := t.flowOf(batch)
-	t.writes.observe(id, cost, t.Runtime.Now())
+	if isHeavy(cost) || !t.leftStepsOut(batch, cost) {
+		t.writes.observe(id, cost, t.Runtime.Now())
+	}
 	left := t.shard.Backlog().NextSweep < t.shard.Passed()
 	var lateness int64
 	switch {
@@ -263,6 +281,13 @@ func (t *timerScheduler) applied(batch *record.Work, cost shard.Cost) {
 	if t.bursts > 0 {
 		t.env.ReportBurst()
 	}
+}
+
+// leftStepsOut reports whether the batch that has just been applied cannot show that its flow is light. That is also so if it
+// did nothing although there is work, because it came too soon for that, or after others had used up the entry's budget.
+func (t *timerScheduler) leftStepsOut(batch *record.Work, cost shard.Cost) bool {
+	hasWork := t.shard.HasPaused(batch.Process) || t.shard.NextTimer(batch.Process) <= t.shard.Passed()
+	return batch.WithoutSteps || t.shard.PostponedSteps() || cost.Written == 0 && hasWork
 }
 
 func (t *timerScheduler) flowOf(batch *record.Work) flow.ID {

@@ -170,6 +170,36 @@ func TestTheFirstBatchesOfManyHeavyProcessesWhileTheDiskIsBehind(t *testing.T) {
 	}
 	r.backedUp = true
 	r.clock.Advance(5 * time.Second)
+	require.Less(t, r.rows.DirtyBytes(), 32<<20)
+}
+
+func TestTimersFireWhileTheirProcessesWaitForTheDisk(t *testing.T) {
+	r := newRig(t)
+	for n := range 200 {
+		r.start(r.deploy(fmt.Sprint("heavy", n), fmt.Sprintf(largeWrites, strings.Repeat("x", 2048))), 1)
+	}
+	r.start(r.deploy("light", nap), 1)
+	r.backedUp = true
+	r.clock.Advance(2*time.Second + 5*roundTrip)
+	require.False(t, slices.ContainsFunc(r.host.shard.TimerQueues(), func(q shard.TimerQueue) bool { return !q.OfPauses() }))
+	require.Less(t, r.rows.DirtyBytes(), 8<<20)
+
+	r.tickets = nil
+	r.clock.Advance(time.Second)
+	require.Less(t, len(r.tickets), 50, "the paused instances keep the leader busy")
+	r.backedUp = false
+	r.clock.Advance(2 * time.Second)
+	require.False(t, r.timersLeft())
+}
+
+func TestManyProcessesTurnHeavyTogetherWhileTheDiskIsBehind(t *testing.T) {
+	r := newRig(t)
+	sketch := strings.Replace(fmt.Sprintf(largeWrites, strings.Repeat("x", 2048)), "start ->", "first: intermediateCatchEvent; duration PT1S\nstart -> first ->", 1)
+	for n := range 200 {
+		r.start(r.deploy(fmt.Sprint("heavy", n), sketch), 1)
+	}
+	r.backedUp = true
+	r.clock.Advance(6 * time.Second)
 	knownissue.Expect(t, "many-heavy-processes", func(t testing.TB) { require.Less(t, r.rows.DirtyBytes(), 32<<20) })
 }
 
@@ -245,4 +275,35 @@ func TestCyclesThatNeverCatchUpDoNotStarveThePausedInstancesOfTheirProcess(t *te
 	r.start(worker, 1)
 	require.Equal(t, 1, r.work(time.Second))
 	require.Positive(t, r.overdue(ticker), "the test needs timers that are behind")
+}
+
+// Late timers leave their steps for later, and so look light.
+func TestProcessesThatAreLateStillBeginAFewAtATime(t *testing.T) {
+	for _, latency := range []time.Duration{2 * roundTrip, 10 * roundTrip} {
+		t.Run(latency.String(), func(t *testing.T) { lateProcessesBeginAFewAtATime(t, latency) })
+	}
+}
+
+func lateProcessesBeginAFewAtATime(t *testing.T, latency time.Duration) {
+	r := newRig(t)
+	costly := strings.Replace(largeWrites, "1..128", "1..512", 1)
+	for n := range 100 {
+		r.start(r.deploy(fmt.Sprint("heavy", n), fmt.Sprintf(costly, strings.Repeat("x", 2048))), 1)
+	}
+	r.clock.Advance(roundTrip)
+	r.latency = latency
+	r.uncertainty = 1
+	for range 30 * time.Second / latency {
+		r.clock.Advance(latency)
+		trials := 0
+		for _, command := range r.commands {
+			var cmd record.Command
+			require.NoError(t, cmd.UnmarshalVT(command))
+			if timers := r.host.leader.timers; !cmd.Work.WithoutSteps && cmd.Work.Timers > 0 && timers.writes.heavy[timers.flowOf(cmd.Work)] == nil {
+				trials++
+			}
+		}
+		require.LessOrEqual(t, trials, 2*firstTrials)
+	}
+	require.False(t, r.timersLeft())
 }

@@ -21,6 +21,8 @@ const (
 	forgetHeavyAfter = time.Minute
 	// A trial begins with firstTrials flows at a time, and again so after a pause of restartTrialAfter.
 	firstTrials, restartTrialAfter = 8, time.Second
+	// maxWaitForTrial is how late a timer may get while its flow waits for a trial.
+	maxWaitForTrial = time.Second
 )
 
 // A writeThrottle is back-pressure from the disk on a shard's own work.
@@ -40,6 +42,9 @@ type writeThrottle struct {
 // A trial lets the flows of which nothing is known begin a few at a time, since each of them may be heavy. Hundreds
 // of first batches would otherwise be queued in front of the flows that are known to be light. It is a slow start:
 // each flow that turns out to be light makes room for firstTrials more.
+//
+// While the store is backed up, the trials that turn out to be heavy write no more than backedUpRate. That may keep
+// a light flow waiting for long, so the timers of the flows that wait fire meanwhile, without the steps that follow them.
 type trial struct {
 	// light says when each flow that is known to be light last had a batch.
 	light map[flow.ID]time.Duration
@@ -47,15 +52,22 @@ type trial struct {
 	inFlight, passed int
 	// admittedAt is when the last of them began.
 	admittedAt time.Duration
+	// restUntil is when the heavy ones will have had the time for what they wrote.
+	restUntil time.Duration
 }
 
 func newWriteThrottle() writeThrottle {
 	return writeThrottle{heavy: map[flow.ID]*heavyFlow{}, trial: trial{light: map[flow.ID]time.Duration{}}}
 }
 
+func (t *trial) isExempt(id flow.ID) bool {
+	_, known := t.light[id]
+	return known || id == flow.Deliveries || id == sweepFlow
+}
+
 // admit is writeThrottle.admit for a flow that is not known to be heavy.
 func (t *trial) admit(id flow.ID, now time.Duration) (release func(), ok bool) {
-	if _, known := t.light[id]; known || id == flow.Deliveries || id == sweepFlow {
+	if t.isExempt(id) {
 		return func() {}, true
 	}
 	if t.inFlight == 0 && now-t.admittedAt > restartTrialAfter {
@@ -102,12 +114,15 @@ func (w *writeThrottle) lastTurn(id flow.ID) uint64 {
 // admit reports whether a flow may have another batch now. If so, release must be called once that has been answered.
 func (w *writeThrottle) admit(id flow.ID, backedUp bool, now time.Duration) (release func(), ok bool) {
 	f := w.heavy[id]
+	if w.postponesTrial(id, backedUp, now) {
+		return nil, false
+	}
 	if f == nil {
 		return w.trial.admit(id, now)
 	}
 	f.askedAt = now
 	weight := f.weight
-	rest := time.Duration(float64(weight*len(w.heavy)) / backedUpRate * float64(time.Second))
+	rest := restFor(weight * len(w.heavy))
 	if w.inFlight >= maxHeavyInFlight || backedUp && now < f.activeAt+rest {
 		return nil, false
 	}
@@ -116,6 +131,24 @@ func (w *writeThrottle) admit(id flow.ID, backedUp bool, now time.Duration) (rel
 	f.turn = w.turns
 	f.activeAt = now
 	return func() { w.inFlight -= weight }, true
+}
+
+// postponesTrial reports whether nothing is known of a flow, and it has to wait for the disk to find out.
+// A few heavy flows do not bring that about.
+func (w *writeThrottle) postponesTrial(id flow.ID, backedUp bool, now time.Duration) bool {
+	return backedUp && len(w.heavy) >= firstTrials && now < w.trial.restUntil && w.awaitsTrial(id)
+}
+
+func (w *writeThrottle) awaitsTrial(id flow.ID) bool {
+	return w.heavy[id] == nil && !w.trial.isExempt(id)
+}
+
+func restFor(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / backedUpRate * float64(time.Second))
+}
+
+func isHeavy(cost shard.Cost) bool {
+	return cost.Written >= largeBatch || cost.Written >= max(smallBatch, heavyBytesPerWork*cost.Work)
 }
 
 // observe learns from a batch that has been applied. One light batch may be chance, so it only halves the weight.
@@ -129,13 +162,15 @@ func (w *writeThrottle) observe(id flow.ID, cost shard.Cost, now time.Duration) 
 		return
 	}
 	weight := 0
-	if cost.Written >= largeBatch || cost.Written >= heavyBytesPerWork*cost.Work {
+	if isHeavy(cost) {
 		weight = cost.Written
 	}
 	var turn uint64
 	if f := w.heavy[id]; f != nil {
 		weight = max(weight, f.weight/2)
 		turn = f.turn
+	} else if w.awaitsTrial(id) {
+		w.trial.restUntil = min(max(w.trial.restUntil, now)+restFor(weight), now+restFor(maxHeavyInFlight))
 	}
 	w.trial.observe(id, weight < smallBatch, now)
 	if weight < smallBatch {

@@ -1184,7 +1184,9 @@ type Work struct {
 	// The batch stops at a costly model that is not paid for, so that the leader can parse it on another loop.
 	LeavesParsing bool `protobuf:"varint,240,opt,name=leaves_parsing,json=leavesParsing,proto3" json:"leaves_parsing,omitempty"`
 	// A definition that the leader has parsed in that way.
-	Parsed        uint64 `protobuf:"varint,241,opt,name=parsed,proto3" json:"parsed,omitempty"`
+	Parsed uint64 `protobuf:"varint,241,opt,name=parsed,proto3" json:"parsed,omitempty"`
+	// The timers fire, but their instances pause at once, and none that has paused goes on.
+	WithoutSteps  bool `protobuf:"varint,250,opt,name=without_steps,json=withoutSteps,proto3" json:"without_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1303,13 @@ func (x *Work) GetParsed() uint64 {
 		return x.Parsed
 	}
 	return 0
+}
+
+func (x *Work) GetWithoutSteps() bool {
+	if x != nil {
+		return x.WithoutSteps
+	}
+	return false
 }
 
 // Model is a definition, or a DMN file's decisions, with the source.
@@ -6698,7 +6707,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"\x83\x03\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"\xa9\x03\n" +
 	"\x04Work\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x1e\n" +
 	"\n" +
@@ -6714,7 +6723,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0eother_versions\x18\t \x03(\x04R\rotherVersions\x12\"\n" +
 	"\fpaused_first\x18\xe6\x01 \x01(\bR\vpausedFirst\x12&\n" +
 	"\x0eleaves_parsing\x18\xf0\x01 \x01(\bR\rleavesParsing\x12\x17\n" +
-	"\x06parsed\x18\xf1\x01 \x01(\x04R\x06parsed\"\x82\x02\n" +
+	"\x06parsed\x18\xf1\x01 \x01(\x04R\x06parsed\x12$\n" +
+	"\rwithout_steps\x18\xfa\x01 \x01(\bR\fwithoutSteps\"\x82\x02\n" +
 	"\x05Model\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +

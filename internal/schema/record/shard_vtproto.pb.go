@@ -1089,6 +1089,18 @@ func (m *Work) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithoutSteps {
+		i--
+		if m.WithoutSteps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Parsed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Parsed))
 		i--
@@ -6354,6 +6366,9 @@ func (m *Work) SizeVT() (n int) {
 	if m.Parsed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Parsed))
 	}
+	if m.WithoutSteps {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11095,6 +11110,26 @@ func (m *Work) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutSteps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithoutSteps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
