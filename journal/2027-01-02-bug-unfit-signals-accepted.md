@@ -6,11 +6,13 @@
 
 **Fix.** A delivery that is half a second behind has a fixed cost on average: costly steps after it are postponed to their process's queue of pauses (`shard/step_allowance.go`). The acknowledgement waits for them as for any pause, and
 they count towards the backlog for which further signals of that name are refused. A process whose deliveries are costly by their bytes is passed over after a quota, and served in later passes (`shard/signal_fanout_passes.go`).
+A wide signal is refused while the deliveries that other names owe on its name's shard would keep it past 4 s.
 
 **Still open.** The copying itself can take over 5 s, and then makes that process's own deliveries late. A client gets 413 for such variables, but a thrower has moved on before the name's shard has counted the subscribers.
-Nor is a first signal refused for the mere number of its subscribers, or for the deliveries that signals of other names owe on another shard.
+Nor is a first signal refused for the mere number of its subscribers, or for other names' signals that have not reached its name's shard.
 
-**Test.** `TestASignalArrivesInTimeWhateverTheStepsAfterItCost` and `TestCopyingALargeSignalToOneProcessDoesNotDelayAnother` in `internal/shard/step_allowance_test.go` fail without the fix. The first reproduction now takes 1.7 s.
+**Test.** `TestASignalArrivesInTimeWhateverTheStepsAfterItCost` and `TestCopyingALargeSignalToOneProcessDoesNotDelayAnother` in `internal/shard/step_allowance_test.go` fail without the fix, and so does
+`TestAWideSignalIsRefusedWhileOtherNamesOweTooMuch`. The other process now has the first signal after 1.7 s, and the second after 0.1 s by its journals. The start that throws it gets 504, because it waits for all the copies.
 `TestAThrownSignalWithLargeVariablesArrivesInTime` in `internal/shard/known_issues_test.go` is expected to fail.
 
 **Cost.** A postponed instance is loaded and written once more, and its journal shows the pause. A subscription has four more bytes.

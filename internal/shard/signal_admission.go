@@ -35,7 +35,8 @@ import (
 //
 // Names take turns on each shard, so a name that is not flooded is neither delayed much nor refused.
 // But a flood can use each name only once. So the name's shard refuses all signals that have
-// subscribers while its own fan-outs, or its envelopes, are maxSharedWait behind.
+// subscribers while its own fan-outs, or its envelopes, are maxSharedWait behind. And a wide signal is slowed by
+// each other wide one, so it is refused while the turns of those on the name's shard would keep it past maxDeliveryTime.
 //
 // Everything here is decided from rows and the log's time, after the request id has been looked up.
 // Durations are in microseconds, and so are costs, except that a fan-out's own row has its cost in the meter's units.
@@ -43,6 +44,8 @@ const (
 	millisecond = 1000
 	// maxSignalWait leaves most of the 5 s to the signal's own deliveries, and to errors of the estimate.
 	maxSignalWait, maxSharedWait = 1000 * millisecond, 2000 * millisecond
+	// maxDeliveryTime leaves a second for the signal's way. At most maxRivals other names are counted towards it.
+	maxDeliveryTime, maxRivals = 4000 * millisecond, 64
 	// maxReportedDelay keeps one late receipt from getting a name refused for long.
 	maxReportedDelay = 3000 * millisecond
 	// sharedRefusal is how long all signals are refused after an envelope was maxSharedWait late.
@@ -139,9 +142,27 @@ func (sf *signalFanouts) backlogOf(name string) *record.SignalBacklog {
 	return &record.SignalBacklog{Wait: wait, Cost: cost, Pace: wait / int64(len(queue))}
 }
 
-// copyTime returns how long the shard of a directory's row needs to copy a signal's variables.
-func copyTime(row *record.InterestUpdate, variables []byte) int64 {
-	return row.Subscribers * int64(len(variables)) / copiedBytesPerMicrosecond
+// copyTime returns how long a shard needs to copy a signal's variables to some subscribers.
+func copyTime(subscribers int64, variables []byte) int64 {
+	return subscribers * int64(len(variables)) / copiedBytesPerMicrosecond
+}
+
+// deliveryTime returns how long some deliveries take by their fixed cost, without the steps that may be postponed.
+func (sf *signalFanouts) deliveryTime(subscribers int64, variables []byte) int64 {
+	return sf.timeFor(subscribers*deliveryWork) + copyTime(subscribers, variables)
+}
+
+// rivalsOf returns how long the turns of other names would take on this shard, while a new fan-out has turns of some length in all.
+func (sf *signalFanouts) rivalsOf(name string, own int64) (wait int64) {
+	turn := sf.open().turns.Front()
+	for n := 0; turn != nil && n < maxRivals; n++ {
+		if f := turn.Value.(*fanoutQueue).fanouts[0]; f.Name != name {
+			left := max(0, f.Cost-f.Work) / max(deliveryWork, f.Work/max(1, f.Deliveries))
+			wait += min(own, sf.deliveryTime(left, f.Variables))
+		}
+		turn = turn.Next()
+	}
+	return wait
 }
 
 // refusal returns why a signal cannot be delivered in time to the shards in its directory. If that is not known
@@ -151,17 +172,23 @@ func (sd *signalDirectory) refusal(op *record.BroadcastRequest, directory []*rec
 	now := sd.microseconds()
 	wait := sd.fanouts.waitFor(name)
 	awaitsReceipt := false
+	var own int64
 	for _, row := range directory {
 		// A thrower cannot be told, and its signal would stay in the outbox for good.
-		if op.Thrower == 0 && len(op.Variables) > smallVariables && copyTime(row, op.Variables) > maxCopyTime {
+		if op.Thrower == 0 && len(op.Variables) > smallVariables && copyTime(row.Subscribers, op.Variables) > maxCopyTime {
 			return refuse(api.Code_TOO_LARGE, "signal %q has about %d subscribers on one shard, and its %d bytes of variables cannot be copied to them in time: send at most %d bytes, such as a reference to the data",
 				name, row.Subscribers, len(op.Variables), max(smallVariables, maxCopyTime*copiedBytesPerMicrosecond/row.Subscribers))
 		}
 		wait = max(wait, row.BusyUntil-now)
+		own = max(own, sd.fanouts.deliveryTime(row.Subscribers, op.Variables))
 		awaitsReceipt = awaitsReceipt || now < row.CheapFrom && row.Guessed >= maxSignalWait
 	}
 	if wait > maxSignalWait {
 		return refuseSignal("earlier signals named %q need about %d ms more to be delivered", name, wait/millisecond)
+	}
+	// Instances are spread evenly, so this shard's own fan-outs stand for those of the others.
+	if rivals := sd.fanouts.rivalsOf(name, own); rivals > maxSignalWait && wait+own+rivals > maxDeliveryTime {
+		return refuseSignal("signal %q has too many subscribers to reach them in time beside the deliveries that other signals still owe", name)
 	}
 	if len(directory) > 0 && (now < sd.meta.SignalsRefusedUntil || sd.fanouts.roundTime() > maxSharedWait) {
 		return refuseSignal("the deliveries of earlier signals are too far behind")
@@ -177,7 +204,7 @@ func (sd *signalDirectory) charge(b *record.Broadcast, directory []*record.Inter
 			row.Pace = 0
 		}
 		changed := row.Cost == 0 && sd.guess(b, row)
-		if cost := max(row.Cost, row.Pace) + unlessNegligible(copyTime(row, b.Variables)); cost > 0 {
+		if cost := max(row.Cost, row.Pace) + unlessNegligible(copyTime(row.Subscribers, b.Variables)); cost > 0 {
 			row.BusyUntil = max(row.BusyUntil, now) + cost
 			b.Charged = true
 			changed = true

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -246,4 +247,30 @@ func TestManyInstancesThatThrowOneSignalWaitForRoom(t *testing.T) {
 		require.Equal(t, 1, c.countEvents(key, "SIGNAL_THROWN"))
 	}
 	c.mustLeaveNothing()
+}
+
+func TestAWideSignalIsRefusedWhileOtherNamesOweTooMuch(t *testing.T) {
+	c := newDayLongCluster(t)
+	// The names and the subscribers share a shard, on which each wide signal takes about 3 s.
+	var names []string
+	for n := 0; len(names) < 3; n++ {
+		if name := fmt.Sprint("name", n); c.owner(keys.SlotOf(c.shards[0].Salt, name)) == c.shards[0] {
+			names = append(names, name)
+		}
+	}
+	first := names[0]
+	second := names[1]
+	narrow := names[2]
+	for name, subscribers := range map[string]int{first: 600, second: 600, narrow: 3} {
+		c.deploy(name, "news: intermediateCatchEvent; signal "+name+"\nstart -> news")
+		c.startMany(name, subscribers)
+	}
+	c.settle()
+	c.everywhere(&record.Command{Work: &record.Work{DeliverySpeed: 200}})
+	send := func(name string) api.Code { return c.submit(c.command("g", "", broadcast(name, nil))).Code }
+	require.Equal(t, api.Code_OK, send(first))
+	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, send(second))
+	require.Equal(t, api.Code_OK, send(narrow))
+	c.settle()
+	require.Equal(t, api.Code_OK, send(second))
 }
