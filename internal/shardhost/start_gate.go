@@ -108,7 +108,7 @@ func (g *startGate) booked(process uint64, b shard.Booking, modelOf func(definit
 	c := p.crowdAt(b.Due)
 	switch {
 	case c == nil:
-	case p.models[b.Definition] == nil:
+	case p.models[b.Definition] == nil && modelOf(b.Definition) != nil:
 		p.models[b.Definition] = modelOf(b.Definition)
 		c.graceEnds = now + crowdGrace
 	case now >= c.graceEnds && now >= p.heldUntil:
