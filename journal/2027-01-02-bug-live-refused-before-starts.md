@@ -6,7 +6,7 @@
 So 40 of them could fill the shard. Changing the weights of single flows, or only bounding the starts, had not helped.
 
 **Fix.** Due work, requests and starts share a leader by weight first, and their flows only within that. All processes together take on no more than one alone may.
-Once a queue of requests is 400 ms old, starts together are cut to a third of the shard or less, the heaviest first, and a process with a backlog of timers gets none.
+Once a queue of requests is 400 ms old, starts together are cut to a third of the shard or less, the heaviest first, and a process with a backlog of timers gets none. That limit follows the machine's speed, since it otherwise outlasted a cold storm by 5 s.
 
 **Test.** `TestNoRequestToALiveInstanceIsRefusedWhileStartsAreAccepted`, `TestStartsYieldToRequestsThatNeedMostOfTheCore` and `TestManyProcessesTakeOnNoMoreThanTheirTimersCanFire` in `internal/flow/scheduler_test.go` fail without the fix. The reproduction had 1,071 publications refused just before the fix, and none in three runs after it, with timers at most 1.6 s late.
 

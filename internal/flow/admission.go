@@ -22,6 +22,8 @@ type admission struct {
 	// as any are refused, since each jump would let in a second of starts whose work comes later. refusedAt is when one last was.
 	wary      bool
 	refusedAt time.Duration
+	// speed is the machine's at the last tick.
+	speed float64
 }
 
 // An account is what a shard has learned about one process. Its sums fade with time.
@@ -174,11 +176,16 @@ func (a *admission) tick(p pressure, speed float64, now time.Duration) {
 // exceptions, or else enough processes would fill a shard at that floor. All together take on no more than one alone may. And
 // starts must be refused before requests to running instances are, so they yield while those are behind.
 func (a *admission) moveLevel(p pressure, speed, heaviest, total float64, now time.Duration) {
+	if a.wary {
+		// Requests often fall behind because the machine is slow for a moment, as when its caches are cold.
+		a.level *= speed / a.speed
+	}
+	a.speed = speed
 	a.floor = max(minLevel*speed, float64(p.mostServed))
 	cut := levelCut
 	yields := p.liveBehind && total > 0
 	if yields {
-		a.floor = min(a.floor, yieldingLevel*speed*heaviest/total, a.currentLevel(speed))
+		a.floor = min(yieldingLevel*speed*heaviest/total, a.currentLevel(speed))
 		cut = yieldingCut
 		a.wary = true
 	}

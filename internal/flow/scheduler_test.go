@@ -26,6 +26,8 @@ type leader struct {
 	log              []loggedEntry
 	coreFreeAt       time.Duration
 	timers           []job
+	// slowdown is how many times its cost a job takes beyond that.
+	slowdown time.Duration
 
 	refused, done map[ID]int
 	longestWait   map[ID]time.Duration
@@ -84,7 +86,7 @@ func (l *leader) propose() {
 		for l.HasRoom() && !l.EntryIsFull() {
 			j := l.Take()
 			e.jobs = append(e.jobs, j)
-			e.took += j.cost
+			e.took += j.cost * (1 + l.slowdown)
 		}
 		l.Logged(l.now)
 		l.coreFreeAt = max(l.coreFreeAt, l.now+l.commitDelay) + e.took
@@ -402,4 +404,22 @@ func TestACostlyCommandDoesNotMakeItsClassWait(t *testing.T) {
 		l.offer(1, light)
 	})
 	l.requireLightIsUnharmed(t)
+}
+
+func TestStartsAreWelcomeAgainAsSoonAsAColdSpellIsOver(t *testing.T) {
+	l := newLeader()
+	starts := job{flow: heavyStarts, cost: ms}
+	load := func() { l.offer(1, starts) }
+	l.run(10*time.Second, load)
+	l.slowdown = 15
+	l.run(2*time.Second, func() {
+		load()
+		l.offer(10, job{flow: ID{Live, 100}, cost: 100 * time.Microsecond})
+	})
+	require.Positive(t, l.refused[starts.flow])
+	l.slowdown = 0
+	l.run(1500*ms, load)
+	l.forget()
+	l.run(10*time.Second, load)
+	require.Empty(t, l.refused)
 }
