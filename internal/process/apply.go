@@ -74,7 +74,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 	case resultsDiscarded:
 		return inst.backlog.discard(e.number)
 	case executionResumed:
-		inst.backlog.noteStep()
+		inst.backlog.noteStep(inst.Version, now)
 		return inst.applyToWait(inst.pause, e)
 	default:
 		t := inst.token(e.subject)
@@ -164,7 +164,9 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		inst.put(t, toHeld, e.variables)
 	case decisionEvaluated:
 		inst.put(t, toHeld, nil)
-		inst.backlog.noteStep()
+		if t.id > inst.backlog.countedAt {
+			inst.backlog.noteStep(inst.Version, now)
+		}
 		inst.applyResult(t, e.destination, e.variables)
 	case scriptEvaluated, childCompleted, pathResumed:
 		inst.applyResult(t, e.destination, e.variables)

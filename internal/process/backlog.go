@@ -29,16 +29,20 @@ import (
 //  4. An event that would terminate a scope waits for its turn too; see interruption.
 //  5. A termination writes the results of the postponed tokens that it ends.
 //
-// An instance with an endless loop always has something else to do. So once the backlog has waited for maxWaitedSteps,
-// each step resumes one result before anything else.
+// An instance with an endless loop always has something else to do. So once it has not caught up for patienceOfTimers, the first
+// result is overdue: it is resumed before anything else. Each result still leaves maxWaitedSteps to the path of the one before it.
 type backlog struct {
 	results []postponed
 	// bytes is the size of the results. Variables that a result repeats count only once.
 	bytes int
 	// load counts the tokens that non-interrupting events have added, and that have not had their turn.
 	load int
-	// waited counts the steps that have gone on from a pause or a decision since the instance last caught up.
-	waited int
+	// waited counts the steps that have gone on from a pause or a decision since a result was last resumed. countedAt
+	// is the version of the last such step. Decisions that were pending together count once.
+	waited    int
+	countedAt uint64
+	// since is the time of the first such step after the instance last caught up, or zero.
+	since int64
 	// interruptions has those of the results that are interruptions, by their token.
 	interruptions map[uint64][]postponed
 }
@@ -160,9 +164,11 @@ func (r *Runner) isFirstResultOverdue() bool {
 	return r.overdue && !r.inst.backlog.empty() && !r.waitsLonger(r.inst.backlog.results[0])
 }
 
-func (b *backlog) noteStep() {
+func (b *backlog) noteStep(version uint64, now int64) {
 	if !b.empty() {
 		b.waited = min(b.waited+1, maxStepsBeforeInterruption)
+		b.countedAt = version
+		b.since = cmp.Or(b.since, now)
 	}
 }
 
@@ -219,6 +225,10 @@ func (r *Runner) variablesOf(p postponed) []byte {
 // CaughtUpThrough returns a version up to which the latest step has found the work of all events done, although
 // later results were postponed. It returns zero if the step has found no such version.
 func (inst *Instance) CaughtUpThrough() uint64 { return inst.caughtUpThrough }
+
+// HasPostponedFromInbox reports whether the latest step has moved a message from the inbox to the end of the backlog. The
+// path that took it is an earlier event's, and yet goes on only when the instance has caught up to that step.
+func (inst *Instance) HasPostponedFromInbox() bool { return inst.postponedFromInbox }
 
 func (r *Runner) hasOnlyBacklog() bool {
 	inst := r.inst
@@ -295,8 +305,9 @@ func (inst *Instance) applyResumption(t *token, e *event) bool {
 }
 
 func (inst *Instance) takeFirstResult() {
-	if len(inst.arrivals) == 0 {
-		inst.backlog.waited = 0
+	inst.backlog.waited = 0
+	if len(inst.arrivals) == 0 && !inst.awaitsCatalog() {
+		inst.backlog.since = 0
 	}
 	inst.backlog.removeFirst()
 }
@@ -435,7 +446,7 @@ func (r *Runner) writeResult(p postponed) {
 }
 
 func (b *backlog) append(dst []byte) []byte {
-	dst = appendNumbers(dst, uint64(b.waited), uint64(len(b.results)))
+	dst = appendNumbers(dst, uint64(b.waited), b.countedAt, uint64(b.since), uint64(len(b.results)))
 	for i, p := range b.results {
 		element := 0 // The process itself gets no result.
 		if p.element != nil {
@@ -456,6 +467,8 @@ func (b *backlog) append(dst []byte) []byte {
 // backlog undoes backlog.append.
 func (r *restorer) backlog() {
 	r.inst.backlog.waited = r.below(maxStepsBeforeInterruption + 1)
+	r.inst.backlog.countedAt = r.uint()
+	r.inst.backlog.since = int64(r.uint())
 	r.repeat(func() {
 		p := postponed{r.uint(), r.uint(), r.element(), nil, destination(r.below(int(destinationCount))), nil}
 		p.doc = r.bytes()

@@ -14,6 +14,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/dmn"
 	"github.com/millrace-io/millrace/internal/model/dmn/dmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func suspend(resume bool) input { return request((*Runner).Suspend, &api.Suspend{Resume: resume}) }
@@ -144,8 +145,76 @@ func TestAnEndlessLoopDoesNotStarveTheBacklog(t *testing.T) {
 	h.must(end(h.waitAt("stop"), nil))
 	for range maxWaitedSteps {
 		h.quickly(end(h.live.pause, nil))
+		h.now += patienceOfTimers/(maxWaitedSteps-1) + 1
 	}
 	require.Equal(t, api.State_COMPLETED, h.live.State)
+}
+
+const scansBeside = `
+travel: serviceTask; job travel
+scan: boundaryEvent; on travel; message scan k; non-interrupting
+start -> travel` + logDepot
+
+func (h *harness) scanThrice() {
+	for _, depot := range []string{"Leeds", "Hull", "Kiel"} {
+		h.quickly(send("scan", fmt.Sprintf(`{"depot":%q}`, depot)))
+	}
+}
+
+func TestAPathOfManyStepsKeepsItsVariables(t *testing.T) {
+	h, _ := started(t, scansBeside+`
+zero: scriptTask; script n =0
+add: scriptTask; script n =n + 1
+more: exclusiveGateway
+scan -> zero -> add -> more
+more -> add if =n < 20000
+more -> log by default`, `{"route":[]}`)
+	h.scanThrice()
+	for h.live.paused() {
+		h.now += 10
+		h.runner.FireTimer(h.live, Cause{Time: h.now}, h.live.pause.ID)
+	}
+	require.Equal(t, `["Leeds","Hull","Kiel"]`, h.route())
+}
+
+func TestAPathOfManyDecisionsKeepsItsVariables(t *testing.T) {
+	for name, c := range map[string]struct {
+		loop string
+		each int64
+	}{"in a row": {"; sequential", 10}, "side by side": {"", 1000}} {
+		t.Run(name, func(t *testing.T) {
+			h, _ := started(t, scansBeside+"price: "+decideDepot+"; each x =for i in 1..40 return i"+c.loop+"\nscan -> price -> log", `{"route":[]}`)
+			h.scanThrice()
+			for h.answerOne() {
+				h.now += c.each
+			}
+			require.Equal(t, `["Leeds","Hull","Kiel"]`, h.route())
+		})
+	}
+}
+
+func TestOverdueResultsDoNotOverwriteEachOther(t *testing.T) {
+	h, _ := started(t, scansBeside+`
+spin: scriptTask; script n =count(for i in 1..4000 return i)
+first: task
+second: task
+start -> spin -> spin
+scan -> first -> second -> log`, `{"route":[]}`)
+	h.scanThrice()
+	for range 4 * maxWaitedSteps {
+		h.now += 1000
+		h.runner.FireTimer(h.live, Cause{Time: h.now}, h.live.pause.ID)
+	}
+	require.Equal(t, `["Leeds","Hull","Kiel"]`, h.route())
+}
+
+func TestAPathThatTakesMinutesKeepsItsVariables(t *testing.T) {
+	h, _ := started(t, scansBeside+"price: "+decideDepot+"; each x =for i in 1..40 return i; sequential\nscan -> price -> log", `{"route":[]}`)
+	h.scanThrice()
+	for h.answerOne() {
+		h.now += 2000
+	}
+	knownissue.Expect(t, "long-path-sees-later-variables", func(t testing.TB) { require.Equal(t, `["Leeds","Hull","Kiel"]`, h.route()) })
 }
 
 func TestPostponedPathsTakeNoRoomFromEarlierOnes(t *testing.T) {
@@ -270,22 +339,27 @@ func TestALargePostponedResultOfAnItemStaysLocal(t *testing.T) {
 
 // answerAll gives each decision the depot that it sees, and each user task its form, until nothing is left to do.
 func (h *harness) answerAll() {
+	for h.answerOne() {
+	}
+}
+
+// answerOne reports false if nothing waits for the catalog.
+func (h *harness) answerOne() bool {
 	graph, err := dmn.Parse("sketch.dmn", dmntest.Sketch("file", "where: =depot"))
 	require.NoError(h.t, err)
-	for {
-		h.catchUp()
-		n := slices.IndexFunc(h.live.waits, func(w *Wait) bool { return w.Kind == DecisionWait || w.Kind == FormWait })
-		if n < 0 {
-			return
-		}
-		w := *h.live.waits[n]
-		h.must(func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
-			if w.Kind == FormWait {
-				return inst, r.BindForm(inst, c, w.ID, 1), nil
-			}
-			return inst, r.Decide(inst, c, w.ID, 1, 1, graph.Decision("where")), nil
-		})
+	h.catchUp()
+	n := slices.IndexFunc(h.live.waits, func(w *Wait) bool { return w.Kind == DecisionWait || w.Kind == FormWait })
+	if n < 0 {
+		return false
 	}
+	w := *h.live.waits[n]
+	h.must(func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
+		if w.Kind == FormWait {
+			return inst, r.BindForm(inst, c, w.ID, 1), nil
+		}
+		return inst, r.Decide(inst, c, w.ID, 1, 1, graph.Decision("where")), nil
+	})
+	return true
 }
 
 const decideDepot = "businessRuleTask; with calledDecision decisionId where resultVariable chosen"

@@ -213,8 +213,9 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 	c := Cause{Time: h.now, RequestID: fmt.Sprint("r", h.steps), Receipt: Receipt{testKey + 1, uint64(h.steps)}, Actor: []string{"", "ada"}[h.steps%2]}
 	var before []byte
 	var restored *Instance
-	wasPaused := h.live != nil && h.live.paused()
+	var headedFor bpmn.Goals
 	if h.live != nil {
+		headedFor = goalsOfWorkLeft(h.live)
 		before = h.live.Snapshot()
 		restored = h.restore(before)
 	}
@@ -238,9 +239,7 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 	h.live = inst
 	events := h.follow(step)
 	h.checkStep(c, step, events)
-	if !wasPaused {
-		h.checkChains(events)
-	}
+	h.checkChains(events, headedFor)
 	h.checkState()
 	h.checkTree(&h.live.root)
 	h.checkConditions()
@@ -315,19 +314,32 @@ func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
 	require.Equal(h.t, h.live.State != api.State_ACTIVE, last.Type == "INSTANCE_"+h.live.State.String())
 }
 
-// checkChains holds the model to its word on which messages and signals lead to no signal wait.
-func (h *harness) checkChains(events []*api.Event) {
-	i := slices.IndexFunc(events, func(e *api.Event) bool { return e.Type == "MESSAGE_RECEIVED" || e.Type == "SIGNAL_RECEIVED" })
-	if i < 0 || events[i].ElementId == "" || events[0].Version == 1 {
-		return
+// goalsOfWorkLeft returns what an instance says that its earlier inputs may still lead to. Any step can go on with those.
+func goalsOfWorkLeft(inst *Instance) (goals bpmn.Goals) {
+	for _, goal := range []bpmn.Goals{bpmn.ToSignal, bpmn.ToMessage, bpmn.ToThrow} {
+		if (inst.paused() || inst.HasBacklog()) && inst.HeadsFor(goal) {
+			goals |= goal
+		}
 	}
-	catch := h.live.Model.Element(events[i].ElementId)
-	if catch.Loop != nil {
-		catch = catch.Loop.Activity
+	return goals
+}
+
+// checkChains holds the model and the instance to their word on which steps lead to no wait and to no throw. That is
+// known for a step that takes a message or a signal, and for one that goes on after a pause.
+func (h *harness) checkChains(events []*api.Event, goals bpmn.Goals) {
+	i := slices.IndexFunc(events, func(e *api.Event) bool { return e.Type == "MESSAGE_RECEIVED" || e.Type == "SIGNAL_RECEIVED" })
+	switch {
+	case events[0].Type == "EXECUTION_RESUMED":
+	case i < 0 || events[i].ElementId == "" || events[0].Version == 1:
+		return
+	case h.live.Model.Element(events[i].ElementId).Loop != nil:
+		goals |= h.live.Model.Element(events[i].ElementId).Loop.Activity.Leads
+	default:
+		goals |= h.live.Model.Element(events[i].ElementId).Leads
 	}
 	for prefix, goal := range map[string]bpmn.Goals{"SIGNAL_WAIT_": bpmn.ToSignal, "MESSAGE_WAIT_OPENED": bpmn.ToMessage, "SIGNAL_THROWN": bpmn.ToThrow} {
 		reached := slices.ContainsFunc(events, func(e *api.Event) bool { return strings.HasPrefix(e.Type, prefix) })
-		require.True(h.t, catch.Leads&goal != 0 || !reached, "%s has led to %s", catch.ID, prefix)
+		require.True(h.t, goals&goal != 0 || !reached, "the step from version %d has led to %s", events[0].Version, prefix)
 	}
 }
 

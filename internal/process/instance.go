@@ -130,6 +130,8 @@ type execution struct {
 	resumePoint resumePoint
 	// caughtUpThrough is for CaughtUpThrough.
 	caughtUpThrough uint64
+	// postponedFromInbox is what HasPostponedFromInbox returns.
+	postponedFromInbox bool
 
 	// spare is the last token removed, which the next element will use.
 	spare *token

@@ -29,7 +29,7 @@ type interruption struct {
 	dueAt, since int64
 }
 
-// An endless loop must be interrupted, and cannot be told from a long path. So an interruption stops waiting after
+// An endless loop must be interrupted, and cannot be told from a long path. So a result stops waiting after
 // maxStepsBeforeInterruption, or once it has waited for maxWaitedSteps and for some milliseconds. A timer has to be on time.
 const (
 	maxStepsBeforeInterruption = 1024
@@ -39,14 +39,17 @@ const (
 
 // waitsLonger reports whether a result goes on waiting although the backlog has waited for maxWaitedSteps.
 func (r *Runner) waitsLonger(p postponed) bool {
-	i := p.interruption
-	if i == nil || r.inst.backlog.waited >= maxStepsBeforeInterruption || r.inst.hasLapsed(p) {
+	waitedSince := func(time int64) int64 { return r.now - max(time, r.inst.resumedAt) }
+	switch i := p.interruption; {
+	case r.inst.backlog.waited >= maxStepsBeforeInterruption || r.inst.hasLapsed(p):
 		return false
+	case i == nil: // It may be a timer's, or have one behind it.
+		return waitedSince(r.inst.backlog.since) < patienceOfTimers
+	case i.dueAt != 0:
+		return waitedSince(i.dueAt) < patienceOfTimers
+	default:
+		return waitedSince(i.since) < patienceOfOtherEvents
 	}
-	if i.dueAt != 0 {
-		return r.now-max(i.dueAt, r.inst.resumedAt) < patienceOfTimers
-	}
-	return r.now-max(i.since, r.inst.resumedAt) < patienceOfOtherEvents
 }
 
 // inTurn is the number of an event by which a postponed interruption happens. Its subject is the scope.

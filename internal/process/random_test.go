@@ -195,6 +195,7 @@ func FuzzRandomModels(f *testing.F) {
 	for seed := range uint64(randomModels) {
 		f.Add(seed)
 	}
+	f.Add(uint64(13917)) // A message ends the wait for a form, and so lets an earlier result go on.
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
 		h := wander(t, seed)

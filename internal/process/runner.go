@@ -167,6 +167,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.conditions.begin(inst)
 	inst.resumePoint = resumePoint{}
 	inst.caughtUpThrough = 0
+	inst.postponedFromInbox = false
 	clear(r.passedDown)
 }
 

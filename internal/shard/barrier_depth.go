@@ -125,15 +125,25 @@ func (ab *ackBarriers) noteStep(i *instance) {
 	if wasUnsettled || i.unsettled {
 		ab.noteProgress(i)
 	}
-	pause := i.Pause()
-	if pause == nil || !i.HeadsFor(bpmn.ToThrow) {
-		return
+	if i.Pause() != nil && i.HeadsFor(bpmn.ToThrow) {
+		ab.countPausedStep(i)
 	}
-	if row := ab.load(i.Key); row.pausedSteps < maxPausedSteps {
-		row.pausedSteps++
-		if isThrottled := pause.DueAt > pause.OpenedAt; isThrottled {
-			row.pausedSteps = maxPausedSteps // A loop of throws would take a second for each step.
-		}
+}
+
+// countPausedStep measures one run of work that may be a loop. An instance that is paused for long because it has many
+// events, each with a short path, has no such run.
+func (ab *ackBarriers) countPausedStep(i *instance) {
+	stored := ab.load(i.Key)
+	row := stored
+	switch pause := i.Pause(); {
+	case pause.DueAt > pause.OpenedAt:
+		row.pausedSteps = maxPausedSteps // It is throttled, and a loop of throws would take a second for each step.
+	case row.pausedSteps == 0 || i.CaughtUpThrough() != 0:
+		row.pausedSteps = 1
+	case pause.ID == i.Version:
+		row.pausedSteps = min(row.pausedSteps+1, maxPausedSteps)
+	}
+	if row != stored {
 		ab.save(i.Key, row)
 	}
 }

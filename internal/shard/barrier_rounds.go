@@ -24,6 +24,8 @@ import (
 //     before the round did, and the next round begins.
 //  4. An instance with a backlog may be busy for as long as the requests last. But it takes its results in order. So the round
 //     notes the instance's version, and for this round the instance is no longer busy once it has caught up to that.
+//     That mark moves on whenever the round's work may have joined the backlog again: with the answer to one
+//     of its envelopes, or with a message from the inbox.
 
 // unknownOrigin is an Envelope.barrier_since that belongs to every round.
 const unknownOrigin = 1
@@ -93,7 +95,7 @@ func (ab *ackBarriers) noteProgress(i *instance) {
 	}
 	row := stored
 	row.doneThrough = max(row.doneThrough, i.CaughtUpThrough())
-	if ab.mayContinueRound(row.barrierRounds) {
+	if ab.mayContinueRound(stored.barrierRounds) || i.HasPostponedFromInbox() && !stored.isWorkDone() {
 		row.workThrough = i.Version
 	}
 	if row != stored {

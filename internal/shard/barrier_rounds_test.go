@@ -20,6 +20,8 @@ type holdingNetwork struct {
 	*cluster
 	random *rand.Rand
 	tick   int
+	// slow has each shard do one small batch of its own work in a tick, instead of all.
+	slow bool
 	// due has what is to happen in each tick, and held the replies that wait at each barrier.
 	due  map[int][]func()
 	held map[barrierOn][]heldReply
@@ -102,7 +104,15 @@ func (n *holdingNetwork) advance(ticks int) {
 			f()
 		}
 		delete(n.due, n.tick)
-		n.workOff()
+		if !n.slow {
+			n.workOff()
+			continue
+		}
+		for _, r := range n.shards {
+			if r.Backlog().Delivering || r.FirstTimer() <= n.now {
+				n.commit(r, work(1, 4, 0))
+			}
+		}
 	}
 }
 
@@ -194,4 +204,123 @@ func TestAnInstanceThatAlwaysHasADecisionPendingAcknowledgesItsRequests(t *testi
 	network.advance(2000)
 	require.Equal(t, requests, acknowledged)
 	require.Greater(t, underLoad, requests/10)
+}
+
+// detours are the elements of a path that an instance passes without further input, each in its own way.
+var detours = []string{
+	"@: businessRuleTask; with calledDecision decisionId one resultVariable one\n@-in -> @ -> @-out",
+	"@: callActivity; call quick\n@-in -> @ -> @-out",
+	"@: callActivity; call ruler\n@-in -> @ -> @-out",
+	"@: callActivity; call ruler; each x =[1,2]\n@-in -> @ -> @-out",
+	"@: businessRuleTask; with calledDecision decisionId one resultVariable one; each x =for i in 1..36 return i; sequential\n@-in -> @ -> @-out",
+	"@: callActivity; call taker; input name =\"kept-@\"\n@-in -> @ -> @-out",
+	"@: callActivity; call relay\n@-b: boundaryEvent; on @; error E\n@-in -> @\n@-b -> @-out",
+	"@: callActivity; call failer\n@-b: boundaryEvent; on @; error E\n@-in -> @\n@-b -> @-out",
+	"@: callActivity; call alarmer\n@-b: boundaryEvent; on @; escalation E; non-interrupting\n@-in -> @\n@-b -> @-out",
+	"@: receiveTask; message kept-@ =string(mine)\n@-in -> @ -> @-out",
+	"@: receiveTask; message posted-@ =string(mine)\n@-in -> @ -> @-out",
+	"@: subProcess\n  @-job: serviceTask; job idle\n  @-start -> @-job\n@-b: boundaryEvent; on @; message posted-@ =string(mine)\n@-in -> @\n@-b -> @-out",
+	"@: subProcess\n  @-job: serviceTask; job idle\n  @-start -> @-job\n@-b: boundaryEvent; on @; message kept-@ =string(mine)\n@-in -> @\n@-b -> @-out",
+	"@: " + strings.Replace(longScript, "script n", "script sum", 1) + "\n@-in -> @ -> @-out",
+	"@: intermediateCatchEvent; when =mine >= 0\n@-in -> @ -> @-out",
+}
+
+// drawDetours returns a process in which each event leads through some detours to a wait. A second path may make a decision meanwhile.
+func drawDetours(random *rand.Rand, trigger string) (sketch string, ids []string) {
+	var path strings.Builder
+	last := "in-start"
+	for n := range 1 + random.IntN(4) {
+		id := fmt.Sprint("d", n)
+		fmt.Fprintf(&path, "%s-in: exclusiveGateway\n%[1]s-out: exclusiveGateway\n%s -> %[1]s-in\n", id, last)
+		fmt.Fprintln(&path, strings.ReplaceAll(detours[random.IntN(len(detours))], "@", id))
+		ids = append(ids, id)
+		last = id + "-out"
+	}
+	ends := []string{"receiveTask; message sent =string(mine)", "callActivity; call waiter", "endEvent; signal s2; input mine =mine"}
+	fmt.Fprintf(&path, "sent: %s\n%s -> sent", ends[random.IntN(len(ends))], last)
+	if random.IntN(2) == 0 {
+		path.WriteString("\naside: businessRuleTask; with calledDecision decisionId one resultVariable one\nin-start -> aside")
+	}
+	return "work: serviceTask; job work\non: boundaryEvent; on work; " + trigger + "; non-interrupting\nstart -> work\non -> path\n" +
+		"path: subProcess; input mine =n\n  " + strings.ReplaceAll(path.String(), "\n", "\n  "), ids
+}
+
+// Requests come in bursts, so that the instance has a backlog in most rounds, and the rounds begin at all places in it.
+func FuzzNoRequestIsAcknowledgedBeforeItsWaitIsOpen(f *testing.F) {
+	for seed := range uint64(140) {
+		f.Add(seed)
+	}
+	f.Add(uint64(281)) // The instance stays paused for more than maxPausedSteps, with many short paths to a throw.
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		t.Parallel()
+		const requests = 24
+		random := rand.New(rand.NewPCG(seed, 3))
+		trigger := []string{"message tick k2", "signal s3", "message poke k2"}[random.IntN(3)]
+		sketch, ids := drawDetours(random, trigger)
+		t.Log(sketch)
+		c := newDayLongCluster(t)
+		c.deployDecisions("one: =1")
+		c.deploy("waiter", "sent: receiveTask; message sent =string(mine)\nstart -> sent")
+		c.deploy("quick", "start -> end")
+		c.deploy("ruler", "rule: businessRuleTask; with calledDecision decisionId one resultVariable one\nstart -> rule")
+		c.deploy("failer", "end: endEvent; error E\nstart -> end")
+		c.deploy("relay", "call: callActivity; call failer\nstart -> call")
+		c.deploy("taker", "take: receiveTask; message =name =string(mine)\nstart -> take")
+		c.deploy("started", "start: startEvent; signal s2\nsent: receiveTask; message sent =string(mine)\nstart -> sent")
+		c.deploy("alarmer", "end: endEvent; escalation E\nstart -> end")
+		c.deploy("p", sketch)
+		key := c.must("r", "k1", start("p", "", nil))
+		for n := range requests {
+			for _, id := range ids {
+				if strings.Contains(sketch, "kept-"+id) {
+					c.must(fmt.Sprint("kept", id, n), "", publish("kept-"+id, fmt.Sprint(n), hour, nil))
+				} else if strings.Contains(sketch, "posted-"+id) {
+					c.must(fmt.Sprint("posted", id, n), "", send(key, "posted-"+id, nil))
+				}
+			}
+		}
+		c.settle()
+
+		if random.IntN(2) == 0 {
+			(&impatientClient{cluster: c, random: random}).limitBudgets()
+		}
+		network := newHoldingNetwork(c, seed)
+		network.slow = random.IntN(2) == 0
+		acknowledged := 0
+		for n := range requests {
+			request := map[string]*api.Request{
+				"message tick k2": publish("tick", "k2", 0, numbered(n)), "signal s3": broadcast("s3", numbered(n)), "message poke k2": send(key, "poke", numbered(n)),
+			}[trigger]
+			network.ask(fmt.Sprint("r", n), request, func() {
+				slot := keys.SlotOf(testSalt, fmt.Sprint(n))
+				require.NotEmpty(t, c.owner(slot).mailboxes.load(slot, "sent", fmt.Sprint(n), "").Consumers, "the wait of request %d", n)
+				acknowledged++
+			})
+			network.advance([]int{0, 0, 1, 2, 5, 20}[random.IntN(6)])
+		}
+		for acknowledged < requests {
+			require.Less(t, network.tick, 50_000, "%d requests are acknowledged", acknowledged)
+			network.advance(1)
+		}
+	})
+}
+
+// Each delivery beyond the entry's budget leaves the instance paused, without running anything.
+func TestASignalForManyWaitsOfOneInstanceWaitsForTheirThrows(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("started", "start: startEvent; signal s2\nsent: receiveTask; message sent k1\nstart -> sent")
+	c.deploy("p", "all: subProcess; each x =for i in 1..100 return i\n  hear: intermediateCatchEvent; signal s3\n"+
+		"  price: scriptTask; script n "+costlySum+"\n  in-start -> hear -> price\ncry: endEvent; signal s2\nstart -> all -> cry")
+	c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	network := newHoldingNetwork(c, 1)
+	network.slow = true
+	acknowledged := false
+	network.ask("g", broadcast("s3", nil), func() {
+		slot := keys.SlotOf(testSalt, "k1")
+		require.NotEmpty(t, c.owner(slot).mailboxes.load(slot, "sent", "k1", "").Consumers)
+		acknowledged = true
+	})
+	network.advance(1000)
+	require.True(t, acknowledged)
 }
