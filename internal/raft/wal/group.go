@@ -152,8 +152,8 @@ func (g *Group) Verified() bool { return g.verified }
 // or cast votes which this log does not hold.
 func (g *Group) RolledBack() bool { return g.rolledBack }
 
-// CutOff reports whether Open discarded the remains of a batch, and neither the mark nor a receipt
-// showed that the group had told nobody of it.
+// CutOff reports whether Open discarded the remains of a batch or found no receipt, and neither the mark
+// nor a strict receipt showed that the group had told nobody of a later batch.
 func (g *Group) CutOff() bool { return g.cutOff }
 
 // SetAbstaining says whether the group's replica stays out of Raft. What it writes meanwhile promises

@@ -3,13 +3,12 @@
 //
 //  1. Groups stage changes, with Group.Append and the like.
 //  2. Log.Take gathers everything staged into a Batch.
-//  3. Batch.Write makes the batch durable, and updates the high-water mark (see mark.go).
+//  3. Batch.Write makes the batch durable, and updates the receipt and the high-water mark (see receipt.go and mark.go).
 //  4. Log.Finish makes it visible to the groups' readers.
 //
 // At most one batch is outstanding, and a crash keeps a batch wholly or not at all. Everything but
-// Batch.Write and Read.Run must be called on one goroutine, which never waits for the disk once the
-// log is open. The package has no goroutine, clock or randomness of
-// its own.
+// Batch.Write, Read.Run and Log.SyncReceipt must be called on one goroutine, which never waits for the disk
+// once the log is open. The package has no goroutine, clock or randomness of its own.
 package wal
 
 import (
@@ -47,9 +46,9 @@ type Options struct {
 	// OnlyCopy says that no other node has these groups. Open then fails if the disk cannot read the log,
 	// because that may pass.
 	OnlyCopy bool
-	// Receipts lets the log tell damage to its end from a torn write even after a reboot. It costs a second
-	// fsync for each batch; see receipt.go.
-	Receipts bool
+	// StrictReceipts lets the log tell damage from a torn write even in a batch that was written just before
+	// a loss of power. Each batch then waits for a second fsync; see receipt.go.
+	StrictReceipts bool
 	// Nonce must be drawn at random for each Open.
 	Nonce uint64
 	// SegmentBytes is the size at which a new file is begun; 16 MiB by default.
@@ -91,7 +90,7 @@ type Log struct {
 	outstanding *Batch
 	// mark, receipt and buffer belong to the outstanding batch while there is one.
 	mark    mark
-	receipt receipt
+	receipt receiptFile
 	buffer  []byte
 }
 
@@ -271,13 +270,13 @@ func (l *Log) Finish(b *Batch) {
 	}
 }
 
-// Close closes the files, and discards what is only staged. No Write may be running.
+// Close syncs the receipt, closes the files, and discards what is only staged. No Write may be running.
 func (l *Log) Close() error {
 	open := l.segments
 	if b := l.outstanding; b != nil {
 		open = slices.Concat(open, b.dropped, []*segment{b.segment})
 	}
-	err := errors.Join(l.mark.close(), l.receipt.close())
+	err := errors.Join(l.SyncReceipt(), l.mark.close(), l.receipt.close())
 	for _, s := range open {
 		err = errors.Join(err, s.close())
 	}

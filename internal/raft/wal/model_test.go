@@ -197,7 +197,7 @@ func (tr *trial) crash(taken logModel, written bool) {
 		tr.cutPower()
 	}
 	tr.restart()
-	require.False(tr.t, tr.Damaged())
+	require.False(tr.t, tr.Damaged() || tr.RolledBack())
 
 	before := tr.finished
 	if err := taken.differsFrom(tr.t, tr.Log); err == nil {

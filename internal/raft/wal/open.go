@@ -15,7 +15,7 @@ import (
 // discards a torn last batch. Other damage is not an error either: see Damaged.
 //
 // The loss of the newest batches or segments looks just like a torn write, or like the log at an
-// earlier moment. Only the mark or a receipt reveals it: see Group.Verified and Group.RolledBack.
+// earlier moment. Only the mark or the receipt reveals it: see Group.Verified and Group.RolledBack.
 func Open(o Options) (*Log, error) {
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, defaultSegmentBytes)
 	o.SpareBytes = cmp.Or(o.SpareBytes, defaultSpareBytes)
@@ -39,14 +39,14 @@ func open(o Options) (*Log, error) {
 	if err := folder.Make(o.FS, o.Dir); err != nil {
 		return nil, err
 	}
-	l := &Log{options: o, mark: mark{fs: o.MarkFS, path: o.MarkPath, logger: o.Logger}, receipt: receipt{options: o}}
+	l := &Log{options: o, mark: mark{fs: o.MarkFS, path: o.MarkPath, logger: o.Logger}, receipt: receiptFile{options: o}}
 	r := replay{Log: l}
 	err := r.run()
 	if err == nil {
 		err = l.checkMark(r.last.previous)
 	}
 	if err == nil {
-		err = l.checkReceipt(r.last.previous, r.cutOff)
+		err = l.checkReceipt(r.remains)
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
@@ -119,31 +119,14 @@ func (l *Log) findRolledBack(previous uint64) {
 	}
 }
 
-// checkReceipt compares the receipt with the end of the log, for the groups that the mark has not verified.
-// cutOff says that the remains of a batch follow that end. Whatever speaks against the log stays until the first
-// batch, in which the caller records it.
-func (l *Log) checkReceipt(previous uint64, cutOff bool) error {
-	chain := l.receipt.read()
-	if chain != 0 && (chain == l.chain || chain == previous) {
-		return l.receipt.update(l.chain)
-	}
-	short := chain != 0
-	l.rolledBack = l.rolledBack || short
-	for _, g := range l.groups {
-		g.rolledBack = g.rolledBack || short && !g.verified
-		g.cutOff = cutOff && !g.verified
-	}
-	return nil
-}
-
 // A replay rebuilds a Log from its files.
 type replay struct {
 	*Log
 	// file holds the segment last loaded.
 	file []byte
 	last storedRecord
-	// cutOff says that the remains of a batch follow the last record.
-	cutOff bool
+	// remains says that the remains of a batch follow the last record.
+	remains bool
 }
 
 func (r *replay) run() error {
@@ -169,7 +152,7 @@ func (r *replay) run() error {
 			return err
 		}
 	}
-	r.cutOff = r.last.hasRemainsAfter(r.file)
+	r.remains = r.last.hasRemainsAfter(r.file)
 	// The last batch may be only in the page cache, and even marked clean there if its fsync
 	// failed. Writing it again is the only way to be sure that it is durable.
 	newest := r.segments[len(r.segments)-1]

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -11,7 +12,7 @@ import (
 
 func rigWithReceipts(t *testing.T) *rig {
 	r := newRig(t)
-	r.settings.Receipts = true
+	r.settings.StrictReceipts = true
 	r.restart()
 	r.Group(1).SetVerified(true)
 	r.grow(1, 20)
@@ -31,12 +32,19 @@ func (r *rig) inNewestFile(position int64) int64 {
 	return position - r.segments[len(r.segments)-1].start
 }
 
+// damagedEnds are given the offset of the last batch in the newest file.
+var damagedEnds = map[string]func(r *rig, lastBatch int64){
+	"flipped byte":    func(r *rig, lastBatch int64) { r.flip(r.disk, r.newestFile(), lastBatch+100) },
+	"no trace":        func(r *rig, lastBatch int64) { r.replace(r.disk, r.newestFile(), r.read(r.newestFile())[:lastBatch]) },
+	"segment missing": func(r *rig, _ int64) { require.NoError(r.t, r.disk.Remove(r.newestFile())) },
+	"receipt too": func(r *rig, lastBatch int64) {
+		r.flip(r.disk, r.newestFile(), lastBatch+100)
+		r.flip(r.disk, r.receipt.path(), 3)
+	},
+}
+
 func TestAReceiptShowsThatALogHasLostItsEnd(t *testing.T) {
-	for name, damage := range map[string]func(r *rig, lastBatch int64){
-		"flipped byte":    func(r *rig, lastBatch int64) { r.flip(r.disk, r.newestFile(), lastBatch+100) },
-		"no trace":        func(r *rig, lastBatch int64) { r.replace(r.disk, r.newestFile(), r.read(r.newestFile())[:lastBatch]) },
-		"segment missing": func(r *rig, _ int64) { require.NoError(r.t, r.disk.Remove(r.newestFile())) },
-	} {
+	for name, damage := range damagedEnds {
 		t.Run(name, func(t *testing.T) {
 			r := rigWithReceipts(t)
 			lastBatch := r.inNewestFile(r.end)
@@ -51,6 +59,73 @@ func TestAReceiptShowsThatALogHasLostItsEnd(t *testing.T) {
 			r.reboot()
 			require.False(t, r.RolledBack() || r.Group(1).RolledBack())
 		})
+	}
+}
+
+func TestAReceiptThatIsSyncedLaterShowsThatALogHasLostItsEnd(t *testing.T) {
+	for name, damage := range damagedEnds {
+		for how, sync := range map[string]func(*Log) error{"running": (*Log).SyncReceipt, "closed": (*Log).Close} {
+			t.Run(name+"/"+how, func(t *testing.T) {
+				r := newRig(t)
+				r.grow(1, 20)
+				lastBatch := r.inNewestFile(r.end)
+				r.grow(1, 1)
+				require.NoError(t, sync(r.Log))
+				r.disk = r.backup()
+				damage(r, lastBatch)
+				r.memory = vfs.NewMem()
+				r.restart()
+				require.True(t, r.RolledBack() && r.Group(1).RolledBack())
+
+				// This batch ends before the old receipt, which must not come back.
+				r.Group(1).SetHardState(2, 1, 0)
+				r.commit()
+				r.reboot()
+				require.False(t, r.RolledBack() || r.Group(1).RolledBack())
+			})
+		}
+	}
+}
+
+func TestABatchWaitsForOneSync(t *testing.T) {
+	r := newRig(t)
+	r.grow(1, 1)
+	syncs := 0
+	r.onDisk = func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			syncs++
+		}
+		return nil
+	}
+	r.grow(1, 5)
+	require.Equal(t, 5, syncs)
+	require.NoError(t, errors.Join(r.SyncReceipt(), r.SyncReceipt()))
+	require.Equal(t, 6, syncs)
+}
+
+// The receipt may name a segment that has long been deleted.
+func TestAnOldReceiptShowsNoLoss(t *testing.T) {
+	r := newRig(t)
+	for range 200 {
+		r.Group(1).Release(r.Group(1).last())
+		r.grow(1, 1)
+	}
+	r.reboot()
+	require.False(t, r.RolledBack() || r.Group(1).CutOff())
+}
+
+func TestAStrictReceiptDoesNotOutliveItsSetting(t *testing.T) {
+	r := rigWithReceipts(t)
+	r.settings.StrictReceipts = false
+	r.restart()
+	r.grow(1, 2)
+	r.disk = r.backup()
+	r.spoilEntry(1, 22)
+	r.settings.StrictReceipts = true
+	for range 2 {
+		r.memory = vfs.NewMem()
+		r.restart()
+		require.True(t, r.Group(1).CutOff())
 	}
 }
 
@@ -96,23 +171,25 @@ func TestADamagedReceiptIsReplaced(t *testing.T) {
 	r.flip(r.disk, r.receipt.path(), 3)
 	r.memory = vfs.NewMem()
 	r.restart()
-	require.False(t, r.Group(1).RolledBack() || r.Group(1).CutOff())
+	require.False(t, r.Group(1).RolledBack())
+	require.True(t, r.Group(1).CutOff(), "the end of the log may have vanished too")
 	r.grow(1, 1)
 	r.reboot()
-	require.Equal(t, r.chain, r.receipt.read())
+	require.False(t, r.Group(1).RolledBack() || r.Group(1).CutOff())
+	require.Equal(t, receipt{2, uint64(r.inNewestFile(r.end)), true}.encode(), r.read(r.receipt.path()))
 }
 
 func TestReceiptsCanBeTurnedOffAndOnAgain(t *testing.T) {
 	r := rigWithReceipts(t)
 	for _, on := range []bool{false, true, true} {
-		r.settings.Receipts = on
+		r.settings.StrictReceipts = on
 		r.reboot()
 		require.False(t, r.Group(1).RolledBack() || r.Group(1).CutOff())
 		r.grow(1, 3)
 	}
 }
 
-func TestWithoutAReceiptEveryBadByteInTheLastBatchLeavesADoubt(t *testing.T) {
+func TestBeforeItsReceiptIsSyncedEveryBadByteInTheLastBatchLeavesADoubt(t *testing.T) {
 	r := newRig(t)
 	r.grow(1, 3)
 	from := r.end

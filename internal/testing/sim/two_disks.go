@@ -14,8 +14,8 @@ import (
 // spoilTwoDisks gives two replicas of one shard bad disks, in quick succession. The shard may
 // then wait, until the second disk is put back as an operator would. It must never forget.
 //
-// A copy that is restored during a reboot goes unnoticed, and so does damage at the end of the log. Package
-// recovery says why nothing can make up for two such disks. So the marks are kept unless one disk is wiped.
+// A copy that is restored during a reboot goes unnoticed, and so does damage to batches that were written just before
+// a loss of power. Package recovery says why nothing can make up for two such disks. So the marks are kept unless one disk is wiped.
 func (w *world) spoilTwoDisks() {
 	first := w.anyNode()
 	groupPeers := w.groupPeers(first)

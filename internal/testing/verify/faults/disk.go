@@ -19,7 +19,8 @@ type file struct {
 	modified time.Time
 }
 
-// filesIn lists the files under dir, the most recently written first.
+// filesIn lists the files under dir, the most recently written first. The log's receipt comes last, because it is
+// written after every batch, and would draw all the damage that is meant for those.
 func filesIn(dir string) ([]file, error) {
 	var files []file
 	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
@@ -28,7 +29,11 @@ func filesIn(dir string) ([]file, error) {
 		}
 		info, err := entry.Info()
 		if err == nil && info.Size() > 0 {
-			files = append(files, file{path, info.Size(), info.ModTime()})
+			f := file{path: path, size: info.Size()}
+			if entry.Name() != "receipt" {
+				f.modified = info.ModTime()
+			}
+			files = append(files, f)
 		}
 		return err
 	})

@@ -21,7 +21,7 @@ import (
 // waits, the harness acts as the operator and puts the copies back. Nothing is lost that way, so
 // the record is held to every rule as usual.
 //
-// Only a wiped disk comes with a reboot here. An older or torn disk after a reboot, beside a third
+// Only a wiped disk comes with a reboot here. An older disk after a reboot, beside a third
 // replica that lacks the same writes, leaves no trace of those writes anywhere, so no engine can notice.
 
 var badDisks = []record.Kind{record.Wipe, record.Rollback, record.Tear, record.Corrupt}

@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// A logDamage harms what a segment of the log has gained since it had some earlier contents.
+type logDamage func(segment *inode, earlier []byte)
+
+// zeroEnd leaves the first bytes of a batch, as a torn write can.
+func zeroEnd(segment *inode, earlier []byte) {
+	const remains = 24
+	same := 0
+	for same < len(earlier) && segment.data[same] == earlier[same] {
+		same++
+	}
+	clear(segment.data[min(same+remains, len(segment.data)):])
+}
+
+func vanishEnd(segment *inode, earlier []byte) { segment.data = earlier }
+
+// startAndDamage has A and B acknowledge a start without C. After a pause some of the two lose power, and with that all
+// writes to their receipts that are not synced. Their logs are damaged from the start on. It returns copies of their sound
+// disks, and a function that restarts them and C.
+func (w *world) startAndDamage(pause time.Duration, damage logDamage, victims ...*node) (starts []*record.Call, sound []*inode, restart func()) {
+	w.revise(w.nodes[0], 1)
+	w.startRevised(w.nodes[0])
+	restarts := []func(){w.stop(record.Kill, w.nodes[2])}
+	w.sleep(5 * time.Second)
+	var before []*inode
+	for _, n := range victims {
+		before = append(before, n.process.files.root.logDir().clone())
+	}
+	starts = []*record.Call{w.insist(w.identify(record.Request{Op: record.Start, Process: revised}))}
+	if pause > 0 {
+		w.sleep(pause)
+	}
+	for i, n := range victims {
+		n.process.files.root.logDir().entries["receipt"].loseWrites(w.rand, false)
+		restarts = append(restarts, w.stop(record.Reboot, n))
+		sound = append(sound, n.backUp())
+		log := n.disk.logDir()
+		for _, name := range slices.Sorted(maps.Keys(log.entries)) {
+			switch earlier := before[i].entries[name]; {
+			case !strings.HasSuffix(name, ".log"):
+			case earlier == nil:
+				log.replace(name, nil)
+			default:
+				damage(log.entries[name], earlier.data)
+			}
+		}
+	}
+	return starts, sound, func() {
+		for _, restart := range restarts {
+			restart()
+		}
+	}
+}
+
+func (n *inode) logDir() *inode { return n.find(n.nodeDir() + "/log") }
+
+// untilReceipt is how long the simulated disks need to sync a batch's receipt.
+const untilReceipt = 25 * time.Millisecond
+
+func TestTwoLogsWithDamagedEndsMakeTheShardWait(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]logDamage{"zeroed": zeroEnd, "vanished": vanishEnd} {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			mustHold(t, reliablePlan(seed, 3), func(w *world) {
+				pair := w.nodes[:2]
+				starts, sound, restart := w.startAndDamage(untilReceipt, damage, pair...)
+				endWait := w.logFault(record.SlowDisk, "two bad disks", pair, nil)
+				restart()
+				w.sleep(5 * time.Second)
+				w.mustNotDeny(pair[1], starts)
+				for _, n := range pair {
+					w.mustSay(n, "has lost its data, and so have nodes")
+				}
+				w.exchangeDisks(record.Kill, pair, sound)
+				endWait()
+				w.awaitReady()
+				w.mustKeep(starts)
+			})
+		})
+	}
+}
+
+// A is dead, B reboots with a damaged log, and the operator answers the wait with --trust-disks.
+func TestDisksThatAreTrustedAfterTheRebootLoseNothingToDamage(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		pause  time.Duration
+		damage logDamage
+	}{{0, zeroEnd}, {untilReceipt, vanishEnd}} {
+		eachSeed(t, fmt.Sprint("after-", c.pause), func(t *testing.T, seed uint64) {
+			mustHold(t, reliablePlan(seed, 3), func(w *world) {
+				b := w.nodes[1]
+				starts, _, restart := w.startAndDamage(c.pause, c.damage, b)
+				restartA := w.stop(record.Kill, w.nodes[0])
+				endDamage := w.logFault(record.Tear, "", []*node{b}, nil)
+				w.trustDisks = true
+				restart()
+				w.sleep(5 * time.Second)
+				w.mustNotDeny(b, starts)
+				restartA()
+				endDamage()
+				w.awaitReady()
+				w.mustKeep(starts)
+			})
+		})
+	}
+}
