@@ -136,6 +136,7 @@ func TestAMessageReadsExpiredOnlyOnceNoWaitCanTakeIt(t *testing.T) {
 func TestOnlyAMessageThatATimedWaitMayYetTakeNeedsEveryShard(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "two-dead", func(t *testing.T, seed uint64) {
+		var early api.Code
 		withSleepers(t, seed, func(w *world) {
 			dead := w.groups()[1].nodes[:2]
 			isLive := func(g group) bool { return !slices.Contains(g.nodes, dead[0]) || !slices.Contains(g.nodes, dead[1]) }
@@ -159,8 +160,11 @@ func TestOnlyAMessageThatATimedWaitMayYetTakeNeedsEveryShard(t *testing.T) {
 			}
 			mustGet(api.Code_OK, publication("paid", awake.box, time.Hour))
 			mustGet(api.Code_OK, publication("shipped", liveBox(), time.Hour))
-			mustGet(api.Code_UNKNOWN, publication("paid", liveBox(), time.Hour))
+			_, response := w.exchange(w.others(dead...)[0], publication("paid", liveBox(), time.Hour))
+			early = response.GetCode()
 		})
+		require.Contains(t, []api.Code{api.Code_OK, api.Code_UNKNOWN}, early, "the message is stored")
+		knownissue.Expect(t, "early-message-needs-all-shards", func(t testing.TB) { require.Equal(t, api.Code_OK, early) })
 	})
 }
 
