@@ -13,3 +13,6 @@ But when the peer's clock fell back by 400 ms, the agreed time was that much ahe
 **Test.** `TestTwoReplicasAnswerWritesOverAVerySlowLink` in `internal/testing/sim/late_test.go` fails without the fix. `TestTwoReplicasFireTimersInTimeOverAVerySlowLink` and `TestTwoReplicasAnswerWritesOverAnEvenSlowerLink` are expected to fail.
 
 **Cost.** If a frame is lost and the mesh does not notice, its call is repeated four round trips later than before. On a quick network that is a few milliseconds.
+
+**Review.** A second person sent the starts through a node without a replica that is near the leader, and they still got 504 at 700 ms. A leader's answer to a ping now says how far its nearest follower is, and
+`TestTwoReplicasAnswerAnotherNodesWritesOverAVerySlowLink` fails without that. A route through a silent neighbour was never given up once an attempt could last as long as its request, which `TestASilentNeighbourIsGivenUpHoweverSlowTheLeaderWas` now rules out.

@@ -44,7 +44,7 @@ func (rn *raftNode) serve(call *wire.Call, reply Reply) {
 	}
 	switch call.Kind {
 	case wire.Call_PING:
-		reply(&wire.Reply{Leader: rn.host.Self, Term: rn.term})
+		reply(&wire.Reply{Leader: rn.host.Self, Term: rn.term, Reach: wire.Microseconds(rn.commitLinkDelay())})
 	case wire.Call_CONTROL_STATE:
 		reply(&wire.Reply{ControlState: rn.replica.controlState})
 	case wire.Call_OVERRIDE:

@@ -437,6 +437,8 @@ type Reply struct {
 	Group  uint64 `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
 	Leader uint64 `protobuf:"varint,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term   uint64 `protobuf:"varint,9,opt,name=term,proto3" json:"term,omitempty"`
+	// The leader's answer to a PING also has the round trip to its nearest follower in microseconds, if that is long.
+	Reach uint32 `protobuf:"varint,15,opt,name=reach,proto3" json:"reach,omitempty"`
 	// Why the group is OVERLOADED.
 	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Answers a LEASE: the shard has more jobs of the type.
@@ -526,6 +528,13 @@ func (x *Reply) GetLeader() uint64 {
 func (x *Reply) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Reply) GetReach() uint32 {
+	if x != nil {
+		return x.Reach
 	}
 	return 0
 }
@@ -1957,7 +1966,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x04PING\x10\x04\x12\x11\n" +
 	"\rCONTROL_STATE\x10P\x12\x10\n" +
 	"\fFIRST_ANSWER\x10Z\x12\r\n" +
-	"\bOVERRIDE\x10\x8c\x01\"\xb9\x04\n" +
+	"\bOVERRIDE\x10\x8c\x01\"\xcf\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1e.millrace.wire.v1.Reply.StatusR\x06status\x121\n" +
@@ -1965,7 +1974,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12\x14\n" +
 	"\x05group\x18\x05 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06leader\x18\x06 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\t \x01(\x04R\x04term\x12\x16\n" +
+	"\x04term\x18\t \x01(\x04R\x04term\x12\x14\n" +
+	"\x05reach\x18\x0f \x01(\rR\x05reach\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x12\n" +
 	"\x04more\x18\b \x01(\bR\x04more\x12\x14\n" +
 	"\x05model\x18\n" +

@@ -117,6 +117,33 @@ func TestTwoReplicasAnswerWritesOverAVerySlowLink(t *testing.T) {
 	})
 }
 
+// The node that takes the starts has no replica of their shard, and is near one of the two.
+func TestTwoReplicasAnswerAnotherNodesWritesOverAVerySlowLink(t *testing.T) {
+	t.Parallel()
+	for slow := 1; slow <= 2; slow++ {
+		eachSeed(t, fmt.Sprint("slow-replica-", slow), func(t *testing.T, seed uint64) {
+			runScript(t, reliablePlan(seed, 6), func(w *world) {
+				w.deploy(sketched("nap", "doze: intermediateCatchEvent; duration PT10S\nstart -> doze -> end"))
+				shard := w.shardOf(record.Key(w.command(startNap()).Key))
+				defer w.stop(record.Kill, shard.nodes[0])()
+				defer w.slowLinks(shard.nodes[slow], 700*time.Millisecond)()
+				w.sleep(20 * time.Second)
+				var ids []string
+				for len(ids) < 10 {
+					if id := w.fresh("nap"); w.shardOfBox(id).id == shard.id {
+						ids = append(ids, id)
+					}
+				}
+				all(w, ids, func(id string) {
+					w.sleep(time.Duration(slices.Index(ids, id)) * time.Second)
+					_, response := w.exchange(w.others(shard.nodes...)[0], &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "nap", BusinessId: id}}})
+					w.must(response.Code == api.Code_OK, "a start got %v", response)
+				})
+			})
+		})
+	}
+}
+
 func TestTwoReplicasAnswerWritesOverAnEvenSlowerLink(t *testing.T) {
 	t.Parallel()
 	codes := startsBesideSlowPair(t, 1, 1300*time.Millisecond, 20)

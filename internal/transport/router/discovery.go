@@ -56,6 +56,7 @@ func (rt *route) forgetLeader() {
 func (rt *route) learnLeader(reply *wire.Reply, via uint64) {
 	rt.leader = reply.Leader
 	rt.term = reply.Term
+	rt.reach = time.Duration(reply.Reach) * time.Microsecond
 	rt.via = via
 }
 

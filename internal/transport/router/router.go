@@ -131,6 +131,8 @@ type Router struct {
 type route struct {
 	group        uint64
 	leader, term uint64
+	// reach is the round trip from the leader to its nearest follower, as the leader last said. It is zero if that is short.
+	reach time.Duration
 	// via is the node that calls are sent to: the leader, or a node that can reach it when this node cannot.
 	// It is zero while the leader is unknown.
 	via    uint64
@@ -290,7 +292,7 @@ func (r *Router) reviewAttempts() {
 			continue
 		}
 		route := req.route
-		timedOut := now-req.sentAt > resendAfter && now-req.sentAt > resendAfter+r.linkDelay(req)
+		timedOut := now-req.sentAt > resendAfter && (now >= req.Deadline || now-req.sentAt > resendAfter+r.linkDelay(req))
 		if timedOut && route.via == req.via && route.via != route.leader {
 			route.forgetLeader()
 		}
@@ -326,7 +328,8 @@ func (r *Router) reviewAttempts() {
 }
 
 // linkDelay returns how long an attempt may take for the distance alone. One that is given up sooner would only be
-// followed by another that takes as long.
+// followed by another that takes as long. This node may be near a leader that is far from its followers, and the check of a
+// slow route then brings word of that.
 func (r *Router) linkDelay(req *Request) time.Duration {
 	var nearest time.Duration
 	for _, node := range r.ShardMap().Placement(req.route.group).GetReplicas() {
@@ -334,7 +337,7 @@ func (r *Router) linkDelay(req *Request) time.Duration {
 			nearest = roundTrip
 		}
 	}
-	return writeRoundTrips * nearest
+	return writeRoundTrips * max(nearest, req.route.reach)
 }
 
 // retry makes another attempt, unless the request is a call for jobs that may have been served. Each attempt of that takes other jobs.

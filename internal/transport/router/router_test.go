@@ -419,6 +419,21 @@ func TestANodeThatIsCutOffCallsThroughANeighbour(t *testing.T) {
 	require.False(t, r.takeAttempt(2).call.Forward, "the leader can be reached again")
 }
 
+func TestASilentNeighbourIsGivenUpHoweverSlowTheLeaderWas(t *testing.T) {
+	r := newRig(t)
+	r.suspects = map[uint64]bool{2: true, 3: true, 4: true}
+	req := r.request(Slot(0), wire.Call_WRITE)
+	r.clock.Advance(directSearch)
+	ping := r.takePing(neighbour, shard)
+	r.router.ReceiveReply(neighbour, &wire.Reply{Id: ping.call.Id, Group: shard, Leader: 2, Term: 1, Reach: wire.Microseconds(2 * time.Second)})
+	r.takeAttempt(neighbour)
+	r.clock.Advance(Timeout)
+	require.True(t, req.done)
+
+	r.request(Slot(0), wire.Call_WRITE)
+	r.requireNoAttempt()
+}
+
 func TestAForwardedPingDoesNotReplaceADirectRoute(t *testing.T) {
 	r := newRig(t)
 	r.request(Slot(0), wire.Call_WRITE)

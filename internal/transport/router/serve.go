@@ -141,7 +141,7 @@ func (r *Router) answerHeld(h *heldPings) {
 				return
 			}
 			for _, ping := range h.pings {
-				r.Transport.Send(ping.from, mesh.Reply, mesh.Batched, &wire.Reply{Id: ping.id, Group: h.group, Leader: reply.Leader, Term: reply.Term})
+				r.Transport.Send(ping.from, mesh.Reply, mesh.Batched, &wire.Reply{Id: ping.id, Group: h.group, Leader: reply.Leader, Term: reply.Term, Reach: reply.Reach})
 			}
 			h.pings = nil
 		})
