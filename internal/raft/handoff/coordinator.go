@@ -55,7 +55,19 @@ type Coordinator struct {
 	// since is when it began to watch in this term.
 	since   time.Duration
 	reports map[uint64]report
+	// stalls counts the reports of Stalled in this term.
+	stalls uint64
 }
+
+// A Round is the time from a leader's election, or from a report of Stalled, until the next.
+//
+// A node that has lost its disk reports Stalled, and may be told that its successors are new. No seal may then rest on
+// what it said before, although that can still be on its way to this leader or the next. So Ready counts only
+// in answer to a request of the current round.
+type Round struct{ Term, Stalls uint64 }
+
+// Round returns the round that a request for checkpoints is to name.
+func (c *Coordinator) Round() Round { return Round{c.term, c.stalls} }
 
 type report struct {
 	stage Stage
@@ -63,14 +75,19 @@ type report struct {
 	heardAt, progressAt time.Duration
 }
 
-// OnReport records a participant's stage. It is ignored before the first Tick of the leader's term.
-func (c *Coordinator) OnReport(now time.Duration, term, from uint64, stage Stage) {
+// OnReport records a participant's stage, given the round of the latest request that the participant has had.
+// It is ignored before the first Tick of the leader's term.
+func (c *Coordinator) OnReport(now time.Duration, term, from uint64, stage Stage, asked Round) {
 	if c.state == idle || term != c.term {
 		return
+	}
+	if asked != c.Round() {
+		stage = min(stage, Current)
 	}
 	latest := report{stage: stage, heardAt: now, progressAt: now}
 	if stage == Stalled {
 		latest.progressAt = c.reports[from].progressAt
+		c.stalls++
 	}
 	c.reports[from] = latest
 }

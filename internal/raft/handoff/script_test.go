@@ -20,6 +20,8 @@ type world struct {
 	participant Participant
 	local       Local
 	birth       Birth
+	// delayed is the round that a report on its way answers.
+	delayed Round
 }
 
 // Each case of a script has one event on a line, and then what the machines answered.
@@ -60,7 +62,11 @@ func (w *world) step(t *testing.T, words []string) (answer string) {
 	case "report":
 		stages := map[string]Stage{"stalled": Stalled, "copying": Copying, "current": Current, "ready": Ready}
 		require.Contains(t, stages, words[2])
-		w.coordinator.OnReport(w.now, w.term, number(1), stages[words[2]])
+		w.coordinator.OnReport(w.now, w.term, number(1), stages[words[2]], w.coordinator.Round())
+	case "send-ready":
+		w.delayed = w.coordinator.Round()
+	case "deliver-ready":
+		w.coordinator.OnReport(w.now, w.term, number(1), Ready, w.delayed)
 	case "tick", "tick-during-backup":
 		action, stalled := w.coordinator.Tick(w.now, w.term, []uint64{1, 2}, words[0] == "tick")
 		if len(stalled) > 0 {

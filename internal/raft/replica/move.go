@@ -61,6 +61,7 @@ func (r *Replica) update(config GroupConfig) {
 	if config.Move.ID != r.Move.ID {
 		r.mover.participant = handoff.Participant{}
 		r.mover.coordinator = handoff.Coordinator{}
+		r.mover.asked = handoff.Round{}
 	}
 	r.Move = config.Move
 	r.Preamble = config.Preamble
@@ -79,6 +80,8 @@ type mover struct {
 	forks int
 	// nonce tells the answers to this run's reports from those to an earlier run's. It is zero until the first report.
 	nonce uint64
+	// asked is the round of the latest request for a checkpoint.
+	asked handoff.Round
 }
 
 func (m *mover) tick() {
@@ -112,7 +115,7 @@ func (m *mover) reportStage() {
 		m.nonce = r.host.Rand.Uint64()
 	}
 	for _, node := range r.Replicas {
-		m.send(node, &wire.MoveProgress{Stage: wire.MoveProgress_Stage(stage), Nonce: m.nonce})
+		m.send(node, &wire.MoveProgress{Stage: wire.MoveProgress_Stage(stage), Nonce: m.nonce, Term: m.asked.Term, Stalls: m.asked.Stalls})
 	}
 	if stage >= handoff.Current {
 		for _, successor := range r.host.successors(r.Move.ID) {
@@ -158,6 +161,7 @@ func (m *mover) send(to uint64, message *wire.MoveProgress) {
 func (m *mover) receive(from uint64, message *wire.MoveProgress) {
 	r := m.replica
 	now := r.host.Runtime.Now()
+	round := handoff.Round{Term: message.Term, Stalls: message.Stalls}
 	switch {
 	case message.Move != r.Move.ID:
 	case message.Unsealed:
@@ -165,12 +169,13 @@ func (m *mover) receive(from uint64, message *wire.MoveProgress) {
 			r.host.tellSuccessors(r.Move.ID, true)
 		}
 	case message.CheckpointNow:
+		m.asked = round
 		mustWrite := m.participant.OnCheckpointRequest(now, m.local(now))
 		if mustWrite && r.lifecycle.logReconciled() {
 			r.applier.Post(r.applier.checkpointer.beginUrgently)
 		}
 	case r.serving() && slices.Contains(r.Move.Nodes, from):
-		m.coordinator.OnReport(now, r.node.term, from, handoff.Stage(message.Stage))
+		m.coordinator.OnReport(now, r.node.term, from, handoff.Stage(message.Stage), round)
 		// A seal that is on its way rests on what the node reported before it lost its disk, and a read would miss it.
 		if handoff.Stage(message.Stage) == handoff.Stalled && !m.coordinator.HasProposed() {
 			m.confirmUnsealed(from, message.Move, message.Nonce)
@@ -206,8 +211,9 @@ func (m *mover) coordinate() {
 		r.logger.Warn("abandoning a move", "move", r.Move.ID, "stalled nodes", stalled)
 		m.propose(handoff.Decision{Group: r.ID, Move: r.Move.ID})
 	case handoff.RequestCheckpoints:
+		round := m.coordinator.Round()
 		for _, node := range r.Move.Nodes {
-			m.send(node, &wire.MoveProgress{CheckpointNow: true})
+			m.send(node, &wire.MoveProgress{CheckpointNow: true, Term: round.Term, Stalls: round.Stalls})
 		}
 	}
 }

@@ -1185,7 +1185,10 @@ type MoveProgress struct {
 	// From the leader: the group has not been sealed, so its successors have had no writes.
 	Unsealed bool `protobuf:"varint,5,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
 	// A report carries a number that differs at each start of its node. The answer "unsealed" repeats it.
-	Nonce         uint64 `protobuf:"varint,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"varint,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// These name the round of a request for a checkpoint. A report repeats those of the latest request.
+	Term          uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	Stalls        uint64 `protobuf:"varint,8,opt,name=stalls,proto3" json:"stalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1258,6 +1261,20 @@ func (x *MoveProgress) GetUnsealed() bool {
 func (x *MoveProgress) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *MoveProgress) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *MoveProgress) GetStalls() uint64 {
+	if x != nil {
+		return x.Stalls
 	}
 	return 0
 }
@@ -2053,14 +2070,16 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06leader\x18\a \x01(\x04R\x06leader\"/\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x88\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xb4\x02\n" +
 	"\fMoveProgress\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\x04R\x04move\x12:\n" +
 	"\x05stage\x18\x03 \x01(\x0e2$.millrace.wire.v1.MoveProgress.StageR\x05stage\x12%\n" +
 	"\x0echeckpoint_now\x18\x04 \x01(\bR\rcheckpointNow\x12\x1a\n" +
 	"\bunsealed\x18\x05 \x01(\bR\bunsealed\x12\x14\n" +
-	"\x05nonce\x18\x06 \x01(\x04R\x05nonce\"9\n" +
+	"\x05nonce\x18\x06 \x01(\x04R\x05nonce\x12\x12\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\x12\x16\n" +
+	"\x06stalls\x18\b \x01(\x04R\x06stalls\"9\n" +
 	"\x05Stage\x12\v\n" +
 	"\aSTALLED\x10\x00\x12\v\n" +
 	"\aCOPYING\x10\x01\x12\v\n" +
