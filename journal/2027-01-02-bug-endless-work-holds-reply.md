@@ -17,3 +17,5 @@ So it may not acknowledge the start while the loop runs, and "unknown" is the on
 `TestAStartIsAcknowledgedAlthoughItsLoopNeverTakesItsExit` and `TestRequestsThatOutrunADecisionAndAChildAreAcknowledged` in `internal/shard/known_issues_test.go` are expected to fail.
 
 **Cost.** An instance's barrier row has two more fields, and is read and often written in each step of an instance that has work left.
+
+**Review.** A second person sent bursts of requests along random paths of decisions, calls, throws and kept messages. That found [two ways to an early acknowledgement](2027-01-02-bug-busy-instance-acknowledges-early.md), which are mended.

@@ -9,9 +9,13 @@ The event happens in its turn. If the earlier paths have ended the scope by then
 
 **Still open.** The event interrupts whatever still runs after 1,024 steps, or after 32 steps and 30 s. A timer waits for 3 s instead. No bound can be right for every model: whether a loop ends cannot be decided, and an endless one must be interrupted.
 A cancellation, also of a child by its parent or of an ad-hoc subprocess's paths, still takes effect at once. So does a message for an instance that is at its limit of 4 MiB.
+A published message that lapses in a suspended instance, or behind a long path, does not pass to another instance. Its sender has been told who took it, and could otherwise be answered only when the suspension ends.
 
 **Test.** `internal/process/interruption_test.go`. `TestAnInterruptionLetsEarlierPathsRun` fails without the fix for each kind of event, and so do `FuzzAPauseChangesNoOutcomeOfARandomModel` and `FuzzPlacementChangesNoHistory`, which now draw interruptions.
-`TestAnInterruptionWaitsForAPathThatTakesMinutes` is expected to fail.
+`TestAnInterruptionWaitsForAPathThatTakesMinutes` is expected to fail, and so is `TestAMessagePassesToTheNextTakerIfASuspendedInstanceWillLeaveItsScope` in `internal/shard`.
 
 **Cost.** The journal has the new event `INTERRUPTION_POSTPONED`, and an event for each wait that is closed early. Snapshots have new fields. An endless loop is interrupted only after those limits, and a modification of that scope is refused meanwhile.
-A published message that lapses has been delivered to its instance, and so neither expires nor passes to another.
+A paused instance first runs a step, or its backlog, before it takes a published message for such an event.
+
+**Review.** A second person found three faults, which are mended. A lapsed message with no time to live interrupted a later turn of its loop, and now expires (`MESSAGE_EXPIRED`). A briefly paused instance kept a message from the next taker. Searches showed the subscription that took it as deleted.
+The tests are in the `interruption_test.go` of `internal/shard` and of `internal/process`. The fuzz tests held for over 100,000 random models, also with decisions and with most steps cut short.

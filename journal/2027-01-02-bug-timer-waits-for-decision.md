@@ -16,3 +16,5 @@ So one of the two waits, and P5 and P9 give way to the right answer. For that re
 `TestAResultMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog` in `internal/shard/known_issues_test.go` is expected to fail.
 
 **Cost.** A task that a timer passes journals its variables once more, in the new event `VARIABLES_KEPT`, and they count towards the instance's 4 MiB until it has its answer.
+
+**Review.** A second person read the fix, and ran the random models with decisions added, through repairs, snapshots and replay. Nothing broke. The way in which decisions were counted as steps [mixed variables](2027-01-02-bug-long-path-sees-later-variables.md), which is an older bug.

@@ -53,6 +53,9 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		return inst.applyArrival(e)
 	case messageReceived, messageConsumed, publicationConsumed:
 		return inst.applyMessage(e)
+	case publicationExpired:
+		_, ok := inst.takeFromInbox(publishedName(e.name, e.correlationKey))
+		return ok
 	case timerFired, signalReceived:
 		if inst.startedBy(e) {
 			inst.put(inst.newestToken(), e.destination, e.variables)
@@ -325,7 +328,7 @@ func (inst *Instance) applyMessage(e *event) bool {
 		doc, ok := inst.takeFromInbox(inboxName(e))
 		return ok && inst.applyTrigger(e, doc)
 	case e.element.Kind == bpmn.Root || e.number == toInbox:
-		inst.addToInbox(inboxName(e), inboxMessage{inst.Version, e.variables})
+		inst.addToInbox(inboxName(e), inboxMessage{inst.Version, e.variables, e.dueAt})
 	case inst.startedBy(e):
 		inst.StartMessage = e.name
 		inst.StartCorrelationKey = e.correlationKey

@@ -172,12 +172,13 @@ func (b *backlog) noteStep(version uint64, now int64) {
 	}
 }
 
-// PauseBefore returns the timer of the instance's pause, if that is due and the event that w waits for would
-// terminate a scope, and so perhaps paths that have yet to run. Otherwise it returns nil.
+// PauseBefore returns the timer of the instance's pause, if that is due and the event that w waits for had better come after
+// the paths that have yet to run: it would terminate a scope, or they may trigger a conditional event. Otherwise it
+// returns nil. w is nil for a request.
 func (inst *Instance) PauseBefore(w *Wait, now int64) *Wait {
-	endsScope := !w.StaysOpen() && w.token.children > 0
+	endsScope := w != nil && !w.StaysOpen() && w.token.children > 0
 	hasPaths := len(inst.arrivals) > 0 || inst.HasBacklog()
-	if endsScope && hasPaths && inst.paused() && !inst.Suspended() && inst.pause.DueAt <= now {
+	if (endsScope || inst.Awaits(ConditionWait)) && hasPaths && inst.paused() && !inst.Suspended() && inst.pause.DueAt <= now {
 		return inst.pause
 	}
 	return nil

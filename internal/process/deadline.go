@@ -76,6 +76,14 @@ func (r *Runner) timeOutDirectly(timer *Wait) {
 	}
 }
 
+// noteEarlierWork is called when a step has taken its input. A timer may be behind the work that it goes on with, whatever that input was.
+func (r *Runner) noteEarlierWork() {
+	if r.wasBehind && r.unaskedBy == 0 {
+		r.unaskedBy = r.inst.Version
+		r.askedClosings = len(r.closings.waits)
+	}
+}
+
 // timeOutIndirectly ends a step that a timer may have set off. It does the same for the waits with an indirect
 // deadline that the step has closed. completing says that the process's own waits are about to close too.
 func (r *Runner) timeOutIndirectly(completing bool) {
@@ -88,7 +96,7 @@ func (r *Runner) timeOutIndirectly(completing bool) {
 			ended = append(ended, w)
 		}
 	}
-	for _, w := range r.closings.waits {
+	for _, w := range r.closings.waits[r.askedClosings:] {
 		collect(w)
 	}
 	if r.mustTerminate { // A runtime instruction is about to close them all, and the model knows nothing of that.

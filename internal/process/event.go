@@ -114,6 +114,7 @@ const (
 	publicationConsumed
 	variablesKept
 	scopeReopened
+	publicationExpired
 )
 
 var eventKinds = [...]struct {
@@ -234,6 +235,7 @@ var eventKinds = [...]struct {
 	publicationConsumed:   {name: "RESULT_RESUMED"},
 	variablesKept:         {name: "VARIABLES_KEPT"},
 	scopeReopened:         {name: "SCOPE_REOPENED"},
+	publicationExpired:    {name: "MESSAGE_EXPIRED"},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be

@@ -426,7 +426,7 @@ func (h *harness) checkTree(t *token) {
 		for _, catch := range t.element.Catches {
 			// A timer may have fired for the last time.
 			mayBeClosed := isTimer(catch.Trigger) || catch.Kind == bpmn.StartEvent && t.interrupted
-			check(mayBeClosed || t.waitsFor(catch), "does not listen for "+catch.ID)
+			check(mayBeClosed || t.waitOf(catch) != 0, "does not listen for "+catch.ID)
 		}
 	}
 	for _, gateway := range t.element.Joins {
@@ -434,14 +434,6 @@ func (h *harness) checkTree(t *token) {
 		busy := t.arrivals > 0 || slices.ContainsFunc(inst.tokens, func(u *token) bool { return u.parent == t && u.element == gateway })
 		check(busy || !(&Runner{inst: inst}).mayJoin(t, gateway), "has a join that could go on")
 	}
-}
-
-func (t *token) waitsFor(catch *bpmn.Element) bool {
-	w := t.waits
-	for w != nil && w.element != catch {
-		w = w.next
-	}
-	return w != nil
 }
 
 // checkAlive requires an active instance to have a wait or an incident. Queued work has the wait of its pause.

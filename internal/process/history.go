@@ -61,6 +61,8 @@ type recorder struct {
 	open map[uint64]*Record
 	// flows has the ids of the flows that have a record.
 	flows map[string]bool
+	// interrupting is the ID of the wait whose event was last postponed as an interruption. A later event closes it.
+	interrupting uint64
 }
 
 // recordings says for each kind of search how to note an event, and how to complete a record that is still
@@ -353,6 +355,9 @@ func (r *recorder) noteSubscription(m *moment) {
 	if m.kind == messageWaitOpened {
 		r.open[r.inst.Version] = r.add(r.inst.Version, nil)
 	}
+	if m.kind == interruptionPostponed {
+		r.interrupting = m.token.waitOf(m.element)
+	}
 	for _, w := range m.closed {
 		record := r.open[w.ID]
 		if record == nil {
@@ -366,10 +371,21 @@ func (r *recorder) noteSubscription(m *moment) {
 		record.Item.Wait.Since = m.time
 		record.Item.EndedAt = m.time
 		record.Item.State = "DELETED"
-		if m.subject == w.ID && (m.kind == messageReceived || m.kind == messageConsumed) {
+		takesMessage := m.kind == messageReceived || m.kind == messageConsumed || m.kind == publicationConsumed
+		if m.subject == w.ID && takesMessage || w.ID == r.interrupting {
 			record.Item.State = "CORRELATED"
 		}
 	}
+}
+
+// waitOf returns the ID of t's wait for a catch event, or zero.
+func (t *token) waitOf(catch *bpmn.Element) uint64 {
+	for w := t.waits; w != nil; w = w.next {
+		if w.element == catch {
+			return w.ID
+		}
+	}
+	return 0
 }
 
 func (r *recorder) completeSubscription(id uint64, record *Record) {

@@ -114,7 +114,9 @@ type execution struct {
 	// first. Between steps there are none, unless a step was cut short.
 	arrivals []arrival
 	inbox    inbox
-	backlog  backlog
+	// published has the inbox's names of published messages, in order.
+	published []string
+	backlog   backlog
 	// localBytes is the exact size of all data outside the root scope: local variables, held results,
 	// user tasks, loop state and the inbox.
 	localBytes int

@@ -20,7 +20,8 @@ import (
 //  2. The waits that the termination would close are closed at once, and their elements take no further request.
 //     Those elements are doomed. Any wait that the earlier paths open in them is closed at the end of its step.
 //  3. In its turn the event happens, unless the earlier paths have ended the scope. In that case it would have
-//     come too late without the pause as well. It lapses, and a message stays in the inbox for the next wait.
+//     come too late without the pause as well. It lapses, and a message stays in the inbox for the next wait,
+//     a published one for its time to live.
 type interruption struct {
 	// name is that of a message or a signal, or a thrown code.
 	name, correlationKey string
@@ -73,6 +74,7 @@ func (r *Runner) postponeInterruption(t *token, catch *bpmn.Element, e *event, d
 	case e.kind == messageReceived:
 		e.element = catch
 		e.number = toInbox
+		e.dueAt = r.keepUntil
 		e.destination = nowhere
 		r.emit(e)
 	case e.kind == signalReceived:

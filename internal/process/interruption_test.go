@@ -2,6 +2,8 @@ package process
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,6 +53,13 @@ func inEachPause(t *testing.T, model string, test func(h *harness, take func(inp
 
 func (h *harness) route() string { return string(h.live.root.lookup("route")) }
 
+// subscriptionAt returns the state in which a search finds an element's first subscription.
+func (h *harness) subscriptionAt(id string) string {
+	records, err := h.live.History(api.Search_MESSAGE_SUBSCRIPTIONS, [][]byte{h.journal})
+	require.NoError(h.t, err)
+	return records[slices.IndexFunc(records, func(r *Record) bool { return r.Item.Wait.ElementId == id })].Item.State
+}
+
 func TestAnInterruptionLetsEarlierPathsRun(t *testing.T) {
 	lost := []byte(`{"why":"lost"}`)
 	atWait := func(h *harness) input { return end(h.waitAt("stop"), lost) }
@@ -87,6 +96,9 @@ func TestAnInterruptionLetsEarlierPathsRun(t *testing.T) {
 					require.Equal(h.t, `["Leeds","Hull",`+c.why+`]`, h.route())
 					require.Equal(h.t, api.State_COMPLETED, h.live.State)
 					h.checkHistory()
+					if strings.HasPrefix(c.trigger, "message") {
+						require.Equal(h.t, "CORRELATED", h.subscriptionAt("stop"))
+					}
 				})
 			})
 		}
@@ -129,6 +141,7 @@ trip -> other`
 		require.Equal(h.t, `["Hull"]`, h.route())
 		require.NotNil(h.t, h.waitAt("other"))
 		require.Empty(h.t, h.live.inbox)
+		require.Equal(h.t, "CORRELATED", h.subscriptionAt("next"))
 	})
 }
 

@@ -1,6 +1,8 @@
 package process
 
 import (
+	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -12,6 +14,8 @@ type Message struct {
 	Key                  uint64
 	Name, CorrelationKey string
 	Variables            []byte
+	// TimeToLive is in milliseconds. It matters only if the message has to wait in the inbox.
+	TimeToLive int64
 }
 
 func (m *Message) received() event {
@@ -33,6 +37,7 @@ func (r *Runner) Correlate(inst *Instance, c Cause, waitID uint64, m Message) []
 	r.begin(inst, &c)
 	e := m.received()
 	e.name = w.Name
+	r.keepUntil = c.Time + m.TimeToLive
 	r.trigger(w, &e, m.Variables, 0)
 	return r.finish()
 }
@@ -107,6 +112,7 @@ func (inst *Instance) waitForSent(name string) *Wait {
 func (r *Runner) drainInbox() {
 	r.inboxDue = false
 	r.inboxNeedsRoom = false
+	r.expirePublications()
 	if len(r.inst.inbox) == 0 || !r.inst.Awaits(MessageWait) {
 		return
 	}
@@ -135,6 +141,21 @@ func (r *Runner) drainInbox() {
 	}
 	if receiver != nil {
 		r.takeFromInbox(receiver, name, *oldest)
+	}
+}
+
+// expirePublications drops the published messages that came too late to interrupt their scope, and have outlived their time
+// to live. It does nothing in an instance that is behind, whose earlier paths would have opened their waits in time.
+func (r *Runner) expirePublications() {
+	if r.wasBehind || len(r.inst.published) == 0 {
+		return
+	}
+	r.work += len(r.inst.published)
+	for _, under := range slices.Clone(r.inst.published) {
+		name, correlationKey, _ := strings.Cut(under, "\xff")
+		for len(r.inst.inbox[under]) > 0 && r.inst.inbox[under][0].expiresAt < r.now {
+			r.emitAbout(&r.inst.root, &event{kind: publicationExpired, name: name, correlationKey: correlationKey})
+		}
 	}
 }
 
@@ -236,6 +257,8 @@ func inboxName(e *event) string {
 type inboxMessage struct {
 	version   uint64
 	variables []byte
+	// expiresAt is zero for a message that was sent to the instance's key.
+	expiresAt int64
 }
 
 // inboxSize is what a message counts against the instance's size limit. It is never zero, so the
@@ -248,6 +271,10 @@ func (inst *Instance) addToInbox(name string, l inboxMessage) {
 	}
 	inst.inbox[name] = append(inst.inbox[name], l)
 	inst.localBytes += inboxSize(name, l.variables)
+	if l.expiresAt != 0 && len(inst.inbox[name]) == 1 {
+		inst.published = append(inst.published, name)
+		slices.Sort(inst.published)
+	}
 }
 
 func (inst *Instance) takeFromInbox(name string) (variables []byte, ok bool) {
@@ -260,6 +287,9 @@ func (inst *Instance) takeFromInbox(name string) (variables []byte, ok bool) {
 	inst.inbox[name] = messages[1:]
 	if len(messages) == 1 {
 		delete(inst.inbox, name)
+		if at, found := slices.BinarySearch(inst.published, name); found {
+			inst.published = slices.Delete(inst.published, at, at+1)
+		}
 	}
 	inst.localBytes -= inboxSize(name, variables)
 	return variables, true

@@ -115,6 +115,10 @@ type Runner struct {
 	brief          bool
 	// behind is set while the step takes its input, if a result has to join the backlog. repeat is Cause.Repeat.
 	behind, repeat bool
+	// wasBehind says that the instance had work left when the step began.
+	wasBehind bool
+	// keepUntil is when the published message that the step takes would expire in the inbox.
+	keepUntil int64
 	// staysInEvent says that the instance only counts as behind because the step is brief. It has no earlier paths to wait for.
 	staysInEvent bool
 	// overdue is set until the step has resumed a result, if the backlog has waited too long.
@@ -125,6 +129,8 @@ type Runner struct {
 	resuming uint64
 	// unaskedBy is the wait whose end set the step off, if a timer may be behind that. Otherwise it is zero.
 	unaskedBy uint64
+	// askedClosings counts the waits that a request has closed before its step went on with earlier work.
+	askedClosings int
 	// mustTerminate is set once an element has ended after which the start asked for a termination.
 	mustTerminate bool
 
@@ -156,11 +162,13 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.brief = c.Brief
 	r.behind = inst.isBehind(c)
 	r.staysInEvent = false
+	r.wasBehind = r.behind
 	r.repeat = c.Repeat
 	r.throttled = false
 	r.resuming = 0
 	r.mustTerminate = false
 	r.unaskedBy = 0
+	r.askedClosings = 0
 	r.servedFromInbox = nil
 	r.closings.before = inst.Version
 	inst.closings = &r.closings
@@ -234,6 +242,8 @@ func (r *Runner) run() {
 		r.checkConditionsOfInput()
 	}
 	r.behind = false
+	r.noteEarlierWork()
+	r.expirePublications()
 	r.overdue = inst.backlog.waited >= maxWaitedSteps
 	r.suspendIfNew()
 	mustStop := r.host.MustStop(inst)

@@ -33,7 +33,7 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 	for _, name := range slices.Sorted(maps.Keys(inst.inbox)) {
 		b = appendNumbers(appendBytes(b, name), uint64(len(inst.inbox[name])))
 		for _, l := range inst.inbox[name] {
-			b = appendBytes(appendNumbers(b, l.version), l.variables)
+			b = appendNumbers(appendBytes(appendNumbers(b, l.version), l.variables), uint64(l.expiresAt))
 		}
 	}
 	b = inst.root.appendRest(b, inst.migrations, pages)
@@ -320,5 +320,5 @@ func (r *restorer) arrival() {
 
 func (r *restorer) inbox() {
 	name := r.string()
-	r.repeat(func() { r.inst.addToInbox(name, inboxMessage{r.uint(), r.bytes()}) })
+	r.repeat(func() { r.inst.addToInbox(name, inboxMessage{r.uint(), r.bytes(), int64(r.uint())}) })
 }

@@ -48,6 +48,22 @@ func TestATimerThatLeadsToATerminateEndEventIsADeadline(t *testing.T) {
 	}
 }
 
+func TestATimerIsADeadlineAlthoughARequestRunsTheRestOfItsPath(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "paid: receiveTask; message paid k2\nlate: intermediateCatchEvent; duration PT20S\nstop: endEvent; terminate\n"+
+		"long: "+longScript+"\nstart -> paid\nstart -> late -> long -> stop")
+	key := c.must("unknown to the mailbox", "k1", start("p", "", nil))
+	require.True(t, c.acknowledged("early", publish("paid", "k2", hour, nil)))
+	c.now += 20 * second
+	c.commit(c.home(key), work(1, 0, 0))
+	for n := 0; c.describe(key).Summary.State == api.State_ACTIVE; n++ {
+		require.Less(t, n, 10)
+		c.must(fmt.Sprint("set", n), "", set(key, numbered(n)))
+	}
+	require.True(t, c.hasEvent(key, "MESSAGE_MAY_HAVE_BEEN_MISSED"))
+	c.mustLeaveNothing()
+}
+
 // The instruction belongs to the instance, so nothing in its model says that the timer is a deadline.
 func TestATimerThatLeadsToARuntimeInstructionIsADeadline(t *testing.T) {
 	req := start("p", "", nil)

@@ -46,7 +46,7 @@ func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, next match)
 	consumer.OfferedAfterLoss = mb.latestLoss()
 	m := &record.Envelope{Slot: keys.Slot(t.Instance), Variables: msg.Variables, Offer: &record.Offer{
 		Name: b.name, CorrelationKey: b.correlationKey, ProcessId: consumer.ProcessId,
-		Subscription: t, Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position,
+		Subscription: t, Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position, TimeToLive: buffered.TimeToLive,
 	}}
 	m.Offer.AfterLoss = mb.latestLoss()
 	m.Offer.NothingOwed = !mayOweAcknowledged(consumer)
@@ -80,7 +80,9 @@ func (mb *mailboxTable) addFollowing(b *mailbox, consumer *record.Consumer, m *r
 		if !c.wants(msg) || size > maxFollowingBytes {
 			return false
 		}
-		o.Following = append(o.Following, &record.FollowingMessage{Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position})
+		o.Following = append(o.Following, &record.FollowingMessage{
+			Message: buffered.Message, MessageId: msg.MessageId, Position: buffered.Position, TimeToLive: buffered.TimeToLive,
+		})
 		m.FollowingVariables = append(m.FollowingVariables, msg.Variables)
 		return len(o.Following) < limit
 	})
@@ -99,6 +101,10 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	if i != nil {
 		mw.fanouts.deliverOwed(i)
 		mw.calls.timeOutIfDue(i, nil)
+		// If earlier paths are about to end the wait's scope, the message must pass to the next taker.
+		if w := i.Wait(o.Subscription.Wait); awaitsOffer(w, o) {
+			mw.fanouts.runPathsBefore(i, w)
+		}
 	}
 	if i == nil || !awaitsOffer(i.Wait(o.Subscription.Wait), o) {
 		mw.answerForClosedWait(answer)
@@ -172,7 +178,7 @@ type offerTaking struct {
 func (a *offerTaking) takeRun(m *record.Envelope) (lastStep []byte) {
 	o := a.offer
 	since := a.waits.runner.Work()
-	step := a.take(o.Subscription.Wait, o.Message, o.MessageId, m.Variables)
+	step := a.take(o.Subscription.Wait, o.MessageId, process.Message{Key: o.Message, TimeToLive: o.TimeToLive, Variables: m.Variables})
 	a.took.Took = o.Message
 	a.took.TookThrough = o.Position
 	for n, next := range o.Following {
@@ -181,17 +187,17 @@ func (a *offerTaking) takeRun(m *record.Envelope) (lastStep []byte) {
 			break
 		}
 		a.waits.instances.record(a.instance, step)
-		step = a.take(w.ID, next.Message, next.MessageId, m.FollowingVariables[n])
+		step = a.take(w.ID, next.MessageId, process.Message{Key: next.Message, TimeToLive: next.TimeToLive, Variables: m.FollowingVariables[n]})
 		a.took.TookFollowing = append(a.took.TookFollowing, next.Message)
 		a.took.TookThrough = next.Position
 	}
 	return step
 }
 
-func (a *offerTaking) take(waitID, message uint64, messageID string, variables []byte) (step []byte) {
-	cause := process.Cause{Time: a.waits.meta.Now, RequestID: messageID}
-	return a.waits.runner.Correlate(a.instance.Instance, cause, waitID,
-		process.Message{Key: message, Name: a.offer.Name, CorrelationKey: a.offer.CorrelationKey, Variables: variables})
+func (a *offerTaking) take(waitID uint64, messageID string, m process.Message) (step []byte) {
+	m.Name = a.offer.Name
+	m.CorrelationKey = a.offer.CorrelationKey
+	return a.waits.runner.Correlate(a.instance.Instance, process.Cause{Time: a.waits.meta.Now, RequestID: messageID}, waitID, m)
 }
 
 // nextWait returns the wait that can take the next message of the run, or nil.

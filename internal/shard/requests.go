@@ -46,6 +46,9 @@ func (ir *instanceRequests) apply(cmd *record.Command) Result {
 	if !ir.fanouts.catchUp(i) {
 		return putOff
 	}
+	if pause := i.PauseBefore(nil, ir.meta.Now); pause != nil && bringsResult(req) {
+		ir.instances.record(i, ir.runner.FireTimer(i.Instance, process.Cause{Time: ir.meta.Now}, pause.ID))
+	}
 	mark := ir.barriers.mark(i)
 	step, refusal := ir.run(i.Instance, req, process.Cause{
 		Time:      ir.meta.Now,
@@ -58,6 +61,11 @@ func (ir *instanceRequests) apply(cmd *record.Command) Result {
 	}
 	ir.instances.record(i, step)
 	return Result{Barrier: ir.barriers.keySince(mark, i)}
+}
+
+// bringsResult reports whether a request can end a wait.
+func bringsResult(req *api.Request) bool {
+	return req.GetCompleteJob() != nil || req.GetThrowError() != nil || req.GetCompleteUserTask() != nil || req.GetSendMessage() != nil
 }
 
 // run passes a request to the runner, and returns the step or the refusal.

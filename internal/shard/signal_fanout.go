@@ -327,7 +327,7 @@ func (sf *signalFanouts) catchUpUntil(i *instance, work int) bool {
 	return true
 }
 
-// runPathsBefore lets an instance run the paths that a signal for w could cut off. Earlier signals leave such paths
+// runPathsBefore lets an instance run the paths that the event of w could cut off or overtake. Earlier events leave such paths
 // when an entry has no budget for them. It reports false if the meter stopped it while results were still
 // postponed. It does not wait for the end of the last path, which may be an endless loop.
 func (sf *signalFanouts) runPathsBefore(i *instance, w *process.Wait) bool {

@@ -3104,7 +3104,9 @@ type Offer struct {
 	// The sender's LossRepair.latest. A mailbox that has lost writes gives out its positions again.
 	AfterLoss uint64 `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	// Publications wait for the offer's confirmation, so its reply waits for the instance's barrier.
-	Awaited       bool `protobuf:"varint,10,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited bool `protobuf:"varint,10,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// For a message that has to wait in the instance's inbox.
+	TimeToLive    int64 `protobuf:"varint,11,opt,name=time_to_live,json=timeToLive,proto3" json:"time_to_live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3216,11 +3218,19 @@ func (x *Offer) GetAwaited() bool {
 	return false
 }
 
+func (x *Offer) GetTimeToLive() int64 {
+	if x != nil {
+		return x.TimeToLive
+	}
+	return 0
+}
+
 type FollowingMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Message       uint64                 `protobuf:"fixed64,1,opt,name=message,proto3" json:"message,omitempty"`
 	MessageId     string                 `protobuf:"bytes,2,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
 	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	TimeToLive    int64                  `protobuf:"varint,5,opt,name=time_to_live,json=timeToLive,proto3" json:"time_to_live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3272,6 +3282,13 @@ func (x *FollowingMessage) GetMessageId() string {
 func (x *FollowingMessage) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
+	}
+	return 0
+}
+
+func (x *FollowingMessage) GetTimeToLive() int64 {
+	if x != nil {
+		return x.TimeToLive
 	}
 	return 0
 }
@@ -6910,7 +6927,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\aleft_at\x18\v \x01(\x03R\x06leftAt\x12\x1d\n" +
 	"\n" +
 	"after_loss\x18V \x01(\x04R\tafterLoss\x120\n" +
-	"\x14successor_process_id\x18\x14 \x01(\tR\x12successorProcessId\"\x9e\x03\n" +
+	"\x14successor_process_id\x18\x14 \x01(\tR\x12successorProcessId\"\xc0\x03\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +
@@ -6926,12 +6943,16 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"after_loss\x18V \x01(\x04R\tafterLoss\x12\x18\n" +
 	"\aawaited\x18\n" +
-	" \x01(\bR\aawaited\"m\n" +
+	" \x01(\bR\aawaited\x12 \n" +
+	"\ftime_to_live\x18\v \x01(\x03R\n" +
+	"timeToLive\"\x8f\x01\n" +
 	"\x10FollowingMessage\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\x06R\amessage\x12\x1d\n" +
 	"\n" +
 	"message_id\x18\x02 \x01(\tR\tmessageId\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bpositionJ\x04\b\x04\x10\x05\"\xc2\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12 \n" +
+	"\ftime_to_live\x18\x05 \x01(\x03R\n" +
+	"timeToLiveJ\x04\b\x04\x10\x05\"\xc2\x01\n" +
 	"\x14StartedInstanceEnded\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcorrelation_key\x18\x02 \x01(\tR\x0ecorrelationKey\x12\x1d\n" +

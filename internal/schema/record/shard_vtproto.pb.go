@@ -2882,6 +2882,11 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.TimeToLive != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeToLive))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Awaited {
 		i--
 		if m.Awaited {
@@ -2995,6 +3000,11 @@ func (m *FollowingMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeToLive != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeToLive))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Position != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
@@ -7051,6 +7061,9 @@ func (m *Offer) SizeVT() (n int) {
 	if m.Awaited {
 		n += 2
 	}
+	if m.TimeToLive != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeToLive))
+	}
 	if m.AfterLoss != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterLoss))
 	}
@@ -7073,6 +7086,9 @@ func (m *FollowingMessage) SizeVT() (n int) {
 	}
 	if m.Position != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Position))
+	}
+	if m.TimeToLive != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeToLive))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15625,6 +15641,25 @@ func (m *Offer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Awaited = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeToLive", wireType)
+			}
+			m.TimeToLive = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeToLive |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 86:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AfterLoss", wireType)
@@ -15752,6 +15787,25 @@ func (m *FollowingMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Position |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeToLive", wireType)
+			}
+			m.TimeToLive = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeToLive |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

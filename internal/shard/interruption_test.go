@@ -1,0 +1,106 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+)
+
+// recallableTrip has a subprocess that ends a few steps after its job, unless a message interrupts it.
+const recallableTrip = `
+trip: subProcess
+  travel: serviceTask; job travel
+  price: scriptTask; script n ` + costlySum + `; each x =[1,2]; sequential
+  in-start -> travel -> price
+recall: boundaryEvent; on trip; message recall k2
+start -> trip
+`
+
+func TestAMessagePassesToTheNextTakerIfAPausedInstanceIsLeavingItsScope(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", recallableTrip)
+	first := c.must("first", "k1", start("p", "", nil))
+	c.settle()
+	job := c.openJobs()["travel"]
+	c.now++
+	second := c.must("second", "k1", start("p", "", nil))
+	c.settle()
+	require.True(t, c.acknowledged("done", complete(job, nil)))
+	require.NotNil(t, c.home(first).instances.get(first).Pause())
+	c.must("m", "", publish("recall", "k2", hour, nil))
+	c.deliverEnvelopes()
+	c.settle()
+	require.False(t, c.hasEvent(first, "MESSAGE_RECEIVED"))
+	require.True(t, c.hasEvent(second, "MESSAGE_RECEIVED"))
+	c.mustLeaveNothing()
+}
+
+// lapseInSuspension has a message reach an instance whose earlier result will end the scope that the message is for.
+func (c *cluster) lapseInSuspension(instance, job uint64, timeToLive int64) {
+	c.must("suspend", "", suspension(instance, false))
+	c.must("done", "", complete(job, nil))
+	c.must("m", "", publish("recall", "k2", timeToLive, nil))
+	c.settle()
+	c.must("resume", "", suspension(instance, true))
+	c.settle()
+}
+
+func TestAMessageThatComesTooLateToInterruptKeepsItsTimeToLive(t *testing.T) {
+	for timeToLive, isTaken := range map[int64]bool{0: false, 59 * second: false, hour: true} {
+		c := newDayLongCluster(t)
+		c.deploy("p", recallableTrip+"rest: serviceTask; job rest\ntrip -> rest -> trip")
+		key := c.must("r", "k1", start("p", "", nil))
+		c.settle()
+		c.lapseInSuspension(key, c.openJobs()["travel"], timeToLive)
+		c.home(key).restart()
+		c.now += 60 * second
+		c.must("rested", "", complete(c.openJobs()["rest"], nil))
+		c.settle()
+		require.Equal(t, isTaken, c.describe(key).Summary.State == api.State_COMPLETED, "the next trip is recalled")
+		require.Equal(t, !isTaken, c.hasEvent(key, "MESSAGE_EXPIRED"))
+		c.mustLeaveNothing()
+	}
+}
+
+func TestAMessagePassesToTheNextTakerIfASuspendedInstanceWillLeaveItsScope(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", recallableTrip)
+	first := c.must("first", "k1", start("p", "", nil))
+	c.settle()
+	job := c.openJobs()["travel"]
+	c.now++
+	second := c.must("second", "k1", start("p", "", nil))
+	c.settle()
+	c.lapseInSuspension(first, job, hour)
+	passed := c.hasEvent(second, "MESSAGE_RECEIVED")
+	knownissue.Expect(t, "interruption-cuts-off-paths", func(t testing.TB) { require.True(t, passed) })
+}
+
+func TestAResultDoesNotOvertakeAConditionThatTheNextStepMakesTrue(t *testing.T) {
+	for name, c := range map[string]struct {
+		task   string
+		result func(c *cluster, key uint64) *api.Request
+	}{
+		"a job's":   {"serviceTask; job work", func(c *cluster, _ uint64) *api.Request { return complete(c.openJobs()["work"], nil) }},
+		"sent":      {"receiveTask; message go k2", func(_ *cluster, key uint64) *api.Request { return send(key, "go", nil) }},
+		"published": {"receiveTask; message go k2", func(*cluster, uint64) *api.Request { return publish("go", "k2", 0, nil) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cl := newDayLongCluster(t)
+			cl.deploy("p", "work: "+c.task+"\nalarm: boundaryEvent; on work; when =level = 1\nother: serviceTask; job other\n"+
+				"price: scriptTask; script n "+costlySum+"; each x =[1]\nraise: scriptTask; script level =1\nstart -> work\nstart -> other -> price -> raise")
+			key := cl.must("r", "k1", start("p", "", nil))
+			cl.settle()
+			cl.must("other", "", complete(cl.openJobs()["other"], nil))
+			require.NotNil(t, cl.home(key).instances.get(key).Pause())
+			cl.submit(cl.command("result", "", c.result(cl, key)))
+			cl.deliverEnvelopes()
+			cl.settle()
+			require.True(t, cl.hasEvent(key, "CONDITION_MET"))
+			cl.mustLeaveNothing()
+		})
+	}
+}
