@@ -380,15 +380,20 @@ func (n *node) vouchForDisk(matches func(replica.Status) bool) {
 }
 
 // endWaits has some of a node's replicas accept a loss, unless a disk is about to be put back.
+// The operator knows that the catalog has lost no change, and so lets it go on without any member that does not answer.
 func (n *node) endWaits(matches func(replica.Status) bool) {
 	p := n.process
 	health, _ := n.health()
 	if p != n.process || slices.ContainsFunc(n.world.nodes, func(other *node) bool { return other.awaitsDisk }) {
 		return
 	}
+	var members []uint64
+	for _, m := range n.world.catalog().Members {
+		members = append(members, m.Id)
+	}
 	for _, r := range health.Replicas {
 		if matches(r) {
-			p.engine.AcceptLoss(r.Group, nil, func([]uint64, error) {})
+			p.engine.AcceptLoss(r.Group, members, func([]uint64, error) {})
 		}
 	}
 }
