@@ -434,7 +434,7 @@ func (e *Engine) makeParts() {
 		core: &e.core, config: &e.Config, mesh: e.mesh, host: e.host, origin: e.origin, backups: backups, counters: &e.Counters,
 		shardNode: &shardNode{core: &e.core, calls: calls, dispatcher: e.dispatcher},
 		models:    parsed.NewCache(e.Sizes.ModelCache),
-		parser:    e.runtime.NewLoop(loop.Parse),
+		parsers:   shardhost.NewParsers(e.runtime, int(e.Self.Cores)),
 	}
 	e.membership = &membership{
 		core: &e.core, mesh: e.mesh, host: e.host, logger: e.Logger, description: e.Self, replaceAfter: e.ReplaceAfter,

@@ -6,7 +6,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/model/parsed"
-	"github.com/millrace-io/millrace/internal/platform/loop"
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard"
@@ -25,7 +24,8 @@ type holdings struct {
 	counters  *shardhost.Counters
 	shardNode *shardNode
 	models    *parsed.Cache
-	parser    loop.Loop
+	parsers   *shardhost.Parsers
+	previews  shardhost.PreviewBudget
 
 	// held has the groups that this node is a member or an observer of.
 	held []*record.Placement
@@ -95,7 +95,7 @@ func (h *holdings) describeGroup(m *catalog.Map, p *record.Placement, cacheBytes
 	config := shardhost.Config{
 		ID: p.Id, Node: h.shardNode, Runtime: h.runtime, Counters: h.counters, Leaves: h.handoffs[p.Id],
 		Shard:     shard.Config{Slots: catalog.Slots(p), Salt: m.Salt, Generation: m.Restored().GetGeneration(), Cluster: m.Cluster, ClockMayStand: h.config.ClockMayStand, CacheBytes: cacheBytes, Models: h.models},
-		Deletions: h.listeners[p.Id], OnWork: h.config.OnWork, Parser: h.parser,
+		Deletions: h.listeners[p.Id], OnWork: h.config.OnWork, Parsers: h.parsers, Previews: &h.previews,
 	}
 	if origin != nil {
 		g.Origin = replica.Origin{Move: catalog.MoveID(origin), Pending: m.Move(catalog.MoveID(origin)) != nil}

@@ -79,12 +79,17 @@ func (s *Shard) PrepareParse(definition uint64) func() parsed.Model {
 		return func() parsed.Model { return m }
 	}
 	cache := s.Models
+	id := parsed.ID{Key: definition, Hash: head.XmlHash}
+	size := int(head.ParseWork/workPerByte)
 	source := bytes.Clone(s.rows.Unmetered.Get(modelRow(definition, modelSource)))
 	return func() parsed.Model {
+		if m, ok := cache.Get(id, size); ok {
+			return m // Another shard has parsed it meanwhile.
+		}
 		m, err := parseModel(head, source)
 		if err != nil {
 			return m // The apply loop will find that too, and knows what to do.
 		}
-		return cache.Add(parsed.ID{Key: definition, Hash: head.XmlHash}, m, int(head.ParseWork/workPerByte))
+		return cache.Add(id, m, size)
 	}
 }

@@ -177,3 +177,15 @@ func TestLoadingAnInstanceDoesNotParseAllThatItWasMigratedFrom(t *testing.T) {
 	require.Less(t, r.ParseWork(), 8*modelWork, "a page of its journal does not either")
 	require.Len(t, c.journal(key, 1), int(version))
 }
+
+func TestAModelThatAnotherShardHasParsedMeanwhileIsNotParsedAgain(t *testing.T) {
+	c := newCluster(t)
+	c.deployLarge("p", "start -> end", costlyParse)
+	r := c.shards[0]
+	r.forgetAllModels()
+	first := r.PrepareParse(1)
+	second := r.PrepareParse(1)
+	model := first()
+	require.Zero(t, testing.AllocsPerRun(1, func() { second() }))
+	require.Same(t, model.Process, second().Process)
+}

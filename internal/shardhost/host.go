@@ -11,6 +11,7 @@
 package shardhost
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -69,8 +70,10 @@ type Config struct {
 	Node     Node
 	Runtime  loop.Runtime
 	Counters *Counters
-	// Parser, if set, is where the leader parses costly models for its timers and deliveries.
-	Parser loop.Loop
+	// Parsers, if set, are where the leader parses costly models for its timers and deliveries.
+	Parsers *Parsers
+	// Previews, if set, is shared with the node's other shards.
+	Previews *PreviewBudget
 	// Deletions, if set, is how the shard hears of deleted models.
 	Deletions *DeletionListener
 	// OnWork, if set, is told what each entry has cost.
@@ -119,6 +122,7 @@ func Open(env replica.Env, config Config) (*Host, error) {
 	}
 	h := &Host{Config: config, env: env, loop: env.Loop(), shard: state, view: view.Open(state, env.Store()), leases: newLeaseTable()}
 	h.gate.runtime = config.Runtime
+	h.gate.budget = cmp.Or(config.Previews, new(PreviewBudget))
 	state.NewJudge = h.view.NewJudge
 	h.scheduleView()
 	h.inheritLeases()

@@ -61,7 +61,7 @@ func (q *parseQueue) runNext() {
 func (q *parseQueue) run(awaited *awaitedModel) {
 	parse := q.shard.PrepareParse(awaited.definition)
 	work := flow.Work(q.shard.CostOfParse(awaited.definition))
-	q.Parser.Post(func() {
+	q.Parsers.post(func() {
 		model := parse()
 		if q.OnWork != nil {
 			q.OnWork(work)

@@ -18,9 +18,8 @@ const (
 	crowdGrace = 500 * time.Millisecond
 	// After that, a timer that is added closes the gate for firstHold, and each later one for twice as long, up to maxHold.
 	firstHold, maxHold = time.Second, 32 * time.Second
-	// A unit of a preview's work is paid for by a rest of previewRest, which keeps previews to a fifth of the control loop.
-	// They may be up to previewBurst ahead of that.
-	previewRest, previewBurst = 50 * time.Nanosecond, 100 * time.Millisecond
+	// A start for which there is no time for a preview is refused if a preview has refused one within suspectFor.
+	suspectFor = time.Second
 	// previewWork is for setting a preview up, and one more unit for each previewBytesPerWork of the command.
 	previewWork, previewBytesPerWork = 300, 8
 )
@@ -34,6 +33,7 @@ const (
 // starts of their process for a while.
 type startGate struct {
 	runtime loop.Runtime
+	budget  *PreviewBudget
 	// inUse spares a shard without crowds the lock.
 	inUse atomic.Bool
 	mu    sync.Mutex
@@ -45,8 +45,8 @@ type gatedProcess struct {
 	crowds []*crowd
 	// models has the definitions that have set timers since the first crowd was found.
 	models map[uint64]*bpmn.Process
-	// All its starts are refused until heldUntil. Its previews have been paid for at restedAt.
-	heldUntil, restedAt time.Duration
+	// All its starts are refused until heldUntil. Those without a preview are refused until suspectUntil.
+	heldUntil, suspectUntil time.Duration
 }
 
 func (p *gatedProcess) crowdAt(due int64) *crowd {
@@ -130,14 +130,20 @@ func (g *startGate) refuses(process, definition uint64, command []byte) bool {
 	switch {
 	case p == nil:
 		return false
-	case now < p.heldUntil || now < p.restedAt-previewBurst:
+	case now < p.heldUntil:
 		return true
 	case p.models[definition] == nil:
 		return false
+	case !g.budget.allows(process, now):
+		return now < p.suspectUntil
 	}
 	due, work := preview(p.models[definition], command, g.runtime.Wall().UnixMilli())
-	p.restedAt = max(p.restedAt, now) + time.Duration(work*len(g.processes))*previewRest
-	return slices.ContainsFunc(due, func(at int64) bool { return p.crowdAt(at) != nil })
+	g.budget.charge(process, work, now)
+	crowded := slices.ContainsFunc(due, func(at int64) bool { return p.crowdAt(at) != nil })
+	if crowded {
+		p.suspectUntil = now + suspectFor
+	}
+	return crowded
 }
 
 // preview returns the due times of a start's first timers, and what it has cost to find them.

@@ -218,7 +218,7 @@ func (t *timerScheduler) topUp(work dueWork, now int64) {
 		}
 		parsed, releaseModel := t.parses.take(work.flow)
 		batch.Parsed = parsed
-		batch.LeavesParsing = t.Parser != nil
+		batch.LeavesParsing = t.Parsers != nil
 		state.proposed++
 		batch.PausedFirst = batch.Timers > 0 && state.proposed%pausedFirstEvery == 0
 		t.busy[work.flow] = state

@@ -1,0 +1,100 @@
+package shardhost
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+const costlyAlarmClock = "price: scriptTask; script n =count(for i in 1..1000 return i)\nring: intermediateCatchEvent; date =due\nstart -> price -> ring -> end"
+
+// crowdedTime is a day after the beginning of a test.
+var crowdedTime = looptest.Epoch.Add(24 * time.Hour).UnixMilli()
+
+// A countingClock counts the previews, each of which reads the wall clock once.
+type countingClock struct {
+	looptest.Manual
+	previews int
+}
+
+func (c *countingClock) Wall() time.Time {
+	c.previews++
+	return c.Manual.Wall()
+}
+
+// crowdedGates returns the gates of a node's shards, on each of which every process has a crowd at crowdedTime.
+// A process's number is also that of its definition, and the first is 1.
+func crowdedGates(t *testing.T, shards int, sketches ...string) (*countingClock, []*startGate, []*bpmn.Process) {
+	clock := new(countingClock)
+	budget := new(PreviewBudget)
+	var gates []*startGate
+	for range shards {
+		gates = append(gates, &startGate{runtime: clock, budget: budget})
+	}
+	var models []*bpmn.Process
+	for n, sketch := range sketches {
+		model, err := bpmn.ParseProcess("p.bpmn", "p", bpmntest.Sketch("p", sketch))
+		require.NoError(t, err)
+		models = append(models, model)
+		for _, g := range gates {
+			g.add(&crowd{process: uint64(n + 1), first: crowdedTime, last: crowdedTime, cause: shard.Booking{Definition: uint64(n + 1)}}, model)
+		}
+	}
+	return clock, gates, models
+}
+
+func startDueAt(due int64) []byte {
+	variables := fmt.Appendf(nil, `{"due":%q}`, time.UnixMilli(due).UTC().Format(time.RFC3339Nano))
+	command, _ := (&record.Command{Request: &api.Request{Op: &api.Request_Start{Start: &api.Start{Variables: variables}}}}).MarshalVT()
+	return command
+}
+
+func TestPreviewsTakeAFifthOfTheControlLoopHoweverManyShardsTheNodeLeads(t *testing.T) {
+	const span, timePerWork = 2 * time.Second, 10 * time.Nanosecond
+	clock, gates, models := crowdedGates(t, 16, costlyAlarmClock)
+	start := startDueAt(crowdedTime)
+	for range span / time.Millisecond {
+		clock.Advance(time.Millisecond)
+		for _, g := range gates {
+			g.refuses(1, 1, start)
+		}
+	}
+	_, work := preview(models[0], start, 0)
+	require.InDelta(t, 0.2, float64(time.Duration(clock.previews*work)*timePerWork)/float64(span), 0.02)
+}
+
+func TestOneProcessCannotUseUpThePreviewsOfAnother(t *testing.T) {
+	clock, gates, _ := crowdedGates(t, 16, costlyAlarmClock, alarmClock)
+	for range 2000 {
+		clock.Advance(time.Millisecond)
+		for _, g := range gates {
+			g.refuses(1, 1, startDueAt(crowdedTime))
+		}
+		require.True(t, gates[0].refuses(2, 2, startDueAt(crowdedTime)))
+		require.False(t, gates[0].refuses(2, 2, startDueAt(crowdedTime+1)))
+	}
+}
+
+func TestStartsForOtherTimesAreNotRefusedForWantOfAPreview(t *testing.T) {
+	clock, gates, _ := crowdedGates(t, 1, costlyAlarmClock)
+	for range 500 {
+		clock.Advance(time.Millisecond)
+		require.False(t, gates[0].refuses(1, 1, startDueAt(crowdedTime+1)))
+	}
+	require.Less(t, clock.previews, 500, "the test needs more starts than can be previewed")
+
+	clock.Advance(time.Second)
+	for range 500 {
+		clock.Advance(time.Millisecond)
+		require.True(t, gates[0].refuses(1, 1, startDueAt(crowdedTime)))
+	}
+}
