@@ -8,7 +8,7 @@
 The event happens in its turn. If the earlier paths have ended the scope by then, it lapses, as it would have come too late without the pause. A timer then has not fired, and a message stays in the inbox for the next wait with its name and key.
 
 **Still open.** The event interrupts whatever still runs after 1,024 steps, or after 32 steps and 30 s. A timer waits for 3 s instead. No bound can be right for every model: whether a loop ends cannot be decided, and an endless one must be interrupted.
-A cancellation, also of a child by its parent or of an ad-hoc subprocess's paths, still takes effect at once. So does a message for an instance that is at its limit of 4 MiB.
+A cancellation gives them one step, and that of a child by its parent or of an ad-hoc subprocess's paths still takes effect at once. So does a message for an instance that is at its limit of 4 MiB.
 A published message that lapses in a suspended instance, or behind a long path, does not pass to another instance. Its sender has been told who took it, and could otherwise be answered only when the suspension ends.
 
 **Test.** `internal/process/interruption_test.go`. `TestAnInterruptionLetsEarlierPathsRun` fails without the fix for each kind of event, and so do `FuzzAPauseChangesNoOutcomeOfARandomModel` and `FuzzPlacementChangesNoHistory`, which now draw interruptions.

@@ -91,6 +91,7 @@ func (r *Runner) postponeInterruption(t *token, catch *bpmn.Element, e *event, d
 		r.postpone(&postponement, doc)
 	}
 	r.emit(&postponement)
+	r.postponedTimer = e.kind == timerFired
 	for _, w := range r.appendWaitsWithin(nil, t) {
 		r.closeIfDoomed(w, w.element == catch)
 	}
@@ -241,6 +242,7 @@ func (r *Runner) resumeInterruption(t *token, p postponed, doc []byte) {
 		e.kind = conditionMet
 	default:
 		e = event{kind: timerFired, dueAt: p.interruption.dueAt}
+		r.firedInTurn = append(r.firedInTurn, r.now-max(e.dueAt, r.inst.resumedAt))
 	}
 	e.subject = t.id
 	e.number = inTurn

@@ -96,6 +96,9 @@ type Runner struct {
 	// earlierWork is the work that counts in Work, but not against the current step's budget.
 	earlierWork int
 	tally       Tally
+	// These are for metrics too; see TakeTimersFiredInTurn and PostponedTimer.
+	firedInTurn    []int64
+	postponedTimer bool
 
 	inst       *Instance
 	now        int64
@@ -163,6 +166,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.behind = inst.isBehind(c)
 	r.staysInEvent = false
 	r.wasBehind = r.behind
+	r.postponedTimer = false
 	r.repeat = c.Repeat
 	r.throttled = false
 	r.resuming = 0

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,6 +44,12 @@ func TestALoopKeepsUpWithItsOwnWorker(t *testing.T) {
 	}
 	behind := accepted - len(c.messagesTakenBy(instance))
 	knownissue.Expect(t, "loop-falls-behind", func(t testing.TB) { require.LessOrEqual(t, behind, int(2*timeToLive/turn)) })
+}
+
+// The steps that were postponed inside a scope must run before its deadline may end it.
+func TestADeadlineAroundPostponedStepsFiresInTime(t *testing.T) {
+	lateness, _ := missDeadlines(t)
+	knownissue.Expect(t, "unfit-timers-accepted", func(t testing.TB) { require.LessOrEqual(t, slices.Max(lateness), int64(5*second)) })
 }
 
 // A client would get 413 for so many copies of these variables, but a thrower cannot be refused.

@@ -46,7 +46,8 @@ func (ir *instanceRequests) apply(cmd *record.Command) Result {
 	if !ir.fanouts.catchUp(i) {
 		return putOff
 	}
-	if pause := i.PauseBefore(nil, ir.meta.Now); pause != nil && bringsResult(req) {
+	// The step may be one that a late timer or signal has postponed, and that would otherwise have run by now.
+	if pause := i.PauseBefore(nil, ir.meta.Now); pause != nil && (bringsResult(req) || req.GetCancel() != nil) {
 		ir.instances.record(i, ir.runner.FireTimer(i.Instance, process.Cause{Time: ir.meta.Now}, pause.ID))
 	}
 	mark := ir.barriers.mark(i)

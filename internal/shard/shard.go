@@ -357,6 +357,9 @@ func (s *Shard) Commit() *Effects {
 	s.models.save()
 	s.rows.Put(rows.In(tableMeta), s.encode(s.meta))
 	s.effects.Tally.Events = s.runner.TakeTally()
+	for _, late := range s.runner.TakeTimersFiredInTurn() {
+		s.effects.Tally.fired(late)
+	}
 	s.effects.Tally.Envelopes = uint64(len(s.effects.Envelopes))
 	s.effects.Cost = s.meter.EntryCost()
 	s.instances.cache.unpin()

@@ -162,3 +162,61 @@ func TestCopyingALargeSignalToOneProcessDoesNotDelayAnother(t *testing.T) {
 	require.Greater(t, c.lastEventAt(own, "SIGNAL_RECEIVED")-sent, int64(10*second), "the test needs more work than fits")
 	require.LessOrEqual(t, c.lastEventAt(others, "SIGNAL_RECEIVED")-sent, int64(5*second))
 }
+
+// missDeadlines has a storm postpone a costly script in each instance, and a deadline around it fall due soon afterwards.
+// It returns how late each TIMER_FIRED is by the journals, and the metrics.
+func missDeadlines(t *testing.T) (lateness []int64, tally Tally) {
+	c := newDayLongCluster(t)
+	c.deploy("p", `
+scope: subProcess
+  wait: intermediateCatchEvent; duration PT1M
+  price: scriptTask; script n `+costlySum+`
+  ship: serviceTask; job ship
+  scope-start -> wait -> price -> ship
+deadline: boundaryEvent; on scope; duration PT61S
+start -> scope
+deadline -> end`)
+	instances := c.startMany("p", 200)
+	c.committed = func(_ *replica, _ entry, _ []Result, effects *Effects) { tally.Add(&effects.Tally) }
+	c.now += 60 * second
+	c.workSlowly(&record.Work{Timers: 512, Process: c.definitions["p"]}, func() bool { return c.shards[0].FirstTimer() != Never })
+	for _, key := range instances {
+		require.True(t, c.hasEvent(key, "INSTANCE_COMPLETED"))
+		for _, e := range c.journal(key, 1) {
+			if e.Type == "TIMER_FIRED" {
+				lateness = append(lateness, e.Time-e.DueAt)
+			}
+		}
+	}
+	require.Len(t, lateness, 2*len(instances))
+	return lateness, tally
+}
+
+func TestADeadlineThatFiresInItsTurnIsCountedAsLateAsItsJournalShows(t *testing.T) {
+	lateness, tally := missDeadlines(t)
+	var byJournals Tally
+	for _, late := range lateness {
+		byJournals.fired(late)
+	}
+	require.Equal(t, byJournals.Timers, tally.Timers)
+	require.Equal(t, byJournals.Lateness, tally.Lateness)
+}
+
+func TestACancellationDoesNotOvertakeTheStepsThatASignalHasPostponed(t *testing.T) {
+	for name, sketch := range costlyAfter("signal s2") {
+		t.Run(name, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("p", strings.Replace(sketch, costlySum, "=4*count(for i in 1..1000 return i)", 1)) // This fits into one step.
+			instances := c.startMany("p", 100)
+			c.settle()
+			c.broadcastSlowly(broadcast("s2", nil))
+			last := instances[len(instances)-1]
+			require.True(t, c.hasEvent(last, "EXECUTION_PAUSED"))
+			cancel := &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: last}}}
+			require.Equal(t, api.Code_NOT_FOUND, c.submit(c.command("c", "", cancel)).Code)
+			c.settle()
+			c.requirePriced(instances)
+			c.mustLeaveNothing()
+		})
+	}
+}

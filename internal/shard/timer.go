@@ -265,12 +265,14 @@ func (tq *timerQueue) fireWait(i *instance, w *process.Wait) {
 	late := tq.meta.Now - owedSince(i.Instance, w)
 	usage := tq.usageOf(i.FirstDefinition())
 	usage.TimersFired++
+	postponed := false
 	fire := func(brief bool) {
 		brief = brief || tq.withoutSteps
 		tq.postponed = tq.postponed || brief
 		tq.overdue.firing = w.DueAt
 		step := tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now, Brief: brief}, w.ID)
 		tq.overdue.firing = 0
+		postponed = tq.runner.PostponedTimer()
 		tq.instances.record(i, step)
 	}
 	if w.Resumes() {
@@ -278,8 +280,10 @@ func (tq *timerQueue) fireWait(i *instance, w *process.Wait) {
 		fire(false)
 		return
 	}
-	tq.effects.Tally.fired(late)
 	tq.stepAfterEvent(i.Instance, late, fire)
+	if !postponed {
+		tq.effects.Tally.fired(late)
+	}
 }
 
 // owedSince returns the time from which a timer counts as late. An occurrence of a cycle is owed from its

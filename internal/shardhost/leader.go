@@ -158,14 +158,10 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	l.readAhead.committed(&effects.Tally)
 }
 
-// lateness returns how far the shard's timers are behind after a commit.
+// lateness returns how far the shard's timers are behind after a commit. Paused instances count, because the
+// steps after a timer may be among them, and so may a deadline that fires only in its turn.
 func (l *leaderState) lateness(at replica.Stamp, effects *shard.Effects) time.Duration {
-	var behind time.Duration
-	for _, q := range l.shard.TimerQueues() {
-		if q.Next < at.Earliest && !q.OfPauses() {
-			behind = max(behind, time.Duration(at.Earliest-q.Next)*time.Millisecond)
-		}
-	}
+	behind := time.Duration(max(0, at.Earliest-l.shard.FirstTimer())) * time.Millisecond
 	for _, usage := range effects.Usage {
 		behind = max(behind, usage.CycleLag)
 	}

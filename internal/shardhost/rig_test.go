@@ -48,6 +48,8 @@ type rig struct {
 	supplied map[string]bool
 
 	backedUp bool
+	// lateness is what the host has last reported.
+	lateness time.Duration
 	// uncertainty is that of the time in each entry, in milliseconds.
 	uncertainty int64
 	// models and schedules are the catalog, and tickets has those of all proposals.
@@ -150,17 +152,17 @@ func (r *rig) After(d time.Duration, f func()) {
 	r.clock.After(d, f)
 }
 
-func (r *rig) Loop() loop.Loop            { return r }
-func (r *rig) Store() *store.Store        { return r.rows }
-func (r *rig) Now() int64                 { return r.clock.Wall().UnixMilli() }
-func (r *rig) Pace() flow.Pace            { return r.pace }
-func (r *rig) Crowded() bool              { return r.crowded }
-func (r *rig) ReportBurst()               { r.bursts++ }
-func (*rig) ClusterVersion() uint32       { return record.ClusterVersion }
-func (r *rig) BackedUp() bool             { return r.backedUp }
-func (*rig) NearlyFull() bool             { return false }
-func (*rig) ReportLateness(time.Duration) {}
-func (*rig) CountReplies(int, int)        {}
+func (r *rig) Loop() loop.Loop                { return r }
+func (r *rig) Store() *store.Store            { return r.rows }
+func (r *rig) Now() int64                     { return r.clock.Wall().UnixMilli() }
+func (r *rig) Pace() flow.Pace                { return r.pace }
+func (r *rig) Crowded() bool                  { return r.crowded }
+func (r *rig) ReportBurst()                   { r.bursts++ }
+func (*rig) ClusterVersion() uint32           { return record.ClusterVersion }
+func (r *rig) BackedUp() bool                 { return r.backedUp }
+func (*rig) NearlyFull() bool                 { return false }
+func (r *rig) ReportLateness(d time.Duration) { r.lateness = d }
+func (*rig) CountReplies(int, int)            {}
 
 func (*rig) Owner(uint32) keys.Range { return keys.Range{Last: keys.Slots - 1} }
 

@@ -307,3 +307,17 @@ func lateProcessesBeginAFewAtATime(t *testing.T, latency time.Duration) {
 	}
 	require.False(t, r.timersLeft())
 }
+
+func TestPostponedStepsCountTowardsTheLatenessOfTheShard(t *testing.T) {
+	r := newRig(t)
+	r.pace.Slice = 1
+	definition := r.deploy("p", "nap: intermediateCatchEvent; duration PT2S\nprice: scriptTask; script n =count(for i in 1..1000 return i)\nstart -> nap -> price")
+	r.start(definition, 1000)
+	r.latency = 500 * time.Millisecond
+	for !r.host.shard.HasPaused(definition) || slices.ContainsFunc(r.host.shard.TimerQueues(), func(q shard.TimerQueue) bool { return !q.OfPauses() && q.Next != shard.Never }) {
+		require.Less(t, r.clock.Now(), time.Hour, "no steps were left when the last timer had fired")
+		r.clock.Advance(r.latency)
+	}
+	r.clock.Advance(r.latency)
+	require.Greater(t, r.lateness, 5*time.Second)
+}
