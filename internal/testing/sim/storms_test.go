@@ -99,7 +99,7 @@ func TestAStormOfTimersIsOnTimeOnNodesThatAreColdByThen(t *testing.T) {
 // All the instances have been started before the first of them sets its timer.
 func TestAStormOfTimersThatRunningInstancesSetIsOnTime(t *testing.T) {
 	t.Parallel()
-	const instances = 1500
+	const instances = 4000
 	var latest time.Duration
 	w := simulate(t, crawlingPlan(), logs(), func(w *world) {
 		w.awaitReady()
@@ -120,6 +120,7 @@ func TestAStormOfTimersThatRunningInstancesSetIsOnTime(t *testing.T) {
 		latest = w.awaitStorm(naps, due)
 	})
 	require.Empty(t, w.failures)
+	t.Logf("the latest timer was %s late", latest)
 	knownissue.Expect(t, "unfit-timers-accepted", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }
 
