@@ -182,21 +182,14 @@ func (a *admission) moveLevel(p pressure, speed, heaviest, total float64, now ti
 	}
 	a.speed = speed
 	a.floor = max(minLevel*speed, float64(p.mostServed))
-	cut := levelCut
-	yields := p.liveBehind && total > 0
-	if yields {
-		a.floor = min(yieldingLevel*speed*heaviest/total, a.currentLevel(speed))
-		cut = yieldingCut
-		a.wary = true
-	}
 	held := a.wary && now-a.refusedAt < shedFor
 	switch {
-	case yields, p.saturated && (!held || a.level > a.floor):
-		if a.level == 0 {
-			a.level = max(heaviest, a.floor)
-		} else {
-			a.level = max(a.level*(1-cut), a.floor)
-		}
+	case p.liveBehind && total > 0:
+		a.yield(yieldingLevel*speed*heaviest/total, heaviest, p.saturated)
+	case p.saturated && a.level == 0:
+		a.level = max(heaviest, a.floor)
+	case p.saturated && (!held || a.level > a.floor):
+		a.level = max(a.level*(1-levelCut), a.floor)
 	case a.level > 2*heaviest && !held || a.level > maxLevel*speed:
 		a.level = 0
 		a.wary = false
@@ -206,6 +199,20 @@ func (a *admission) moveLevel(p pressure, speed, heaviest, total float64, now ti
 	if total-heaviest > lightLevel*speed && total > maxLevel*speed {
 		a.level = min(a.currentLevel(speed), maxLevel*speed*heaviest/total)
 	}
+}
+
+// yield lowers the level quickly to a target, and from there to the floor as on any saturated shard. It never raises it.
+func (a *admission) yield(target, heaviest float64, saturated bool) {
+	a.wary = true
+	switch {
+	case a.level == 0:
+		a.level = max(heaviest, target)
+	case a.level > target:
+		a.level = max(a.level*(1-yieldingCut), target)
+	case saturated && a.level > a.floor:
+		a.level = max(a.level*(1-levelCut), a.floor)
+	}
+	a.floor = min(a.floor, target, a.level)
 }
 
 func (c *account) fade(level, speed float64) {

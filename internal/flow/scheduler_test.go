@@ -423,3 +423,17 @@ func TestStartsAreWelcomeAgainAsSoonAsAColdSpellIsOver(t *testing.T) {
 	l.run(10*time.Second, load)
 	require.Empty(t, l.refused)
 }
+
+// Most of a start's cost may lie outside the apply loop, so a shard can be saturated by far less than yieldingLevel.
+func TestRequestsThatAreBehindNeverLeaveTheLevelHigher(t *testing.T) {
+	const speed = 1e7
+	levelAfter := func(p pressure) float64 {
+		a := newAdmission()
+		for now := range time.Duration(100) {
+			a.account(1, now*Tick).charged = speed / 10
+			a.tick(p, speed, now*Tick)
+		}
+		return a.level
+	}
+	require.LessOrEqual(t, levelAfter(pressure{saturated: true, liveBehind: true}), levelAfter(pressure{saturated: true}))
+}
