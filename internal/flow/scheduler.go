@@ -35,8 +35,10 @@ type Scheduler[T any] struct {
 	// rivals is how much the other flows with a backlog have lately got for each unit that Deliveries would.
 	rivals float64
 	// promptAt is when a request last came through within the target, or none was under way.
-	promptAt  time.Duration
-	admission admission
+	promptAt time.Duration
+	// liveBehind is what putLiveFirst found at the last tick.
+	liveBehind bool
+	admission  admission
 }
 
 type queue[T any] struct {
@@ -177,8 +179,8 @@ func (s *Scheduler[T]) HasRoom() bool {
 	}
 	q := s.turns.next()
 	inTransit := s.fixedDelay
-	if q.id.Class == Due {
-		// Work that has a deadline must not leave the apply loop idle while slow followers store it.
+	if q.id.Class == Due || s.liveBehind {
+		// Work that has a deadline, or would soon be refused, must not leave the apply loop idle while slow followers store it.
 		inTransit = max(inTransit, s.commitDelay)
 	}
 	room := window + inTransit - s.speed.timeFor(s.unapplied)
@@ -329,7 +331,7 @@ func (s *Scheduler[T]) Tick(now, fixedDelay time.Duration, refuse func(T)) {
 	}
 	var mostServed Work
 	var backlogs [classes]int
-	liveBehind := s.putLiveFirst(now)
+	s.liveBehind = s.putLiveFirst(now)
 	for _, q := range s.all {
 		if !q.empty() {
 			mostServed = max(mostServed, q.served)
@@ -352,7 +354,7 @@ func (s *Scheduler[T]) Tick(now, fixedDelay time.Duration, refuse func(T)) {
 	})
 	s.rivals += (rivalsOfDeliveries(backlogs) - s.rivals) / 4
 	s.speed.decay()
-	s.admission.tick(pressure{s.Saturated(now), liveBehind, mostServed}, s.speed.perTick(), now)
+	s.admission.tick(pressure{s.Saturated(now), s.liveBehind, mostServed}, s.speed.perTick(), now)
 }
 
 // hasWaitedTooLong reports whether the oldest command of a queue is to be refused.

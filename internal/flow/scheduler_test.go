@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const ms = time.Millisecond
@@ -436,4 +438,34 @@ func TestRequestsThatAreBehindNeverLeaveTheLevelHigher(t *testing.T) {
 		return a.level
 	}
 	require.LessOrEqual(t, levelAfter(pressure{saturated: true, liveBehind: true}), levelAfter(pressure{saturated: true}))
+}
+
+func TestSlowCommitsDoNotGetRequestsRefusedWhileTheCoreIsIdle(t *testing.T) {
+	s := NewScheduler[int](0)
+	for range 300 {
+		s.Committed(100 * ms)
+		s.Add(Ticket{Flow: ID{Class: Live}, Cost: Work(ms / 10)}, 0, 0)
+	}
+	taken := 0
+	for _, now := range []time.Duration{0, saturatedAfter + Tick} {
+		for s.Tick(now, 0, nil); s.HasRoom(); taken++ {
+			s.Take()
+		}
+	}
+	require.InDelta(t, (window + 100*ms).Milliseconds(), taken, 1)
+}
+
+// Each of so many processes is light by itself, and their timers go before the publications.
+func TestStartsOfVeryManyProcessesYieldToRequestsThatNeedMostOfTheCore(t *testing.T) {
+	publications := ID{Live, 1000}
+	l := newLeader()
+	load := func() {
+		l.offerMany(400, job{cost: 50 * time.Microsecond, later: 500 * time.Microsecond})
+		l.offer(10, job{flow: publications, cost: 600 * time.Microsecond})
+	}
+	l.run(20*time.Second, load)
+	l.forget()
+	l.run(20*time.Second, load)
+	require.Positive(t, l.done[ID{Start, 10}])
+	knownissue.Expect(t, "live-refused-before-starts", func(t testing.TB) { require.Zero(t, l.refused[publications]) })
 }
