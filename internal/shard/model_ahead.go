@@ -80,7 +80,7 @@ func (s *Shard) PrepareParse(definition uint64) func() parsed.Model {
 	}
 	cache := s.Models
 	id := parsed.ID{Key: definition, Hash: head.XmlHash}
-	size := int(head.ParseWork/workPerByte)
+	size := int(head.ParseWork / workPerByte)
 	source := bytes.Clone(s.rows.Unmetered.Get(modelRow(definition, modelSource)))
 	return func() parsed.Model {
 		if m, ok := cache.Get(id, size); ok {
