@@ -177,8 +177,16 @@ func (b *backlog) noteStep(version uint64, now int64) {
 // returns nil. w is nil for a request.
 func (inst *Instance) PauseBefore(w *Wait, now int64) *Wait {
 	endsScope := w != nil && !w.StaysOpen() && w.token.children > 0
+	if endsScope || inst.Awaits(ConditionWait) {
+		return inst.DuePause(now)
+	}
+	return nil
+}
+
+// DuePause returns the timer of the instance's pause, if that is due and has paths to run. Otherwise it returns nil.
+func (inst *Instance) DuePause(now int64) *Wait {
 	hasPaths := len(inst.arrivals) > 0 || inst.HasBacklog()
-	if (endsScope || inst.Awaits(ConditionWait)) && hasPaths && inst.paused() && !inst.Suspended() && inst.pause.DueAt <= now {
+	if hasPaths && inst.paused() && !inst.Suspended() && inst.pause.DueAt <= now {
 		return inst.pause
 	}
 	return nil

@@ -46,8 +46,7 @@ func (ir *instanceRequests) apply(cmd *record.Command) Result {
 	if !ir.fanouts.catchUp(i) {
 		return putOff
 	}
-	// The step may be one that a late timer or signal has postponed, and that would otherwise have run by now.
-	if pause := i.PauseBefore(nil, ir.meta.Now); pause != nil && (bringsResult(req) || req.GetCancel() != nil) {
+	if pause := pauseBefore(req, i.Instance, ir.meta.Now); pause != nil {
 		ir.instances.record(i, ir.runner.FireTimer(i.Instance, process.Cause{Time: ir.meta.Now}, pause.ID))
 	}
 	mark := ir.barriers.mark(i)
@@ -62,6 +61,19 @@ func (ir *instanceRequests) apply(cmd *record.Command) Result {
 	}
 	ir.instances.record(i, step)
 	return Result{Barrier: ir.barriers.keySince(mark, i)}
+}
+
+// pauseBefore returns the timer of a pause that is to end before a request runs, or nil.
+func pauseBefore(req *api.Request, inst *process.Instance, now int64) *process.Wait {
+	switch {
+	case req.GetCancel() != nil:
+		// The step may be one that a late timer or signal has postponed, and that would otherwise have run by now.
+		return inst.DuePause(now)
+	case bringsResult(req):
+		return inst.PauseBefore(nil, now)
+	default:
+		return nil
+	}
 }
 
 // bringsResult reports whether a request can end a wait.
