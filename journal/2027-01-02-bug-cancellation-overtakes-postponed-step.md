@@ -9,3 +9,5 @@
 **Test.** `TestACancellationDoesNotOvertakeTheStepsThatASignalHasPostponed` in `internal/shard/step_allowance_test.go` fails without the fix.
 
 **Cost.** An instance that is in an endless loop runs one more step when it is cancelled.
+
+**Review.** A second person found that the fix had been lost in a merge, except for instances that wait for a condition, and that its test failed. That is mended.

@@ -8,4 +8,6 @@
 
 **Test.** `TestAModelThatAnotherShardHasParsedMeanwhileIsNotParsedAgain` in `internal/shard/model_test.go` fails without the fix. `TestALongParseHoldsUpNoOtherWhileACoreIsFree` in `internal/shardhost/parsers_test.go` covers the loops.
 
-**Cost.** None.
+**Cost.** As many models as the node has cores can be in the middle of a parse, each with its memory.
+
+**Review.** A second person read the fix and ran its tests. No new fault was tried.

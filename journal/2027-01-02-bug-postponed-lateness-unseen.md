@@ -9,3 +9,5 @@
 **Test.** `TestADeadlineThatFiresInItsTurnIsCountedAsLateAsItsJournalShows` in `internal/shard/step_allowance_test.go` and `TestPostponedStepsCountTowardsTheLatenessOfTheShard` in `internal/shardhost/timer_scheduler_test.go` fail without the fix.
 
 **Cost.** The alert also fires if every `TIMER_FIRED` is on time, but the steps after them are over 5 s behind.
+
+**Review.** A second person read the fix, checked that the gauge feeds no decision of the engine, and ran its tests.

@@ -10,3 +10,5 @@ With one shard, starts for other due times were refused as crowded as soon as th
 **Test.** `TestPreviewsTakeAFifthOfTheControlLoopHoweverManyShardsTheNodeLeads` and `TestStartsForOtherTimesAreNotRefusedForWantOfAPreview` in `internal/shardhost/start_gate_test.go` fail without the fix.
 
 **Cost.** Under such a flood, a few starts for a crowded time can pass without a preview. They then hold their process's starts, as the timers of running instances do.
+
+**Review.** A second person read the fix, checked that only the control loop uses the budget, and ran its tests. No new fault was tried.

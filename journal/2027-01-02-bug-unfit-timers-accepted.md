@@ -10,9 +10,9 @@ It then previews the first step of that process's starts, and refuses those that
 
 **Still open.** Instances that are running can set more timers for one instant than fit. That only gets their process's starts refused. No fix exists: the due time may come with a job's result, which P7 lets in, a timer may be neither
 dropped nor made an incident, and a shard fires only so many in 5 s. The same goes for a start by message or call until its first timers have shown the crowd.
-A deadline around postponed steps fires only after them. Their cost is not known when the start is accepted, and to cut them off would change the outcome, which the order of promises puts above the 5 s.
+The costly steps themselves [are as late as before](2027-01-02-bug-steps-after-timers-late.md).
 
 **Test.** `TestTimersFireInTimeWhateverTheStepsAfterThemCost` in `internal/shard/step_allowance_test.go`, `internal/shardhost/timer_admission_test.go` and `internal/testing/sim/storms_test.go` fail without the fix.
-In both reproductions the latest timer is now 0.6 s late. `TestAStormOfTimersThatRunningInstancesSetIsOnTime` and `TestADeadlineAroundPostponedStepsFiresInTime` are expected to fail.
+In both reproductions the latest `TIMER_FIRED` is now 0.6 s late. `TestAStormOfTimersThatRunningInstancesSetIsOnTime` is expected to fail.
 
 **Cost.** A postponed instance is loaded and written once more. Storms of over about 170,000 timers for each core are refused, although up to twice as many are on time if no machine is lost. Previews can take a fifth of the control loop.

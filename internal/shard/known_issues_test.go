@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
@@ -46,10 +47,22 @@ func TestALoopKeepsUpWithItsOwnWorker(t *testing.T) {
 	knownissue.Expect(t, "loop-falls-behind", func(t testing.TB) { require.LessOrEqual(t, behind, int(2*timeToLive/turn)) })
 }
 
+// Each timer is journalled in time, but the scripts after them are more work than the shard can do in 5 s.
+func TestTheCostlyStepsAfterAStormOfTimersRunInTime(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", costlyAfter("duration PT1M")["a script"])
+	instances := c.startMany("p", 200)
+	c.now += 60 * second
+	due := c.now
+	c.workSlowly(&record.Work{Timers: 512, Process: c.definitions["p"]}, func() bool { return c.shards[0].FirstTimer() != Never })
+	late := c.lastEventAt(instances, "INSTANCE_COMPLETED") - due
+	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.LessOrEqual(t, late, int64(5*second)) })
+}
+
 // The steps that were postponed inside a scope must run before its deadline may end it.
 func TestADeadlineAroundPostponedStepsFiresInTime(t *testing.T) {
 	lateness, _ := missDeadlines(t)
-	knownissue.Expect(t, "unfit-timers-accepted", func(t testing.TB) { require.LessOrEqual(t, slices.Max(lateness), int64(5*second)) })
+	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.LessOrEqual(t, slices.Max(lateness), int64(5*second)) })
 }
 
 // A client would get 413 for so many copies of these variables, but a thrower cannot be refused.

@@ -20,6 +20,8 @@ const (
 	pausedFirstEvery = 8
 	// A backlog is no burst until so many batches in a row have left work behind. Fewer follow any hiccup.
 	burstAfter = 4
+	// A new leader has catchUpTime for the timers that an outage has made late, before those get starts refused.
+	catchUpTime = time.Second
 	// A poll looks at every queue of timers. With more than fewQueues, commits therefore prompt one only after
 	// pausePerQueue for each, which keeps polling to a small share of the loop.
 	fewQueues, pausePerQueue = 256, 4 * time.Microsecond
@@ -46,6 +48,8 @@ type timerScheduler struct {
 	writes writeThrottle
 	// bursts counts the busy flows that are working off a burst.
 	bursts int
+	// termBegan is when this node began to lead.
+	termBegan time.Duration
 }
 
 // batches describes one flow's.
@@ -62,7 +66,7 @@ type batches struct {
 }
 
 func newTimerScheduler(l *leaderState) *timerScheduler {
-	t := &timerScheduler{leaderState: l, busy: map[flow.ID]*batches{}, writes: newWriteThrottle()}
+	t := &timerScheduler{leaderState: l, busy: map[flow.ID]*batches{}, writes: newWriteThrottle(), termBegan: l.Runtime.Now()}
 	t.alarm = loop.NewAlarm(l.Runtime, l.loop, func() {
 		if !l.ended {
 			t.poll()
@@ -165,7 +169,7 @@ func (t *timerScheduler) batchFor(work dueWork, now int64) (flow.Ticket, *record
 	}
 	slices.SortStableFunc(work.queues, byUrgency)
 	first := work.queues[0]
-	ticket.Late = !first.OfPauses() && now-first.Next > flow.MaxLateness.Milliseconds()
+	ticket.Late = !first.OfPauses() && now-first.Next > flow.MaxLateness.Milliseconds() && t.Runtime.Now()-t.termBegan > catchUpTime
 	batch.Timers = timersPerBatch
 	batch.Process = first.Definition()
 	batch.TimersFrom = t.shard.Passed()

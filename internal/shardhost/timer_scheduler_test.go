@@ -321,3 +321,12 @@ func TestPostponedStepsCountTowardsTheLatenessOfTheShard(t *testing.T) {
 	r.clock.Advance(r.latency)
 	require.Greater(t, r.lateness, 5*time.Second)
 }
+
+func TestABacklogOfTimersGetsItsProcessesStartsRefused(t *testing.T) {
+	r := newRig(t)
+	r.pace.Slice = 1
+	r.start(r.deploy("p", "nap: intermediateCatchEvent; duration PT2S\nstart -> nap -> end"), 1000)
+	r.latency = 500 * time.Millisecond
+	r.clock.Advance(2*time.Second + flow.MaxLateness + 2*r.latency)
+	require.True(t, slices.ContainsFunc(r.tickets, func(ticket flow.Ticket) bool { return ticket.Late }))
+}

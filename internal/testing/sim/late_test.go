@@ -219,3 +219,35 @@ func withSeed(p plan, seed uint64) plan {
 	p.seed = seed
 	return p
 }
+
+// A hundred timers fall due during the minute for which a majority is down.
+func TestAFewTimersThatAnOutageHasMadeLateRefuseNoStarts(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "kill", func(t *testing.T, seed uint64) {
+		var refusals []string
+		w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
+			w.awaitReady()
+			w.deploy(sketched("nap", dozeSketch+"start -> doze -> end"))
+			outage := w.now + time.Minute
+			for due := outage; due < outage+time.Minute; due += 600 * time.Millisecond {
+				w.startDozers("nap", due, 1)
+			}
+			w.sleep(outage - w.now)
+			restart := w.stopAll(record.Kill, w.nodes[1:]...)
+			w.sleep(time.Minute)
+			restart()
+			for end := w.now + 5*time.Second; w.now < end; w.sleep(50 * time.Millisecond) {
+				w.meanwhile(0, func() {
+					start := startNap()
+					start.GetStart().Variables = w.spanUntil(w.now + time.Second)
+					if _, response := w.exchange(w.nodes[0], start); response.GetCode() == api.Code_RESOURCE_EXHAUSTED {
+						refusals = append(refusals, response.Detail)
+					}
+				})
+			}
+			w.sleep(time.Minute)
+		})
+		require.Empty(t, w.failures)
+		require.Empty(t, refusals)
+	})
+}

@@ -92,7 +92,8 @@ func TestAStormOfTimersIsOnTimeWhenAMachineIsLost(t *testing.T) {
 // The simulation has no cold caches. Nodes that slow down when the timers are due stand in for them.
 func TestAStormOfTimersIsOnTimeOnNodesThatAreColdByThen(t *testing.T) {
 	t.Parallel()
-	_, latest := stormBesideALostMachine(t, withSeed(slowPlan(), 1))
+	accepted, latest := stormBesideALostMachine(t, withSeed(slowPlan(), 1))
+	require.Equal(t, 1500, accepted)
 	knownissue.Expect(t, "night-misses-5s", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }
 

@@ -1,0 +1,15 @@
+# A timer is journalled in time, but its instance moves on much later
+
+**How it showed.** After [late timers got a fixed cost](2027-01-02-bug-unfit-timers-accepted.md), a check of the promises found every `TIMER_FIRED` of a flood on time, and the script after it up to 33 s later.
+P5 asks that the instance has moved on. Such an instance has only left the event, and not even that if the event has a costly output mapping. Neither the metrics nor the README said so.
+
+**Cause.** The steps are more work than the shard can do in 5 s. Postponing them keeps the other timers and deliveries on time, but does not make them less work.
+
+**Fix.** Only in part. The backlog of postponed steps refuses its process's starts, and [the gauge and the alert show it](2027-01-02-bug-postponed-lateness-unseen.md).
+
+**Still open.** The starts that were accepted before the first timer fired can already be too many. No fix exists: the cost of a step is known only once it has run, it can depend on variables that arrive after the timer was set, and an accepted instance may not be dropped.
+A deadline around postponed steps fires only after them. To cut them off would change the outcome, which the order of promises puts above the 5 s. The steps after a signal are late in the same way.
+
+**Test.** `TestTheCostlyStepsAfterAStormOfTimersRunInTime` and `TestADeadlineAroundPostponedStepsFiresInTime` in `internal/shard/known_issues_test.go` are expected to fail.
+
+**Cost.** None.
