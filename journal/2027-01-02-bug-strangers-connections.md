@@ -5,13 +5,16 @@
 **Cause.** Each connection has buffers and goroutines. Only `--max-connections` bounded them, and it did not follow `--memory`. A stranger could also make one connection
 far larger than usual: with a long TLS handshake message, with long frames of settings that it left unanswered, or with long headers, whose buffer gRPC keeps.
 
-**Fix.** Each port accepts only as many connections as fit into 3/32 of the budget at their largest. Further ones wait in the kernel. So that strangers cannot keep
-those places, the oldest connection that has shown no valid token within 10 s is closed when a client waits. One that has shown a token never is.
+**Fix.** Each port serves only as many connections without a valid token as fit into 3/32 of the budget at their largest. Further ones wait as bare sockets, and are
+refused after 5 s. The newest of them takes the place of a stranger that has had a second. A connection that has shown a token is never closed for that.
 TLS may read 8 KiB for a handshake and one record for each read, a frame has at most 32 settings, and long headers stay charged.
 
-**Test.** `TestStrangersConnectionsAreBoundedByTheBudget` in `internal/node/memory_test.go`, the three tests in `internal/gateway/serve/listener_test.go`, and
+**Test.** `TestStrangersConnectionsAreBoundedByTheBudget` in `internal/node/memory_test.go`, the tests in `internal/gateway/serve/listener_test.go`, and
 `TestAStrangerPaysForItsLongHeadersUntilItLeaves` and `TestAConnectionWithHundredsOfSettingsIsClosed` in `accounting_test.go` fail without the fix. 5,400 connections, which took a node with 256 MiB
 to 308 MB, or to 742 MB with long TLS greetings, now take it to under 50 MB.
 
-**Cost.** For each 2 GiB, a node holds about 4,900 HTTP and 1,750 gRPC connections, or 1,400 and 950 with TLS, where it held 10,000. While strangers fill a port,
-a new client waits about 10 s for each portful of them that is ahead of it. A client that connects early and stays silent may then have to connect again.
+**Cost.** While strangers fill a port, a new client waits about a second, and is refused if they arrive faster than they are displaced or if its own handshake
+takes longer. Connections with a token are still [outside the budget](2027-01-02-bug-known-connections.md).
+
+**Review.** The first form of this fix counted all connections, left the others in the kernel's backlog and gave strangers 10 s. Honest clients then hung under a flood, which broke
+`answer-within-7s` in `millrace verify`, and 4,000 strangers kept a caller with a token out for 50 s. Both runs hold with the form above.

@@ -37,11 +37,11 @@ type listeners struct {
 func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 	l = new(listeners)
 	share := divide(cmp.Or(c.Memory, memory.Standard)).connections
-	l.httpListener, err = serve.Listen(c.Listen, min(c.MaxConnections, rules.HTTPConnections(share)), rules.Greeting())
+	l.httpListener, err = serve.Listen(c.Listen, rules.HTTPPlaces(c.MaxConnections, share))
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
-	l.grpcListener, err = serve.Listen(c.GRPCListen, min(c.MaxConnections, rules.GRPCConnections(share)), rules.Greeting())
+	l.grpcListener, err = serve.Listen(c.GRPCListen, rules.GRPCPlaces(c.MaxConnections, share))
 	if err != nil {
 		_ = l.httpListener.Close()
 		return nil, fmt.Errorf("--grpc-listen: %w", err)

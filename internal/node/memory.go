@@ -13,7 +13,7 @@ const (
 	standardClients   = 384 << 20
 	standardStrangers = 128 << 20
 	standardInbox     = 64 << 20
-	// standardConnections is for each of the two ports.
+	// standardConnections is for the connections of strangers, on each of the two ports.
 	standardConnections = 192 << 20
 	// standardDecoders is how many large messages may be decoded at once.
 	standardDecoders = 2

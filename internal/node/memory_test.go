@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding/gzip"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/millrace-io/millrace/internal/gateway/exchange"
@@ -26,6 +29,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/platform/memory"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const patience = 20 * time.Second
@@ -182,25 +186,65 @@ func TestHTTPBodiesBeyondTheBudgetAreRefused(t *testing.T) {
 	require.Equal(t, http.StatusOK, get(t, l, "localhost", "/openapi.json").StatusCode)
 }
 
-func TestStrangersConnectionsAreBoundedByTheBudget(t *testing.T) {
-	// An idle connection takes at least this much.
-	const connectionBytes = 50 << 10
+func startSmallNode(t *testing.T) *listeners {
 	c := loopback(t)
 	c.Memory = memory.Least
 	c.MaxConnections = 10_000
-	l := start(t, c)
-	isServed := func() bool {
+	return start(t, c)
+}
+
+// An idle gRPC connection takes at least 50 KiB, so this many take a tenth of the least budget.
+const tenthInConnections = int(memory.Least) / 10 / (50 << 10)
+
+func TestStrangersConnectionsAreBoundedByTheBudget(t *testing.T) {
+	l := startSmallNode(t)
+	var open atomic.Int64
+	for range 2 * tenthInConnections {
 		conn, err := net.Dial("tcp", l.grpcListener.Addr().String())
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = conn.Close() })
 		_, _ = io.WriteString(conn, http2.ClientPreface)
 		require.NoError(t, http2.NewFramer(conn, nil).WriteSettings())
-		require.NoError(t, conn.SetReadDeadline(time.Now().Add(time.Second)))
 		_, err = conn.Read(make([]byte, 1))
-		return err == nil
+		require.NoError(t, err)
+		require.Less(t, int(open.Add(1)), tenthInConnections)
+		go func() {
+			_, _ = io.Copy(io.Discard, conn)
+			open.Add(-1)
+		}()
 	}
-	for served := 0; isServed(); served++ {
-		require.Less(t, served*connectionBytes, int(memory.Least)/10)
+}
+
+func TestKnownCallersConnectionsAreBoundedByTheBudget(t *testing.T) {
+	l := startSmallNode(t)
+	served := 0
+	for ; served < tenthInConnections; served++ {
+		conn, err := grpc.NewClient(l.grpcListener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		if _, err = grpc_health_v1.NewHealthClient(conn).Check(t.Context(), new(grpc_health_v1.HealthCheckRequest)); err != nil {
+			break
+		}
+	}
+	knownissue.Expect(t, "known-connections", func(t testing.TB) { require.Less(t, served, tenthInConnections) })
+}
+
+func TestASmallNodeAnswersAsManyConnectionsAsItIsToldTo(t *testing.T) {
+	l := startSmallNode(t)
+	conns := make([]net.Conn, 1500)
+	for i := range conns {
+		conn, err := net.Dial("tcp", l.httpListener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		_, err = io.WriteString(conn, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		require.NoError(t, err)
+		conns[i] = conn
+	}
+	for _, conn := range conns {
+		require.NoError(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
+		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, answer.StatusCode)
 	}
 }
 

@@ -49,7 +49,7 @@ func (r Rules) GRPC(roles map[string]api.Role) []grpc.ServerOption {
 		}),
 		grpc.ChainStreamInterceptor(r.watch),
 		grpc.NumStreamWorkers(uint32(workersPerThread * runtime.GOMAXPROCS(0))),
-		grpc.MaxConcurrentStreams(maxCalls), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.ConnectionTimeout(r.Greeting()),
+		grpc.MaxConcurrentStreams(maxCalls), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.ConnectionTimeout(r.greeting()),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeoutFactor * r.Timeout}),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -24,6 +25,12 @@ const (
 
 var errTooManyHeaders = fmt.Errorf("the request has more than %d header lines", maxHeaderLines)
 
+const noPlaceProblem = `{"type":"about:blank","title":"RESOURCE_EXHAUSTED","status":503,"detail":"this node has no room for more connections"}` + "\n"
+
+// noPlace is the whole answer to a connection that gets no place, or loses it.
+var noPlace = fmt.Sprintf("HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nRetry-After: 1\r\n"+
+	"Content-Type: application/problem+json\r\nContent-Length: %d\r\n\r\n%s", len(noPlaceProblem), noPlaceProblem)
+
 // A headerListener makes its connections pay for their headers. It adds TLS itself, because they can only be read above that.
 type headerListener struct {
 	net.Listener
@@ -36,7 +43,7 @@ func (l headerListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	socket := conn.(*countedConn)
-	c := &headerConn{halfCloser: &timeoutConn{socket, l.rules.Timeout}, handshake: func() error { return nil }, keepPlace: sync.OnceValue(socket.keepPlace)}
+	c := &headerConn{halfCloser: &timeoutConn{socket, l.rules.Timeout}, handshake: func() error { return nil }, keepPlace: sync.OnceValue(socket.keepPlace), isDisplaced: socket.isDisplaced}
 	if l.rules.TLS != nil {
 		rationed := ration(c.halfCloser)
 		secured := tls.Server(rationed, l.rules.TLS)
@@ -69,9 +76,9 @@ func refuseUnparsed(conn net.Conn, status int, reason string) {
 // only the bytes of one request's headers, and short lines take twenty times their size once they are parsed.
 type headerConn struct {
 	halfCloser
-	account   *memory.Account
-	handshake func() error
-	keepPlace func() bool
+	account                *memory.Account
+	handshake              func() error
+	keepPlace, isDisplaced func() bool
 	// withheld has been read, and not yet passed on.
 	withheld []byte
 
@@ -93,7 +100,22 @@ func (c *headerConn) Read(p []byte) (int, error) {
 	}
 	n, err := c.readFewLines(p)
 	c.charge(p[:n])
+	if err != nil && c.isDisplaced() && c.awaitsHeaders() {
+		c.turnAway()
+	}
 	return n, err
+}
+
+// turnAway refuses the request that a displaced connection has sent or is about to send.
+func (c *headerConn) turnAway() {
+	_, _ = io.WriteString(c, noPlace)
+	_ = c.CloseWrite()
+}
+
+func (c *headerConn) awaitsHeaders() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.inHeaders
 }
 
 func (c *headerConn) readFewLines(p []byte) (int, error) {

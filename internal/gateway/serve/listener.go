@@ -12,33 +12,67 @@ import (
 // Its requests and replies are charged apart.
 const httpConnectionBytes, grpcConnectionBytes, tlsBytes = 40 << 10, 112 << 10, 96 << 10
 
-// HTTPConnections returns how many HTTP connections fit into some memory.
-func (r Rules) HTTPConnections(bytes int) int { return bytes / r.withTLS(httpConnectionBytes) }
+const (
+	// strangersGrace has room for the round trips of a handshake and a first request.
+	strangersGrace = time.Second
+	// longestWait is no longer than a request may wait for its shard.
+	longestWait = 5 * time.Second
+	// lastWords is how long a displaced connection stays open for its refusal.
+	lastWords = 250 * time.Millisecond
+	// spareSockets is how many connections may wait beside a port that is full.
+	spareSockets = 1024
+)
 
-// GRPCConnections returns how many gRPC connections fit into some memory.
-func (r Rules) GRPCConnections(bytes int) int { return bytes / r.withTLS(grpcConnectionBytes) }
-
-func (r Rules) withTLS(bytes int) int {
-	if r.TLS != nil {
-		return bytes + tlsBytes
-	}
-	return bytes
+// Places say which connections a port serves. A connection is a stranger's until it shows a valid token.
+type Places struct {
+	// All is how many connections are served at once, and Strangers is how many of those may be strangers'.
+	All, Strangers int
+	// Grace is how long a stranger keeps its place although another connection waits for it.
+	Grace time.Duration
+	// Wait is how long a connection waits for a place before it is turned away.
+	Wait time.Duration
+	// Refusal is sent to a connection that is turned away. It is empty where a handshake would have to come first.
+	Refusal string
 }
 
-// Listen accepts TCP connections, at most limit at a time. Further clients wait in the kernel's backlog,
-// where they cost the node nothing.
+// HTTPPlaces returns the places of a port with so many HTTP connections, and with so much memory for those of strangers.
+func (r Rules) HTTPPlaces(all, strangersBytes int) Places {
+	places := r.places(all, strangersBytes, httpConnectionBytes)
+	if r.Identify == nil {
+		places.Strangers = all // Unlike a gRPC client, one of HTTP would notice that its unused connection was closed.
+	}
+	if r.TLS == nil {
+		places.Refusal = noPlace
+	}
+	return places
+}
+
+// GRPCPlaces is HTTPPlaces for gRPC, whose clients report a connection that is turned away as UNAVAILABLE.
+func (r Rules) GRPCPlaces(all, strangersBytes int) Places {
+	return r.places(all, strangersBytes, grpcConnectionBytes)
+}
+
+func (r Rules) places(all, strangersBytes, connectionBytes int) Places {
+	if r.TLS != nil {
+		connectionBytes += tlsBytes
+	}
+	return Places{All: all, Strangers: strangersBytes / connectionBytes, Grace: strangersGrace, Wait: longestWait}
+}
+
+// Listen accepts TCP connections. One that finds no place waits as a bare socket, which costs next to nothing.
+// It does not wait in the kernel's backlog, since nobody there can be refused, or overtake the strangers ahead of it.
 //
-// A connection is a stranger's until it shows a valid token. Once it has been one for the time that grace gives,
-// it is closed if another client waits for its place. No other connection ever is, so strangers can delay a
-// new client, but can neither keep it out for good nor have it thrown out.
-func Listen(address string, limit int, grace time.Duration) (net.Listener, error) {
+// Of those that wait, the one that came last is served first. It takes the place of the oldest stranger whose grace is over.
+// No other connection is ever closed for another's sake.
+func Listen(address string, places Places) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	closed := make(chan struct{})
 	return &boundedListener{
-		TCPListener: listener.(*net.TCPListener), grace: grace, places: make(chan struct{}, limit),
+		TCPListener: listener.(*net.TCPListener), places: places,
+		arrived: make(chan *net.TCPConn), failed: make(chan error), changed: make(chan struct{}, 1),
 		closed: closed, close: sync.OnceFunc(func() { close(closed) }),
 	}, nil
 }
@@ -47,72 +81,141 @@ func Listen(address string, limit int, grace time.Duration) (net.Listener, error
 // Without it, a refusal is lost in a reset while the client is still sending.
 type boundedListener struct {
 	*net.TCPListener
-	grace time.Duration
-	// places has an element for each open connection.
-	places chan struct{}
-	closed chan struct{}
-	close  func()
+	places  Places
+	begin   sync.Once
+	arrived chan *net.TCPConn
+	failed  chan error
+	// changed says that a place may have become free.
+	changed chan struct{}
+	closed  chan struct{}
+	close   func()
 
 	mu sync.Mutex
-	// strangers has the connections that have shown no valid token, oldest first.
-	strangers list.List
+	// waiting has the connections that have no place, and strangers those whose place can be taken. The oldest come first.
+	waiting, strangers list.List
+	// served counts the connections that have a place, and leaving those of them that have been displaced.
+	served, leaving int
 }
 
 func (l *boundedListener) Accept() (net.Conn, error) {
-	conn, err := l.AcceptTCP()
-	if err != nil {
-		return nil, err
-	}
-	if !l.takePlace() {
-		_ = conn.Close()
-		return nil, net.ErrClosed
-	}
-	c := &countedConn{halfCloser: conn, listener: l, accepted: time.Now()}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	c.asStranger = l.strangers.PushBack(c)
-	return c, nil
-}
-
-// takePlace waits for room for one more connection. It reports false if the listener is closed first.
-func (l *boundedListener) takePlace() bool {
+	l.begin.Do(func() { go l.receive() })
 	for {
-		select {
-		case l.places <- struct{}{}:
-			return true
-		default:
+		conn, pause := l.next()
+		if conn != nil {
+			return conn, nil
 		}
 		select {
-		case l.places <- struct{}{}:
-			return true
+		case socket := <-l.arrived:
+			l.enqueue(socket)
+		case <-l.changed:
+		case <-time.After(pause):
+		case err := <-l.failed:
+			return nil, err
 		case <-l.closed:
-			return false
-		case <-time.After(l.displaceStranger()):
+			l.turnAwayAll()
+			return nil, net.ErrClosed
 		}
 	}
 }
 
-// displaceStranger closes the oldest stranger if its grace is over. It returns when to look again.
-func (l *boundedListener) displaceStranger() time.Duration {
+// receive empties the kernel's backlog until the listener is closed. The server decides what follows an error.
+func (l *boundedListener) receive() {
+	for {
+		socket, err := l.AcceptTCP()
+		arrived, failed := l.arrived, l.failed
+		if err == nil {
+			failed = nil
+		} else {
+			arrived = nil
+		}
+		select {
+		case arrived <- socket:
+		case failed <- err:
+		case <-l.closed:
+			if err == nil {
+				_ = socket.Close()
+			}
+			return
+		}
+	}
+}
+
+func (l *boundedListener) enqueue(socket *net.TCPConn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.strangers.Len() == 0 {
-		return l.grace
+	l.waiting.PushBack(&countedConn{halfCloser: socket, listener: l, since: time.Now(), closeRead: socket.CloseRead})
+	if l.served+l.waiting.Len() > l.places.All+spareSockets {
+		l.turnAwayOldest()
 	}
-	oldest := l.strangers.Front().Value.(*countedConn)
-	if left := l.grace - time.Since(oldest.accepted); left > 0 {
-		return left
+}
+
+func (l *boundedListener) notify() {
+	select {
+	case l.changed <- struct{}{}:
+	default:
 	}
-	l.strangers.Remove(oldest.asStranger)
-	oldest.displaced = true
-	// Its place is free only once its server has noticed, and has let go of its buffers.
-	_ = oldest.halfCloser.Close()
-	const timeToNotice = 100 * time.Millisecond
-	return timeToNotice
+}
+
+// next returns a connection that has been given a place, or else when to look again.
+func (l *boundedListener) next() (*countedConn, time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.waiting.Len() > 0 && timeLeft(&l.waiting, l.places.Wait) <= 0 {
+		l.turnAwayOldest()
+	}
+	if l.waiting.Len() == 0 {
+		return nil, time.Hour
+	}
+	if l.served < l.places.All && l.strangers.Len()+l.leaving < l.places.Strangers {
+		c := l.waiting.Remove(l.waiting.Back()).(*countedConn)
+		c.since = time.Now()
+		c.asStranger = l.strangers.PushBack(c)
+		l.served++
+		return c, 0
+	}
+	pause := timeLeft(&l.waiting, l.places.Wait)
+	for l.leaving < l.waiting.Len() && l.strangers.Len() > 0 {
+		if grace := timeLeft(&l.strangers, l.places.Grace); grace > 0 {
+			return nil, min(pause, grace)
+		}
+		l.displaceOldest()
+	}
+	return nil, pause
+}
+
+// timeLeft returns what the oldest of some connections has left of a span of time.
+func timeLeft(conns *list.List, span time.Duration) time.Duration {
+	return span - time.Since(conns.Front().Value.(*countedConn).since)
+}
+
+func (l *boundedListener) turnAwayAll() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.waiting.Len() > 0 {
+		l.turnAwayOldest()
+	}
+}
+
+// turnAwayOldest does not block, since nothing else has been written to the socket.
+func (l *boundedListener) turnAwayOldest() {
+	socket := l.waiting.Remove(l.waiting.Front()).(*countedConn).halfCloser
+	_, _ = socket.Write([]byte(l.places.Refusal))
+	_ = socket.CloseWrite()
+	_ = socket.Close()
+}
+
+// displaceOldest ends the input of the oldest stranger. Its place is free only once its server has let go of its buffers.
+func (l *boundedListener) displaceOldest() {
+	c := l.strangers.Remove(l.strangers.Front()).(*countedConn)
+	c.displaced = true
+	l.leaving++
+	_ = c.closeRead()
+	time.AfterFunc(lastWords, func() { _ = c.halfCloser.Close() })
 }
 
 func (l *boundedListener) Close() error {
 	l.close()
+	l.turnAwayAll()
 	return l.TCPListener.Close()
 }
 
@@ -121,13 +224,14 @@ type halfCloser interface {
 	CloseWrite() error
 }
 
-// A countedConn has one of a boundedListener's places.
+// A countedConn has one of a boundedListener's places, or waits for one.
 type countedConn struct {
 	halfCloser
-	listener *boundedListener
-	accepted time.Time
-	leave    sync.Once
-	// The listener's mutex guards the rest.
+	closeRead func() error
+	listener  *boundedListener
+	leave     sync.Once
+	// The listener's mutex guards the rest. since is when the connection arrived, and then when it got its place.
+	since      time.Time
 	asStranger *list.Element
 	displaced  bool
 }
@@ -137,15 +241,31 @@ func (c *countedConn) keepPlace() bool {
 	c.listener.mu.Lock()
 	defer c.listener.mu.Unlock()
 	c.listener.strangers.Remove(c.asStranger)
+	c.listener.notify()
 	return !c.displaced
 }
 
+func (c *countedConn) isDisplaced() bool {
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	return c.displaced
+}
+
 func (c *countedConn) Close() error {
-	defer c.leave.Do(func() {
-		c.keepPlace()
-		<-c.listener.places
-	})
+	defer c.leave.Do(c.freePlace)
 	return c.halfCloser.Close()
+}
+
+func (c *countedConn) freePlace() {
+	l := c.listener
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.strangers.Remove(c.asStranger)
+	l.served--
+	if c.displaced {
+		l.leaving--
+	}
+	l.notify()
 }
 
 // progressBytes is how much a client must read within each timeout. A deadline for the whole answer

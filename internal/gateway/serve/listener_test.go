@@ -1,7 +1,9 @@
 package serve
 
 import (
+	"bufio"
 	"crypto/tls"
+	"encoding/json"
 	"io"
 	"net"
 	"net/http"
@@ -17,7 +19,11 @@ import (
 const grace = 2 * time.Second
 
 func listenWithGrace(t *testing.T, limit int) net.Listener {
-	listener, err := Listen("127.0.0.1:0", limit, grace)
+	return listenWith(t, Places{All: limit, Strangers: limit, Grace: grace, Wait: time.Hour})
+}
+
+func listenWith(t *testing.T, places Places) net.Listener {
+	listener, err := Listen("127.0.0.1:0", places)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener
@@ -60,6 +66,88 @@ func TestOnlyAStrangerMakesRoomForANewGRPCClient(t *testing.T) {
 	requireClosed(t, stranger)
 	waitUntilRead(t, newcomer)
 	waitUntilRead(t, known)
+}
+
+const knownRequest = "GET / HTTP/1.1\nHost: a\nAuthorization: good\n\n"
+
+func serveHTTP(t *testing.T, rules Rules, places Places) net.Listener {
+	listener := listenWith(t, places)
+	go rules.HTTP(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).Serve(listener)
+	return listener
+}
+
+func answerOn(t *testing.T, conn net.Conn) *http.Response {
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(patience)))
+	answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	require.NoError(t, err)
+	return answer
+}
+
+func requireTurnedAway(t *testing.T, conn net.Conn) {
+	answer := answerOn(t, conn)
+	require.Equal(t, http.StatusServiceUnavailable, answer.StatusCode)
+	require.NotEmpty(t, answer.Header.Get("Retry-After"))
+	var problem struct{ Title string }
+	require.NoError(t, json.NewDecoder(answer.Body).Decode(&problem))
+	require.Equal(t, "RESOURCE_EXHAUSTED", problem.Title)
+}
+
+func TestKnownClientsNeedNoneOfTheStrangersPlaces(t *testing.T) {
+	t.Parallel()
+	places := Places{All: 100, Strangers: 1, Grace: time.Hour, Wait: time.Hour}
+	web := serveHTTP(t, patient(), places)
+	s := startTestServiceOn(t, listenWith(t, places), patient(), 1<<20)
+	var clients []net.Conn
+	for range 20 {
+		clients = append(clients, say(t, web, knownRequest))
+		waitUntilRead(t, s.openStream(t, "/Test/Idle", "good"))
+	}
+	for _, client := range clients {
+		require.Equal(t, http.StatusOK, answerOn(t, client).StatusCode)
+	}
+}
+
+// In the order of arrival, the client would wait for a hundred graces.
+func TestANewClientOvertakesTheStrangersThatWait(t *testing.T) {
+	t.Parallel()
+	listener := serveHTTP(t, patient(), Places{All: 1000, Strangers: 1, Grace: grace, Wait: time.Hour})
+	for range 100 {
+		say(t, listener, "GET")
+	}
+	require.Equal(t, http.StatusOK, answerOn(t, say(t, listener, knownRequest)).StatusCode)
+}
+
+func TestAClientThatFindsNoPlaceIsRefused(t *testing.T) {
+	t.Parallel()
+	rules := patient()
+	listener := serveHTTP(t, rules, rules.HTTPPlaces(1, 1<<20))
+	require.Equal(t, http.StatusOK, answerOn(t, say(t, listener, knownRequest)).StatusCode)
+	requireTurnedAway(t, say(t, listener, knownRequest))
+}
+
+func TestTheConnectionsThatWaitAreBounded(t *testing.T) {
+	t.Parallel()
+	listener := serveHTTP(t, patient(), Places{All: 1, Strangers: 1, Wait: time.Hour, Grace: time.Hour, Refusal: noPlace})
+	answerOn(t, say(t, listener, knownRequest))
+	oldest := say(t, listener, knownRequest)
+	for range spareSockets {
+		say(t, listener, "")
+	}
+	requireTurnedAway(t, oldest)
+}
+
+func TestAClientThatIsDisplacedBeforeItsRequestIsRefused(t *testing.T) {
+	t.Parallel()
+	listener := listenWith(t, Places{All: 2, Strangers: 1, Wait: time.Hour})
+	late := say(t, listener, "")
+	accepted, err := headerListener{listener, patient()}.Accept()
+	require.NoError(t, err)
+	accepted.(*headerConn).enter(http.StateNew)
+	say(t, listener, "")
+	go listener.Accept()
+	_, err = accepted.Read(make([]byte, 1))
+	require.Error(t, err)
+	requireTurnedAway(t, late)
 }
 
 func TestAHandshakeIsNotBufferedBeyondItsAllowance(t *testing.T) {

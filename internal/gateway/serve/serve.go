@@ -43,8 +43,8 @@ type Rules struct {
 	Logger  *slog.Logger
 }
 
-// Greeting is how long a client may take for its handshake and its headers.
-func (r Rules) Greeting() time.Duration { return r.Timeout / 3 }
+// greeting is how long a client may take for its handshake and its headers.
+func (r Rules) greeting() time.Duration { return r.Timeout / 3 }
 
 // An HTTP is a server that enforces its Rules.
 type HTTP struct {
@@ -60,7 +60,7 @@ func (r Rules) HTTP(handler http.Handler) HTTP {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
 		ConnState:         func(conn net.Conn, state http.ConnState) { conn.(*headerConn).enter(state) },
-		ReadHeaderTimeout: r.Greeting(), ReadTimeout: r.Timeout, IdleTimeout: idleTimeoutFactor * r.Timeout,
+		ReadHeaderTimeout: r.greeting(), ReadTimeout: r.Timeout, IdleTimeout: idleTimeoutFactor * r.Timeout,
 	}
 	return HTTP{server, r}
 }
@@ -92,7 +92,8 @@ func (r Rules) guard(handler http.Handler) http.HandlerFunc {
 		conn := ctx.Value(connKey{}).(*headerConn)
 		if api.Forbids(ctx, api.RoleRead) == nil {
 			if !conn.keepPlace() {
-				return // Nobody could be told the outcome.
+				conn.turnAway() // Nobody could be told the outcome.
+				return
 			}
 			conn.refund()
 		}
