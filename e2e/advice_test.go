@@ -33,7 +33,7 @@ func TestANodeSaysWhatIsWrongWithItsFlags(t *testing.T) {
 	awaitLine(n, `disagree on a flag.*--retention=1h0m0s.*--retention=168h0m0s`)
 
 	require.NoError(t, n.Stop())
-	stray := exec.Command(binary, "node", "--data", n.DataDir, "--mark-dir", t.TempDir(), "--join", first.HTTP+","+first.GRPC,
+	stray := exec.Command(binary, "node", "--data", n.DataDir, "--mark-dir", t.TempDir(), "--state-dir", t.TempDir(), "--join", first.HTTP+","+first.GRPC,
 		"--listen", "127.0.0.1:0", "--grpc-listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0")
 	log, err := os.OpenFile(n.LogFile, os.O_WRONLY|os.O_APPEND, 0)
 	require.NoError(t, err)

@@ -9,7 +9,7 @@ trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$work"' EXIT
 
 nodes=()
 for n in 0 1 2; do
-  bin/millrace node --data "$work/$n" --mark-dir "$work/marks-$n" --log-level error --expect 3 --join 127.0.0.1:$((port + 20)) \
+  bin/millrace node --data "$work/$n" --mark-dir "$work/marks-$n" --state-dir "$work/state" --log-level error --expect 3 --join 127.0.0.1:$((port + 20)) \
     --listen 127.0.0.1:$((port + n)) --grpc-listen 127.0.0.1:$((port + 10 + n)) --peer-listen 127.0.0.1:$((port + 20 + n)) &
   nodes+=($!)
 done

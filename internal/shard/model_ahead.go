@@ -44,6 +44,7 @@ type parsingAhead struct {
 }
 
 // stopsAt reports whether the running batch must end before it uses a definition. sliceSpent then says so too.
+// Ask only where there is work for that definition, or batches could take turns at parsing and never reach any.
 func (mt *modelTable) stopsAt(definition uint64) bool {
 	if !mt.ahead.leaves || mt.head(definition).GetParseWork() < costlyParse || mt.used[definition].paid || mt.isLatelyPaid(definition) {
 		return false

@@ -88,13 +88,46 @@ func TestAnEntryParsesOnlySoManyModels(t *testing.T) {
 	}
 }
 
-// Two names and the timers compete for the few models that stay paid for.
-func TestBatchesLeaveCostlyModelsToTheLeaderWhateverIsCached(t *testing.T) {
-	const processes, modelWork = 18, 10 * process.BatchWork
-	var padding string // FEEL is charged more than this takes to parse, which keeps the test short.
+// costlyPadding is charged more than it takes to parse, which keeps a test short.
+func costlyPadding() (padding string) {
 	for n := range 5 {
 		padding += fmt.Sprintf("\nunused%d: scriptTask; script v =%q", n, strings.Repeat("x", 60_000))
 	}
+	return padding
+}
+
+// A batch serves the timers of all its versions before their pauses, and not all of these models stay paid for.
+func TestPausedInstancesOfManyCostlyVersionsGoOn(t *testing.T) {
+	const versions = 12
+	c := newDayLongCluster(t)
+	r := c.shards[0]
+	for n := range versions {
+		c.deploy("p", "long: "+longScript+"\nstart -> long -> end"+costlyPadding())
+		key := c.submit(c.command(fmt.Sprint(n), "k1", start("p", "", nil))).Key
+		require.NotNil(t, r.instances.get(key).Pause())
+	}
+	var parsed uint64
+	for batches := 0; ; batches++ {
+		var paused []uint64
+		for definition := uint64(1); definition <= versions; definition++ {
+			if r.HasPaused(definition) {
+				paused = append(paused, definition)
+			}
+		}
+		if len(paused) == 0 {
+			return
+		}
+		require.Less(t, batches, 20*versions, "the batches make no progress")
+		c.now += second
+		batch := &record.Work{Timers: 100, Process: paused[0], OtherVersions: paused[1:], LeavesParsing: true, Parsed: parsed}
+		parsed = c.commit(r, &record.Command{Work: batch})[0].Unparsed
+	}
+}
+
+// Two names and the timers compete for the few models that stay paid for.
+func TestBatchesLeaveCostlyModelsToTheLeaderWhateverIsCached(t *testing.T) {
+	const processes, modelWork = 18, 10 * process.BatchWork
+	padding := costlyPadding()
 	run := func(forget bool) (costs []Cost) {
 		c := newDayLongCluster(t)
 		r := c.shards[0]

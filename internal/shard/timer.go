@@ -103,7 +103,7 @@ func (tq *timerQueue) runBatch(batch *record.Work) {
 	case limit == 0:
 	case batch.Process != 0:
 		for _, process := range queuesOf(batch) {
-			if limit > 0 && !tq.sliceSpent(since) && !tq.instances.models.stopsAt(process&^ofPauses) {
+			if limit > 0 && !tq.sliceSpent(since) {
 				tq.floors.set(process, max(tq.floors.get(process), batch.TimersFrom))
 				limit -= tq.fireDue(process, limit, since, batch.PostponeStarts)
 			}
@@ -158,7 +158,7 @@ func (tq *timerQueue) fireDue(process uint64, limit, since int, postponeStarts b
 		due, next := tq.findDue(process, from, min(limit-tried, max(firstDraw, tried)), skipped)
 		for _, row := range due {
 			instance, _ := instanceAndWait(row)
-			if tq.sliceSpent(since) {
+			if tq.sliceSpent(since) || tq.instances.models.stopsAt(process&^ofPauses) {
 				tq.floors.lower(process, timerDue(row))
 				return tried
 			}
