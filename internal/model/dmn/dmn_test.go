@@ -2,6 +2,7 @@ package dmn
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -118,16 +119,24 @@ func TestLimitsOfAFile(t *testing.T) {
 	}
 }
 
-// FuzzEvaluate checks that whatever parses can be evaluated, and gives the same twice.
+// FuzzEvaluate checks that a parse is charged for what it allocates, and that whatever parses can be evaluated and gives the same twice.
 func FuzzEvaluate(f *testing.F) {
+	const bytesPerWork, fixedBytes = 10, 200_000
 	f.Add(models.CustomsCheck, `{"country":"US","items":[{"price":2,"quantity":3}]}`)
 	for policy := range policies {
 		f.Add(dmntest.Sketch("f", "a: =x\nb: "+policy+"; requires a\na => y; values 2, 1 | z; default 0\n- => 1 | \nnot(< 1) => 2 | a"), `{"x":3}`)
 	}
 	f.Add(dmntest.Sketch("f", "a: COLLECT SUM\nx => y\n[1..5] => x\n? > 1 => 2"), `{"x":3}`)
+	f.Add(dmntest.Sketch("f", "a: COLLECT SUM\nx => y"+strings.Repeat("\n[1..5], 7 => x + 1", 500)), `{"x":3}`)
 	f.Fuzz(func(t *testing.T, xml []byte, scope string) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
 		graph, err := Parse("m.dmn", xml)
+		runtime.ReadMemStats(&after)
 		require.NotEqual(t, err == nil, graph == nil)
+		if graph != nil {
+			require.Less(t, int(after.TotalAlloc-before.TotalAlloc), fixedBytes+bytesPerWork*graph.Work)
+		}
 		doc, scopeErr := variables.Normalize([]byte(scope))
 		if err != nil || scopeErr != nil {
 			return
