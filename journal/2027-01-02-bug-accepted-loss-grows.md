@@ -9,3 +9,5 @@
 **Test.** `TestAnAcceptedLossDoesNotCoverADiskThatIsLostLater` in `internal/testing/sim/recover_test.go` fails without the fix.
 
 **Cost.** Such a second loss needs a second `millrace recover`.
+
+**Review.** A second person saw the test fail without the fix. With 24 timings and four delays, they also gave A an older copy in place of an empty disk, and restarted B after the order. Nothing was lost.

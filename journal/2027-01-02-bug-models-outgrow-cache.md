@@ -14,3 +14,5 @@ was not built: other models can displace the payment before the repeat comes. De
 With twenty such processes on real nodes, none of the other process's starts is refused any more, and the signal reached its 142 instances within 10 s.
 
 **Cost.** One more commit for each such parse. On a shard that has a costly model, and has paid for a second of parsing, a delivery reads its instance's row twice. A replica that replays an entry can spend one more second on models. Two records have new fields.
+
+**Review.** A second person found that the fix could stop paused instances for good. A batch stopped at each of its versions, even one with no timer due, so with more costly versions than stay paid for it never reached the pauses. It now stops only before work that is due (`TestPausedInstancesOfManyCostlyVersionsGoOn`).

@@ -9,3 +9,5 @@
 **Test.** `TestARecoveredCatalogUsesNoKeyOfALostDeployment` in `internal/testing/sim/recover_test.go` fails without the fix.
 
 **Cost.** New fields in gossip and in the catalog. The news is kept in memory and repeated by gossip, so no keys are skipped if all nodes restart in the second between the order and the election. If a second loss takes the skip too, the two ranges are [apart only by chance](2027-01-02-bug-two-restores-share-keys.md).
+
+**Review.** A second person saw the test fail without the fix. With 24 timings, they restarted each pair of the three nodes between 0 and 600 ms after the order. No key was used again.

@@ -9,3 +9,5 @@
 **Test.** `TestRecoveringTheCatalogCostsNoOtherShardItsDisks` in `internal/testing/sim/recover_test.go` fails without the fix. `TestRecoverGivesUpOnlyTheNodesThatAreNamedAsGone` in `e2e/crash_test.go` covers the command.
 
 **Cost.** While any node outside the catalog's group is down, recovering the catalog needs `--gone`, a new flag and query parameter. The order takes a round of messages to all nodes, and up to 2 s.
+
+**Review.** A second person read the fix, saw the test fail without the demand that absent nodes be named, and restarted each pair of three nodes during the order. The catalog went on each time.
