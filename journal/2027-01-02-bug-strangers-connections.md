@@ -17,4 +17,6 @@ to 308 MB, or to 742 MB with long TLS greetings, now take it to under 50 MB.
 takes longer. Connections with a token are still [outside the budget](2027-01-02-bug-known-connections.md).
 
 **Review.** The first form of this fix counted all connections, left the others in the kernel's backlog and gave strangers 10 s. Honest clients then hung under a flood, which broke
-`answer-within-7s` in `millrace verify`, and 4,000 strangers kept a caller with a token out for 50 s. Both runs hold with the form above.
+`answer-within-7s` in `millrace verify`, and 4,000 strangers kept a caller with a token out for 50 s. A second person read the form above and ran those cases again on real nodes.
+`verify` held. Beside 4,000 or 9,000 strangers that kept reconnecting to a node with 2 GiB, over HTTP and gRPC, with and without TLS, half of the new callers with a token were served within 0.5 s,
+and up to 5 in 60 were refused after 5 s. The node held 6,000 HTTP and 4,000 gRPC connections of such callers.
