@@ -222,7 +222,8 @@ func TestKnownCallersConnectionsAreBoundedByTheBudget(t *testing.T) {
 		conn, err := grpc.NewClient(l.grpcListener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = conn.Close() })
-		if _, err = grpc_health_v1.NewHealthClient(conn).Check(t.Context(), new(grpc_health_v1.HealthCheckRequest)); err != nil {
+		_, err = grpc_health_v1.NewHealthClient(conn).Check(t.Context(), new(grpc_health_v1.HealthCheckRequest))
+		if err != nil {
 			break
 		}
 	}

@@ -122,7 +122,8 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 func (l *boundedListener) receive() {
 	for {
 		socket, err := l.AcceptTCP()
-		arrived, failed := l.arrived, l.failed
+		arrived := l.arrived
+		failed := l.failed
 		if err == nil {
 			failed = nil
 		} else {
