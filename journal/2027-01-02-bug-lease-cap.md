@@ -4,14 +4,14 @@
 
 **Cause.** The bound on a leader's leases was one number for all types.
 
-**Fix.** Leases are counted by type, and a type with fewer than 1,024 may go beyond the shared bound, until there are 400,000 in all.
+**Fix.** Leases are counted by type, and a type with fewer than 1,024 may go beyond the shared bound, until there are 350,000 in all. A further 50,000 are kept for the types that have fewer than 4.
 
-**Test.** `TestTheLeasesOfOneTypeLeaveRoomForOthers` in `internal/shardhost` fails with the old bound. The original reproduction holds.
+**Test.** `TestTheLeasesOfOneTypeLeaveRoomForOthers` in `internal/shardhost` fails with the old bound. The original reproduction holds. `TestTheLeasesOfTenThousandTypesLeaveRoomForOthers` fails without the last 50,000 being kept.
 
-**Cost.** A leader may keep twice as many leases.
+**Cost.** A leader may keep twice as many leases. Beyond 350,000, a type gets only 4 jobs of that shard at a time.
 
-**Still open.** Workers that hold 400,000 jobs of one shard, over about 200 types or more, still stop the others (`many-types-use-up-leases`). Leases are kept in the leader's memory, which must be bounded, and none may be ended early.
-Smaller shares would only raise the number of types that it takes. To keep leases on disk has not been tried.
+**Still open.** Workers that hold 400,000 jobs of one shard, over about 12,000 types or more, still stop the others (`many-types-use-up-leases`). Leases are kept in the leader's memory, which must be bounded, and none may be ended early.
+It took about 200 types before the last leases were kept back. No rule of sharing can end it, because a model can compute more types than any bound has leases. To keep leases on disk has not been tried.
 
 **Review.** A second person read the fix, saw its test fail without the share of each type, and reran the original reproduction, which held.
 A third filled the table with the shares of many types. `TestTheLeasesOfManyTypesLeaveRoomForOthers` shows that remainder, and is expected to fail.

@@ -99,6 +99,20 @@ func TestTheLeasesOfOneTypeLeaveRoomForOthers(t *testing.T) {
 	require.Len(t, r.fetch(activation("release", 1)), 1)
 }
 
+func TestTheLeasesOfTenThousandTypesLeaveRoomForOthers(t *testing.T) {
+	r := newRig(t)
+	r.store(1)
+	r.clock.Advance(midnight + time.Second)
+	for n := range 10_000 {
+		jobType := fmt.Sprint("export-", n)
+		for range r.host.leases.roomFor(jobType) {
+			r.host.leases.put(lease{jobType: jobType, place: shard.JobPlace{Key: 1<<62 + uint64(len(r.host.leases.byJob))}, until: 1000 * time.Hour})
+		}
+	}
+	require.LessOrEqual(t, len(r.host.leases.byJob), 2*maxLeases)
+	require.Len(t, r.fetch(activation("release", 1)), 1)
+}
+
 func TestTheLeasesOfManyTypesLeaveRoomForOthers(t *testing.T) {
 	r := newRig(t)
 	r.store(1)

@@ -6,9 +6,13 @@ import (
 	"github.com/millrace-io/millrace/internal/shard"
 )
 
-// maxLeases bounds the leader's memory. Jobs beyond it wait on disk. A job type with fewer than typeShare leases
-// is not held up by the others, until all together have twice as many.
-const maxLeases, typeShare = 200_000, 2 * maxJobs
+const (
+	// maxLeases bounds the leader's memory. Jobs beyond it wait on disk. As many leases again are kept for the job types
+	// that have fewer than typeShare.
+	maxLeases, typeShare = 200_000, 2 * maxJobs
+	// The last of those are kept for the types that have fewer than lastShare, so that it takes very many to use them up.
+	lastLeases, lastShare = maxLeases / 4, 4
+)
 
 // A lease reserves a job for one worker until a time on the runtime's clock.
 type lease struct {
@@ -60,6 +64,7 @@ func (t *leaseTable) clear() {
 
 // roomFor returns how many more jobs of a type may be leased.
 func (t *leaseTable) roomFor(jobType string) int {
-	ownShare := min(typeShare-t.ofType[jobType], 2*maxLeases-len(t.byJob))
-	return max(0, maxLeases-len(t.byJob), ownShare)
+	own := t.ofType[jobType]
+	free := 2*maxLeases - len(t.byJob)
+	return max(0, free-maxLeases, min(typeShare-own, free-lastLeases), min(lastShare-own, free))
 }
