@@ -12,4 +12,5 @@ A number field still shows a long number rounded, though it stores it exactly.
 
 **Cost.** A form's expressions see an integer above 2^53 as a text, unless a number field shows it. They saw it rounded before.
 
-**Review.** A second person tried some thirty fields with values that they cannot show: untouched, hidden, revealed and tabbed through. A field with computed options that appeared only after the user's first change still lost its value. That is mended, and "a field that appears later…" fails without the mend. A checklist that the user does change still drops the items that it does not offer.
+**Review.** A second person tried some thirty fields with values that they cannot show: untouched, hidden, revealed and tabbed through. A field with computed options that appeared only after the user's first change still lost its value. That is mended, and "a field that appears later…" fails without the mend.
+A checklist or tag list that the user did change still dropped the items that it does not offer. A third person mended that, and "a list of options that the user changes…" fails without the mend.

@@ -30,6 +30,16 @@ function isVacant(root: unknown, [step, ...rest]: Path): boolean {
 
 export const isSame = (a: unknown, b: unknown) => JSON.stringify(a) === JSON.stringify(b);
 
+const includes = (list: unknown[], item: unknown) => list.some((other) => isSame(other, item));
+
+/** forFormJS gives plain numbers in place of the exact ones. A long integer is an id, so a text field is to show all its digits. */
+export const forFormJS = <T>(exact: T): T =>
+  JSON.parse(JSON.stringify(exact), (_, value, context?: { source: string }) =>
+    typeof value === "number" && !Number.isSafeInteger(value) && context && /^-?\d+$/.test(context.source)
+      ? context.source
+      : value,
+  );
+
 /**
  * A Draft tells what the user has changed in a form from what the form has made of its variables. A form converts, rounds
  * and drops values as it shows them. So the draft keeps each value twice: as it is stored, and as the form shows it.
@@ -65,11 +75,23 @@ export class Draft {
     this.shown = splice(this.shown);
   }
 
-  /** result lays the changed values of some fields over the stored variables. A field that has no stored value gives its own. */
-  result(data: unknown, fields: Path[]): Variables {
+  /**
+   * result lays the changed values of some fields over the stored variables. A field that has no stored value gives its own.
+   * selections are those of the fields whose values are lists of options.
+   */
+  result(data: unknown, fields: Path[], selections: Path[]): Variables {
     const changed = fields.filter((path) => !isSame(valueAt(data, path), valueAt(this.shown, path)));
-    const lay = (root: unknown, path: Path) => withValue(root, path, valueAt(data, path));
+    const entered = (path: Path) => (selections.includes(path) ? this.selection(data, path) : valueAt(data, path));
+    const lay = (root: unknown, path: Path) => withValue(root, path, entered(path));
     const edited = changed.reduce(lay, this.stored);
     return fields.filter((path) => isVacant(edited, path)).reduce(lay, edited) as Variables;
+  }
+
+  /** selection returns the options that are chosen, and the stored items that the form did not offer. */
+  private selection(data: unknown, path: Path) {
+    const [chosen, stored, shown] = [data, this.stored, this.shown].map((root) => valueAt(root, path));
+    if (!Array.isArray(chosen) || !Array.isArray(stored) || !Array.isArray(shown)) return chosen;
+    const kept = stored.filter((item) => includes(chosen, forFormJS(item)) || !includes(shown, forFormJS(item)));
+    return [...kept, ...chosen.filter((item) => !includes(forFormJS(kept), item))];
   }
 }

@@ -1,6 +1,6 @@
 // This is the one module that knows form-js. It is loaded with the first form.
 import { Form } from "@bpmn-io/form-js-viewer";
-import { Draft, isSame, valueAt, type Path } from "./draft";
+import { Draft, forFormJS, isSame, valueAt, type Path } from "./draft";
 import type { Variables } from "./replies";
 
 /** A FieldInstance is a field on the screen. One in a list has an instance for each item. */
@@ -23,20 +23,14 @@ interface ListChange {
   index: number;
 }
 
-/** forFormJS gives plain numbers in place of the exact ones. A long integer is an id, so a text field is to show all its digits. */
-const forFormJS = (variables: Variables): Variables =>
-  JSON.parse(JSON.stringify(variables), (_, value, context?: { source: string }) =>
-    typeof value === "number" && !Number.isSafeInteger(value) && context && /^-?\d+$/.test(context.source)
-      ? context.source
-      : value,
-  );
-
 /** exactNumber returns a typed number with all its digits, if it has more than a float is sure to hold. */
 function exactNumber(typed: string) {
   const [, sign, whole, fraction = ""] = /^(-?)0*(\d*)[.,]?(\d*)$/.exec(typed.trim()) ?? [];
   if (whole === undefined || (whole + fraction).length <= 15) return undefined;
   return JSON.rawJSON?.(`${sign}${whole || 0}${fraction && "." + fraction}`);
 }
+
+const pathsOf = (instances: FieldInstance[]) => instances.map((instance) => instance.valuePath);
 
 const fieldElement = (target: EventTarget | null) => (target as Element | null)?.closest(".fjs-form-field");
 
@@ -82,12 +76,10 @@ export class Filling {
     await this.redraw();
     const { data, errors } = this.form.submit();
     if (Object.keys(errors).length > 0) throw new Error("some fields are missing or not valid: correct those that are marked");
-    const paths = this.instances()
-      .filter((instance) => !this.fieldOf(instance).disabled)
-      .map((instance) => instance.valuePath);
-    return Object.fromEntries(
-      Object.entries(this.draft.result(data, paths)).filter(([name, value]) => !isSame(value, valueAt(this.given, [name]))),
-    );
+    const enabled = this.instances().filter((instance) => !this.fieldOf(instance).disabled);
+    const selections = enabled.filter((instance) => ["checklist", "taglist"].includes(this.fieldOf(instance).type));
+    const result = this.draft.result(data, pathsOf(enabled), pathsOf(selections));
+    return Object.fromEntries(Object.entries(result).filter(([name, value]) => !isSame(value, valueAt(this.given, [name]))));
   }
 
   destroy() {

@@ -217,3 +217,24 @@ test("a field that appears later keeps a value outside its options, and one whos
     port: "null",
   });
 });
+
+test("a list of options that the user changes keeps the items that it does not offer", async ({ page, programs }) => {
+  const options = (...names: string[]) => names.map((value) => ({ label: value, value }));
+  const fields = [
+    { type: "checklist", key: "papers", label: "Papers", values: options("visa", "invoice", "licence") },
+    { type: "checklist", key: "seals", label: "Seals", valuesExpression: `=["wax", "lead", "${id}"]` },
+    { type: "taglist", key: "ports", label: "Ports", values: options("Oslo", "Kiel") },
+    { type: "checklist", key: "fresh", label: "Fresh", values: options("ice") },
+  ];
+  const variables = `{"papers": ["visa", "permit", ${id}, "licence"], "seals": [${id}, "tape", "wax"], "ports": ["Hull", "Oslo"]}`;
+  const key = await openTask(page, programs, "chosen", fields, variables);
+  for (const option of ["visa", "wax"]) await page.getByLabel(option, { exact: true }).uncheck();
+  for (const option of ["invoice", "lead", "ice"]) await page.getByLabel(option, { exact: true }).check();
+  await page.locator(".fjs-taglist-tag-remove").click();
+  expect(await complete(page, programs, key)).toEqual({
+    papers: `["permit",${id},"licence","invoice"]`,
+    seals: `[${id},"tape","lead"]`,
+    ports: '["Hull"]',
+    fresh: '["ice"]',
+  });
+});
