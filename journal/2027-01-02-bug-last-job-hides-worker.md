@@ -8,7 +8,11 @@
 
 **Test.** `TestAWorkerThatTakesTheLastJobOfAShardCountsAsAWorker` in `internal/testing/sim` fails without the fix. The browser test is unchanged.
 
-**Cost.** None.
+**Cost.** A node's metrics have one more series for each job type that it has lately been polled for.
+
+**Still open.** A node remembers the polls of only 1,024 job types, because clients choose those names (`many-types-hide-worker`). The workers of further types are known only to the shards.
+`TestAPollIsRememberedAmongAnyNumberOfTypes` in `internal/cluster/dispatch` shows that, and is expected to fail.
 
 **Review.** A second person found that a node's metrics still came from its shards alone, so `MillraceJobsUnserved` could page beside such a worker. They now include the node's polls of the last 130 s, and `TestAPollIsReportedAlthoughNoShardHasJobsForIt` fails without that.
-A node remembers only 256 workers, and further ones are known only to the shards.
+A third found that a poll was still forgotten among 256 other workers, and left out of the metrics among 20 other types. A node now keeps the latest poll of each type, and reports each.
+`TestTheLatestPollOfATypeIsRememberedAmongAnyNumberOfWorkers` and `TestAPollIsReportedAmongMoreTypesThanTheMetricsName` fail without that.

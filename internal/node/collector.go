@@ -165,13 +165,18 @@ func (s scrape) replica(r replica.Status, viewLag uint64) {
 // maxLabelledQueues bounds the job types that a node names in its metrics, because models choose those names.
 const maxLabelledQueues = 20
 
-// queues names the types with the oldest jobs. The others are added up under the empty name.
+// queues names the types with the oldest jobs. The others are added up under the empty name. One that a worker has
+// asked this node for keeps its idle time, because another node may name its jobs, and an alert takes the least of all.
 func (s scrape) queues(all []*api.JobQueue) {
 	others := new(api.JobQueue)
 	for n, q := range all {
-		if n < maxLabelledQueues && utf8.ValidString(q.Type) && q.Type != "" {
+		fitsLabel := utf8.ValidString(q.Type) && q.Type != ""
+		if fitsLabel && n < maxLabelledQueues {
 			s.with("job_type", q.Type).queue(q)
 			continue
+		}
+		if fitsLabel && len(q.Workers) > 0 {
+			s.with("job_type", q.Type).idleTime(q)
 		}
 		others.Waiting += q.Waiting
 		others.OldestAge = max(others.OldestAge, q.OldestAge)
@@ -184,8 +189,12 @@ func (s scrape) queues(all []*api.JobQueue) {
 func (s scrape) queue(q *api.JobQueue) {
 	s.gauge("jobs_waiting", "Jobs that no worker holds, on the shards that this node leads.", float64(q.Waiting))
 	s.gauge("jobs_oldest_seconds", "How long the oldest waiting job has been queued.", float64(q.OldestAge)/1000)
-	s.gauge("jobs_idle_seconds", "How long ago a worker last asked this node or its shards for these jobs, or else their leader was elected.", float64(q.Unasked)/1000)
+	s.idleTime(q)
 	s.gauge("jobs_unserved_seconds", "How long jobs have been waiting since a worker last asked for them.", float64(q.Idle)/1000)
+}
+
+func (s scrape) idleTime(q *api.JobQueue) {
+	s.gauge("jobs_idle_seconds", "How long ago a worker last asked this node or its shards for these jobs, or else their leader was elected.", float64(q.Unasked)/1000)
 }
 
 func (s scrape) tally(t shard.Tally) {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"compress/gzip"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -54,4 +55,21 @@ func TestAPollIsReportedAlthoughNoShardHasJobsForIt(t *testing.T) {
 	_, err = poll.Recv()
 	require.ErrorIs(t, err, io.EOF)
 	require.NotEmpty(t, metric(t, l, `jobs_idle_seconds{job_type="book"}`))
+}
+
+func TestAPollIsReportedAmongMoreTypesThanTheMetricsName(t *testing.T) {
+	l := startSmall(t)
+	require.Eventually(t, func() bool { return get(t, l, "localhost", "/readyz").StatusCode == http.StatusOK }, patience, 10*time.Millisecond)
+	client := zeebepb.NewGatewayClient(dial(t, l))
+	var polls []zeebepb.Gateway_ActivateJobsClient
+	for n := range maxLabelledQueues + 1 {
+		poll, err := client.ActivateJobs(t.Context(), &zeebepb.Poll{Type: fmt.Sprintf("book-%02d", n), Timeout: 1, MaxJobs: 1, RequestTimeout: -1})
+		require.NoError(t, err)
+		polls = append(polls, poll)
+	}
+	for _, poll := range polls {
+		_, err := poll.Recv()
+		require.ErrorIs(t, err, io.EOF)
+	}
+	require.NotEmpty(t, metric(t, l, fmt.Sprintf(`jobs_idle_seconds{job_type="book-%02d"}`, maxLabelledQueues)))
 }

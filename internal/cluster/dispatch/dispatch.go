@@ -126,7 +126,7 @@ type supply struct {
 
 // New returns a dispatcher with no workers.
 func New(config Config) *Dispatcher {
-	d := &Dispatcher{Config: config, types: map[string]*typeState{}, workers: workerList{polledAt: map[workerID]time.Duration{}}}
+	d := &Dispatcher{Config: config, types: map[string]*typeState{}, workers: newWorkerList()}
 	d.timeouts = map[uint64]time.Duration{}
 	mesh.Handle(d.Mesh, mesh.Demand, d.receiveDemand)
 	mesh.Handle(d.Mesh, mesh.Supply, d.receiveSupply)

@@ -14,31 +14,45 @@ const (
 	ListedFor = 70 * time.Second
 	// RememberedFor outlasts the two minutes without a poll after which an alert pages.
 	RememberedFor = 130 * time.Second
-	// maxWorkers bounds the list, because clients choose the names. Further workers are served, but not listed.
-	maxWorkers = 256
+	// These bound the list, because clients choose the names. Beyond maxWorkers it keeps only the latest worker of each
+	// job type. The workers of further types are served, but not listed.
+	maxWorkers, maxPolledTypes = 256, 1024
 )
 
 // A workerList remembers who has lately polled this node. It is only for operators to look at.
 type workerList struct {
 	polledAt map[workerID]time.Duration
+	// latest has the worker that last polled for each job type.
+	latest map[string]workerID
 	// prunedAt is when the silent workers were last forgotten.
 	prunedAt time.Duration
 }
 
 type workerID struct{ jobType, name string }
 
+func newWorkerList() workerList {
+	return workerList{polledAt: map[workerID]time.Duration{}, latest: map[string]workerID{}}
+}
+
 func (l *workerList) note(ask *api.ActivateJobs, now time.Duration) {
 	if now-l.prunedAt > RememberedFor {
 		l.prune(now)
 	}
-	id := workerID{ask.Type, ask.Worker}
-	if _, listed := l.polledAt[id]; listed || len(l.polledAt) < maxWorkers {
-		l.polledAt[id] = now
+	previous, known := l.latest[ask.Type]
+	if !known && len(l.latest) >= maxPolledTypes {
+		return
 	}
+	id := workerID{ask.Type, ask.Worker}
+	if _, listed := l.polledAt[id]; known && !listed && len(l.polledAt) >= maxWorkers {
+		delete(l.polledAt, previous)
+	}
+	l.polledAt[id] = now
+	l.latest[ask.Type] = id
 }
 
 func (l *workerList) prune(now time.Duration) {
 	l.prunedAt = now
+	maps.DeleteFunc(l.latest, func(_ string, id workerID) bool { return now-l.polledAt[id] > RememberedFor })
 	maps.DeleteFunc(l.polledAt, func(_ workerID, at time.Duration) bool { return now-at > RememberedFor })
 }
 
