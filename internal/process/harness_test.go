@@ -214,6 +214,7 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 	var before []byte
 	var restored *Instance
 	var headedFor bpmn.Goals
+	wasPaused := h.live != nil && h.live.paused()
 	if h.live != nil {
 		headedFor = goalsOfWorkLeft(h.live)
 		before = h.live.Snapshot()
@@ -239,6 +240,9 @@ func (h *harness) do(in input) ([]*api.Event, *Refusal) {
 	h.live = inst
 	events := h.follow(step)
 	h.checkStep(c, step, events)
+	if !wasPaused && !slices.ContainsFunc(events, func(e *api.Event) bool { return e.Type == "RESULT_RESUMED" }) {
+		headedFor = 0 // The step has gone on with no earlier input.
+	}
 	h.checkChains(events, headedFor)
 	h.checkState()
 	h.checkTree(&h.live.root)
@@ -314,7 +318,7 @@ func (h *harness) checkStep(c Cause, step []byte, events []*api.Event) {
 	require.Equal(h.t, h.live.State != api.State_ACTIVE, last.Type == "INSTANCE_"+h.live.State.String())
 }
 
-// goalsOfWorkLeft returns what an instance says that its earlier inputs may still lead to. Any step can go on with those.
+// goalsOfWorkLeft returns what an instance says that its earlier inputs may still lead to.
 func goalsOfWorkLeft(inst *Instance) (goals bpmn.Goals) {
 	for _, goal := range []bpmn.Goals{bpmn.ToSignal, bpmn.ToMessage, bpmn.ToThrow} {
 		if (inst.paused() || inst.HasBacklog()) && inst.HeadsFor(goal) {

@@ -360,7 +360,7 @@ func (w *twinClusters) act() {
 
 func (w *twinClusters) resume() {
 	// A suspended child is terminated if its call is interrupted.
-	if key := w.suspended[w.one]; key != 0 && w.one.home(key).instances.get(key).State == api.State_ACTIVE {
+	if key := w.suspended[w.one]; key != 0 && w.one.home(key).instances.get(key).State != api.State_TERMINATED {
 		w.both(func(c *cluster) *api.Request { return suspension(w.suspended[c], true) })
 	}
 	clear(w.suspended)
