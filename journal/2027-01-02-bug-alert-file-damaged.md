@@ -12,3 +12,4 @@
 
 **Review.** A second person reran the reproduction, and ran the test with 30 timings. Nothing broke.
 A third fed the alert a node that finds damage at two starts in a row. Its count is 1 both times, so the second raised nothing. The rule now looks at the node's start time too, and its new test fails without that.
+A fourth read that rule, checked that a node registers the collector of its start time, and ran the tests of the rules.

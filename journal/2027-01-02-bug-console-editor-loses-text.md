@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Review.** A second person let the read of local variables fail, or answer without their shard, while the instance changed. That closed their editor and lost its text. The last answer now stays, and "the editor of a local variable keeps…" fails without that.
+A third read that mend, and checked in the source that the answer which stays cannot appear on another instance's page.

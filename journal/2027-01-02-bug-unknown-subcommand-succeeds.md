@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Review.** A second person saw the test fail without the fix, and a third gave stray words to eleven commands. Only `millrace help` still succeeded for an unknown command, which is mended and tested too.
+A fourth tried sixteen ways of asking for help. `millrace batch stop --help` still succeeded, which is mended too, and the test fails without that.

@@ -25,6 +25,9 @@ func TestAnUnknownSubcommandFails(t *testing.T) {
 			require.Error(t, run(append(path, "")...), cmd.CommandPath())
 			require.NoError(t, run(slices.Concat([]string{"help"}, path)...), cmd.CommandPath())
 			require.Error(t, run(slices.Concat([]string{"help"}, path, []string{"stop"})...), cmd.CommandPath())
+			require.NoError(t, run(append(path, "--help")...), cmd.CommandPath())
+			require.Error(t, run(append(path, "stop", "--help")...), cmd.CommandPath())
+			require.NoError(t, cmd.Flags().Set("help", "false")) // The next run would inherit it.
 		}
 		for _, sub := range cmd.Commands() {
 			try(sub, append(path, sub.Name())...)

@@ -37,7 +37,11 @@ func execute(ctx context.Context, args []string) error {
 	root.InitDefaultCompletionCmd()
 	refuseUnknownSubcommands(root)
 	refuseUnknownHelpTopics(root)
-	return root.ExecuteContext(ctx)
+	cmd, err := root.ExecuteContextC(ctx)
+	if asked, _ := cmd.Flags().GetBool("help"); err == nil && asked && cmd.HasSubCommands() {
+		return cobra.NoArgs(cmd, cmd.Flags().Args()) // Cobra has shown the help of the nearest command that exists.
+	}
+	return err
 }
 
 // refuseUnknownSubcommands makes each command that only groups others fail if it gets an argument. Cobra would print the help and succeed.
