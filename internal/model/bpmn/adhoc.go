@@ -13,7 +13,7 @@ import (
 // adHocElements is the local variable that describes what an ad-hoc subprocess can activate.
 const adHocElements = "adHocSubProcessElements"
 
-// maxParameterBytes bounds the constants in all a file's calls of fromAi, as JSON. A number can be a thousand
+// maxParameterBytes bounds the constants in all a deployment's calls of fromAi, as JSON. A number can be a thousand
 // times longer in that form than in the file.
 const maxParameterBytes = api.MaxInstanceVariables
 
@@ -128,7 +128,7 @@ func (g *graph) declareAdHocLocals(a *AdHoc, n *node) {
 		described = append(described, g.describeActivatable(e, g.nodes[e.Index]))
 	}
 	if g.parameterBytes > maxParameterBytes {
-		g.refuse(n, "the arguments of fromAi in this file come to more than %d MiB of JSON: shorten them", maxParameterBytes>>20)
+		g.refuse(n, "the arguments of fromAi in this file come to more than %d MiB of JSON, with those of any files before it: shorten them", maxParameterBytes>>20)
 		return
 	}
 	list, _ := json.Marshal(described) // It has only strings and valid JSON.

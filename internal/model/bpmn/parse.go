@@ -23,20 +23,31 @@ const (
 // Parse returns the executable processes of a BPMN file. Its error lists every
 // problem, one a line, as "file:line: element: what is wrong: what to do".
 func Parse(resourceName string, xml []byte) ([]*Process, error) {
-	processes, _, err := parse(resourceName, xml, everyProcess)
+	return new(Usage).Parse(resourceName, xml)
+}
+
+// A Usage counts what the constants of a deployment's files have cost. They share the limits, since a small file can reach them.
+type Usage struct {
+	// constantSteps is bounded by maxConstantSteps, and parameterBytes by maxParameterBytes.
+	constantSteps, parameterBytes int
+}
+
+// Parse is the function Parse for one of several files.
+func (u *Usage) Parse(resourceName string, xml []byte) ([]*Process, error) {
+	processes, _, err := u.parse(resourceName, xml, everyProcess)
 	return processes, err
 }
 
 // Warnings lists what Parse passes over in a file although its author may expect an effect. They have
 // the same form as the problems.
 func Warnings(resourceName string, xml []byte) []string {
-	_, warnings, _ := parse(resourceName, xml, everyProcess)
+	_, warnings, _ := new(Usage).parse(resourceName, xml, everyProcess)
 	return warnings
 }
 
 func everyProcess(*node) bool { return true }
 
-func parse(resourceName string, xml []byte, wanted func(process *node) bool) (processes []*Process, warnings []string, err error) {
+func (u *Usage) parse(resourceName string, xml []byte, wanted func(process *node) bool) (processes []*Process, warnings []string, err error) {
 	doc, line, err := readXML(xml)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s:%d: not a well-formed BPMN file: %w", resourceName, line, err)
@@ -47,6 +58,7 @@ func parse(resourceName string, xml []byte, wanted func(process *node) bool) (pr
 	}
 	p := parser{
 		document:   doc,
+		Usage:      u,
 		byID:       map[string]*node{},
 		named:      map[*node]*Trigger{},
 		keyed:      map[*node]bool{},
@@ -65,6 +77,7 @@ func parse(resourceName string, xml []byte, wanted func(process *node) bool) (pr
 // A parser goes on after a problem, so that one deployment shows them all.
 type parser struct {
 	document
+	*Usage
 	byID     map[string]*node
 	problems []problem
 	warnings []problem
@@ -77,8 +90,6 @@ type parser struct {
 	associated map[string][]*node
 	// needed has the parts of the file that the current process needs.
 	needed map[*part]bool
-	// constantSteps is bounded by maxConstantSteps, and parameterBytes by maxParameterBytes.
-	constantSteps, parameterBytes int
 }
 
 type problem struct {

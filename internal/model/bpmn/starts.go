@@ -66,7 +66,7 @@ type noVariables struct{}
 
 func (noVariables) Variable(string) ([]byte, bool) { return nil, false }
 
-// maxConstantSteps bounds the evaluation of the names and the timers of all a file's start events.
+// maxConstantSteps bounds the evaluation of the names and the timers of all a deployment's start events.
 const maxConstantSteps = 1_000_000
 
 // constant returns what the expression of a node gives without an instance, or nil.
@@ -78,7 +78,7 @@ func (p *parser) constant(at *node, expression *feel.Expression) feel.Value {
 	at.part.work += steps * stepWork
 	p.constantSteps += steps
 	if p.constantSteps > maxConstantSteps {
-		p.refuse(at, "the expressions of the file's start events need more than %d steps together: enter fixed values", maxConstantSteps)
+		p.refuse(at, "the expressions of the file's start events need more than %d steps together, with those of any files before it: enter fixed values", maxConstantSteps)
 	}
 	return value
 }

@@ -67,6 +67,7 @@ type parser struct {
 	definedIn map[name]string
 	problems  []error
 	needs     []need
+	usage     bpmn.Usage
 	// startableBytes is bounded by maxStartableBytes.
 	startableBytes int
 }
@@ -112,7 +113,7 @@ func (p *parser) checkNeeds() {
 }
 
 func (p *parser) processes(r *api.Resource, source *record.Source) error {
-	processes, err := bpmn.Parse(r.Name, r.Content)
+	processes, err := p.usage.Parse(r.Name, r.Content)
 	for _, process := range processes {
 		p.define(r, "process", process.ID)
 		p.checkWork(r, fmt.Sprintf("process %q", process.ID), process.Excerpt.Work)

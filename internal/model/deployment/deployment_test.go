@@ -120,3 +120,21 @@ func TestWhatWouldTakeAShardTooLongToParseIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// Each of these files is small, and takes tens of milliseconds to parse.
+func TestTheFilesOfADeploymentShareTheLimitsOnConstants(t *testing.T) {
+	const files = 20
+	for problem, sketch := range map[string]string{
+		"the arguments of fromAi": "tools: adHocSubProcess\n  tool: task; input v =fromAi(x, [" + strings.Repeat("1e6144,", 100) + "1])\nstart -> tools",
+		"steps together":          `start: startEvent; duration =if count(for i in 1..30000 return i) > 0 then "P1D" else "P2D"` + "\nstart -> end",
+	} {
+		var resources []*api.Resource
+		for n := range files {
+			resources = append(resources, file(fmt.Sprint(n, ".bpmn"), bpmntest.Sketch(fmt.Sprint("p", n), sketch)))
+		}
+		_, err := Parse(resources[:1])
+		require.NoError(t, err)
+		_, err = Parse(resources)
+		require.ErrorContains(t, err, problem)
+	}
+}
