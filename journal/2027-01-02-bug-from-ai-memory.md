@@ -4,10 +4,10 @@
 
 **Cause.** Each such constant was written out as 6 KB of digits, and then copied several times, with no limit.
 
-**Fix.** The bytes are counted as they are written, against one limit of 4 MiB for the file, and a file beyond it is refused. They also count towards the work of parsing the process.
+**Fix.** The bytes are counted as they are written, against one limit of 4 MiB for the deployment, and one beyond it is refused. They also count towards the work of parsing the process.
 
 **Test.** `TestTheArgumentsOfFromAiAreBoundedAsTheyAreWrittenOut` in `internal/model/bpmn/excerpt_test.go` fails without the limit. In the original reproduction the deployment is refused and the node stays small.
 
-**Cost.** A file with more than 4 MiB of such arguments is refused. One subprocess could not have stored more than that as a variable.
+**Cost.** A deployment with more than 4 MiB of such arguments is refused. One subprocess could not have stored more than that as a variable.
 
-**Review.** A second person only ran the reproduction again, which held.
+**Review.** A second person only ran the reproduction again, which held. A third spread the constants over 700 files of one deployment, each within the limit. The node stayed small, but parsed for 37 s and then answered 503. The files of a deployment now share that limit and the one on the expressions of start events, so it is refused in 0.3 s (`TestTheFilesOfADeploymentShareTheLimitsOnConstants` in `internal/model/deployment/deployment_test.go`).

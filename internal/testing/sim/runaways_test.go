@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -95,6 +96,25 @@ func TestALoopIsStoppedWhileTheDisksAreNearlyFull(t *testing.T) {
 		})
 		require.Empty(t, w.failures)
 	})
+}
+
+func TestALoopIsStoppedBeforeItsDisksRefuseStarts(t *testing.T) {
+	t.Parallel()
+	var waits []*api.Wait
+	w := simulate(t, reliablePlan(1, 3), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("loop", "nap: intermediateCatchEvent; duration PT1S\ncopy: scriptTask; script copy =document\nstart -> nap -> copy -> nap"))
+		for _, n := range w.nodes {
+			n.space.low = true
+		}
+		w.sleep(2 * time.Second)
+		key := w.startWith("loop", fmt.Sprintf(`{"document":%q}`, strings.Repeat("x", 20_000)))
+		w.sleep(10 * time.Second)
+		waits = w.describe(key).GetWaits()
+	})
+	require.Empty(t, w.failures)
+	require.Len(t, waits, 1)
+	knownissue.Expect(t, "loop-uses-up-disk", func(t testing.TB) { require.Equal(t, "DISK_NEARLY_FULL", waits[0].Name) })
 }
 
 func TestLargeWritesAreRefusedOnceHalfOfTheDisksReserveIsGone(t *testing.T) {

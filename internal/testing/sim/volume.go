@@ -45,8 +45,8 @@ const (
 
 // space is how full a disk is. It is set by faults, whatever the files hold.
 type space struct {
-	// A scarce disk has next to no room. A tight one has only just begun to use its reserve.
-	scarce, tight bool
+	// A scarce disk has next to no room. A tight one has only just begun to use its reserve, and a low one is about to.
+	scarce, tight, low bool
 	// Once the disk is filling, only so many more claims for room succeed.
 	filling bool
 	claims  int
@@ -235,6 +235,8 @@ func (v *volume) GetDiskUsage(string) (vfs.DiskUsage, error) {
 		usage.AvailBytes = 1 << 20
 	} else if v.space.tight {
 		usage.AvailBytes = 900 << 20
+	} else if v.space.low {
+		usage.AvailBytes = 1100 << 20
 	}
 	usage.UsedBytes = usage.TotalBytes - usage.AvailBytes
 	return usage, nil
