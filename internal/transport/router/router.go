@@ -302,7 +302,7 @@ func (r *Router) reviewAttempts() {
 		// A leader that is merely slow answers in the end. One that has been replaced, or has missed a frame, may
 		// never answer.
 		replaced := route.via != 0 && route.via != req.via || route.moved
-		missed := r.Transport.LostSince(req.via, req.sentAt)
+		missed := r.Transport.LostSince(req.via, req.sentAt) && r.answerIsDue(req, now)
 		retryEarly := now-req.sentAt > 10*tick && (replaced || missed)
 		if !retryEarly && missed && req.InDoubt && now-req.sentAt > 2*tick && earlyRetries < earlyRetriesPerTick {
 			retryEarly = true // It is in doubt already, so giving up on this attempt costs no certainty.
@@ -325,6 +325,13 @@ func (r *Router) reviewAttempts() {
 		req.InDoubt = true
 		r.retry(req)
 	}
+}
+
+// answerIsDue reports whether the node that an attempt went to has had the time to answer it. Over a slow link that often loses
+// frames, attempts that are given up any sooner would never be answered, not even with the name of a new leader.
+func (r *Router) answerIsDue(req *Request, now time.Duration) bool {
+	roundTrip, known := r.Transport.RoundTrip(req.via)
+	return !known || now-req.sentAt > roundTrip+tick
 }
 
 // linkDelay returns how long an attempt may take for the distance alone. One that is given up sooner would only be

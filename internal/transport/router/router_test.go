@@ -353,6 +353,23 @@ func TestAKnownLossIsRetriedBeforeTheUsualTimeout(t *testing.T) {
 	require.True(t, req.InDoubt)
 }
 
+// Node 2 has been replaced. Its link is slow, and loses some frame in every tick.
+func TestAnAttemptOverASlowAndLossyLinkWaitsForItsAnswer(t *testing.T) {
+	const roundTrip = 16 * tick
+	r := newRig(t)
+	r.roundTrips = map[uint64]time.Duration{2: roundTrip}
+	req, attempt := r.sendToLeader(wire.Call_WRITE)
+	for r.clock.Now() < roundTrip {
+		r.lossAt[2] = r.clock.Now()
+		r.clock.Advance(tick)
+	}
+	r.requireNoAttempt()
+	r.router.ReceiveReply(2, &wire.Reply{Id: attempt.call.Id, Group: shard, Status: wire.Reply_NOT_LEADER, Leader: 3, Term: 2})
+	r.clock.Advance(tick)
+	r.answer(r.takeAttempt(3), wire.Reply_DONE)
+	require.NotNil(t, req.reply)
+}
+
 func TestALeaseIsNeverRepeatedAfterSilence(t *testing.T) {
 	r := newRig(t)
 	req, _ := r.sendToLeader(wire.Call_LEASE)
