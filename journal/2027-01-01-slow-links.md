@@ -47,7 +47,7 @@ The independent check's program was run once more, on three real nodes with 40 s
 
 ## A route that never left the former leader
 
-The rules hold no shard to a deadline while one of its replicas has slow links, so the random runs said little about time there.
+The rules then held no shard to a deadline while one of its replicas had slow links, so the random runs said little about time there.
 `TestSeveralSlowRelaysBreakNoBoundOnTime` slows two to four of twelve relaying nodes by 100 to 1,300 ms each way, and holds all the others to every deadline. It failed in 12 of 400 runs, each with a 504.
 
 The relays were not the cause. A node learned of a new leader only from the old one's refusal. With over 1,250 ms each way, that came after the router had given the attempt up, and was ignored.

@@ -43,6 +43,7 @@ func (w *world) exchange(to *node, req *api.Request) (record.Exchange, *api.Resp
 
 func (p *process) submit(req *api.Request) *api.Response {
 	answered := false
+	began := p.now
 	response, inTime := await(&p.scheduler, clientTimeout, func(give func(*api.Response)) {
 		p.onExit = append(p.onExit, func() { give(nil) })
 		p.listener.Post(func() {
@@ -55,7 +56,8 @@ func (p *process) submit(req *api.Request) *api.Response {
 			})
 		})
 	})
-	p.must(inTime || p.everPaused, "%s did not answer %v in %s", p.node, req, clientTimeout)
+	pausedMeanwhile := p.pauses > 0 || p.resumedAt > began
+	p.must(inTime || pausedMeanwhile, "%s did not answer %v in %s", p.node, req, clientTimeout)
 	return response
 }
 

@@ -133,7 +133,6 @@ func (w *world) pause(n *node, d time.Duration) {
 		defer end()
 		p.onExit = append(p.onExit, end)
 		p.pauses = p.pauses + 1
-		p.everPaused = true
 		w.sleep(d)
 		p.unpause()
 	}
@@ -245,17 +244,14 @@ func (w *world) spoilLinks() {
 	both(func(l *link) { l.linkQuality = nil })
 }
 
-// clockRest is how long others may go on believing a clock's last reading, so
-// that a second wrong clock would make two.
-const clockRest = 2 * time.Second
-
+// stepClock makes one clock wrong. The next may go wrong as soon as that is right again.
 func (w *world) stepClock() {
 	if w.now < w.clockFreeAt {
 		return
 	}
 	n := w.anyNode()
 	d := w.faultDuration()
-	w.clockFreeAt = w.now + d + clockRest
+	w.clockFreeAt = w.now + d + time.Nanosecond
 	n.clockError = oneOf(w.rand, 200*time.Millisecond, 2*time.Second, time.Minute, 30*time.Hour, 400*24*time.Hour) * oneOf[time.Duration](w.rand, -1, 1)
 	defer w.logFault(record.Clock, n.clockError.String(), []*node{n}, nil)()
 	w.sleep(d)
@@ -434,8 +430,8 @@ const joiningNote = "joining"
 // for any time, so a node that has had some never counts as sound.
 func (n *node) watchRecovery() {
 	w := n.world
-	// No deadline holds for a node before it has first been ready.
-	joined := sync.OnceFunc(w.logFault(record.Delay, joiningNote, []*node{n}, nil))
+	// A node is not live before it has first been ready, which is what the rules make of a slow disk.
+	joined := sync.OnceFunc(w.logFault(record.SlowDisk, joiningNote, []*node{n}, nil))
 	for ; ; w.sleep(200 * time.Millisecond) {
 		n.orderFounding()
 		if n.unsound && !n.diskFaulty && n.checkReplicas() {

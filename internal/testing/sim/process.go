@@ -33,8 +33,8 @@ type process struct {
 	dead    bool
 	pauses  int
 	stalled []*serial
-	// everPaused excuses an answer that takes longer than any engine should.
-	everPaused bool
+	// resumedAt is when the last pause ended.
+	resumedAt time.Duration
 }
 
 func (p *process) Now() time.Duration { return p.now + p.worked() - p.started }
@@ -93,6 +93,7 @@ func (p *process) NewLoop(kind loop.Kind) loop.Loop {
 
 func (p *process) unpause() {
 	p.pauses--
+	p.resumedAt = p.now
 	if p.pauses == 0 {
 		for _, l := range p.stalled {
 			p.after(l.latency(), l.stepFunc)

@@ -283,8 +283,8 @@ func (w *world) withRebootsAfterOutages() *world {
 }
 
 // With fences this quick, most outages bring one. A returning replica then counts only once both
-// others have been up, which the rules on deadlines do not know. So a run is judged twice: with no
-// deadlines at all, and with those that remain if every return is taken for a reboot.
+// others have been up. The contract does not grant that: it is the known issue fence-blocks-majority.
+// So a run is judged twice: with no deadlines at all, and with those that remain if every return is taken for a reboot.
 func TestSeedsWithFences(t *testing.T) {
 	t.Parallel()
 	for _, seed := range seeds(max(1, *seedCount/8)) {
@@ -293,7 +293,7 @@ func TestSeedsWithFences(t *testing.T) {
 			p := drawPlan(seed)
 			p.fenceAfter = 1500 * time.Millisecond
 			w := simulate(t, p, logs(), func(w *world) {
-				w.logFault(record.Delay, "fences", w.nodes, nil)
+				w.logFault(record.SlowDisk, "fences", w.nodes, nil)
 				w.storm()
 			})
 			v := w.judge()

@@ -12,6 +12,7 @@ import (
 // slowLinks delays all that a node sends and receives by so much each way, and keeps it in order.
 func (w *world) slowLinks(n *node, lag time.Duration) (heal func()) {
 	end := w.logFault(record.Delay, "each way "+lag.String(), []*node{n}, nil)
+	w.history.Faults[len(w.history.Faults)-1].LagMs = lag.Milliseconds()
 	n.lag += lag
 	return func() {
 		n.lag -= lag
@@ -73,8 +74,6 @@ func withSlowLinks(p plan) plan {
 }
 
 // Every shard keeps a quick majority, but some frames have a slow relay on both of their paths.
-// The rules hold no shard to a deadline while it has a replica behind slow links. So the log of faults
-// has these nodes as having slow disks, which excuses nobody else.
 func TestSeveralSlowRelaysBreakNoBoundOnTime(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "12-nodes", func(t *testing.T, seed uint64) {
@@ -87,7 +86,7 @@ func TestSeveralSlowRelaysBreakNoBoundOnTime(t *testing.T) {
 			w.meanwhile(0, w.tellStories)
 			w.sleep(3 * time.Second)
 			slow := w.nodesThatShareNoGroup(2 + int(seed%3))
-			end := w.logFault(record.SlowDisk, "in truth, slow links", slow, nil)
+			end := w.logFault(record.Delay, "relays", slow, nil)
 			for _, n := range slow {
 				n.lag = w.between(100*time.Millisecond, 1300*time.Millisecond)
 			}

@@ -358,7 +358,6 @@ func TestBlankSuccessorsDoNotBelieveADeposedLeaderOfTheirParent(t *testing.T) {
 			deposed := w.awaitLeaderOfMoveTo(cell)
 			endWait := w.logFault(record.SlowDisk, "three blank disks", w.nodes, nil)
 			deposed.process.pauses++
-			deposed.process.everPaused = true
 			followers := w.others(append(slices.Clone(cell), deposed)...)
 			heal := w.sever([]*node{deposed}, followers)
 			w.awaitSuccessorOn(cell)

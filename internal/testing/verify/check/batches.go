@@ -12,12 +12,13 @@ func (h *history) cohorts() map[pair][]*instance {
 	return all
 }
 
+// modifications counts those that no client asked of this instance alone.
 func (in *instance) modifications() int {
-	return len(where(in.steps, func(s *step) bool { return s.Type == record.InstanceModified }))
+	return len(where(in.steps, func(s *step) bool { return s.Type == record.InstanceModified && s.cause == nil }))
 }
 
-// batchesChangeEachInstanceOnce holds every instance to the promises of docs/batch-operations.md. Only batch
-// operations modify instances, and no two select the same one.
+// batchesChangeEachInstanceOnce holds every instance to the promises of docs/batch-operations.md. No two
+// batch operations select the same one.
 func batchesChangeEachInstanceOnce(h *history, t *tally) {
 	batches := map[pair]*request{}
 	for _, b := range h.requestsOf(record.Batch) {
@@ -58,7 +59,7 @@ func batchesEndWithATrueCount(h *history, t *tally) {
 			changes += in.modifications()
 		}
 		status := statuses[b.ack.Key]
-		t.expect(status.Complete && status.Delivered == changes, b.acked,
-			"%s made %d changes, but its status %s says complete %t, changed %d", b, changes, &status.Exchange, status.Complete, status.Delivered)
+		t.expect(status.Complete && status.Delivered == changes && status.Total <= changes, b.acked,
+			"%s made %d changes, but its status %s says complete %t, changed %d of %d", b, changes, &status.Exchange, status.Complete, status.Delivered, status.Total)
 	}
 }

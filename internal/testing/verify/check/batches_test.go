@@ -39,3 +39,9 @@ func TestABatchOperationIsHeldToItsCount(t *testing.T) {
 		require.Equal(t, []string{"batch-ends-with-true-count"}, broken(s))
 	}
 }
+
+func TestABatchOperationsTotalIsALowerBound(t *testing.T) {
+	s := clean()
+	s.status(7777).Total = 2
+	require.Equal(t, []string{"batch-ends-with-true-count"}, broken(s))
+}

@@ -25,15 +25,19 @@ const (
 
 // Check applies every rule to r.
 func Check(r *record.Record) *Report {
-	report := applyRules(r)
+	report := applyRules(r, nil)
+	if slices.ContainsFunc(report.Promises, func(p Promise) bool { return p.Verdict == Violated }) {
+		report = allowForKnownIssues(r, report)
+	}
 	if slices.ContainsFunc(r.Faults, isStall) {
-		report.ExcusedByStalls = report.excusedIn(applyRules(withoutStalls(r)))
+		report.ExcusedByStalls = report.excusedIn(applyRules(withoutStalls(r), knownIssues))
 	}
 	return report
 }
 
-func applyRules(r *record.Record) *Report {
-	h := newHistory(r)
+// applyRules excuses what the tolerated known issues explain.
+func applyRules(r *record.Record, tolerated []string) *Report {
+	h := newHistory(r, tolerated)
 	report := &Report{Seed: r.Run.Seed, Promises: make([]Promise, len(promises))}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))

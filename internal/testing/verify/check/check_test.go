@@ -105,8 +105,9 @@ var plants = map[string]func(script){
 	},
 	"message-starts":          func(s script) { s.publish(45_000, "unheard", record.StartMessage, "key", 1<<50, 59, "BUFFERED") },
 	"message-start-exclusive": func(s script) { *s.readAt(40_600, 50) = *s.read(42_000, 50, record.FromJournal, 2) },
-	"direct-waits-for-catch":  func(s script) { s.truncate(41, 4) },
+	"direct-waits-for-catch":  func(s script) { s.truncate(41, 6) },
 	"ended-refuses-message":   func(s script) { s.call("too late").Status = 204 },
+	"status-is-final":         sawStatus(45_115, 675, "EXPIRED"),
 	"message-status":          func(s script) { s.status(79).State = "EXPIRED" },
 
 	"signal-meets-wait":           func(s script) { s.log(20_500, 31, record.SignalReceived, "listen", "signal") },
@@ -298,7 +299,8 @@ func TestWhatTheContractExcuses(t *testing.T) {
 		{"a held signal, through a node cut off", "live-shards-deliver", holdUp, func(s script) { s.fault(61_000, 63_000, record.Partition, "a") }, true},
 		{"a held signal, through a node cut off from the dead", "live-shards-deliver", holdUp, func(s script) { s.fault(61_000, 63_000, record.Partition, "a").Peers = []string{"d"} }, false},
 		{"a held signal, with its subscribers' shard down too", "live-shards-deliver", holdUp, func(s script) { s.fault(66_000, 66_500, record.Pause, "b", "c") }, true},
-		{"a held signal, with slow links", "live-shards-deliver", holdUp, func(s script) { s.fault(61_000, 63_000, record.Delay, "d") }, true},
+		{"a held signal, with slow links", "live-shards-deliver", holdUp, func(s script) { s.fault(61_000, 63_000, record.Delay, "d") }, false},
+		{"a held signal, through a slow node", "live-shards-deliver", holdUp, func(s script) { s.fault(61_000, 63_000, record.Delay, "a") }, true},
 		{"a held signal, whose sender hung up", "live-shards-deliver", holdUp, func(s script) { s.call("in the dark").Status = record.NoAnswer }, true},
 		{"an unknown signal that never came", "live-shards-deliver", func(s script) { s.truncate(62, 3) }, asItIs, false},
 		{"an unknown signal that never came, with a used id", "live-shards-deliver", func(s script) { s.truncate(62, 3) }, func(s script) { s.call("in the dark").ID = "signal" }, true},
@@ -310,7 +312,11 @@ func TestWhatTheContractExcuses(t *testing.T) {
 		{"a wait that a message opens late", "wait-open-when-acknowledged", func(s script) { s.read(55_115, 64, record.FromJournal, 2) }, asItIs, false},
 		{"a wait that a signal opens late", "wait-open-when-acknowledged", func(s script) { s.read(55_135, 64, record.FromJournal, 4) }, asItIs, false},
 		{"a missed signal, after a message", "signal-reaches-owed", missAfterMessage, asItIs, false},
-		{"a missed signal, after a message that may have been buffered", "signal-reaches-owed", missAfterMessage, func(s script) { s.readAt(55_050, 64).Done = at(55_105) }, true},
+		{"a missed signal, after a message that may have been buffered", "signal-reaches-owed", missAfterMessage, func(s script) {
+			s.readAt(55_050, 64).Done = at(55_105)
+			s.call("start64").Done = at(55_105)
+		}, true},
+		{"a missed signal, after a message to a wait that nobody had read", "signal-reaches-owed", missAfterMessage, func(s script) { s.readAt(55_050, 64).Done = at(55_105) }, false},
 		{"a missed signal, after a signal", "signal-reaches-owed", missAfterSignal, asItIs, false},
 		{"a missed signal, sent during a signal", "signal-reaches-owed", missAfterSignal, func(s script) { s.call("listen").Done = at(55_145) }, true},
 		{"a signal acknowledged between two pauses", "dead-shard-means-unknown", func(s script) { s.call("in the dark").Status = 200 }, func(s script) {
@@ -373,7 +379,7 @@ func TestGracePeriods(t *testing.T) {
 		s := newScript()
 		s.fault(10_000, 20_000, kind, "a")
 		s.fault(25_000, 30_000, record.Pause, "b")
-		l := newLiveness(s.Record)
+		l := newLiveness(s.Record, false)
 		life := l.groups[0].live["a"]
 		assert.NotContains(t, l.during(life, at(10_000), at(liveFrom-100)), true, kind)
 		assert.True(t, l.throughout(life, at(liveFrom+200), at(auditAt)), kind)

@@ -19,8 +19,12 @@ func deadlineOf(w *wait) *wait {
 }
 
 // admitsMiss reports whether the journal says, while a wait is open, that a message may have been missed.
+// A timer that acts through a runtime instruction does not close the wait itself, so the note then follows it in the same step.
 func (w *wait) admitsMiss() bool {
-	return slices.ContainsFunc(w.opened.in.steps, func(s *step) bool { return s.Type == record.MessageMayBeMissed && w.spans(s) })
+	in := w.opened.in
+	return slices.ContainsFunc(in.steps, func(s *step) bool {
+		return s.Type == record.MessageMayBeMissed && (w.spans(s) || in.isInstructed() && w.closed != nil && s.Time == w.closed.Time)
+	})
 }
 
 // spans reports whether the wait was open when s was written.
@@ -90,9 +94,9 @@ func (h *history) firstConnection(from, until record.Time) (record.Time, bool) {
 	return 0, false
 }
 
-// keepsComingBack reports whether an instance did nothing but wait for messages, and still does.
+// keepsComingBack reports whether an instance did nothing but wait for the usual messages, and still does.
 func (in *instance) keepsComingBack() bool {
-	waits := in.waitsOpenedBy(record.MessageWaitOpened)
+	waits := in.waitsFor("")
 	return len(waits) > 1 && len(waits) == len(in.waits) && waits[len(waits)-1].closed == nil
 }
 
@@ -105,7 +109,7 @@ func loopsTakeEveryMessage(h *history, t *tally) {
 		}
 		waitingSince := in.waits[0].openBy()
 		for _, m := range messages {
-			if waitingSince < m.offered && h.live.connected(m.offered.Add(-deadline), m.acked.Add(m.TTL)) {
+			if waitingSince < m.offered && ownMessage(m.Name) == "" {
 				t.expect(m.reached(in.Process), m.acked, "%s never reached instance %d, which did nothing but wait and took %d others", m, in.Key, len(in.waits)-1)
 			}
 		}

@@ -70,7 +70,7 @@ func TestAnOnlyReplicaWaitsOnlyForNodesThatHadJoined(t *testing.T) {
 		}}
 		s.fault(rebootAt, rebootAt+100, record.Reboot, "a")
 		s.fault(8500, 50_000, record.Kill, "b")
-		require.Equal(t, wantLive, newLiveness(s.Record).keyUp(1, at(30_000), at(31_000)), rebootAt)
+		require.Equal(t, wantLive, newLiveness(s.Record, false).keyUp(1, at(30_000), at(31_000)), rebootAt)
 	}
 }
 

@@ -59,16 +59,16 @@ func (r *request) String() string {
 	return text + ")"
 }
 
-func newHistory(r *record.Record) *history {
+func newHistory(r *record.Record, tolerated []string) *history {
 	h := &history{
 		Record: r, byToken: map[string]*request{}, byKey: map[record.Key]*instance{},
-		live: newLiveness(r), slack: r.Run.Skew + rounding,
+		live: newLiveness(r, slices.Contains(tolerated, slowPairLate)), slack: r.Run.Skew + rounding,
 	}
 	h.groupCalls()
 	h.indexNames()
 	byID := map[string]*request{}
 	for _, r := range h.requests {
-		if r.Op == record.Cancel || r.Op == record.Fail {
+		if slices.Contains(knownByID, r.Op) {
 			byID[r.ID] = r
 		}
 	}
@@ -103,6 +103,7 @@ func newHistory(r *record.Record) *history {
 	for _, in := range h.instances {
 		in.bound()
 		in.trackWaits()
+		in.findOpeners(slices.Contains(tolerated, unacknowledgedWait))
 	}
 	return h
 }
@@ -150,7 +151,12 @@ var effectOf = map[string][]record.Op{
 	record.JobCompleted:       {record.Complete},
 	record.JobFailed:          {record.Fail},
 	record.InstanceTerminated: {record.Cancel},
+	record.InstanceModified:   {record.Modify},
+	record.InstanceMigrated:   {record.Migrate},
 }
+
+// knownByID lists the kinds of request that have no variables, and so no token in their events.
+var knownByID = []record.Op{record.Cancel, record.Fail, record.Modify, record.Migrate}
 
 // attribute finds the request behind s by its token, or by its id if it has no variables.
 func (h *history) attribute(s *step, byID map[string]*request) {
@@ -159,10 +165,11 @@ func (h *history) attribute(s *step, byID map[string]*request) {
 		s.cause = h.byToken[variables.Token]
 	}
 	ops, isEffect := effectOf[s.Type]
-	if s.byEngine() {
+	byBatch := s.Type == record.InstanceModified && byID[s.RequestID] == nil
+	if s.byEngine() || byBatch {
 		return
 	}
-	if s.Type == record.JobFailed || s.Type == record.InstanceTerminated {
+	if isEffect && slices.Contains(knownByID, ops[0]) {
 		s.cause = byID[s.RequestID]
 	}
 	switch {

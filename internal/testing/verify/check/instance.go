@@ -81,6 +81,12 @@ func (in *instance) started() *request {
 	return &request{Request: new(record.Request)}
 }
 
+func (in *instance) migratedTo(process string) bool {
+	return in.first(func(s *step) bool {
+		return s.Type == record.InstanceMigrated && s.cause != nil && s.cause.Process == process
+	}) != nil
+}
+
 // startedBy reports whether a start event of the given type began the instance.
 // The second event then shows the cause, not the first.
 func (in *instance) startedBy(eventType string) bool {
@@ -103,10 +109,12 @@ func (s *step) byEngine() bool {
 	case record.InstanceStarted:
 		return s.Version == 1 && (s.in.isChild() || len(s.in.steps) > 1 && s.in.steps[1].starts())
 	case record.InstanceTerminated:
-		return s.in.isChild() && s.RequestID == ""
+		return (s.in.isChild() || s.in.isInstructed()) && s.RequestID == ""
 	}
 	return s.starts() && s.isThrownSignal()
 }
+
+func (in *instance) isInstructed() bool { return strings.HasSuffix(in.Process, record.Instructed) }
 
 func (s *step) showsRevision() bool { return strings.HasPrefix(s.Element, record.RevisionElement) }
 
@@ -194,6 +202,8 @@ type wait struct {
 	triggers []*step
 	// runsOnFrom is set if a message wait opened as the one before it closed; see firstOfItsRun.
 	runsOnFrom *wait
+	// opener is the request whose acknowledgement says that the wait is open, if there is one.
+	opener *request
 }
 
 // triggerOf maps the event that opens a wait to the one that it waits for.
@@ -244,7 +254,7 @@ func (in *instance) trackWaits() {
 			in.waits = append(in.waits, w)
 			open = append(open, w)
 			if s.Type == record.MessageWaitOpened {
-				if last := lastForMessage; last != nil && last.closed != nil && last.closed.Time == s.Time {
+				if last := lastForMessage; last != nil && last.closed != nil && last.closed.Time == s.Time && ownMessage(last.opened.Element) == ownMessage(s.Element) {
 					w.runsOnFrom = last.firstOfItsRun()
 				}
 				lastForMessage = w
@@ -258,13 +268,38 @@ func (in *instance) trackWaits() {
 				in.unprompted = append(in.unprompted, s)
 			}
 		}
-		if s.ends() || s.Type == record.ErrorCaught || s.Type == record.UserTaskCanceled || s.trigger() != "" && s.Element != record.Aside {
+		if s.closesWaits() {
 			for _, w := range open {
 				w.closed = s
 			}
 			open = nil
 		}
 	}
+}
+
+func (s *step) closesWaits() bool {
+	switch s.Type {
+	case record.ErrorCaught, record.UserTaskCanceled, record.WaitClosed:
+		return true
+	case record.InstanceModified:
+		return s.cause != nil
+	}
+	return s.ends() || s.trigger() != "" && s.Element != record.Aside
+}
+
+// ownMessage returns the end of a message's name or of an element's id, if only one element waits for that message.
+func ownMessage(name string) string {
+	for _, own := range []string{record.Prelude, record.Sequel} {
+		if strings.HasSuffix(name, own) {
+			return own
+		}
+	}
+	return ""
+}
+
+// waitsFor returns the waits for the messages of a name.
+func (in *instance) waitsFor(name string) []*wait {
+	return where(in.waitsOpenedBy(record.MessageWaitOpened), func(w *wait) bool { return ownMessage(w.opened.Element) == ownMessage(name) })
 }
 
 // waitsOpenedBy returns the waits that began with the given type of event.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -12,6 +13,17 @@ import (
 const (
 	restartGrace = 10 * time.Second
 	badDiskGrace = 60 * time.Second
+)
+
+// What a link may take, each way.
+const (
+	// quickLag is the most at which a request is expected to be answered in time. A request may need
+	// many round trips between several shards, and the contract lets a fault cost it time.
+	quickLag = 100 * time.Millisecond
+	// slowPairLag is the most at which two replicas are free of the known issue slowPairLate.
+	slowPairLag = 600 * time.Millisecond
+	// endlessLag stands for a link that may hold a frame for any time, or lose it. That is a partition which comes and goes.
+	endlessLag = time.Hour
 )
 
 // tick is the resolution of liveness. A fault spoils every tick that it touches.
@@ -33,8 +45,10 @@ type liveness struct {
 	cut            map[pair]track
 	// stops has the exact times of stopped, since rounding to ticks may excuse but must not accuse.
 	stops map[string][]stop
-	// slowed marks nodes with slow links. The contract promises no deadline then.
-	slowed map[string]track
+	// lags says for each tick what a link takes, if it was ever slowed.
+	lags map[pair][]time.Duration
+	// majorityLag is the most that the links of a live majority may take.
+	majorityLag time.Duration
 	// groups has each set of replicas that was ever listed, the catalog's too.
 	groups  []*group
 	tenures []*tenure
@@ -50,22 +64,24 @@ type group struct {
 	members []string
 	// live holds each member's liveness, which depends on its peers.
 	live map[string]track
-	// up marks a live majority, and down a majority that was not even running.
-	up, down track
+	// up marks a live majority, quick one whose links were quick too, and down a majority that was not even running.
+	up, quick, down track
 	// inCharge marks when it may have held a shard or the catalog.
 	inCharge track
 }
 
-func newLiveness(r *record.Record) *liveness {
+func newLiveness(r *record.Record, tolerateSlowPairs bool) *liveness {
 	l := &liveness{
 		began: r.Run.Began, ticks: int(r.Audit.Ended.Sub(r.Run.Began)/tick) + 1, nodes: r.Addresses(), layouts: r.Layouts,
-		stopped: map[string]track{}, unfit: map[string]track{}, slowed: map[string]track{},
+		stopped: map[string]track{}, unfit: map[string]track{}, lags: map[pair][]time.Duration{}, majorityLag: deadline,
 		stops: map[string][]stop{}, cut: map[pair]track{}, served: map[string]track{},
+	}
+	if tolerateSlowPairs {
+		l.majorityLag = slowPairLag
 	}
 	for _, n := range l.nodes {
 		l.stopped[n] = l.newTrack()
 		l.unfit[n] = l.newTrack()
-		l.slowed[n] = l.newTrack()
 	}
 	for _, f := range r.Faults {
 		l.apply(f)
@@ -115,7 +131,7 @@ func (l *liveness) apply(f *record.Fault) {
 		case record.Clock, record.SlowDisk, record.DiskStall, record.RecorderStall:
 			l.mark(l.unfit[n], from, until)
 		case record.Delay:
-			l.mark(l.slowed[n], from, until)
+			l.slow(n, f)
 		case record.Partition, record.OneWay, record.Flap:
 			for _, peer := range l.farSide(f) {
 				l.sever(n, peer, from, until)
@@ -147,6 +163,29 @@ func (l *liveness) sever(a, b string, from, until record.Time) {
 	l.mark(l.cut[key], from, until)
 }
 
+// slow adds a fault's lag to the links of one of its nodes. Unless it names peers, those to its other nodes are slow too.
+func (l *liveness) slow(n string, f *record.Fault) {
+	lag := cmp.Or(time.Duration(f.LagMs)*time.Millisecond, endlessLag)
+	for _, peer := range l.nodes {
+		if peer == n || len(f.Peers) > 0 && !slices.Contains(f.Peers, peer) || f.Hits(peer) && peer < n {
+			continue
+		}
+		key := pair{min(n, peer), max(n, peer)}
+		if l.lags[key] == nil {
+			l.lags[key] = make([]time.Duration, l.ticks)
+		}
+		for i := l.tickOf(record.At(f.From)); i <= l.tickOf(record.At(f.Until)); i++ {
+			l.lags[key][i] += lag
+		}
+	}
+}
+
+// linkedWithin is linked, over a link that takes no more than a limit.
+func (l *liveness) linkedWithin(limit time.Duration, a, b string, i int) bool {
+	lags := l.lags[pair{min(a, b), max(a, b)}]
+	return l.linked(a, b, i) && (lags == nil || lags[i] <= limit)
+}
+
 func (l *liveness) linked(a, b string, i int) bool {
 	cut := l.cut[pair{min(a, b), max(a, b)}]
 	return !l.stopped[a][i] && !l.stopped[b][i] && (cut == nil || !cut[i])
@@ -164,12 +203,13 @@ func (l *liveness) group(layout *record.Layout, replicas []int, faults []*record
 	if i := slices.IndexFunc(l.groups, func(g *group) bool { return slices.Equal(g.members, members) }); i >= 0 {
 		return l.groups[i]
 	}
-	g := &group{members: members, live: map[string]track{}, up: l.newTrack(), down: l.newTrack(), inCharge: l.newTrack()}
+	g := &group{members: members, live: map[string]track{}, up: l.newTrack(), quick: l.newTrack(), down: l.newTrack(), inCharge: l.newTrack()}
 	for _, n := range members {
 		g.live[n] = l.replicaLife(n, members, faults)
 	}
 	for i := range l.ticks {
-		g.up[i] = len(l.quorate(g, i)) > 0 && !slices.ContainsFunc(members, func(n string) bool { return l.slowed[n][i] })
+		g.quick[i] = len(l.quorate(g, i, quickLag)) > 0
+		g.up[i] = g.quick[i] || len(l.quorate(g, i, l.majorityLag)) > 0
 		g.down[i] = 2*len(where(members, func(n string) bool { return l.stopped[n][i] })) > len(members)
 	}
 	l.groups = append(l.groups, g)
@@ -218,12 +258,12 @@ func (l *liveness) mayHaveJoinedBy(moment record.Time) []string {
 }
 
 // quorate returns the live members that are linked with a majority of live
-// members, themselves included.
-func (l *liveness) quorate(g *group, i int) []string {
+// members, themselves included, over links that take no more than a limit.
+func (l *liveness) quorate(g *group, i int, limit time.Duration) []string {
 	return where(g.members, func(n string) bool {
 		groupPeers := 0
 		for _, other := range g.members {
-			if g.live[other][i] && l.linked(n, other, i) {
+			if g.live[other][i] && l.linkedWithin(limit, n, other, i) {
 				groupPeers++
 			}
 		}
@@ -232,12 +272,14 @@ func (l *liveness) quorate(g *group, i int) []string {
 }
 
 func (l *liveness) fit(n string, i int) bool {
-	return !l.stopped[n][i] && !l.unfit[n][i] && !l.slowed[n][i]
+	return !l.stopped[n][i] && !l.unfit[n][i]
 }
 
-// cutOff reports whether n lacks a link with some member that could lead g.
+// cutOff reports whether g lacks a quick majority, or n a quick link with some member of such a majority.
 func (l *liveness) cutOff(n string, g *group, i int) bool {
-	return slices.ContainsFunc(g.members, func(m string) bool { return !l.linked(n, m, i) && slices.Contains(l.quorate(g, i), m) })
+	return !g.quick[i] || slices.ContainsFunc(g.members, func(m string) bool {
+		return !l.linkedWithin(quickLag, n, m, i) && slices.Contains(l.quorate(g, i, quickLag), m)
+	})
 }
 
 func (l *liveness) serves(n string, i int) bool {
@@ -245,7 +287,7 @@ func (l *liveness) serves(n string, i int) bool {
 		return false
 	}
 	for _, g := range l.groups {
-		if own := g.live[n]; g.inCharge[i] && (!g.up[i] || own != nil && !own[i] || l.cutOff(n, g, i)) {
+		if own := g.live[n]; g.inCharge[i] && (own != nil && !own[i] || l.cutOff(n, g, i)) {
 			return false
 		}
 	}
@@ -277,11 +319,6 @@ func (l *liveness) reaches(n string, key record.Key, from, until record.Time) bo
 	return true
 }
 
-// anySlowed reports whether some node's links were slow at some moment from one time to another.
-func (l *liveness) anySlowed(from, until record.Time) bool {
-	return slices.ContainsFunc(l.nodes, func(n string) bool { return slices.Contains(l.during(l.slowed[n], from, until), true) })
-}
-
 // connected reports whether, from one time to another, every shard had a live majority and no link was cut or slow.
 func (l *liveness) connected(from, until record.Time) bool {
 	for _, cut := range l.cut {
@@ -289,7 +326,12 @@ func (l *liveness) connected(from, until record.Time) bool {
 			return false
 		}
 	}
-	return l.everyUp(from, until) && !l.anySlowed(from, until)
+	for _, lags := range l.lags {
+		if slices.Max(lags[l.tickOf(from):l.tickOf(max(from, until))+1]) > quickLag {
+			return false
+		}
+	}
+	return l.everyUp(from, until)
 }
 
 // keptMajority reports whether leader and the same peers made a majority of
@@ -302,7 +344,7 @@ func (l *liveness) keptMajority(leader string, key record.Key, from, until recor
 	g := groups[0]
 	loyal := where(g.members, func(n string) bool {
 		for i := l.tickOf(from); i <= l.tickOf(until); i++ {
-			if !g.live[n][i] || !l.fit(n, i) || !l.fit(leader, i) || !l.linked(leader, n, i) {
+			if !g.live[n][i] || !l.fit(n, i) || !l.fit(leader, i) || !l.linkedWithin(0, leader, n, i) {
 				return false
 			}
 		}
@@ -347,6 +389,15 @@ func (l *liveness) holds(nodes []string, key record.Key, from, until record.Time
 	return slices.ContainsFunc(l.groupsOf(key, from, until), func(g *group) bool {
 		return slices.ContainsFunc(nodes, func(n string) bool { return g.live[n] != nil })
 	})
+}
+
+// hitsGroupOf reports whether a fault hit a member of some group that had node n as a member, from one time to another.
+func (l *liveness) hitsGroupOf(n string, f *record.Fault, from, until record.Time) bool {
+	hit := func(member string) bool {
+		return f.Hits(member) || f.Kind.OfLinks() && slices.Contains(l.farSide(f), member)
+	}
+	shared := func(t *tenure) bool { return t.group.live[n] != nil && slices.ContainsFunc(t.group.members, hit) }
+	return len(l.groupsWhere(from, until, shared)) > 0
 }
 
 // replicasOf describes key's replicas, for a violation's text.

@@ -58,12 +58,12 @@ func receiversGetTheirMessages(h *history, t *tally) {
 			for _, receivers := range box.receivers {
 				var inTime, slighted []*step
 				for _, in := range receivers {
-					for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
+					for _, w := range in.waitsFor(m.Name) {
 						claim := w
 						if len(receivers) == 1 {
 							claim = w.firstOfItsRun()
 						}
-						if claim.opened.by > m.offered.Add(m.TTL) {
+						if min(claim.openBy(), claim.opened.Time.Add(drift)) > m.offered.Add(m.TTL) {
 							continue
 						}
 						inTime = append(inTime, w.opened)
@@ -111,9 +111,9 @@ func messagesStartInstances(h *history, t *tally) {
 func expiredMessagesReachNoLaterWait(h *history, t *tally) {
 	for _, box := range h.mailboxes() {
 		for _, in := range slices.Concat(box.receivers...) {
-			for _, w := range in.waitsOpenedBy(record.MessageWaitOpened) {
+			for _, w := range in.waitsFor(box.messages[0].Name) {
 				for _, m := range box.messages {
-					if w.firstOfItsRun().opened.after > m.acked.Add(m.TTL+drift+h.slack) {
+					if h.committed(w.firstOfItsRun().opened) > m.acked.Add(m.TTL+drift+h.slack) {
 						t.expect(w.took() != m || h.mayHaveRenewedFor(m, w), m.acked, "%s had expired before %s and was not renewed, yet reached it", m, w.opened)
 					}
 				}
@@ -129,7 +129,7 @@ func messagesKeepTheirOrder(h *history, t *tally) {
 			for _, later := range taken[i+1:] {
 				a := earlier.cause
 				b := later.cause
-				if a.Op == b.Op && (a.acked < b.sent || b.acked < a.sent) {
+				if a.Op == b.Op && a.Name == b.Name && (a.acked < b.sent || b.acked < a.sent) {
 					t.expect(a.acked < b.sent || h.mayHaveBeenOvertaken(b, earlier), a.sent, "instance %d took %s at v%d, before %s at v%d", in.Key, a, earlier.Version, b, later.Version)
 				}
 			}

@@ -10,7 +10,7 @@ import (
 )
 
 // toOneInstance lists the writes whose acknowledgement means one event in one journal.
-var toOneInstance = []record.Op{record.Start, record.Send, record.Complete, record.Fail, record.Cancel}
+var toOneInstance = []record.Op{record.Start, record.Send, record.Complete, record.Fail, record.Cancel, record.Modify, record.Migrate}
 
 // survives reports whether the final journals hold an acknowledged write.
 func (r *request) survives() bool {

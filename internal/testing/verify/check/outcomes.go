@@ -59,7 +59,7 @@ func nothingIsMadeUp(h *history, t *tally) {
 func addressed(r *request, s *step) bool {
 	switch r.Op {
 	case record.Start:
-		return s.Version == 1 && (s.in.Process == r.Process || s.in.Process == "")
+		return s.Version == 1 && (s.in.Process == r.Process || s.in.Process == "" || s.in.migratedTo(s.in.Process))
 	case record.Publish:
 		return s.in.started().Box == r.Box
 	case record.Signal:

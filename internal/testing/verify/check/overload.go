@@ -73,19 +73,25 @@ func (h *history) mayFindStartEvent(c *record.Call) bool {
 	return slices.ContainsFunc(h.startedByName[c.Name], func(d *request) bool { return d.offered <= c.Done })
 }
 
-// busyKeyBacklog is how many messages of one key must be on their way before P2 lets its sender be refused.
-// The contract gives no figure. This one is far above what any story but the busy key publishes.
-const busyKeyBacklog = 16
+const (
+	// busyKeyBacklog is how many messages of one key must be on their way before its instance can count as behind.
+	// The contract gives no figure. This one is far above what any story but the busy key publishes.
+	busyKeyBacklog = 16
+	// fullQueue is the bound that docs/guarantees.md gives for the publications of one key that wait to be acknowledged.
+	fullQueue = 2048
+)
 
-// meetsBacklog reports whether c publishes under a key whose earlier messages had not been taken yet.
+// meetsBacklog reports whether P2 lets the sender of c be refused, because the instance of its key was not taking
+// messages as fast as they were acknowledged, or P7 does, because a queue was full.
 func (h *history) meetsBacklog(c *record.Call) bool {
 	if c.Op != record.Publish {
 		return false
 	}
-	backlog := where(h.published[pair{c.Name, c.Box}], func(m *request) bool {
-		return m.offered < c.Done && len(m.effects) > 0 && m.effects[0].Time.Add(drift) >= c.Sent
-	})
-	return len(backlog) >= busyKeyBacklog
+	earlier := where(h.published[pair{c.Name, c.Box}], func(m *request) bool { return m.offered < c.Done })
+	backlog := where(earlier, func(m *request) bool { return len(m.effects) > 0 && m.effects[0].Time.Add(drift) >= c.Sent })
+	behind := slices.ContainsFunc(backlog, func(m *request) bool { return m.acked < m.effects[0].Time.Add(h.slack) })
+	unanswered := where(earlier, func(m *request) bool { return m.acked > c.Sent })
+	return len(backlog) >= busyKeyBacklog && behind || len(unanswered) >= fullQueue
 }
 
 // overloadHidesNoStoredStart examines the repeats of acknowledged starts that were sent during a flood or shed.

@@ -64,6 +64,7 @@ var promises = []struct {
 		{"direct-waits-for-catch", directMessagesWaitForTheirCatch},
 		{"ended-refuses-message", endedInstancesRefuseMessages},
 		{"message-status", messageStatusesAreTrue},
+		{"status-is-final", statusesAreFinal},
 		{"message-beats-deadline", messagesBeatDeadlines},
 		{"missed-only-if-unanswered", onlyUnansweredWaitsMayMiss},
 		{"busy-key-loses-nothing", loopsTakeEveryMessage},

@@ -55,8 +55,8 @@ func (h *history) establishedSince(node string) record.Time {
 }
 
 // readinessDoesNotBlink examines an established node that has been ready since it was last harmed.
-// It allows 5 s for the elections that follow the beginning or the end of any fault. A node that
-// stays dead is no excuse after that, and nor is a move.
+// It allows 5 s for the elections that follow the beginning or the end of a fault in one of its groups.
+// A node that stays dead is no excuse after that, and nor is a move.
 func readinessDoesNotBlink(h *history, t *tally) {
 	harms := where(h.Faults, func(f *record.Fault) bool { return !f.Kind.OfClients() && !f.Kind.Reshapes() })
 	for _, probes := range groupBy(h.answeredProbes(), func(p *record.Probe) string { return p.Node }) {
@@ -68,7 +68,7 @@ func readinessDoesNotBlink(h *history, t *tally) {
 			recent := func(moment time.Time) bool { return since <= record.At(moment) && record.At(moment) <= p.Done }
 			excused := slices.ContainsFunc(harms, func(f *record.Fault) bool {
 				harmedSinceReady := f.Hits(node) && record.At(f.From) <= p.Done && record.At(f.Until) >= lastReady
-				return harmedSinceReady || recent(f.From) || recent(f.Until)
+				return harmedSinceReady || (recent(f.From) || recent(f.Until)) && h.live.hitsGroupOf(node, f, since, p.Done)
 			})
 			excused = excused || h.lagsUnderFlood(p)
 			if lastReady != 0 && p.Sent >= established && !excused && h.live.throughout(h.live.served[node], since, p.Done) {

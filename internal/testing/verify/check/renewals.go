@@ -32,7 +32,7 @@ func appliedBy(c *record.Call) record.Time {
 // and the life that it began lasted until the wait opened.
 func (h *history) mayHaveRenewedFor(m *request, w *wait) bool {
 	return slices.ContainsFunc(h.possibleRenewals(m), func(c *record.Call) bool {
-		return c.Sent <= w.triggers[0].by && w.firstOfItsRun().opened.after <= appliedBy(c).Add(m.TTL+drift+h.slack)
+		return c.Sent <= w.triggers[0].by && h.committed(w.firstOfItsRun().opened) <= appliedBy(c).Add(m.TTL+drift+h.slack)
 	})
 }
 
@@ -75,7 +75,7 @@ func repeatsRenewExpiredMessages(h *history, t *tally) {
 	for _, box := range h.mailboxes() {
 		var waits []*wait
 		for _, in := range slices.Concat(box.receivers...) {
-			waits = append(waits, in.waitsOpenedBy(record.MessageWaitOpened)...)
+			waits = append(waits, in.waitsFor(box.messages[0].Name)...)
 		}
 		for _, m := range box.messages {
 			for _, c := range h.possibleRenewals(m) {

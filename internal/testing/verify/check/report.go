@@ -36,6 +36,8 @@ type Report struct {
 	// ExcusedByStalls counts, by rule, the violations that the run would have but for those stalls.
 	// The nodes may have caused a stall themselves, so these must not pass unseen.
 	ExcusedByStalls map[string]int `json:"excusedByStalls,omitempty"`
+	// KnownIssues counts, by issue and rule, the violations that are put down to a known issue of the README.
+	KnownIssues map[string]map[string]int `json:"knownIssues,omitempty"`
 
 	Seconds     float64 `json:"seconds"`
 	Instances   int     `json:"instances"`
@@ -143,6 +145,11 @@ func (r *Report) String() string {
 	fmt.Fprintf(&text, "Measured stalls: of the disk %s, of the recorder %s\n", r.DiskStalls, r.RecorderStalls)
 	for _, rule := range slices.Sorted(maps.Keys(r.ExcusedByStalls)) {
 		fmt.Fprintf(&text, "Excused only by these stalls: %d of %s\n", r.ExcusedByStalls[rule], rule)
+	}
+	for _, issue := range slices.Sorted(maps.Keys(r.KnownIssues)) {
+		for _, rule := range slices.Sorted(maps.Keys(r.KnownIssues[issue])) {
+			fmt.Fprintf(&text, "Put down to the known issue %s: %d of %s\n", issue, r.KnownIssues[issue][rule], rule)
+		}
 	}
 	fmt.Fprintf(&text, "Greatest timer lateness: %d ms with a live majority, %d ms counting outages\n", r.TimerLateMaxMs, r.TimerLateAfterOutageMaxMs)
 	fmt.Fprintf(&text, "Longest wait with a live majority: %d ms %s\n", r.LongestWaitMs, r.LongestWait)

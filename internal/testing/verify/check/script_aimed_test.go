@@ -212,6 +212,11 @@ func TestTheEdgesOfTheAimedRules(t *testing.T) {
 		{"a lost race, in a partition", "message-beats-deadline", loseToTimer, partition(26_500, 30_000), false},
 		{"a lost race, acknowledged after the deadline", "message-beats-deadline", loseToTimer, func(s script) { s.call("in time").Done = at(29_020) }, true},
 		{"a lost race, admitted only after the timer", "message-beats-deadline", loseToTimer, func(s script) { s.log(29_010, 610, record.MessageMayBeMissed, "receive", "") }, false},
+		{"a race lost to a runtime instruction", "message-beats-deadline", loseToTimer, func(s script) { s.instance(610).Process = record.Instructed }, false},
+		{"a race lost to a runtime instruction, admitted in that step", "message-beats-deadline", loseToTimer, func(s script) {
+			s.instance(610).Process = record.Instructed
+			s.log(29_010, 610, record.MessageMayBeMissed, "receive", "")
+		}, true},
 		{"an admitted miss, with time for an answer before a partition", "missed-only-if-unanswered", admitMiss, partition(26_500, 30_000), false},
 		{"an admitted miss, in a partition from the start", "missed-only-if-unanswered", admitMiss, partition(20_900, 30_000), true},
 
@@ -224,19 +229,29 @@ func TestTheEdgesOfTheAimedRules(t *testing.T) {
 		{"no delivery to a wait within the renewed life", "repeat-renews-message", ignoreRenewal, moveRenewal(34_500, 200), false},
 		{"no delivery, after a repeat of unknown outcome", "repeat-renews-message", ignoreRenewal, moveRenewal(36_000, 504), true},
 
-		{"an expiry on a busy key, in a partition", "busy-key-loses-nothing", expireOnBusyKey, partition(37_000, 38_000), true},
+		{"an expiry on a busy key, in a partition", "busy-key-loses-nothing", expireOnBusyKey, partition(37_000, 38_000), false},
 		{"an expiry behind a wait that opened in time", "taker-gets-message", expireOnBusyKey, holdUpBusyKey, false},
 		{"a late delivery, to a wait that followed at once", "expired-reaches-nobody", holdUpBusyKey, asItIs, true},
 		{"a late delivery, to a wait that followed later", "expired-reaches-nobody", holdUpBusyKey, func(s script) { s.event(640, 4).Time = at(38_500) }, false},
 		{"a late delivery, within another instance's extension", "expired-reaches-nobody", passOnBusyKey(39_900), asItIs, false},
 		{"a message shed, with no backlog on its key", "only-starts-shed", refuseOnBusyKey, asItIs, false},
 		{"a message shed, with a backlog on its key", "only-starts-shed", refuseOnBusyKey, pileUpOnBusyKey, true},
+		{"a message shed, with a backlog that is taken as fast as it is acknowledged", "only-starts-shed", refuseOnBusyKey, func(s script) {
+			pileUpOnBusyKey(s)
+			for _, c := range where(s.Calls, func(c *record.Call) bool { return c.Box == "busy" && c.Op == record.Publish && c.OK() }) {
+				c.Done = at(37_310)
+			}
+		}, false},
 		{"a message shed that would start an instance", "only-starts-shed", shed("invitation"), asItIs, true},
 		{"a signal shed that would start an instance", "only-starts-shed", shed("bugle"), asItIs, true},
 		{"a signal shed that would start nothing", "only-starts-shed", shed("signal"), asItIs, false},
 
 		{"an older definition, with a shard named as missing", "definitions-never-go-back", findOlderDefinition, func(s script) { s.Definitions[1].Missing = []int{0} }, true},
 		{"a blink, just after a kill", "ready-does-not-blink", blink, func(s script) { s.fault(14_000, 30_000, record.Kill, "e") }, true},
+		{"a blink, just after a kill in another shard", "ready-does-not-blink", func(s script) {
+			s.probe(15_000, "b", "")
+			s.probe(16_000, "b", "has no leader")
+		}, func(s script) { s.fault(14_000, 30_000, record.Kill, "e") }, false},
 		{"a blink, beside a node long dead", "ready-does-not-blink", blink, func(s script) { s.fault(9000, 30_000, record.Kill, "e") }, false},
 		{"catching up, during a flood", "ready-does-not-blink", blink, func(s script) { s.fault(15_500, 17_000, record.Flood) }, true},
 		{"no leader, during a flood", "ready-does-not-blink", func(s script) { s.probe(80_500, "c", "has no leader") }, asItIs, false},

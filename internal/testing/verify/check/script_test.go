@@ -163,6 +163,8 @@ func clean() script {
 	s.read(102_000, 10, record.FromJournal, 6)
 	s.Recoveries = []*record.Recovery{{Exchange: exchange(110_000, 200), Since: at(109_000)}}
 	s.aimed()
+	s.chain()
+	s.repairs()
 	s.feed()
 	return s.finish()
 }
@@ -246,9 +248,11 @@ func (s script) directMessages() {
 	s.log(30_105, 40, record.MessageReceived, "receive", "direct")
 	s.log(30_105, 40, record.InstanceCompleted, "", "")
 	s.read(30_150, 40, record.FromJournal, 4)
-	s.start(31_000, 41, "late-inbox", record.Request{})
+	s.start(31_000, 41, "late-inbox", record.Request{Delay: 995 * time.Millisecond})
+	s.log(31_005, 41, record.TimerScheduled, "delay", "").DueAt = at(32_000)
 	s.send(31_100, "early", record.Request{Op: record.Send, Target: 41}, 204, 0)
 	s.log(31_105, 41, record.MessageReceived, "", "early")
+	s.log(32_000, 41, record.TimerFired, "delay", "")
 	s.log(32_000, 41, record.MessageWaitOpened, "receive", "")
 	s.log(32_000, 41, record.MessageConsumed, "receive", "")
 	s.send(30_200, "too late", record.Request{Op: record.Send, Target: 40}, 404, 0)

@@ -65,13 +65,13 @@ func liveShardsDeliverAnyway(h *history, t *tally) { h.deliveriesFromSending(t, 
 // deliveriesFromSending gives a subscriber's shard 5 s from the first call that a
 // node took on while it could reach that shard. It counts either the cases in which
 // all other shards were live too, or the rest. A call without an answer may not have
-// been read, and behind a slow link a shard is neither prompt nor known to be dead.
+// been read.
 func (h *history) deliveriesFromSending(t *tally, allLive bool) {
 	impostors := h.impostorSignals()
 	h.subscribers(func(signal *request, w *wait) {
 		i := slices.IndexFunc(signal.calls, func(c *record.Call) bool {
 			limit := c.Sent.Add(deadline)
-			return c.Status > 0 && !c.Refused() && h.live.reaches(c.Node, w.opened.in.Key, c.Sent, limit) && !h.live.anySlowed(c.Sent, limit)
+			return c.Status > 0 && !c.Refused() && h.live.reaches(c.Node, w.opened.in.Key, c.Sent, limit)
 		})
 		if i < 0 || impostors[signal] {
 			return

@@ -50,39 +50,6 @@ func (s *step) signalName() string {
 
 func (w *wait) signalName() string { return w.opened.signalName() }
 
-// opener returns the request that led straight to a wait, if its acknowledgement
-// says that the wait is open. That of a published message or a signal says so only
-// of a signal wait, and only if it found the instance waiting.
-func (w *wait) opener() *request {
-	for _, s := range slices.Backward(w.opened.in.steps[:slices.Index(w.opened.in.steps, w.opened)]) {
-		if s.Version == 1 || s.trigger() != "" {
-			if s.cause != nil && (s.isAcknowledged() || w.opened.Type == record.SignalWaitOpened && s.wasAwaited()) {
-				return s.cause
-			}
-			break
-		}
-	}
-	return nil
-}
-
-// wasAwaited reports whether the wait that s triggered was open before s's cause was first sent.
-func (s *step) wasAwaited() bool {
-	return slices.ContainsFunc(s.in.waits, func(w *wait) bool {
-		if !slices.Contains(w.triggers, s) {
-			return false
-		}
-		return w.opened.by < s.cause.sent || s.Type == record.SignalReceived && w.openBy() < s.cause.sent
-	})
-}
-
-// openBy is the earliest time at which the contract says that a signal wait was open.
-func (w *wait) openBy() record.Time {
-	if r := w.opener(); r != nil {
-		return min(w.opened.by, r.acked)
-	}
-	return w.opened.by
-}
-
 // heldUntil is the latest time at which a signal wait was certainly free to take
 // a signal. Another signal may have had a claim on it ever since it was sent,
 // however late it was delivered.
@@ -94,8 +61,8 @@ func (w *wait) heldUntil() record.Time {
 }
 
 func waitsOpenBeforeTheirAcknowledgement(h *history, t *tally) {
-	for _, w := range h.waitsOpenedBy(record.SignalWaitOpened) {
-		if r := w.opener(); r != nil && r.ack != nil {
+	for _, w := range slices.Concat(h.waitsOpenedBy(record.SignalWaitOpened), h.waitsOpenedBy(record.MessageWaitOpened)) {
+		if r := w.opener; r != nil && r.ack != nil {
 			t.expect(w.opened.after <= r.acked, r.acked, "%s was acknowledged before %s", r, w.opened)
 		}
 	}

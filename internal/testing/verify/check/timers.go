@@ -69,7 +69,7 @@ func (h *history) underWrongClock(s *step) bool {
 func (h *history) lateness(timer timer) (late time.Duration, due record.Time, obliged bool) {
 	due = timer.opened.DueAt
 	if timer.opened.by > due {
-		due = max(due, h.scheduledBy(timer))
+		due = max(due, timer.openBy())
 	}
 	open := h.Audit.Began
 	if timer.closed != nil {
@@ -77,14 +77,6 @@ func (h *history) lateness(timer timer) (late time.Duration, due record.Time, ob
 	}
 	late = open.Sub(due)
 	return late, due, h.live.keyUp(timer.opened.in.Key, due, due.Add(deadline))
-}
-
-// scheduledBy is the latest time at which a timer can have come to exist.
-func (h *history) scheduledBy(timer timer) record.Time {
-	if r := timer.opener(); r != nil {
-		return min(timer.opened.by, r.acked)
-	}
-	return timer.opened.by
 }
 
 func timersArePunctual(h *history, t *tally) {

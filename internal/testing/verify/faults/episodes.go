@@ -24,6 +24,8 @@ type Clients interface {
 	Readiness(ctx context.Context, address string) record.Exchange
 	ArmDeadlines(due time.Time) (publish func(via []string))
 	PrepareDeployments() (deploy func(healthy, stale string))
+	ArmExpiries(opens time.Time) (read func(via []string))
+	SendChains()
 	RepeatExpiredMessages()
 	PublishOnBusyKey()
 	RepeatStartsUnderOverload()
@@ -52,6 +54,10 @@ var episodes = []episode{
 	{"expired-repeat", firstStream, withoutFault(Clients.RepeatExpiredMessages)},
 	{"busy-key", firstStream, (*scene).publishOnBusyKey},
 	{"overload-repeat", firstStream, withoutFault(Clients.RepeatStartsUnderOverload)},
+	{"chains", thirdStream, (*scene).sendChainsOverLongLinks},
+	{"status-partition", thirdStream, (*scene).readStatusesAcrossPartition},
+	{"slow-pair", thirdStream, (*scene).slowPairBesideDeadNode},
+	{"clocks-in-turn", thirdStream, (*scene).stepClocksInTurn},
 	{"frozen-disk", secondStream, (*scene).freezeLeadersDisk},
 	{"frozen-disks", secondStream, (*scene).freezeAllDisks},
 	{"join-beside-dead", firstStream, (*scene).joinBesideDeadNode},
@@ -59,6 +65,8 @@ var episodes = []episode{
 	{"reboot-beside-dead", firstStream, (*scene).rebootBesideDeadNode},
 	{"disks-together", firstStream, (*scene).ruinTwoDisksTogether},
 	{"disks-in-turn", firstStream, (*scene).ruinTwoDisksInTurn},
+	{"disks-unmounted", thirdStream, ruinTwoDisksAndReboot(record.Wipe)},
+	{"disks-older-and-lost", thirdStream, ruinTwoDisksAndReboot(record.Rollback)},
 	{"disks-gone", firstStream, (*scene).loseTwoDisksForGood},
 }
 
@@ -73,7 +81,7 @@ func Episodes() (names []string) {
 const (
 	// The random rounds never draw from the episodes' streams. Episodes that were added later have a stream of
 	// their own, so that a seed still plays the earlier ones as it did.
-	firstStream, secondStream = 101, 102
+	firstStream, secondStream, thirdStream = 101, 102, 103
 	// settleLimit is how long an episode waits for the moves of the last one. After that it begins all the same.
 	settleLimit = 30 * time.Second
 	// diskGrace is the contract's time for a replica with a bad disk to count as live again.
@@ -91,7 +99,10 @@ func aimedVariables(n *localcluster.Node) []string {
 // Aim plays the named episodes once each, and again for as long as the time until is not over.
 // It returns with all healed, and early if a node fails to recover.
 func (in *Injector) Aim(ctx context.Context, until time.Time, seed uint64, names []string, clients Clients, progress func(*record.Fault)) error {
-	streams := map[uint64]*rand.PCG{firstStream: rand.NewPCG(seed, firstStream), secondStream: rand.NewPCG(seed, secondStream)}
+	streams := map[uint64]*rand.PCG{}
+	for _, e := range episodes {
+		streams[e.stream] = rand.NewPCG(seed, e.stream)
+	}
 	chosen := slices.DeleteFunc(slices.Clone(episodes), func(e episode) bool { return !slices.Contains(names, e.name) })
 	for pass := 0; ; pass++ {
 		for _, e := range chosen {

@@ -229,6 +229,7 @@ func span(kind record.Kind, from, to nodes) (all []link) {
 // cut puts o between two sides until heal is called.
 func (s *strike) cut(kind record.Kind, from, to nodes, o *obstacle) (heal func()) {
 	f := s.begin(kind, from, to)
+	f.LagMs = o.delay.Milliseconds()
 	o.links = span(kind, from, to)
 	remove := s.network.obstruct(o)
 	return func() {

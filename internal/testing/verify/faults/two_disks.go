@@ -21,8 +21,8 @@ import (
 // waits, the harness acts as the operator and puts the copies back. Nothing is lost that way, so
 // the record is held to every rule as usual.
 //
-// Only a wiped disk comes with a reboot here. An older disk after a reboot, beside a third
-// replica that lacks the same writes, leaves no trace of those writes anywhere, so no engine can notice.
+// No episode has two older disks that both come with a reboot. The contract names that as the one
+// case in which a shard forgets, and the README lists it as two-older-copies.
 
 var badDisks = []record.Kind{record.Wipe, record.Rollback, record.Tear, record.Corrupt}
 
@@ -98,6 +98,19 @@ func (s *scene) ruinTwoDisksTogether() error {
 	err = errors.Join(err, restartFirst())
 	s.hold(0, 2*time.Second)
 	return errors.Join(err, restartSecond(), s.putDisksBack(second, first))
+}
+
+// ruinTwoDisksAndReboot reboots two machines, one on a disk with the given harm and the other on an empty one.
+func ruinTwoDisksAndReboot(kind record.Kind) func(*scene) error {
+	return func(s *scene) error {
+		first, second, heal, err := s.leaveThirdBehind(kind, record.Wipe)
+		firstFault, restartFirst := s.kill(first.kind, nodes{first.node})
+		secondFault, restartSecond := s.kill(second.kind, nodes{second.node})
+		err = errors.Join(err, s.damage(first, firstFault), s.damage(second, secondFault))
+		err = errors.Join(err, os.RemoveAll(first.node.MarkDir), os.RemoveAll(second.node.MarkDir))
+		heal()
+		return errors.Join(err, restartFirst(), restartSecond(), s.putDisksBack(second, first))
+	}
 }
 
 // ruinTwoDisksInTurn harms the second disk just after its node has told the first what it holds,

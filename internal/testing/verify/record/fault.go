@@ -76,7 +76,9 @@ type Fault struct {
 	Nodes []string  `json:"nodes,omitempty"`
 	// Peers is the far side of a fault of the network; by default, all others.
 	Peers []string `json:"peers,omitempty"`
-	Note  string   `json:"note,omitempty"`
+	// LagMs is how long a Delay holds each frame, each way. Without it, frames may be held for any time, or lost.
+	LagMs int64  `json:"lagMs,omitempty"`
+	Note  string `json:"note,omitempty"`
 	// Effect is the injector's own evidence that the fault bit, if it has any.
 	Effect string `json:"effect,omitempty"`
 }

@@ -10,6 +10,7 @@ const (
 	InstanceStarted    = "INSTANCE_STARTED"
 	InstanceCompleted  = "INSTANCE_COMPLETED"
 	InstanceTerminated = "INSTANCE_TERMINATED"
+	InstanceMigrated   = "INSTANCE_MIGRATED"
 	InstanceModified   = "INSTANCE_MODIFIED"
 	JobCreated         = "JOB_CREATED"
 	JobCompleted       = "JOB_COMPLETED"
@@ -28,6 +29,7 @@ const (
 	TimerFired         = "TIMER_FIRED"
 	UserTaskCreated    = "USER_TASK_CREATED"
 	UserTaskCanceled   = "USER_TASK_CANCELED"
+	WaitClosed         = "WAIT_CLOSED"
 )
 
 // What the checks need to know about the workload's models. In each, a single
@@ -39,6 +41,10 @@ const (
 	// Encore is the id of a catch that listens for a second signal, whose name is
 	// the instance's own followed by this.
 	Encore = "encore"
+	// Prelude and Sequel are the ids of tasks that each wait for a message of their own, whose name ends in that id.
+	Prelude, Sequel = "prelude", "sequel"
+	// Instructed ends the id of the process whose starts have a runtime instruction to terminate it once its timer has fired or been cancelled.
+	Instructed = "instructed"
 	// RevisionElement, followed by a revision, is an element that only that
 	// revision of a process has.
 	RevisionElement = "revision-"

@@ -115,6 +115,9 @@ const (
 	Deploy   Op = "deploy"
 	// Batch creates a batch operation, which modifies the instances of Process that have Box.
 	Batch Op = "batch"
+	// Modify restarts the wait of an instance, and Migrate moves the instance to Process.
+	Modify  Op = "modify"
+	Migrate Op = "migrate"
 )
 
 // A Request is one write, however often it is sent.
@@ -166,6 +169,8 @@ type Call struct {
 	Key Key `json:",omitempty"`
 	// Version is that of the process started or deployed.
 	Version int `json:",omitempty"`
+	// Definition is the key of the process deployed.
+	Definition Key `json:",omitempty"`
 	// Unreached lists the ids of the nodes that a deployment did not reach.
 	Unreached []int `json:",omitempty"`
 	// Lost means that the client hung up, or acted as if no answer had come.
@@ -326,7 +331,7 @@ type Instance struct {
 	Events []Event
 }
 
-// A Status is what was last read of one published message, signal or batch operation.
+// A Status is what was read of one published message, signal or batch operation. The last for each is final.
 type Status struct {
 	Exchange
 	Op  Op
@@ -337,6 +342,8 @@ type Status struct {
 	// Complete and Delivered describe a signal, or a batch operation and the instances that it has changed.
 	Complete  bool `json:",omitempty"`
 	Delivered int  `json:",omitempty"`
+	// Total is the least number of instances that a batch operation says it has to change.
+	Total int `json:",omitempty"`
 }
 
 // An Audit ends a record. Without it the record is incomplete.

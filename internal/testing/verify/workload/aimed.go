@@ -100,6 +100,9 @@ func (a *actor) racer(due time.Time) record.Request {
 // ArmDeadlines starts instances that wait for a message until due. It returns the function that publishes
 // those messages through the given nodes, and that starts a second wave, whose waits open during the fault.
 // No instance has a business id, so most are on another shard than their correlation key.
+//
+// A timer can open a wait for those messages, so they stay unknown while any shard is down. Each wave
+// therefore has further instances, whose messages need only the shards that they concern.
 func (c *AimedClients) ArmDeadlines(due time.Time) (publish func(via []string)) {
 	boxes := make(chan string, racers)
 	c.times(racers, func(a *actor) {
@@ -110,6 +113,9 @@ func (c *AimedClients) ArmDeadlines(due time.Time) (publish func(via []string)) 
 		}
 	})
 	close(boxes)
+	for range 2 * racers {
+		c.inBackground(func(a *actor) { a.publishBefore(due, due.Add(-3*time.Second)) })
+	}
 	return func(via []string) {
 		// Each message goes through all the nodes at once, because only some can reach the shard of its key.
 		race := func(a *actor, box string, ttl time.Duration) {
@@ -131,6 +137,7 @@ func (c *AimedClients) ArmDeadlines(due time.Time) (publish func(via []string)) 
 					race(a, r.Box, forever)
 				}
 			})
+			c.inBackground(func(a *actor) { a.publishBefore(due, time.Now().Add(time.Second)) })
 		}
 	}
 }

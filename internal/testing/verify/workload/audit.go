@@ -116,7 +116,7 @@ func (a *actor) audit() error {
 		case record.Start:
 			a.auditInstance(s.key, listed[s.key])
 		case record.Publish, record.Signal:
-			a.auditStatus(s)
+			a.persist(func() record.Exchange { return a.readStatus(a.anyNode(), s) })
 		}
 	})
 	a.auditViews()
@@ -194,7 +194,7 @@ func (a *actor) auditInstance(key record.Key, shards []int) {
 	a.log.Write(record.Entry{Instance: &instance})
 }
 
-func (a *actor) auditStatus(s subject) {
+func (a *actor) readStatus(via node, s subject) record.Exchange {
 	path := map[record.Op]string{record.Publish: "messages", record.Signal: "signals"}[s.op]
 	var answer struct {
 		State      string
@@ -203,10 +203,7 @@ func (a *actor) auditStatus(s subject) {
 		Delivered  int
 	}
 	status := record.Status{Op: s.op, Key: s.key}
-	a.persist(func() record.Exchange {
-		status.Exchange = a.exchange(a.ctx, a.anyNode(), get("/api/v1/%s/%d", path, s.key), &answer).Exchange
-		return status.Exchange
-	})
+	status.Exchange = a.exchange(a.ctx, via, get("/api/v1/%s/%d", path, s.key), &answer).Exchange
 	status.State = answer.State
 	status.Complete = answer.Complete
 	status.Delivered = answer.Delivered
@@ -214,4 +211,5 @@ func (a *actor) auditStatus(s subject) {
 		status.Takers = append(status.Takers, d.ProcessInstanceKey)
 	}
 	a.log.Write(record.Entry{Status: &status})
+	return status.Exchange
 }

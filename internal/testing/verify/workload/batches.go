@@ -49,11 +49,13 @@ func (a *actor) followBatch(key record.Key) {
 		var answer struct {
 			State, EndDate           string
 			OperationsCompletedCount int
+			OperationsTotalCount     int
 		}
 		if reply := a.exchange(a.ctx, a.anyNode(), get("/v2/batch-operations/%d", key), &answer); reply.Conclusive() {
 			status.Exchange = reply.Exchange
 			status.Complete = answer.State == "COMPLETED"
 			status.Delivered = answer.OperationsCompletedCount
+			status.Total = answer.OperationsTotalCount
 		}
 		if answer.EndDate != "" || !nap.For(a.ctx, 300*time.Millisecond) {
 			break

@@ -30,6 +30,13 @@ const (
 	announced = "announced"
 	draftee   = "draftee"
 
+	convoy     = "convoy"
+	lateConvoy = "late-convoy"
+	busyConvoy = "busy-convoy"
+	sally      = "sally"
+	ward       = "ward"
+	copyWard   = "copy-ward"
+
 	patron      = "patron"
 	grandPatron = "grand-patron"
 	// These two have no timer, so their children are on any shard.
@@ -51,7 +58,7 @@ const (
 // The signals that start instances: clients send the first, and instances throw the second.
 const reveille, fanfare = "reveille", "fanfare"
 
-// The two message names: one for every catch, one for the message start.
+// The usual message names: one for nearly every catch, one for the message start.
 const (
 	mail    = "mail"
 	summons = record.StartMessage
@@ -68,11 +75,13 @@ const (
 	receive = `<receiveTask id="receive" messageRef="mail"/>`
 	// muster is a task that nobody does.
 	muster   = `<userTask id="muster"><extensionElements><zeebe:userTask/></extensionElements></userTask>`
+	byBox    = `<extensionElements><zeebe:subscription correlationKey="=box"/></extensionElements>`
 	indexBox = `<extensionElements><zeebe:properties><zeebe:property name="millrace:index" value="box"/></zeebe:properties></extensionElements>`
 
 	afterDelay = `<timerEventDefinition><timeDuration xsi:type="tFormalExpression">=duration(delay)</timeDuration></timerEventDefinition>`
 	atDue      = `<timerEventDefinition><timeDate xsi:type="tFormalExpression">=date and time(due)</timeDate></timerEventDefinition>`
 	onMail     = `<messageEventDefinition messageRef="mail"/>`
+	onPrelude  = `<messageEventDefinition messageRef="prelude-message"/>`
 	onEncore   = `<signalEventDefinition signalRef="encore-signal"/>`
 	onReveille = `<signalEventDefinition signalRef="reveille"/>`
 	onFanfare  = `<signalEventDefinition signalRef="fanfare"/>`
@@ -120,6 +129,17 @@ func lastCall(id, variable string) string {
 	return callActivity(id, variable) + failed + path(id, "end") + path(id+"-failed", "end")
 }
 
+// receiveOwn is a task that waits for the message which is named after it. No timer leads to a wait for
+// record.Prelude, so that message, unlike the others, can be acknowledged while other shards are down.
+func receiveOwn(id string) string {
+	return fmt.Sprintf(`<receiveTask id=%q messageRef="%[1]s-message"/>`, id)
+}
+
+// chainFrom leads through the given elements to a second message, and then to a signal.
+func chainFrom(ids ...string) string {
+	return receiveOwn(record.Sequel) + catch("listen", onSignal) + end + path(append(ids, record.Sequel, "listen", "end")...)
+}
+
 // path joins the given elements by sequence flows.
 func path(ids ...string) string {
 	var flows strings.Builder
@@ -163,6 +183,18 @@ var bodies = map[string]string{
 	trumpeter: start + `<endEvent id="end">` + onFanfare + `</endEvent>` + path("start", "end"),
 	marcher:   startOn(onFanfare) + end + path("start", "end"),
 
+	convoy:     start + receive + chainFrom("start", "receive"),
+	lateConvoy: start + catch("delay", afterDelay) + receive + chainFrom("start", "delay", "receive"),
+	busyConvoy: start + strings.Replace(work, "=name", "=chore", 1) + receiveOwn(record.Prelude) + chainFrom("start", "work", record.Prelude),
+	// Start instructions take this past its task. That is there only so that no timer can lead to the wait, through a call.
+	sally: start + muster + `<eventBasedGateway id="fork"/>` + catch("due", atDue) + catch(record.Prelude, onPrelude) + end +
+		path("start", "muster", "fork", "due", "end") + path("fork", record.Prelude, "end"),
+	// The same, but the timer ends the wait only through a runtime instruction.
+	record.Instructed: start + muster + `<parallelGateway id="fork"/>` + catch("due", atDue) + catch(record.Prelude, onPrelude) + end +
+		`<endEvent id="stop"><terminateEventDefinition/></endEvent>` + path("start", "muster", "fork", "due", "end") + path("fork", record.Prelude, "stop"),
+	ward:     start + mailLoop + path("start", "again", "receive", "done", "again"),
+	copyWard: start + mailLoop + path("start", "again", "receive", "done", "again"),
+
 	draftee: indexBox + start + muster + end + path("start", "muster", "end"),
 }
 
@@ -197,6 +229,9 @@ func model(prefix string, request record.Request) string {
 	roots := ""
 	switch {
 	case fixed:
+		for _, id := range []string{record.Prelude, record.Sequel} {
+			roots += fmt.Sprintf(`<message id="%s-message" name=%q>%s</message>`, id, prefix+id, byBox)
+		}
 	case request.Name != "":
 		body = newcomerBody
 		if request.Revision > 0 {

@@ -52,6 +52,8 @@ type Workload struct {
 	layout   atomic.Pointer[record.Layout]
 	position atomic.Pointer[position]
 	feed     consumer
+	// definitions has the key of each process that is deployed once.
+	definitions map[string]record.Key
 	// ownOnly keeps the run from reading or disturbing the cluster's other instances.
 	ownOnly bool
 	// foreign holds the instances that were there before the run, unless it is ownOnly.
@@ -71,7 +73,7 @@ type Workload struct {
 func New(ctx context.Context, addresses []string, seed uint64, ownOnly bool, log *record.Writer) *Workload {
 	w := &Workload{
 		seed: seed, ownOnly: ownOnly, feed: consumer{parked: []place{{}}, seen: map[record.Key]bool{}},
-		log: log, http: newHTTPClient(), acknowledged: map[subject]struct{}{},
+		log: log, http: newHTTPClient(), acknowledged: map[subject]struct{}{}, definitions: map[string]record.Key{},
 		prefix: "v" + strconv.FormatInt(time.Now().UnixMilli(), 36) + "-",
 	}
 	for _, address := range addresses {
@@ -121,9 +123,11 @@ func (w *Workload) Prepare() (err error) {
 		if process == riser || process == copyRiser {
 			r.Name = w.prefix + reveille
 		}
-		if call := a.insist(r); !call.OK() {
+		call := a.insist(r)
+		if !call.OK() {
 			return fmt.Errorf("deploy %s: %s", process, call.Exchange)
 		}
+		w.definitions[r.Process] = call.Definition
 	}
 	w.employ()
 	return context.Cause(ctx)
@@ -155,6 +159,7 @@ func (w *Workload) Run(ctx context.Context, rate float64) {
 	w.running.Go(func() { w.numberedActor(3).tell(ctx, rate*callShare, callStories) })
 	w.running.Go(func() { w.numberedActor(4).tell(ctx, startRate, startStories) })
 	w.running.Go(func() { w.numberedActor(5).tell(ctx, surveyRate, surveys) })
+	w.running.Go(func() { w.numberedActor(messageStream).tell(ctx, rate*messageShare, messageStories) })
 	if !w.ownOnly { // A view serves all the instances of its shard, and rebuilding it reads them all. A batch operation is listed for all operators.
 		w.running.Go(func() { w.numberedActor(6).meddleWithViews(ctx) })
 		w.running.Go(func() { w.numberedActor(batchStream).tell(ctx, batchRate, batchStories) })

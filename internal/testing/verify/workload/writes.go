@@ -72,6 +72,13 @@ func (a *actor) encode(r record.Request) message {
 		if r.BusinessID != "" {
 			body["businessId"] = r.BusinessID
 		}
+		switch r.Process {
+		case a.prefix + record.Instructed:
+			body["runtimeInstructions"] = []object{{"type": "TERMINATE_PROCESS_INSTANCE", "afterElementId": "due"}}
+			fallthrough
+		case a.prefix + sally:
+			body["startInstructions"] = []object{{"elementId": "fork"}}
+		}
 	case record.Publish:
 		path = "/v2/messages/publication"
 		body["name"] = r.Name
@@ -104,6 +111,12 @@ func (a *actor) encode(r record.Request) message {
 	case record.Batch:
 		path = "/v2/process-instances/modification"
 		body = batchBody(r)
+	case record.Modify:
+		path = fmt.Sprintf("/v2/process-instances/%d/modification", r.Target)
+		body = a.repairBody(r)
+	case record.Migrate:
+		path = fmt.Sprintf("/v2/process-instances/%d/migration", r.Target)
+		body = a.repairBody(r)
 	case record.Deploy:
 		return deployment(r.Process+".bpmn", model(a.prefix, r))
 	}
@@ -145,7 +158,10 @@ func (a *actor) call(to node, r record.Request) record.Call {
 		ProcessDefinitionVersion                  int
 		UnreachedNodes                            []int
 		Deployments                               []struct {
-			ProcessDefinition struct{ ProcessDefinitionVersion int }
+			ProcessDefinition struct {
+				ProcessDefinitionVersion int
+				ProcessDefinitionKey     record.Key
+			}
 		}
 	}
 	reply := a.exchange(ctx, to, a.encode(r), &answer)
@@ -157,6 +173,7 @@ func (a *actor) call(to node, r record.Request) record.Call {
 	}
 	for _, d := range answer.Deployments {
 		call.Version = d.ProcessDefinition.ProcessDefinitionVersion
+		call.Definition = d.ProcessDefinition.ProcessDefinitionKey
 	}
 	a.log.Write(record.Entry{Call: &call})
 	a.noteKey(call)

@@ -1,0 +1,48 @@
+# Removing the excuses that the contract does not grant
+
+Date: 2027-01-02
+Status: current
+
+`millrace verify` held on `5c48dae`, in which an independent check found [fifteen faults](../docs/promises.md#what-was-broken-at-5c48dae). We compared each excuse of its rules,
+and of the simulation, with the contract, and added the stories and episodes that were missing. [verify.md](../docs/verify.md) describes them.
+
+## The excuses
+
+| excuse | what became of it |
+|---|---|
+| A slow replica excused its whole shard. | Removed. Deadlines hold over any link with a known delay, and a lossy link counts as cut. A pair that is over 600 ms apart is put down to `slow-pair-late`. This found [a bug in the router](2027-01-02-bug-route-stuck-on-slow-node.md). |
+| A slow link anywhere excused late signals, and any 504. | Narrowed to the links between the node that was asked and the quorums. The contract lets a fault cost a request time. |
+| A busy key could refuse at a backlog of 16. | Narrowed. P2 grants a refusal only if a message was acknowledged before it was taken, and P7 if the queue of 2,048 is full. |
+| `busy-key-loses-nothing` held only while connected. | Removed. |
+| A message wait counted as open only once a read had shown it. | Removed. It is open from the acknowledgement that led to it, or from its timestamp. One case is put down to `unacknowledged-wait`. |
+| Only a message's final status was judged. | Removed, by the rule `status-is-final`. |
+| A batch operation's total was not judged. | Removed. |
+| Only an empty disk came with a reboot. | Narrowed to the contract's one case, two older copies. |
+| Any fault excused 5 s of not being ready. | Narrowed to faults in the node's own groups. |
+| Not being ready is excused during a flood, and for a minute after joining. The simulation judges readiness only while at most one node is dead. | Kept. The contract says what "ready" means, and does not promise that a node stays so. |
+| Nodes have 2 minutes to be ready again. | Kept. P8 bounds when a replica is live, which the timers check. |
+| Grace periods, wrong clocks, slow or full disks, measured stalls, full queues in an outage, unreached nodes, missing shards, `MESSAGE_MAY_HAVE_BEEN_MISSED` | Kept. P2, P5 to P8 and Deployments grant them. |
+| The simulation left 2 s between two wrong clocks. | Removed. It had hidden F5. |
+| A simulated process that had ever been paused could fail to answer. | Narrowed to a pause during the call. |
+| A simulated node that was still joining excused its shards. | Narrowed to its own replicas. |
+| The simulation's two amendments | Kept. A lease ends with its leader, and a time to live is judged by the wait's opening, not by its commit. A wait with a late timestamp is now convicted even without the reads that the second amendment drops. |
+| `TestSeedsWithFences` takes each return for a reboot. | Kept, and named as `fence-blocks-majority`. |
+
+One rule had lost all its cases. Since a timer can open a wait for the usual message of the workload, no such message was acknowledged during an outage, and `message-beats-deadline` judged nothing.
+The deadline episodes now also use a name that no timer leads to.
+
+## What it sees at `5c48dae`
+
+| fault | episode | rule |
+|---|---|---|
+| F1 | any, through the repairs | `never-twice` |
+| F2 | `slow-pair` | `timer-within-5s`, by up to 14 s |
+| F3 | `disks-unmounted` | `disks-back-end-wait` |
+| F4 | any, through the repairs | `taker-gets-message` |
+| F5 | `clocks-in-turn` | `timer-never-early`, `time-not-dragged` |
+| F6 | the deadline episodes | `message-beats-deadline` |
+| F11 | `chains`, `slow-pair` | `wait-open-when-acknowledged`, `signal-reaches-owed` |
+| F15 | `disks-older-and-lost` | `writes-outlive-disks` |
+
+It also sees statuses go from `EXPIRED` to `DELIVERED`. F9 has a rule, but is too rare to have shown. Nothing covers F7 and F8, which need a short dedup window and an erasure, F10, or F13's loops with work between their waits.
+F12 is a case that the contract grants, or needs a fence. F14 concerns the timers of a flood itself, which are not recorded.
