@@ -6,8 +6,12 @@ One node of three had 418 ms of delay each way. For 15 s, every deployment throu
 **Cause.** Its route still named the slow node. The router gives an attempt up after 500 ms if the link has lost a frame since, or after 100 ms if the request is in doubt already, and a reordered frame counts as lost.
 So each attempt was given up before its refusal could name the new leader, and none grew old enough for the route to be checked.
 
-**Fix.** A lost frame ends an attempt only once a round trip to that node has passed.
+**Fix.** A lost frame ends an attempt only once a round trip to that node has passed. The route is checked after a second without any reply to the request, however many attempts that took.
 
 **Test.** `TestAnAttemptOverASlowAndLossyLinkWaitsForItsAnswer` in `internal/transport/router/router_test.go` fails without the fix, and so does that seed.
+`TestACallLeavesAFormerLeaderThoughEachAttemptIsGivenUpEarly` in `discovery_test.go` beside it covers the check of the route.
 
 **Cost.** Over a link with a round trip of more than 50 ms, a call whose frame really was lost is repeated up to one round trip later.
+
+**Review.** A second person found that the first half of the fix relies on the shortest round trip of the direct link. If that is unknown, or far below the usual one, the route stuck as before.
+The reviewer added the check of the route and its test. Nobody else has tried to break that half.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -102,6 +103,25 @@ func TestACallLeavesAFormerLeaderThatIsSlowToRefuseIt(t *testing.T) {
 	r.clock.Advance(tick)
 	r.answer(r.takeAttempt(3), wire.Reply_DONE)
 	require.NotNil(t, req.reply)
+}
+
+// The same, but the link also loses some frame in every tick, so that no attempt grows old. Its round trip is not
+// known, as with relayed frames, or is at times much shorter than usual.
+func TestACallLeavesAFormerLeaderThoughEachAttemptIsGivenUpEarly(t *testing.T) {
+	for _, roundTrips := range []map[uint64]time.Duration{nil, {2: 4 * tick}} {
+		r := newRig(t)
+		r.roundTrips = roundTrips
+		req, _ := r.sendToLeader(wire.Call_WRITE)
+		for range checkRouteAfter / tick {
+			r.lossAt[2] = r.clock.Now()
+			r.clock.Advance(tick)
+		}
+		r.answerPing(3, shard, 3, 2)
+		r.sent = nil
+		r.clock.Advance(11 * tick)
+		r.answer(r.takeAttempt(3), wire.Reply_DONE)
+		require.NotNil(t, req.reply)
+	}
 }
 
 func TestManySlowCallsCheckTheirRouteOnceAndKeepIt(t *testing.T) {

@@ -67,6 +67,9 @@ type Request struct {
 	sentAt        time.Duration
 	// inFlight says that Router.attempts holds the request. Two attempts at once would break the invariant of InDoubt.
 	inFlight bool
+	// silentSince is when the first attempt since the last reply was sent. It is valid while silent is set.
+	silentSince time.Duration
+	silent      bool
 }
 
 // Group returns the group that the request was last on its way to.
@@ -183,6 +186,10 @@ func (r *Router) Send(req *Request) {
 	req.id = r.firstID + uint64(len(r.attempts))
 	req.via = route.via
 	req.sentAt = now
+	if !req.silent {
+		req.silent = true
+		req.silentSince = now
+	}
 	req.term = route.term
 	req.forwarded = route.via != route.leader
 	req.inFlight = true
@@ -237,6 +244,7 @@ func (r *Router) ReceiveReply(from uint64, reply *wire.Reply) {
 	req := r.attempts[at]
 	r.attempts[at] = nil
 	req.inFlight = false
+	req.silent = false
 	switch reply.Status {
 	case wire.Reply_NOT_YET:
 		req.InDoubt = true
@@ -296,7 +304,7 @@ func (r *Router) reviewAttempts() {
 		if timedOut && route.via == req.via && route.via != route.leader {
 			route.forgetLeader()
 		}
-		if now-req.sentAt > checkRouteAfter {
+		if now-req.silentSince > checkRouteAfter {
 			r.checkRoute(route)
 		}
 		// A leader that is merely slow answers in the end. One that has been replaced, or has missed a frame, may
