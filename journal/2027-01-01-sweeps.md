@@ -44,7 +44,7 @@ The 420 runs with relays at `4e65293` were repeated under the strict rule, and p
 | `TestRandomModelsWithMoves`, 1006000904 | The cluster was taken to be at rest before any cache had the last drain, and a shard that had ended was listed as empty. | The test was wrong. |
 | `TestSeeds`, 1009000359 | A stranded replica waited and said why, but the simulated operator did not put the disk back. | The test was wrong. |
 | `TestSeedsWithRelays`, 1008000007 and 1008001406; `TestTimersAreOnTimeThroughAFailover`, 1011000300 | One instance extended a message, and another took it after its time to live. The last two were not traced, but pass under the rule that allows this. | [Mended](2027-01-01-message-extensions.md#every-way-back-and-one-instance). All three seeds failed before that change, and pass with it. |
-| `TestSeedsWithFences`, 11002015 | A shard with two bad disks waited for good, and said why. | **Open.** |
+| `TestSeedsWithFences`, 11002015 | A shard with two bad disks waited for good, and said why. | The test was wrong. |
 
 In the last case, the log shows that the wiped node had recovered that shard and led it. The simulated operator then put its former disk back, while the other bad replica was down.
-That disk was by then an older copy, so the wait looks right and the script wrong. This has been read from the log only, and `spoilTwoDisks` has not been changed for it.
+That disk was by then an older copy, so the wait was right and the script wrong. `spoilTwoDisks` [has since been changed](2027-01-02-bug-two-bad-disks-forget.md).
