@@ -46,3 +46,11 @@ The deadline episodes now also use a name that no timer leads to.
 
 It also sees statuses go from `EXPIRED` to `DELIVERED`. F9 has a rule, but is too rare to have shown. Nothing covers F7 and F8, which need a short dedup window and an erasure, F10, or F13's loops with work between their waits.
 F12 is a case that the contract grants, or needs a fence. F14 concerns the timers of a flood itself, which are not recorded.
+
+## Review
+
+A second person read every change to the rules, the faults and the stories. Two rules became looser, each only for the new stories: `message-order` compares messages of one name, as P2 does, and a timer that acts through a
+runtime instruction may admit a missed message in the same step. Five of the episodes, with seed 1 on three nodes, broke 17 rules of P1, P2, P3 and P5 at `5c48dae`. All the episodes held on the mended engine, on five nodes with seed 70101.
+
+The reviewer also read the new `spoilTwoDisks`, which had failed seed 11002015. It puts a disk back only once the first node has caught up or waits for an operator in each of its shards, and has more kinds of bad disk than before.
+The disk is still always put back, and no rule changed for it.
