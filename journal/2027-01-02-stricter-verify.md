@@ -10,7 +10,7 @@ and of the simulation, with the contract, and added the stories and episodes tha
 
 | excuse | what became of it |
 |---|---|
-| A slow replica excused its whole shard. | Removed. Deadlines hold over any link with a known delay, and a lossy link counts as cut. A pair that is over 600 ms apart is put down to `slow-pair-late`. This found [a bug in the router](2027-01-02-bug-route-stuck-on-slow-node.md). |
+| A slow replica excused its whole shard. | Removed. Deadlines hold over any link with a known delay, and a lossy link counts as cut. A pair that is over 600 ms apart is put down to `slow-pair-late`. This found [a bug in the router](2027-01-02-bug-route-stuck-on-slow-node.md), and the known issue [`lossy-leader-stays`](2027-01-02-bug-lossy-leader-stays.md). |
 | A slow link anywhere excused late signals, and any 504. | Narrowed to the links between the node that was asked and the quorums. The contract lets a fault cost a request time. |
 | A busy key could refuse at a backlog of 16. | Narrowed. P2 grants a refusal only if a message was acknowledged before it was taken, and P7 if the queue of 2,048 is full. |
 | `busy-key-loses-nothing` held only while connected. | Removed. |
@@ -54,3 +54,6 @@ runtime instruction may admit a missed message in the same step. Five of the epi
 
 The reviewer also read the new `spoilTwoDisks`, which had failed seed 11002015. It puts a disk back only once the first node has caught up or waits for an operator in each of its shards, and has more kinds of bad disk than before.
 The disk is still always put back, and no rule changed for it.
+
+Two faults of the tests showed meanwhile. In seed 1000000407, the simulated operator looked for a replica with only the end of the log on one node alone, and so left a shard waiting beyond P8's 60 s. It now looks at all three, which only brings the disk back sooner.
+And the 10 s after a reboot ran while a node's disk was full, although P5 does not count such a replica and it cannot open its stores. They now run only while the disk works.

@@ -229,18 +229,23 @@ func (w *world) flapWithin(period time.Duration, n *node, d time.Duration) {
 // spoilLinks loses, repeats and delays a node's frames. The delayed ones may arrive
 // long after the fault has ended.
 func (w *world) spoilLinks() {
-	one := []*node{w.anyNode()}
-	defer w.logFault(record.Delay, "", one, nil)()
+	n := w.anyNode()
 	odds := &linkQuality{
 		loss: oneOf(w.rand, 0, 0.05, 0.4), repeats: oneOf(w.rand, 0, 0.3), reorders: oneOf(w.rand, 0.1, 0.5, 1),
 		delay: oneOf(w.rand, 50*time.Millisecond, time.Second, 20*time.Second),
 	}
+	w.spoilLinksOf(n, odds, w.faultDuration())
+}
+
+func (w *world) spoilLinksOf(n *node, odds *linkQuality, d time.Duration) {
+	one := []*node{n}
+	defer w.logFault(record.Delay, "", one, nil)()
 	both := func(f func(*link)) {
 		w.eachLink(one, w.nodes, f)
 		w.eachLink(w.nodes, one, f)
 	}
 	both(func(l *link) { l.linkQuality = odds })
-	w.sleep(w.faultDuration())
+	w.sleep(d)
 	both(func(l *link) { l.linkQuality = nil })
 }
 

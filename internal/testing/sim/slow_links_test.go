@@ -2,10 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -86,9 +90,11 @@ func TestSeveralSlowRelaysBreakNoBoundOnTime(t *testing.T) {
 			w.meanwhile(0, w.tellStories)
 			w.sleep(3 * time.Second)
 			slow := w.nodesThatShareNoGroup(2 + int(seed%3))
+			const longestLag = 1300 * time.Millisecond
 			end := w.logFault(record.Delay, "relays", slow, nil)
+			w.history.Faults[len(w.history.Faults)-1].LagMs = longestLag.Milliseconds()
 			for _, n := range slow {
-				n.lag = w.between(100*time.Millisecond, 1300*time.Millisecond)
+				n.lag = w.between(100*time.Millisecond, longestLag)
 			}
 			w.sleep(10 * time.Second)
 			for _, n := range slow {
@@ -109,4 +115,23 @@ func (w *world) nodesThatShareNoGroup(most int) (drawn []*node) {
 		candidates = without(candidates, func(other *node) bool { return other == n || slices.Contains(peers, other) })
 	}
 	return drawn
+}
+
+// The other two replicas are quick, and could elect one of themselves. No rule but those on answers may be broken.
+func TestALeaderBehindLossyLinksCostsTheOthersNoAnswer(t *testing.T) {
+	t.Parallel()
+	explained := map[string]int{}
+	for seed := range uint64(3) {
+		p := plainPlan(seed+1, 5)
+		p.storyGap = 150 * time.Millisecond
+		p.length = 20 * time.Second
+		v := mustHold(t, p, func(w *world) {
+			w.sleep(7 * time.Second)
+			w.meanwhile(0, w.tellStories)
+			leader := w.byAddress[w.layout().Address(w.layout().Shards[0].Leader)]
+			w.spoilLinksOf(leader, &linkQuality{loss: 0.4, reorders: 0.5, delay: time.Second}, p.length)
+		})
+		maps.Copy(explained, v.report.KnownIssues["lossy-leader-stays"])
+	}
+	knownissue.Expect(t, "lossy-leader-stays", func(t testing.TB) { require.Empty(t, explained) })
 }

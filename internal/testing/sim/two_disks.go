@@ -106,14 +106,19 @@ func (w *world) rotateFolders(places int, reboot bool) {
 func (n *node) hasCaughtUpOrWaits() bool {
 	health, ok := n.health()
 	return ok && !slices.ContainsFunc(health.Replicas, func(r replica.Status) bool {
-		return !r.Verified && !r.Wait.Answered && !isStranded(r)
+		return !r.Verified && !r.Wait.Answered && !n.world.isStranded(r.Group)
 	})
 }
 
-// isStranded reports whether a replica waits because it has only the end of the log. The rest is on the
-// disk that was taken away.
-func isStranded(r replica.Status) bool {
-	return strings.Contains(r.Wait.Reason, "only the end of the log")
+// isStranded reports whether some replica of a group waits because it has only the end of the log. The rest is on the
+// disk that was taken away. The others say only that they are catching up, if that replica leads.
+func (w *world) isStranded(group uint64) bool {
+	return slices.ContainsFunc(w.nodes, func(n *node) bool {
+		health, _ := n.health()
+		return slices.ContainsFunc(health.Replicas, func(r replica.Status) bool {
+			return r.Group == group && strings.Contains(r.Wait.Reason, "only the end of the log")
+		})
+	})
 }
 
 // loseDisk restarts or reboots a node with an empty, an older or a torn disk, and returns the one that it had.

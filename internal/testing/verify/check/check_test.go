@@ -379,7 +379,7 @@ func TestGracePeriods(t *testing.T) {
 		s := newScript()
 		s.fault(10_000, 20_000, kind, "a")
 		s.fault(25_000, 30_000, record.Pause, "b")
-		l := newLiveness(s.Record, false)
+		l := newLiveness(s.Record, nil)
 		life := l.groups[0].live["a"]
 		assert.NotContains(t, l.during(life, at(10_000), at(liveFrom-100)), true, kind)
 		assert.True(t, l.throughout(life, at(liveFrom+200), at(auditAt)), kind)

@@ -70,7 +70,7 @@ func TestAnOnlyReplicaWaitsOnlyForNodesThatHadJoined(t *testing.T) {
 		}}
 		s.fault(rebootAt, rebootAt+100, record.Reboot, "a")
 		s.fault(8500, 50_000, record.Kill, "b")
-		require.Equal(t, wantLive, newLiveness(s.Record, false).keyUp(1, at(30_000), at(31_000)), rebootAt)
+		require.Equal(t, wantLive, newLiveness(s.Record, nil).keyUp(1, at(30_000), at(31_000)), rebootAt)
 	}
 }
 
@@ -81,4 +81,15 @@ func TestAReportNamesWhatOnlyAStallHasExcused(t *testing.T) {
 	report := Check(s.Record)
 	require.Equal(t, map[string]int{"timer-within-5s": 1}, report.ExcusedByStalls)
 	require.Contains(t, report.String(), "Excused only by these stalls: 1 of timer-within-5s")
+}
+
+// A node that reboots on a full disk cannot open its stores, so it cannot ask its peers about them either.
+func TestTheGraceAfterARebootDoesNotRunOnAFullDisk(t *testing.T) {
+	s := newScript()
+	s.fault(10_000, 11_000, record.Reboot, "a")
+	s.fault(9000, 30_000, record.SlowDisk, "a")
+	l := newLiveness(s.Record, nil)
+	life := l.groups[0].live["a"]
+	require.NotContains(t, l.during(life, at(10_000), at(39_900)), true)
+	require.True(t, l.throughout(life, at(40_200), at(auditAt)))
 }

@@ -62,7 +62,7 @@ func (r *request) String() string {
 func newHistory(r *record.Record, tolerated []string) *history {
 	h := &history{
 		Record: r, byToken: map[string]*request{}, byKey: map[record.Key]*instance{},
-		live: newLiveness(r, slices.Contains(tolerated, slowPairLate)), slack: r.Run.Skew + rounding,
+		live: newLiveness(r, tolerated), slack: r.Run.Skew + rounding,
 	}
 	h.groupCalls()
 	h.indexNames()

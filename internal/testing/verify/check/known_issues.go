@@ -11,12 +11,14 @@ import (
 const (
 	// slowPairLate lets a shard be late whose only majority has a link slower than slowPairLag.
 	slowPairLate = "slow-pair-late"
+	// lossyLeaderStays lets requests go unanswered while a replica, which may be the leader, has links that lose frames.
+	lossyLeaderStays = "lossy-leader-stays"
 	// unacknowledgedWait lets a publication be acknowledged before it is taken, if the request
 	// that opened its wait had not been acknowledged when it was sent.
 	unacknowledgedWait = "unacknowledged-wait"
 )
 
-var knownIssues = []string{slowPairLate, unacknowledgedWait}
+var knownIssues = []string{slowPairLate, lossyLeaderStays, unacknowledgedWait}
 
 // allowForKnownIssues judges a record again that has broken a rule, and finds out what each known issue explains.
 func allowForKnownIssues(r *record.Record, strict *Report) *Report {

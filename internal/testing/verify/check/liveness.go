@@ -49,6 +49,8 @@ type liveness struct {
 	lags map[pair][]time.Duration
 	// majorityLag is the most that the links of a live majority may take.
 	majorityLag time.Duration
+	// toleratesLossyLeaders lets a group answer nobody while a link between its members loses frames.
+	toleratesLossyLeaders bool
 	// groups has each set of replicas that was ever listed, the catalog's too.
 	groups  []*group
 	tenures []*tenure
@@ -70,13 +72,14 @@ type group struct {
 	inCharge track
 }
 
-func newLiveness(r *record.Record, tolerateSlowPairs bool) *liveness {
+func newLiveness(r *record.Record, tolerated []string) *liveness {
 	l := &liveness{
 		began: r.Run.Began, ticks: int(r.Audit.Ended.Sub(r.Run.Began)/tick) + 1, nodes: r.Addresses(), layouts: r.Layouts,
 		stopped: map[string]track{}, unfit: map[string]track{}, lags: map[pair][]time.Duration{}, majorityLag: deadline,
 		stops: map[string][]stop{}, cut: map[pair]track{}, served: map[string]track{},
 	}
-	if tolerateSlowPairs {
+	l.toleratesLossyLeaders = slices.Contains(tolerated, lossyLeaderStays)
+	if slices.Contains(tolerated, slowPairLate) {
 		l.majorityLag = slowPairLag
 	}
 	for _, n := range l.nodes {
@@ -217,12 +220,18 @@ func (l *liveness) group(layout *record.Layout, replicas []int, faults []*record
 }
 
 // replicaLife applies the grace periods that run only while a replica can reach
-// all its peers. An only replica cannot tell its disk from a copy that was made before its shard
+// all its peers and use its disk. An only replica cannot tell its disk from a copy that was made before its shard
 // moved on to other nodes, so all that can have joined before the fault count as its peers.
 func (l *liveness) replicaLife(n string, members []string, faults []*record.Fault) track {
 	live := l.newTrack()
 	for i := range live {
 		live[i] = !l.stopped[n][i] && !l.unfit[n][i]
+	}
+	crawling := l.newTrack()
+	for _, f := range faults {
+		if f.Kind == record.SlowDisk && f.Hits(n) {
+			l.mark(crawling, record.At(f.From), record.At(f.Until))
+		}
 	}
 	for _, f := range faults {
 		if !slices.Contains(f.Nodes, n) || f.Kind != record.Reboot && !f.Kind.BadDisk() {
@@ -238,7 +247,7 @@ func (l *liveness) replicaLife(n string, members []string, faults []*record.Faul
 		}
 		for i := l.tickOf(record.At(f.Until)); i < l.ticks && left > 0; i++ {
 			live[i] = false
-			if !slices.ContainsFunc(peers, func(other string) bool { return !l.linked(n, other, i) }) {
+			if !crawling[i] && !slices.ContainsFunc(peers, func(other string) bool { return !l.linked(n, other, i) }) {
 				left -= tick
 			}
 		}
@@ -282,12 +291,22 @@ func (l *liveness) cutOff(n string, g *group, i int) bool {
 	})
 }
 
+// losesFrames reports whether a link between two members of g may hold frames for any time, or lose them.
+func (l *liveness) losesFrames(g *group, i int) bool {
+	for link, lags := range l.lags {
+		if lags[i] >= endlessLag && g.live[link[0]] != nil && g.live[link[1]] != nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *liveness) serves(n string, i int) bool {
 	if !l.fit(n, i) {
 		return false
 	}
 	for _, g := range l.groups {
-		if own := g.live[n]; g.inCharge[i] && (own != nil && !own[i] || l.cutOff(n, g, i)) {
+		if own := g.live[n]; g.inCharge[i] && (own != nil && !own[i] || l.cutOff(n, g, i) || l.toleratesLossyLeaders && l.losesFrames(g, i)) {
 			return false
 		}
 	}

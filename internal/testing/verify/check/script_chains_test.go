@@ -106,6 +106,7 @@ func TestTheEdgesOfChainsRepairsAndSlowLinks(t *testing.T) {
 		{"a late timer, with a slow pair", "timer-within-5s", fireLate, slowPair(slowPairLag), false},
 		{"a late timer, with a pair that loses frames", "timer-within-5s", fireLate, slowPair(0), true},
 		{"an unknown, beside a slow replica", "failover-ridden-out", hedge, slowLink(1000, 14_000, time.Second, "b"), false},
+		{"an unknown, beside a replica that loses frames", "failover-ridden-out", hedge, slowLink(1000, 14_000, 0, "b"), true},
 		{"an unknown, through a slow node", "failover-ridden-out", hedge, slowLink(1000, 14_000, time.Second, "a"), true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
