@@ -352,7 +352,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	}
 	e.log, err = wal.Open(wal.Options{
 		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.MarkFS.PathJoin(e.MarkDir, name),
-		OnlyCopy: len(m.Members) == 1, StrictReceipts: e.TrustDisks, Nonce: e.rand.Uint64(), SegmentBytes: e.Sizes.LogSegment, SpareBytes: e.Sizes.LogSpare, Logger: e.Logger,
+		OnlyCopy: len(m.Members) == 1, Nonce: e.rand.Uint64(), SegmentBytes: e.Sizes.LogSegment, SpareBytes: e.Sizes.LogSpare, Logger: e.Logger,
 	})
 	if err != nil {
 		return err

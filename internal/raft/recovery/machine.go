@@ -325,7 +325,6 @@ func (m *Machine) Advance(log Log) {
 	if m.phase == CatchingUp && !log.Last.Before(m.Floor()) {
 		m.enter(Verified)
 		m.durable.Disk = Founded
-		m.durable.CutOff = false
 		m.proven = true
 		m.forgetAnswers()
 	}

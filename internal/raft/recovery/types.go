@@ -58,9 +58,6 @@ func (d Disk) String() string {
 // Durable is the part of a Machine that is stored in the Raft log, beside the term and the vote.
 type Durable struct {
 	Disk Disk
-	// CutOff says that the log has dropped a last batch which may have been damaged rather than torn, and that the
-	// replica has not been Verified since. An operator's word that the disk is no older copy does not cover that.
-	CutOff bool
 	// Fenced is the peer with which this replica has promised not to form a quorum, or zero.
 	Fenced uint64
 	// Own is the replica's incarnation. It is zero until the replica has seen its group founded.
@@ -69,20 +66,14 @@ type Durable struct {
 	Peers [maxPeers]Incarnation
 }
 
-const cutOffBit = 0x80
-
 // Encode packs the state into words. Those of a blank disk are zero.
 func (d Durable) Encode() [4]uint64 {
-	words := [...]uint64{d.Fenced<<8 | uint64(d.Disk), uint64(d.Own), uint64(d.Peers[0]), uint64(d.Peers[1])}
-	if d.CutOff {
-		words[0] |= cutOffBit
-	}
-	return words
+	return [...]uint64{d.Fenced<<8 | uint64(d.Disk), uint64(d.Own), uint64(d.Peers[0]), uint64(d.Peers[1])}
 }
 
 // Decode reverses Encode.
 func Decode(words [4]uint64) Durable {
-	d := Durable{Disk: Disk(words[0] & (cutOffBit - 1)), CutOff: words[0]&cutOffBit != 0, Fenced: words[0] >> 8, Own: Incarnation(words[1])}
+	d := Durable{Disk: Disk(words[0]), Fenced: words[0] >> 8, Own: Incarnation(words[1])}
 	d.Peers = [...]Incarnation{Incarnation(words[2]), Incarnation(words[3])}
 	if d.Disk > Lost {
 		panic(fmt.Sprintf("recovery: the stored state %#x names no known state of a disk", words))

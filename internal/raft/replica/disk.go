@@ -21,7 +21,7 @@ const (
 	idleAfter = 400 * time.Millisecond
 )
 
-// LogWrites counts the batches written to the log, each with its fsync.
+// LogWrites counts the batches written to the log, each with its two fsyncs.
 type LogWrites struct {
 	Syncs    uint64
 	SyncTime time.Duration
@@ -110,7 +110,7 @@ func (h *Host) limitSpareLog() {
 	}
 }
 
-// SyncTime returns how long a write to the log usually takes now: the median of the last few, each with its fsync.
+// SyncTime returns how long a write to the log usually takes now: the median of the last few, each with its two fsyncs.
 func (h *Host) SyncTime() time.Duration { return h.disk.recent.median }
 
 // reportedSyncTime is what the node says of its disk.

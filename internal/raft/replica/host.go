@@ -22,8 +22,6 @@ const (
 	keepReadsFor = 500 * time.Millisecond
 	// retryDiskAfter spaces the attempts on a disk that is full or failing.
 	retryDiskAfter = 500 * time.Millisecond
-	// syncReceiptAfter is how long after a batch the log's receipt is synced. All the batches of that time share the sync.
-	syncReceiptAfter = 20 * time.Millisecond
 )
 
 // Config is what a Host is handed.
@@ -56,7 +54,7 @@ type Config struct {
 	// AuditOneIn the share of write sets whose commands the followers run. With zero there are none.
 	CompareEvery time.Duration
 	AuditOneIn   uint64
-	// TrustDisks declares that a disk is never replaced by an older copy of itself. The Log must then keep strict receipts.
+	// TrustDisks declares that a disk is never replaced by an older copy of itself.
 	TrustDisks bool
 	// FenceAfter is how long a replica may be silent before the other two fence it off, so that either
 	// can recover from a reboot without it. Zero is for ever.
@@ -95,9 +93,6 @@ type GroupConfig struct {
 type Host struct {
 	Config
 	syncLoop, background loop.Loop
-	// receipts syncs the log's receipt, so that no batch waits for that. receiptDue says that it is going to.
-	receipts   loop.Loop
-	receiptDue atomic.Bool
 	// checkpoints are paced, and so are too slow to share with the snapshots on background.
 	checkpoints checkpointWriters
 	// archive writes backups, to a disk that may be far away.
@@ -137,7 +132,6 @@ func NewHost(config Config) (*Host, error) {
 	h := &Host{
 		Config:      config,
 		syncLoop:    config.Runtime.NewLoop(loop.Sync),
-		receipts:    config.Runtime.NewLoop(loop.Sync),
 		background:  config.Runtime.NewLoop(loop.Background),
 		checkpoints: newCheckpointWriters(config.Runtime, max(1, config.CheckpointLoops)),
 		verifying:   config.Runtime.NewLoop(loop.Background),
@@ -377,9 +371,6 @@ func (h *Host) write(batch *wal.Batch) {
 	}
 	took := h.Runtime.Now() - began
 	h.logged(batch.Bytes())
-	if !h.receiptDue.Swap(true) {
-		h.receipts.After(syncReceiptAfter, h.syncReceipt)
-	}
 	h.Loop.Post(func() {
 		h.Log.Finish(batch)
 		h.disk.wrote(took)
@@ -392,15 +383,6 @@ func (h *Host) write(batch *wal.Batch) {
 		h.afterBatch = h.afterBatch[:0]
 		h.wake()
 	})
-}
-
-// syncReceipt runs on the loop for receipts.
-func (h *Host) syncReceipt() {
-	h.receiptDue.Store(false)
-	if err := h.Log.SyncReceipt(); err != nil {
-		h.Logger.Error("cannot sync the log's receipt; trying again", "error", err)
-		h.Loop.After(retryDiskAfter, h.Log.RequestBatch)
-	}
 }
 
 // AfterSync runs f once the log has recorded the replicas that have been arranged so far.

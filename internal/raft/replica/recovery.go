@@ -26,14 +26,9 @@ const (
 // The log goes on showing that until the record is durable.
 func (h *Host) recordDoubts() {
 	for _, id := range h.Log.Groups() {
-		log := h.Log.Group(id)
-		durable := recovery.Decode(log.Recovery())
-		if log.RolledBack() {
-			durable = durable.RolledBack()
-		} else if log.CutOff() && durable.Disk >= recovery.Founding {
-			durable.CutOff = true
+		if log := h.Log.Group(id); log.RolledBack() {
+			log.SetRecovery(recovery.Decode(log.Recovery()).RolledBack().Encode())
 		}
-		log.SetRecovery(durable.Encode())
 	}
 }
 
@@ -44,7 +39,7 @@ func (r *Replica) newRecovery() recovery.Machine {
 		durable.Disk = recovery.Fresh
 		r.log.SetRecovery(durable.Encode())
 	}
-	trusted := r.log.Verified() || h.TrustDisks && !durable.CutOff
+	trusted := r.log.Verified() || h.TrustDisks
 	config := recovery.Config{Durable: durable, Trusted: trusted, AwaitsProof: r.Origin.Pending, Mark: h.Log.MarkID(), Nonce: h.Rand.Uint64()}
 	if !r.isObserver() {
 		config.Peers = r.others()

@@ -56,7 +56,7 @@ func (b *Batch) Write() error {
 	}
 	err := b.store()
 	if err == nil {
-		err = b.log.receipt.update(receiptAt(b.segment, b.end))
+		err = b.log.receipt.write(receiptAt(b.segment, b.end))
 	}
 	if err != nil {
 		return fmt.Errorf("write the Raft log in %s; check the disk and its free space: %w", b.log.options.Dir, err)

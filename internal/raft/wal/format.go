@@ -137,16 +137,6 @@ type storedRecord struct {
 
 func (r storedRecord) end() int { return r.offset + recordHeaderBytes + len(r.body) }
 
-// hasRemainsAfter reports whether another record was begun after this one. Either of two parts of a header shows
-// that. The records from a recycled file's earlier life name an oldest segment that has since been deleted.
-func (r storedRecord) hasRemainsAfter(file []byte) bool {
-	header := file[r.end():]
-	if len(header) < recordHeaderBytes {
-		return len(header) > 0 && header[0] == recordMagic[0]
-	}
-	return le.Uint64(header[16:]) == r.chain || string(header[:4]) == recordMagic && le.Uint64(header[8:]) >= r.oldest
-}
-
 // parse returns the file's records up to the first bad one. There is at least one,
 // since a segment gets its name only after its first record is durable.
 func (s *segment) parse(file []byte) (records []storedRecord, err error) {

@@ -30,7 +30,6 @@ type Group struct {
 	released   uint64
 	verified   bool
 	rolledBack bool
-	cutOff     bool
 	abstaining bool
 	err        error
 
@@ -151,10 +150,6 @@ func (g *Group) Verified() bool { return g.verified }
 // RolledBack reports whether the mark or the receipt showed, at Open, that the group may have acknowledged entries
 // or cast votes which this log does not hold.
 func (g *Group) RolledBack() bool { return g.rolledBack }
-
-// CutOff reports whether Open discarded the remains of a batch or found no receipt, and neither the mark
-// nor a strict receipt showed that the group had told nobody of a later batch.
-func (g *Group) CutOff() bool { return g.cutOff }
 
 // SetAbstaining says whether the group's replica stays out of Raft. What it writes meanwhile promises
 // nothing to any peer, and so does not make an older copy of a log that this one has displaced.

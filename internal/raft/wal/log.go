@@ -1,5 +1,5 @@
 // Package wal keeps the Raft logs of all of a node's groups in shared, append-only segment files,
-// so that one fdatasync serves them all. A write has four steps:
+// so that one write serves them all. A write has four steps:
 //
 //  1. Groups stage changes, with Group.Append and the like.
 //  2. Log.Take gathers everything staged into a Batch.
@@ -7,7 +7,7 @@
 //  4. Log.Finish makes it visible to the groups' readers.
 //
 // At most one batch is outstanding, and a crash keeps a batch wholly or not at all. Everything but
-// Batch.Write, Read.Run and Log.SyncReceipt must be called on one goroutine, which never waits for the disk
+// Batch.Write and Read.Run must be called on one goroutine, which never waits for the disk
 // once the log is open. The package has no goroutine, clock or randomness of its own.
 package wal
 
@@ -46,9 +46,6 @@ type Options struct {
 	// OnlyCopy says that no other node has these groups. Open then fails if the disk cannot read the log,
 	// because that may pass.
 	OnlyCopy bool
-	// StrictReceipts lets the log tell damage from a torn write even in a batch that was written just before
-	// a loss of power. Each batch then waits for a second fsync; see receipt.go.
-	StrictReceipts bool
 	// Nonce must be drawn at random for each Open.
 	Nonce uint64
 	// SegmentBytes is the size at which a new file is begun; 16 MiB by default.
@@ -270,13 +267,13 @@ func (l *Log) Finish(b *Batch) {
 	}
 }
 
-// Close syncs the receipt, closes the files, and discards what is only staged. No Write may be running.
+// Close closes the files and discards what is only staged. No Write may be running.
 func (l *Log) Close() error {
 	open := l.segments
 	if b := l.outstanding; b != nil {
 		open = slices.Concat(open, b.dropped, []*segment{b.segment})
 	}
-	err := errors.Join(l.SyncReceipt(), l.mark.close(), l.receipt.close())
+	err := errors.Join(l.mark.close(), l.receipt.close())
 	for _, s := range open {
 		err = errors.Join(err, s.close())
 	}

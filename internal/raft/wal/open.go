@@ -46,7 +46,7 @@ func open(o Options) (*Log, error) {
 		err = l.checkMark(r.last.previous)
 	}
 	if err == nil {
-		err = l.checkReceipt(r.remains)
+		err = l.checkReceipt()
 	}
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
@@ -125,8 +125,6 @@ type replay struct {
 	// file holds the segment last loaded.
 	file []byte
 	last storedRecord
-	// remains says that the remains of a batch follow the last record.
-	remains bool
 }
 
 func (r *replay) run() error {
@@ -152,7 +150,6 @@ func (r *replay) run() error {
 			return err
 		}
 	}
-	r.remains = r.last.hasRemainsAfter(r.file)
 	// The last batch may be only in the page cache, and even marked clean there if its fsync
 	// failed. Writing it again is the only way to be sure that it is durable.
 	newest := r.segments[len(r.segments)-1]

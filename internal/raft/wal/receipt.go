@@ -3,9 +3,7 @@ package wal
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,34 +16,27 @@ import (
 // The problem: a last batch that has been damaged looks like one that a loss of power has torn, and a reboot erases
 // the mark that tells them apart. Replicas that have all lost power must go on unaided, so a torn batch cannot count as a loss.
 //
-// The invariant: a file beside the segments, the receipt, names the end of a batch that has been durable.
-// So a log that falls short of its receipt has been damaged.
+// The invariant: a file beside the segments, the receipt, names the end of a batch that has been durable, and nobody
+// has been told of a later one. So a log that falls short of its receipt has been damaged, and one that reaches it has not.
 //
 // The steps:
 //
-//  1. After each batch is durable, and before anybody is told of it, the receipt is overwritten.
-//  2. The caller syncs it soon afterwards with SyncReceipt, for which no batch waits. A loss of power in between
-//     leaves an older receipt, and damage to the batches since then passes for a torn write.
-//  3. Open compares the receipt with the end of the log.
-//
-// With Options.StrictReceipts, each batch waits for that sync. The receipt then also proves that nobody was told
-// of the batches after it.
+//  1. After each batch is durable, and before anybody is told of it, the receipt is overwritten and synced. This
+//     cannot share the batch's own fsync, or else a torn batch could have a receipt.
+//  2. Open compares the receipt with the end of the log.
 //
 // A receipt is copied together with its log, and so says nothing about older copies.
 
 // The receipt's file has the following layout. It fits into one sector, so a loss of power does not tear it.
 //
-//	receipt  segment:8 offset:8 strict:8 sum:8
+//	receipt  segment:8 offset:8 sum:8
 const (
 	receiptName  = "receipt"
-	receiptBytes = 32
+	receiptBytes = 24
 )
 
-// A receipt says where a batch ends, and whether it was synced before anybody was told of that batch.
-type receipt struct {
-	segment, offset uint64
-	strict          bool
-}
+// A receipt says where a batch ends.
+type receipt struct{ segment, offset uint64 }
 
 func receiptAt(s *segment, position int64) receipt {
 	return receipt{segment: s.number, offset: uint64(position - s.start)}
@@ -56,31 +47,24 @@ func (r receipt) before(other receipt) bool {
 }
 
 func (r receipt) encode() []byte {
-	var strict uint64
-	if r.strict {
-		strict = 1
-	}
-	return appendWords(nil, r.segment, r.offset, strict, hashWords(r.segment, r.offset, strict))
+	return appendWords(nil, r.segment, r.offset, hashWords(r.segment, r.offset))
 }
 
 func decodeReceipt(data []byte) (r receipt, valid bool) {
 	words := wordReader{rest: data}
 	segment := words.word()
 	offset := words.word()
-	strict := words.word()
-	if len(data) != receiptBytes || words.word() != hashWords(segment, offset, strict) {
+	if len(data) != receiptBytes || words.word() != hashWords(segment, offset) {
 		return receipt{}, false
 	}
-	return receipt{segment, offset, strict != 0}, true
+	return receipt{segment, offset}, true
 }
 
 type receiptFile struct {
 	options Options
 	file    vfs.File
-	// valid says that Open found a receipt in the file, and renewed that a batch has durably replaced whatever it found.
-	valid, renewed bool
-	// unsynced is shared with the goroutine that calls SyncReceipt.
-	unsynced atomic.Bool
+	// valid says that Open found a receipt in the file.
+	valid bool
 }
 
 func (f *receiptFile) path() string { return f.options.FS.PathJoin(f.options.Dir, receiptName) }
@@ -100,30 +84,17 @@ func (f *receiptFile) read() (r receipt, err error) {
 	return r, err
 }
 
-// update is for a batch that has just become durable. The first since Open always waits for the sync, because the
-// receipt before it may be strict, or may lie beyond an end that the log has lost.
-func (f *receiptFile) update(r receipt) error {
-	r.strict = f.options.StrictReceipts
-	if err := f.write(r); err != nil {
-		return err
-	}
-	if f.renewed && !r.strict {
-		f.unsynced.Store(true)
-		return nil
-	}
-	err := f.file.SyncData()
-	f.renewed = err == nil
-	return err
-}
-
+// write durably replaces the receipt.
 func (f *receiptFile) write(r receipt) error {
 	if f.file == nil {
 		if err := f.open(); err != nil {
 			return err
 		}
 	}
-	_, err := f.file.WriteAt(r.encode(), 0)
-	return err
+	if _, err := f.file.WriteAt(r.encode(), 0); err != nil {
+		return err
+	}
+	return f.file.SyncData()
 }
 
 // open replaces a file that is not valid, since it may lie on a bad sector.
@@ -144,22 +115,9 @@ func (f *receiptFile) open() error {
 	return nil
 }
 
-// SyncReceipt makes the receipt of the last written batch durable. It may run on any goroutine, even during a Write.
-// After an error it takes another batch to try again, because a failed fsync leaves a page that looks clean.
-func (l *Log) SyncReceipt() error {
-	if !l.receipt.unsynced.Swap(false) {
-		return nil
-	}
-	if err := l.receipt.file.SyncData(); err != nil {
-		return fmt.Errorf("sync %s; check the disk: %w", l.receipt.path(), err)
-	}
-	return nil
-}
-
 // checkReceipt compares the receipt with the end of the log, for the groups that the mark has not verified.
-// remains says that the remains of a batch follow that end. Whatever speaks against the log stays until the first
-// batch, in which the caller records it.
-func (l *Log) checkReceipt(remains bool) error {
+// Whatever speaks against the log stays until the first batch, in which the caller records it.
+func (l *Log) checkReceipt() error {
 	stored, err := l.receipt.read()
 	if err != nil {
 		return err
@@ -169,23 +127,17 @@ func (l *Log) checkReceipt(remains bool) error {
 	if !blank {
 		end = receiptAt(l.segments[len(l.segments)-1], l.end)
 	}
-	// Only damage takes a receipt away. On such a disk, the remains of a batch count as damage too.
+	// Only damage takes a receipt away, and it may have taken the end of the log too.
 	missing := !l.receipt.valid && !blank
-	short := end.before(stored) || missing && remains
-	l.rolledBack = l.rolledBack || short
-	for _, g := range l.groups {
-		g.rolledBack = g.rolledBack || short && !g.verified
-		g.cutOff = (missing || remains && !stored.strict) && !g.verified
-	}
-	if short || missing {
+	if missing || end.before(stored) {
+		l.rolledBack = true
+		for _, g := range l.groups {
+			g.rolledBack = g.rolledBack || !g.verified
+		}
 		return nil
 	}
 	// Whatever Open has found may be acknowledged from now on.
-	end.strict = stored.strict || blank
-	if err := l.receipt.write(end); err != nil {
-		return err
-	}
-	return l.receipt.file.SyncData()
+	return l.receipt.write(end)
 }
 
 func (f *receiptFile) close() error { return closeOnce(&f.file) }

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -10,10 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func rigWithReceipts(t *testing.T) *rig {
+func grownRig(t *testing.T) *rig {
 	r := newRig(t)
-	r.settings.StrictReceipts = true
-	r.restart()
 	r.Group(1).SetVerified(true)
 	r.grow(1, 20)
 	return r
@@ -41,12 +38,16 @@ var damagedEnds = map[string]func(r *rig, lastBatch int64){
 		r.flip(r.disk, r.newestFile(), lastBatch+100)
 		r.flip(r.disk, r.receipt.path(), 3)
 	},
+	"no trace and no receipt": func(r *rig, lastBatch int64) {
+		r.replace(r.disk, r.newestFile(), r.read(r.newestFile())[:lastBatch])
+		require.NoError(r.t, r.disk.Remove(r.receipt.path()))
+	},
 }
 
 func TestAReceiptShowsThatALogHasLostItsEnd(t *testing.T) {
 	for name, damage := range damagedEnds {
 		t.Run(name, func(t *testing.T) {
-			r := rigWithReceipts(t)
+			r := grownRig(t)
 			lastBatch := r.inNewestFile(r.end)
 			r.grow(1, 1)
 			damage(r, lastBatch)
@@ -62,32 +63,29 @@ func TestAReceiptShowsThatALogHasLostItsEnd(t *testing.T) {
 	}
 }
 
-func TestAReceiptThatIsSyncedLaterShowsThatALogHasLostItsEnd(t *testing.T) {
+func TestAReceiptIsDurableAsSoonAsItsBatchIs(t *testing.T) {
 	for name, damage := range damagedEnds {
-		for how, sync := range map[string]func(*Log) error{"running": (*Log).SyncReceipt, "closed": (*Log).Close} {
-			t.Run(name+"/"+how, func(t *testing.T) {
-				r := newRig(t)
-				r.grow(1, 20)
-				lastBatch := r.inNewestFile(r.end)
-				r.grow(1, 1)
-				require.NoError(t, sync(r.Log))
-				r.disk = r.backup()
-				damage(r, lastBatch)
-				r.memory = vfs.NewMem()
-				r.restart()
-				require.True(t, r.RolledBack() && r.Group(1).RolledBack())
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.grow(1, 20)
+			lastBatch := r.inNewestFile(r.end)
+			r.grow(1, 1)
+			r.disk = r.backup()
+			damage(r, lastBatch)
+			r.memory = vfs.NewMem()
+			r.restart()
+			require.True(t, r.RolledBack() && r.Group(1).RolledBack())
 
-				// This batch ends before the old receipt, which must not come back.
-				r.Group(1).SetHardState(2, 1, 0)
-				r.commit()
-				r.reboot()
-				require.False(t, r.RolledBack() || r.Group(1).RolledBack())
-			})
-		}
+			// This batch ends before the old receipt, which must not come back.
+			r.Group(1).SetHardState(2, 1, 0)
+			r.commit()
+			r.reboot()
+			require.False(t, r.RolledBack() || r.Group(1).RolledBack())
+		})
 	}
 }
 
-func TestABatchWaitsForOneSync(t *testing.T) {
+func TestABatchWaitsForTwoSyncs(t *testing.T) {
 	r := newRig(t)
 	r.grow(1, 1)
 	syncs := 0
@@ -98,64 +96,46 @@ func TestABatchWaitsForOneSync(t *testing.T) {
 		return nil
 	}
 	r.grow(1, 5)
-	require.Equal(t, 5, syncs)
-	require.NoError(t, errors.Join(r.SyncReceipt(), r.SyncReceipt()))
-	require.Equal(t, 6, syncs)
+	require.Equal(t, 10, syncs)
 }
 
-// The receipt may name a segment that has long been deleted.
-func TestAnOldReceiptShowsNoLoss(t *testing.T) {
-	r := newRig(t)
-	for range 200 {
-		r.Group(1).Release(r.Group(1).last())
-		r.grow(1, 1)
-	}
-	r.reboot()
-	require.False(t, r.RolledBack() || r.Group(1).CutOff())
-}
-
-func TestAStrictReceiptDoesNotOutliveItsSetting(t *testing.T) {
-	r := rigWithReceipts(t)
-	r.settings.StrictReceipts = false
-	r.restart()
-	r.grow(1, 2)
-	r.disk = r.backup()
-	r.spoilEntry(1, 22)
-	r.settings.StrictReceipts = true
-	for range 2 {
-		r.memory = vfs.NewMem()
-		r.restart()
-		require.True(t, r.Group(1).CutOff())
-	}
-}
-
-func TestALossOfPowerLeavesNoDoubtAboutALogWithReceipts(t *testing.T) {
-	for steps, written := 0, false; !written; steps++ {
-		r := rigWithReceipts(t)
-		left := steps
-		r.onDisk = func(errorfs.Op) error {
-			left--
-			if left < 0 {
-				return errorfs.ErrInjected
+// The batch is an ordinary one, or the first of a log, or one that opens a segment and deletes others.
+func TestALossOfPowerLeavesNoDoubtAboutALog(t *testing.T) {
+	for batches := range 120 {
+		for steps, written := 0, false; !written; steps++ {
+			r := newRig(t)
+			for range batches {
+				r.Group(1).Release(r.Group(1).last())
+				r.grow(1, 1)
 			}
-			return nil
-		}
-		r.Group(1).SetHardState(2, 1, 0)
-		written = r.Take().Write() == nil
-		r.onDisk = nil
-		r.reboot()
-		require.False(t, r.Group(1).RolledBack() || r.Group(1).CutOff(), "after %d steps", steps)
+			left := steps
+			r.onDisk = func(errorfs.Op) error {
+				left--
+				if left < 0 {
+					return errorfs.ErrInjected
+				}
+				return nil
+			}
+			r.Group(1).SetHardState(2, 1, 0)
+			written = r.Take().Write() == nil
+			r.onDisk = nil
+			r.reboot()
+			require.False(t, r.RolledBack() || r.Damaged(), "after %d batches and %d steps", batches, steps)
+			if r.end == 0 {
+				continue
+			}
 
-		// Whatever Open has found may be acknowledged from now on.
-		r.flip(r.disk, r.newestFile(), r.inNewestFile(r.end)-1)
-		r.memory = vfs.NewMem()
-		r.restart()
-		require.True(t, r.Group(1).RolledBack(), "after %d steps", steps)
+			// Whatever Open has found may be acknowledged from now on.
+			r.flip(r.disk, r.newestFile(), r.inNewestFile(r.end)-1)
+			r.memory = vfs.NewMem()
+			r.restart()
+			require.True(t, r.Group(1).RolledBack() || r.Damaged(), "after %d batches and %d steps", batches, steps)
+		}
 	}
 }
 
 func TestATornBatchHasNoReceipt(t *testing.T) {
-	r := rigWithReceipts(t)
+	r := grownRig(t)
 	receipt := r.read(r.receipt.path())
 	r.grow(1, 1)
 	r.spoilEntry(1, 21)
@@ -163,33 +143,26 @@ func TestATornBatchHasNoReceipt(t *testing.T) {
 	r.memory = vfs.NewMem()
 	r.restart()
 	require.Len(t, allEntries(t, r.Group(1)), 20)
-	require.False(t, r.Group(1).RolledBack() || r.Group(1).CutOff())
+	require.False(t, r.Group(1).RolledBack())
 }
 
 func TestADamagedReceiptIsReplaced(t *testing.T) {
-	r := rigWithReceipts(t)
-	r.flip(r.disk, r.receipt.path(), 3)
-	r.memory = vfs.NewMem()
-	r.restart()
-	require.False(t, r.Group(1).RolledBack())
-	require.True(t, r.Group(1).CutOff(), "the end of the log may have vanished too")
-	r.grow(1, 1)
-	r.reboot()
-	require.False(t, r.Group(1).RolledBack() || r.Group(1).CutOff())
-	require.Equal(t, receipt{2, uint64(r.inNewestFile(r.end)), true}.encode(), r.read(r.receipt.path()))
-}
-
-func TestReceiptsCanBeTurnedOffAndOnAgain(t *testing.T) {
-	r := rigWithReceipts(t)
-	for _, on := range []bool{false, true, true} {
-		r.settings.StrictReceipts = on
+	for _, rebooted := range []bool{false, true} {
+		r := grownRig(t)
+		r.flip(r.disk, r.receipt.path(), 3)
+		if rebooted {
+			r.memory = vfs.NewMem()
+		}
+		r.restart()
+		require.Equal(t, rebooted, r.Group(1).RolledBack(), "only the mark can show that the log has kept its end")
+		r.grow(1, 1)
 		r.reboot()
-		require.False(t, r.Group(1).RolledBack() || r.Group(1).CutOff())
-		r.grow(1, 3)
+		require.False(t, r.Group(1).RolledBack())
+		require.Equal(t, receipt{2, uint64(r.inNewestFile(r.end))}.encode(), r.read(r.receipt.path()))
 	}
 }
 
-func TestBeforeItsReceiptIsSyncedEveryBadByteInTheLastBatchLeavesADoubt(t *testing.T) {
+func TestEveryBadByteInTheLastBatchIsNoticed(t *testing.T) {
 	r := newRig(t)
 	r.grow(1, 3)
 	from := r.end
@@ -202,7 +175,7 @@ func TestBeforeItsReceiptIsSyncedEveryBadByteInTheLastBatchLeavesADoubt(t *testi
 		r.flip(r.disk, r.newestFile(), offset)
 		r.memory = vfs.NewMem()
 		r.restart()
-		require.True(t, r.Group(1).CutOff(), "byte %d", offset)
+		require.True(t, r.Group(1).RolledBack(), "byte %d", offset)
 	}
 }
 
@@ -213,7 +186,7 @@ func TestOldRecordsInARecycledFileLeaveNoDoubt(t *testing.T) {
 		r.Group(1).Release(r.Group(1).last())
 		r.grow(1, 1)
 		r.reboot()
-		require.False(t, r.Group(1).CutOff())
+		require.False(t, r.RolledBack())
 	}
 	require.Greater(t, r.segments[0].number, uint64(3))
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -26,10 +25,10 @@ func zeroEnd(segment *inode, earlier []byte) {
 
 func vanishEnd(segment *inode, earlier []byte) { segment.data = earlier }
 
-// startAndDamage has A and B acknowledge a start without C. After a pause some of the two lose power, and with that all
+// startAndDamage has A and B acknowledge a start without C. At once some of the two lose power, and with that all
 // writes to their receipts that are not synced. Their logs are damaged from the start on. It returns copies of their sound
 // disks, and a function that restarts them and C.
-func (w *world) startAndDamage(pause time.Duration, damage logDamage, victims ...*node) (starts []*record.Call, sound []*inode, restart func()) {
+func (w *world) startAndDamage(damage logDamage, victims ...*node) (starts []*record.Call, sound []*inode, restart func()) {
 	w.revise(w.nodes[0], 1)
 	w.startRevised(w.nodes[0])
 	restarts := []func(){w.stop(record.Kill, w.nodes[2])}
@@ -39,9 +38,6 @@ func (w *world) startAndDamage(pause time.Duration, damage logDamage, victims ..
 		before = append(before, n.process.files.root.logDir().clone())
 	}
 	starts = []*record.Call{w.insist(w.identify(record.Request{Op: record.Start, Process: revised}))}
-	if pause > 0 {
-		w.sleep(pause)
-	}
 	for i, n := range victims {
 		n.process.files.root.logDir().entries["receipt"].loseWrites(w.rand, false)
 		restarts = append(restarts, w.stop(record.Reboot, n))
@@ -66,16 +62,15 @@ func (w *world) startAndDamage(pause time.Duration, damage logDamage, victims ..
 
 func (n *inode) logDir() *inode { return n.find(n.nodeDir() + "/log") }
 
-// untilReceipt is how long the simulated disks need to sync a batch's receipt.
-const untilReceipt = 25 * time.Millisecond
+var logDamages = map[string]logDamage{"zeroed": zeroEnd, "vanished": vanishEnd}
 
 func TestTwoLogsWithDamagedEndsMakeTheShardWait(t *testing.T) {
 	t.Parallel()
-	for name, damage := range map[string]logDamage{"zeroed": zeroEnd, "vanished": vanishEnd} {
+	for name, damage := range logDamages {
 		eachSeed(t, name, func(t *testing.T, seed uint64) {
 			mustHold(t, reliablePlan(seed, 3), func(w *world) {
 				pair := w.nodes[:2]
-				starts, sound, restart := w.startAndDamage(untilReceipt, damage, pair...)
+				starts, sound, restart := w.startAndDamage(damage, pair...)
 				endWait := w.logFault(record.SlowDisk, "two bad disks", pair, nil)
 				restart()
 				w.sleep(5 * time.Second)
@@ -95,14 +90,11 @@ func TestTwoLogsWithDamagedEndsMakeTheShardWait(t *testing.T) {
 // A is dead, B reboots with a damaged log, and the operator answers the wait with --trust-disks.
 func TestDisksThatAreTrustedAfterTheRebootLoseNothingToDamage(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct {
-		pause  time.Duration
-		damage logDamage
-	}{{0, zeroEnd}, {untilReceipt, vanishEnd}} {
-		eachSeed(t, fmt.Sprint("after-", c.pause), func(t *testing.T, seed uint64) {
+	for name, damage := range logDamages {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
 			mustHold(t, reliablePlan(seed, 3), func(w *world) {
 				b := w.nodes[1]
-				starts, _, restart := w.startAndDamage(c.pause, c.damage, b)
+				starts, _, restart := w.startAndDamage(damage, b)
 				restartA := w.stop(record.Kill, w.nodes[0])
 				endDamage := w.logFault(record.Tear, "", []*node{b}, nil)
 				w.trustDisks = true

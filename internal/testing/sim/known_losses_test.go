@@ -46,17 +46,6 @@ func TestTwoRebootsOnOlderCopiesLoseNothing(t *testing.T) {
 	})
 }
 
-// A and B lose power just after they have acknowledged a start without C, before their receipts are synced.
-func TestTwoLogsThatAreDamagedJustAfterAWriteLoseNothing(t *testing.T) {
-	t.Parallel()
-	expectDenial(t, "damage-before-receipt", reliablePlan(1, 3), func(w *world) []*record.Call {
-		starts, _, restart := w.startAndDamage(0, zeroEnd, w.nodes[:2]...)
-		restart()
-		w.sleep(5 * time.Second)
-		return starts
-	})
-}
-
 // B's machine is set back together with its memory, which holds the high-water mark.
 func TestAMachineThatIsSetBackWithItsMarkLosesNothing(t *testing.T) {
 	t.Parallel()

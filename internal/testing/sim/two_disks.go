@@ -14,8 +14,8 @@ import (
 // spoilTwoDisks gives two replicas of one shard bad disks, in quick succession. The shard may
 // then wait, until the second disk is put back as an operator would. It must never forget.
 //
-// A copy that is restored during a reboot goes unnoticed, and so does damage to batches that were written just before
-// a loss of power. Package recovery says why nothing can make up for two such disks. So the marks are kept unless one disk is wiped.
+// A copy that is restored during a reboot goes unnoticed. Package recovery says why nothing can make up for
+// two such disks. So the marks are kept if both disks are older copies.
 func (w *world) spoilTwoDisks() {
 	first := w.anyNode()
 	groupPeers := w.groupPeers(first)
@@ -32,7 +32,7 @@ func (w *world) spoilTwoDisks() {
 	var older []*inode
 	for _, n := range pair {
 		n.spoil()
-		n.keepsMark = !slices.Contains(kinds, record.Wipe)
+		n.keepsMark = kinds[0] == record.Rollback && kinds[1] == record.Rollback
 		older = append(older, n.backUp())
 	}
 	second.awaitsDisk = true
