@@ -68,8 +68,10 @@ type Config struct {
 	FS  vfs.FS
 	Dir string
 	// MarkDir holds the log's high-water mark, apart from Dir; see package wal.
-	MarkFS     vfs.FS
-	MarkDir    string
+	MarkFS  vfs.FS
+	MarkDir string
+	// BootID differs after each reboot of the machine. It is empty if the system has none.
+	BootID     string
 	TrustDisks bool
 	// StateDir, if set, outlives both Dir and a reboot, and is shared with the machine's other nodes; see lasting_note.go.
 	// ListFolder then lists the data folder of one of those.
@@ -252,12 +254,16 @@ func Start(config Config) (*Engine, error) {
 	return e, nil
 }
 
+// markPath names a mark after the machine's boot. So if MarkDir is on a disk, a mark that was restored
+// together with the data vouches for nothing, and one that a loss of power has left stale accuses nothing.
+func (e *Engine) markPath(name string) string { return e.MarkFS.PathJoin(e.MarkDir, e.BootID+name) }
+
 // catalogMarks returns the files that record how far the node's cache of the catalog got. They are named
 // after the node's address, which is all that a wiped node knows of itself. A disk that is trusted never
 // to be rolled back keeps a second mark, which survives a reboot.
 func (e *Engine) catalogMarks() []catalog.MarkFile {
 	name := fmt.Sprintf("catalog-%016x", xxhash.Sum64String(e.Self.PeerAddress))
-	marks := []catalog.MarkFile{{FS: e.MarkFS, Path: e.MarkFS.PathJoin(e.MarkDir, name)}}
+	marks := []catalog.MarkFile{{FS: e.MarkFS, Path: e.markPath(name)}}
 	if e.TrustDisks {
 		marks = append(marks, catalog.MarkFile{FS: e.FS, Path: e.FS.PathJoin(e.Dir, name)})
 	}
@@ -351,7 +357,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		return err
 	}
 	e.log, err = wal.Open(wal.Options{
-		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.MarkFS.PathJoin(e.MarkDir, name),
+		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.markPath(name),
 		OnlyCopy: len(m.Members) == 1, Nonce: e.rand.Uint64(), SegmentBytes: e.Sizes.LogSegment, SpareBytes: e.Sizes.LogSpare, Logger: e.Logger,
 	})
 	if err != nil {

@@ -241,7 +241,7 @@ func (c *Config) maxVariables() (int, error) {
 func (c *Config) engine(system *loop.System, network *tcp.Network, self *record.Member, sizes engine.Sizes, stop func(error)) engine.Config {
 	config := engine.Config{
 		Runtime: system, Network: network, Logger: c.Logger, Fatal: func(err error) { stop(fatalError{err}) },
-		Pacer: loop.NewPacer(system), FS: cmp.Or(c.FS, vfs.Default), Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, TrustDisks: c.TrustDisks,
+		Pacer: loop.NewPacer(system), FS: cmp.Or(c.FS, vfs.Default), Dir: c.Data, MarkFS: vfs.Default, MarkDir: c.MarkDir, BootID: bootID(), TrustDisks: c.TrustDisks,
 		StateFS: vfs.Default, StateDir: c.StateDir, ListFolder: func(_, dir string) ([]string, error) { return vfs.Default.List(dir) },
 		Version: version.Current(), Self: self, Join: c.Join, Expect: c.Expect, NeedsOrder: c.reachableByOtherMachines(),
 		DedupWindow: c.DedupWindow, Retention: c.Retention, ReplaceAfter: c.ReplaceAfter, FenceAfter: c.FenceAfter, Sizes: sizes,
@@ -325,4 +325,13 @@ func followClockFile(ctx context.Context, path string, system *loop.System) {
 			read()
 		}
 	}()
+}
+
+// bootID returns what tells this boot of the machine from all others, as a prefix for file names. Only Linux has that.
+func bootID() string {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return ""
+	}
+	return strings.TrimSpace(string(id)) + "-"
 }

@@ -113,6 +113,7 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 		"a former machine":             founded(budget{elections: 2, spares: 1}),
 		"a former machine and a wipe":  founded(budget{elections: 1, badDisks: 1, spares: 1}),
 		"a blackout":                   founded(budget{restarts: 3}),
+		"two older copies":             founded(budget{elections: 2, badDisks: 1, copies: 1, tears: 1, commons: 1}),
 	}
 	if *deep {
 		searches = map[string]world{
@@ -218,9 +219,9 @@ func TestAnOldAnswerIsNoCauseForAlarm(t *testing.T) {
 	answer(2, 5, Founded)
 	answer(3, 1, Founded)
 	answer(2, 4, Founded)
-	require.Equal(t, Wait{AwaitsAnswers, []uint64{2, 3}}, m.Wait(Log{}))
+	require.Equal(t, Wait{AwaitsAnswers, []uint64{2, 3}}, m.Wait())
 	answer(2, 0, Lost)
-	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait(Log{}))
+	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait())
 }
 
 // A wiped replica has its floor from a peer, which then reboots on an older copy and takes its own floor from the wiped one.
@@ -234,11 +235,11 @@ func TestAPeerThatLacksWhatItOnceHadIsNamedAsTheCauseOfAWait(t *testing.T) {
 	answer(2, 5, 0)
 	answer(3, 1, 0)
 	answer(2, 2, 5)
-	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait(Log{}))
+	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait())
 	answer(2, 2, 9)
-	require.Equal(t, Wait{AwaitsAnswers, []uint64{3}}, m.Wait(Log{}), "the news may have come from node 3")
+	require.Equal(t, Wait{AwaitsAnswers, []uint64{3}}, m.Wait(), "the news may have come from node 3")
 	answer(3, 1, 0)
-	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait(Log{}))
+	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait())
 }
 
 // Two replicas reboot on older copies at once. The third knows of a committed entry that both lack.
@@ -267,7 +268,7 @@ func TestTwoOlderCopiesWaitIfTheThirdReplicaExposesThem(t *testing.T) {
 	healed, err := w.heal(0, 1, 2)
 	require.NoError(t, err)
 	require.False(t, healed)
-	require.Equal(t, Wait{NoWitness, []uint64{2}}, w.nodes[0].machine.Wait(w.nodes[0].describeLog()))
+	require.Equal(t, Wait{NoWitness, []uint64{2}}, w.nodes[0].machine.Wait())
 }
 
 // A wiped replica has its floor from a peer that has since rebooted on an older copy, and is looking for the same entries.
@@ -280,5 +281,21 @@ func TestALostReplicaSaysThatAPeerLacksItsEntriesToo(t *testing.T) {
 	answer(2, 5, 5)
 	answer(3, 1, 1)
 	answer(2, 3, 5)
-	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait(Log{}))
+	require.Equal(t, Wait{EntriesMissing, []uint64{2}}, m.Wait())
+}
+
+// Node 2 answers from an older copy, and then from its true disk. Node 3 knows of a commit that only the copies lack.
+func TestTheTestimonyOfAnOlderCopyDoesNotOutliveIt(t *testing.T) {
+	at := func(index uint64) Position { return Position{Index: index, Term: 1} }
+	own := Log{Term: 1, Last: at(5)}
+	m := New(Config{Peers: []uint64{2, 3}, Durable: Durable{Disk: Founded, Own: 1}, Mark: 1})
+	answer := func(from uint64, log Log) {
+		m.OnReport(from, Report{Purpose: Recover, Disk: Founded, Log: log, Yours: 1}, own)
+	}
+	answer(2, own)
+	answer(3, Log{Term: 1, Last: at(10), Committed: at(10)})
+	require.Equal(t, Wait{NoWitness, []uint64{2}}, m.Wait())
+	answer(2, Log{Term: 1, Last: at(20), Committed: at(10)})
+	require.Equal(t, CatchingUp, m.Phase())
+	require.False(t, m.MayVoteFor(at(10)), "this replica may have acknowledged entry 20")
 }

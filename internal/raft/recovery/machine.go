@@ -43,8 +43,8 @@
 // # What cannot be done
 //
 // A copy that is restored during a reboot looks like a plain reboot, and replicas that have all lost
-// power must go on unaided. So two copies that are restored at once can lose a write, unless the
-// third replica knows of something that both lack.
+// power must go on unaided. So two copies that are restored at once can lose a write, unless some
+// replica knows of a committed entry that both lack, or of one that either has had and now lacks.
 package recovery
 
 import "fmt"
@@ -84,9 +84,10 @@ type Machine struct {
 	peers     [maxPeers]peer
 	peerCount int
 
-	// highestTerm and committed are the greatest that any peer has reported.
+	// highestTerm, committed and common are the greatest that any peer has reported.
 	highestTerm uint64
 	committed   Position
+	common      uint64
 	// newTerm is the term that the caller has yet to move to, or zero.
 	newTerm uint64
 	// lossAccepted says that an operator has told the replica to make do with the answers at hand.
@@ -116,6 +117,8 @@ type peer struct {
 	// and this replica acknowledged. It is valid if testified is set.
 	testimony Position
 	testified bool
+	// unproven says that the testimony holds only if the peer's disk is no older copy.
+	unproven bool
 	// fenced says that the other peer relies on a fence against this one, and excused that it
 	// has also vouched for all that this one could tell.
 	fenced, excused bool
@@ -257,8 +260,11 @@ func (m *Machine) OnReport(from uint64, report Report, log Log) {
 	case Observe:
 	case Recover:
 		if report.Nonce == m.nonce && m.phase != Verified {
+			if m.durable.Disk == Founded && !m.proven && !m.MayRun() && log.Last.Index < report.Log.Common {
+				m.OnLogLoss(m.nonce) // This disk is an older copy.
+			}
 			floor := m.Floor()
-			m.record(p, report)
+			m.record(p, report, log)
 			m.noteAnswer(p, report, floor)
 			m.Advance(log)
 		}
@@ -269,7 +275,7 @@ func (m *Machine) OnReport(from uint64, report Report, log Log) {
 	}
 }
 
-func (m *Machine) record(p *peer, report Report) {
+func (m *Machine) record(p *peer, report Report, log Log) {
 	p.answered = true
 	p.disk = report.Disk
 	p.last = report.Log.Last
@@ -278,6 +284,7 @@ func (m *Machine) record(p *peer, report Report) {
 	m.highestTerm = max(m.highestTerm, report.Log.Term)
 	if !m.lossAccepted {
 		m.committed = later(m.committed, report.Log.Committed)
+		m.common = max(m.common, report.Log.Common, log.Common)
 	}
 	if m.durable.Disk < Founding && report.Disk >= Founded {
 		m.durable.Disk = Lost
@@ -287,10 +294,29 @@ func (m *Machine) record(p *peer, report Report) {
 	}
 	m.recordFence(p, report)
 
-	if testimony, valid := m.testimonyIn(p, report); valid && (!p.testified || testimony.Before(p.testimony)) {
+	testimony, valid := m.testimonyIn(p, report)
+	unproven := !report.Witness && !m.proven && !m.lossAccepted && !p.waived
+	if valid && !(unproven && m.discredits(testimony, log)) && (!p.testified || testimony.Before(p.testimony)) {
 		p.testified = true
 		p.testimony = testimony
+		p.unproven = unproven
 	}
+	// The evidence against a testimony may also come after it. A replica that runs has had all the evidence.
+	for i, p := range m.allPeers() {
+		if p.testified && p.unproven && !m.MayRun() && m.discredits(p.testimony, log) {
+			m.peers[i].testified = false
+			m.peers[i].testimony = Position{}
+		}
+	}
+}
+
+// discredits reports whether there is evidence that a peer's log, which ends at last, may be an older copy. Either it lacks an
+// entry that it once had. Or else both it and this replica's log lack a committed entry, so that one of them has forgotten that.
+//
+// The first state of a successor or of a restored group counts as committed, however few replicas have it. So the second
+// proves nothing while this replica's log is still empty.
+func (m *Machine) discredits(last Position, log Log) bool {
+	return last.Index < m.common || log.Last.Index > 0 && log.Last.Before(m.committed) && last.Before(m.committed)
 }
 
 // testimonyIn returns what an answer proves about the entries that the peer and this replica both acknowledged.
@@ -313,7 +339,7 @@ func (m *Machine) testimonyIn(p *peer, report Report) (testimony Position, valid
 func (m *Machine) Advance(log Log) {
 	if m.phase == Polling || m.phase == Blocked {
 		m.advanceFounding()
-		next := m.judge(log)
+		next := m.judge()
 		if next == CatchingUp && !m.claimIncarnation() {
 			next = Polling
 		}
@@ -354,29 +380,17 @@ func (m *Machine) allPeersReached(disk Disk) bool {
 }
 
 // judge says whether the answers so far let the replica run.
-func (m *Machine) judge(log Log) Phase {
+func (m *Machine) judge() Phase {
 	switch {
 	case m.lossAccepted:
 		return CatchingUp
 	case m.durable.Disk < Founded || len(m.unheardPeers()) > 0:
 		return Polling
-	case m.durable.Disk == Lost && m.peerCount == 0, len(m.peersWithoutTestimony()) > 0, len(m.peersJustAsShort(log)) > 0:
+	case m.durable.Disk == Lost && m.peerCount == 0, len(m.peersWithoutTestimony()) > 0:
 		return Blocked
 	default:
 		return CatchingUp
 	}
-}
-
-// peersJustAsShort returns the peers that are no witnesses and lack a committed entry which this replica lacks too.
-// A quorum had that entry, so one of the two disks has forgotten something, and perhaps both have.
-//
-// The first state of a successor or of a restored group counts as committed, however few replicas have it. So a
-// log that is still empty proves nothing.
-func (m *Machine) peersJustAsShort(log Log) []uint64 {
-	if m.proven || log.Last.Index == 0 || !log.Last.Before(m.committed) {
-		return nil
-	}
-	return m.peersWhere(func(p peer) bool { return !p.excused && !p.waived && !p.witness && p.last.Before(m.committed) })
 }
 
 // conclude ends the replica's silence.
@@ -391,6 +405,7 @@ func (m *Machine) conclude(log Log) {
 func (m *Machine) forgetAnswers() {
 	m.highestTerm = 0
 	m.committed = Position{}
+	m.common = 0
 	m.lossAccepted = false
 	for i := range m.allPeers() {
 		m.peers[i] = peer{id: m.peers[i].id, promise: m.peers[i].promise, question: m.peers[i].question}

@@ -41,6 +41,7 @@ type modelDisk struct {
 	voted  bool
 	log    raftLog
 	commit uint8
+	common uint8
 }
 
 type modelNode struct {
@@ -75,7 +76,7 @@ type delayedReport struct {
 
 // A budget bounds a search by counting the steps of each kind that are left.
 type budget struct {
-	elections, restarts, badDisks, copies, delays, fences, spares, tears int8
+	elections, restarts, badDisks, copies, delays, fences, spares, tears, commons int8
 }
 
 type world struct {
@@ -128,7 +129,7 @@ func (w *world) start(i int, trusted bool) {
 }
 
 func (n *modelNode) describeLog() Log {
-	return Log{Term: uint64(n.disk.term), Last: n.disk.log.last(), Committed: n.disk.log.position(n.disk.commit)}
+	return Log{Term: uint64(n.disk.term), Last: n.disk.log.last(), Committed: n.disk.log.position(n.disk.commit), Common: uint64(n.disk.common)}
 }
 
 func (w *world) advance(i int) {
@@ -274,12 +275,12 @@ func (w *world) replicate(i, j int) (bool, error) {
 }
 
 // spoil gives a node another disk. It reports false if nothing is promised for the result: for two bad
-// disks that both go unnoticed, or for three of which any is not simply empty.
+// disks that both go unnoticed although the third holds no evidence, or for three of which any is not simply empty.
 func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 	n := &w.nodes[i]
 	a := w.nodes[(i+1)%replicas].harm
 	b := w.nodes[(i+2)%replicas].harm
-	if how == unnoticed && (a == unnoticed || b == unnoticed) || min(a, b) != unharmed && max(a, b, how) != wiped {
+	if how == unnoticed && (a == unnoticed || b == unnoticed) && !w.thirdExposesOne(i, disk) || min(a, b) != unharmed && max(a, b, how) != wiped {
 		return false
 	}
 	n.disk = disk
@@ -289,6 +290,27 @@ func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 	}
 	w.start(i, how == leftBehind && w.formerProven)
 	return true
+}
+
+// thirdExposesOne reports whether the sound node knows of an entry that one of two older copies has had and lacks.
+// One of those is the disk that node i is about to get.
+func (w *world) thirdExposesOne(i int, disk modelDisk) bool {
+	other := w.nodes[(i+1)%replicas]
+	third := w.nodes[(i+2)%replicas]
+	if other.harm == unharmed {
+		other, third = third, other
+	}
+	return min(disk.log.length, other.disk.log.length) < third.disk.common
+}
+
+// noteCommon has node i learn how much of the log all the replicas have.
+func (w *world) noteCommon(i int) bool {
+	disk := &w.nodes[i].disk
+	committed := disk.log
+	committed.length = disk.commit
+	disk.common = disk.commit
+	lacks := func(n modelNode) bool { return !n.disk.log.contains(committed) }
+	return disk.commit > 0 && w.nodes[i].machine.MayRun() && !slices.ContainsFunc(w.nodes[:], lacks) && spend(&w.left.commons)
 }
 
 // A step changes a world, and reports whether it could be taken.
@@ -315,6 +337,7 @@ func allSteps() []step {
 	}}}
 	for i := range replicas {
 		steps = append(steps, faultSteps(i)...)
+		steps = append(steps, step{fmt.Sprintf("%d learns what all have", i), func(w *world) (bool, error) { return w.noteCommon(i), nil }})
 		for j := range replicas {
 			if j != i {
 				steps = append(steps, pairSteps(i, j)...)
@@ -359,6 +382,7 @@ func faultSteps(i int) []step {
 			disk.log.length--
 			disk.log.terms[disk.log.length] = 0
 			disk.commit = min(disk.commit, disk.log.length)
+			disk.common = min(disk.common, disk.log.length)
 			w.loseMark(i)
 			return w.spoil(i, disk, unnoticed)
 		}),

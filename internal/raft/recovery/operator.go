@@ -29,7 +29,7 @@ type Wait struct {
 }
 
 // Wait explains the replica's state to an operator. It speaks of a group that has no leader.
-func (m *Machine) Wait(log Log) Wait {
+func (m *Machine) Wait() Wait {
 	lost := m.peersWhere(func(p peer) bool { return !p.excused && !p.testified && p.disk == Lost })
 	silent := m.peersWhere(func(p peer) bool { return !p.excused && !p.answered })
 	switch {
@@ -48,10 +48,8 @@ func (m *Machine) Wait(log Log) Wait {
 		return Wait{AwaitsAnswers, m.uninformedPeers()}
 	case m.phase == Blocked && m.durable.Disk == Lost && (len(lost) > 0 || m.peerCount == 0):
 		return Wait{TooManyLost, lost}
-	case m.phase == Blocked && len(m.peersWithoutTestimony()) > 0:
-		return Wait{NoWitness, m.peersWithoutTestimony()}
 	case m.phase == Blocked:
-		return Wait{NoWitness, m.peersJustAsShort(log)}
+		return Wait{NoWitness, m.peersWithoutTestimony()}
 	case m.phase == CatchingUp && len(m.peersWhere(func(p peer) bool { return !p.last.Before(m.Floor()) })) == 0:
 		return m.waitForEntries()
 	case m.releasing:

@@ -27,6 +27,8 @@ type Log struct {
 	Last Position
 	// Committed is the latest entry that the replica knows to be committed.
 	Committed Position
+	// Common is the index up to which it knows that all the replicas have stored committed entries.
+	Common uint64
 }
 
 // Disk is what a replica has recorded about the history of its own disk.

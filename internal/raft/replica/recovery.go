@@ -56,6 +56,7 @@ func (r *Replica) verified() bool { return r.log.Verified() && r.recovery.Phase(
 func (r *Replica) recoveryLog() recovery.Log {
 	hard := r.log.HardState()
 	log := recovery.Log{Term: hard.GetTerm(), Last: recovery.Position(r.last())}
+	log.Common = min(r.log.Common(), log.Last.Index)
 	commit := hard.GetCommit()
 	if r.node != nil {
 		commit = min(r.node.raft.BasicStatus().GetCommit(), log.Last.Index)
@@ -314,7 +315,7 @@ func encodeReport(report recovery.Report) *wire.Probe {
 	return &wire.Probe{
 		Answer: true, Purpose: wire.Probe_Purpose(report.Purpose), Nonce: report.Nonce,
 		Term: report.Log.Term, LastTerm: report.Log.Last.Term, LastIndex: report.Log.Last.Index,
-		CommittedTerm: report.Log.Committed.Term, CommittedIndex: report.Log.Committed.Index,
+		CommittedTerm: report.Log.Committed.Term, CommittedIndex: report.Log.Committed.Index, CommonIndex: report.Log.Common,
 		Disk: uint32(report.Disk), Fences: report.Fences, HoldsFence: report.HoldsFence, Vouches: report.Vouches,
 		Witness: report.Witness, FloorTerm: report.Floor.Term, FloorIndex: report.Floor.Index, Waives: report.Waives,
 		Incarnation: uint64(report.Own), YourIncarnation: uint64(report.Yours), ThirdIncarnation: uint64(report.Third),
@@ -328,6 +329,7 @@ func decodeReport(p *wire.Probe) recovery.Report {
 			Term:      p.Term,
 			Last:      recovery.Position{Index: p.LastIndex, Term: p.LastTerm},
 			Committed: recovery.Position{Index: p.CommittedIndex, Term: p.CommittedTerm},
+			Common:    p.CommonIndex,
 		},
 		Disk: recovery.Disk(p.Disk), Fences: p.Fences, HoldsFence: p.HoldsFence, Vouches: p.Vouches,
 		Witness: p.Witness, Floor: recovery.Position{Index: p.FloorIndex, Term: p.FloorTerm}, Waives: p.Waives,
@@ -360,7 +362,7 @@ func (r *Replica) wait() Wait {
 	if !r.lifecycle.logReconciled() || r.isObserver() || r.node != nil && r.node.leader != 0 && !r.stranded() {
 		return Wait{}
 	}
-	state := r.recovery.Wait(r.recoveryLog())
+	state := r.recovery.Wait()
 	w := Wait{Nodes: state.Peers, Lost: r.recovery.Durable().Disk == recovery.Lost, Last: r.last(), Needed: store.Position(r.recovery.Floor())}
 	w.AtHand = state.Cause == recovery.NoWitness
 	w.Answered = w.AtHand || state.Cause == recovery.TooManyLost || state.Cause == recovery.EntriesMissing

@@ -735,6 +735,7 @@ type Probe struct {
 	// recovery.Report explains the rest.
 	CommittedTerm  uint64 `protobuf:"varint,10,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
 	CommittedIndex uint64 `protobuf:"varint,11,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
+	CommonIndex    uint64 `protobuf:"varint,22,opt,name=common_index,json=commonIndex,proto3" json:"common_index,omitempty"`
 	Witness        bool   `protobuf:"varint,12,opt,name=witness,proto3" json:"witness,omitempty"`
 	Fences         bool   `protobuf:"varint,13,opt,name=fences,proto3" json:"fences,omitempty"`
 	HoldsFence     bool   `protobuf:"varint,14,opt,name=holds_fence,json=holdsFence,proto3" json:"holds_fence,omitempty"`
@@ -853,6 +854,13 @@ func (x *Probe) GetCommittedTerm() uint64 {
 func (x *Probe) GetCommittedIndex() uint64 {
 	if x != nil {
 		return x.CommittedIndex
+	}
+	return 0
+}
+
+func (x *Probe) GetCommonIndex() uint64 {
+	if x != nil {
+		return x.CommonIndex
 	}
 	return 0
 }
@@ -2018,7 +2026,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x14\n" +
 	"\x05fetch\x18\x02 \x01(\x06R\x05fetch\x12\x1c\n" +
 	"\tabandoned\x18\x03 \x03(\x06R\tabandoned\x12\x16\n" +
-	"\x06wanted\x18\x04 \x03(\tR\x06wanted\"\xdc\x05\n" +
+	"\x06wanted\x18\x04 \x03(\tR\x06wanted\"\xff\x05\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
@@ -2032,7 +2040,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\apurpose\x18\t \x01(\x0e2\x1f.millrace.wire.v1.Probe.PurposeR\apurpose\x12%\n" +
 	"\x0ecommitted_term\x18\n" +
 	" \x01(\x04R\rcommittedTerm\x12'\n" +
-	"\x0fcommitted_index\x18\v \x01(\x04R\x0ecommittedIndex\x12\x18\n" +
+	"\x0fcommitted_index\x18\v \x01(\x04R\x0ecommittedIndex\x12!\n" +
+	"\fcommon_index\x18\x16 \x01(\x04R\vcommonIndex\x12\x18\n" +
 	"\awitness\x18\f \x01(\bR\awitness\x12\x16\n" +
 	"\x06fences\x18\r \x01(\bR\x06fences\x12\x1f\n" +
 	"\vholds_fence\x18\x0e \x01(\bR\n" +

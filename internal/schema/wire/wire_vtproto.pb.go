@@ -378,6 +378,13 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommonIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommonIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ThirdIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThirdIncarnation))
 		i--
@@ -1657,6 +1664,9 @@ func (m *Probe) SizeVT() (n int) {
 	}
 	if m.ThirdIncarnation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ThirdIncarnation))
+	}
+	if m.CommonIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommonIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3350,6 +3360,25 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ThirdIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommonIndex", wireType)
+			}
+			m.CommonIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommonIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -31,6 +31,8 @@ type node struct {
 	address string
 	join    []string
 	expect  int
+	// bootID is changed only by scripts, since a loss of power erases the marks anyway.
+	bootID string
 
 	// process is nil while the node is down, and disk is nil while it is up.
 	process *process
@@ -104,7 +106,7 @@ func (n *node) boot() {
 	config := engine.Config{
 		Runtime: p, Network: p, OnWork: p.work, Logger: w.logger.With("at", n.address),
 		Fatal: func(err error) { w.failf("%s stopped: %v", n, err) },
-		FS:    p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, TrustDisks: w.trustDisks,
+		FS:    p.files, Dir: dataDir, MarkFS: p.files, MarkDir: markDir, BootID: n.bootID, TrustDisks: w.trustDisks,
 		Self:    &record.Member{PeerAddress: n.address, HttpAddress: n.address, Machine: n.address, Zone: w.zones[n.address], Cores: w.cores, ClusterVersion: record.ClusterVersion},
 		Backups: backup.OnDisk(w.archive, backupDir), Restore: w.restorePlace(),
 		Join: n.join, Expect: n.expect, NeedsOrder: !w.onLoopback,

@@ -178,6 +178,35 @@ func TestTwoOlderCopiesWaitIfTheThirdReplicaHasSeenMore(t *testing.T) {
 	})
 }
 
+// B's copy has all that C has seen, and A's is older than what C remembers of all three.
+func TestTwoOlderCopiesWaitIfTheThirdReplicaKnowsOneToBeOld(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 3), func(w *world) {
+			pair := w.nodes[:2]
+			older := []*inode{pair[0].backUp()}
+			for range 2 {
+				w.startWaiters()
+				w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: w.rand.Int()}))
+				w.sleep(time.Second)
+			}
+			restartC := w.stop(record.Kill, w.nodes[2])
+			older = append(older, pair[1].backUp())
+			starts := w.startWaiters()
+			endWait := w.logFault(record.SlowDisk, "two older copies", w.nodes, nil)
+			sound := w.exchangeDisks(record.Reboot, pair, older)
+			restartC()
+			w.sleep(5 * time.Second)
+			w.mustNotDeny(w.nodes[2], starts)
+			w.mustSay(pair[0], "has lost its data")
+			pair[0].losePowerAndPutBack(sound[0])
+			endWait()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
 func (n *node) losePowerAndPutBack(sound *inode) {
 	restart := n.world.stop(record.Reboot, n)
 	n.disk.replace(dataDir, sound)
@@ -237,6 +266,34 @@ func TestAMachineThatIsSetBackFurtherThanAPeerRemembersDoesNotVote(t *testing.T)
 			restartA := w.stop(record.Kill, w.nodes[0])
 			restartB = w.stop(record.Rollback, b)
 			b.disk = machine
+			restartB()
+			restartC()
+			w.sleep(5 * time.Second)
+			w.mustNotDeny(b, starts)
+			w.mustSay(b, "waits to hear from nodes [1]")
+			restartA()
+			w.awaitReady()
+			w.mustKeep(starts)
+		})
+	})
+}
+
+// B keeps its marks on a disk, and boots from a copy that has them too. C knows of nothing that the copy lacks.
+func TestAMarkFromAnEarlierBootProvesNothing(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, plainPlan(seed, 3), func(w *world) {
+			b := w.nodes[1]
+			restartB := w.stop(record.Kill, b)
+			machine := b.disk.clone()
+			restartB()
+			w.awaitReady()
+			restartC := w.stop(record.Kill, w.nodes[2])
+			starts := w.startWaiters()
+			restartA := w.stop(record.Kill, w.nodes[0])
+			restartB = w.stop(record.Rollback, b)
+			b.disk = machine
+			b.bootID = "later-"
 			restartB()
 			restartC()
 			w.sleep(5 * time.Second)
