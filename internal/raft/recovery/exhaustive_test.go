@@ -98,6 +98,18 @@ func founded(left budget) world {
 	return w
 }
 
+// copiedLongAgo returns a group in which node 2 knows that all have had an entry which the backup of node 0 lacks.
+func copiedLongAgo(t *testing.T, left budget) world {
+	w := founded(left)
+	w.oldCopy = w.nodes[0].disk
+	w.copyOf = 0
+	led, err := w.leadAll([]int{0, 1, 2})
+	require.NoError(t, err)
+	require.True(t, led)
+	w.nodes[2].disk.common = 1
+	return w
+}
+
 func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 	searches := map[string]world{
 		"from founding": newWorld(budget{elections: 1, badDisks: 2}),
@@ -113,7 +125,7 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 		"a former machine":             founded(budget{elections: 2, spares: 1}),
 		"a former machine and a wipe":  founded(budget{elections: 1, badDisks: 1, spares: 1}),
 		"a blackout":                   founded(budget{restarts: 3}),
-		"two older copies":             founded(budget{elections: 2, badDisks: 1, copies: 1, tears: 1, commons: 1}),
+		"two older copies":             copiedLongAgo(t, budget{elections: 1, badDisks: 1, tears: 1}),
 	}
 	if *deep {
 		searches = map[string]world{
@@ -122,6 +134,7 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 			"two leaders":   founded(budget{elections: 2, restarts: 1, badDisks: 1, copies: 1}),
 			"two wipes":     founded(budget{elections: 2, badDisks: 2}),
 			"fences":        founded(budget{elections: 2, badDisks: 1, copies: 1, delays: 1, fences: 1}),
+			"older copies":  copiedLongAgo(t, budget{elections: 1, restarts: 1, badDisks: 1, delays: 1, tears: 1}),
 		}
 	}
 	for name, start := range searches {
@@ -174,6 +187,9 @@ func TestTheSearchCatchesABrokenRule(t *testing.T) {
 		})},
 		"a lost replica is a witness for a rebooted one": {founded(budget{elections: 1, badDisks: 1, tears: 1}), eachPeer(func(m *Machine, p *peer) {
 			p.testified = p.testified || p.disk == Lost && m.durable.Disk == Founded
+		})},
+		"what all have had is forgotten": {copiedLongAgo(t, budget{elections: 1, badDisks: 1, tears: 1}), eachPeer(func(m *Machine, _ *peer) {
+			m.common = 0
 		})},
 		"incarnations are forgotten": {founded(budget{elections: 2, spares: 1}), eachPeer(func(m *Machine, _ *peer) {
 			m.durable.Peers = [maxPeers]Incarnation{}

@@ -76,7 +76,7 @@ type delayedReport struct {
 
 // A budget bounds a search by counting the steps of each kind that are left.
 type budget struct {
-	elections, restarts, badDisks, copies, delays, fences, spares, tears, commons int8
+	elections, restarts, badDisks, copies, delays, fences, spares, tears int8
 }
 
 type world struct {
@@ -303,16 +303,6 @@ func (w *world) thirdExposesOne(i int, disk modelDisk) bool {
 	return min(disk.log.length, other.disk.log.length) < third.disk.common
 }
 
-// noteCommon has node i learn how much of the log all the replicas have.
-func (w *world) noteCommon(i int) bool {
-	disk := &w.nodes[i].disk
-	committed := disk.log
-	committed.length = disk.commit
-	disk.common = disk.commit
-	lacks := func(n modelNode) bool { return !n.disk.log.contains(committed) }
-	return disk.commit > 0 && w.nodes[i].machine.MayRun() && !slices.ContainsFunc(w.nodes[:], lacks) && spend(&w.left.commons)
-}
-
 // A step changes a world, and reports whether it could be taken.
 type step struct {
 	name string
@@ -337,7 +327,6 @@ func allSteps() []step {
 	}}}
 	for i := range replicas {
 		steps = append(steps, faultSteps(i)...)
-		steps = append(steps, step{fmt.Sprintf("%d learns what all have", i), func(w *world) (bool, error) { return w.noteCommon(i), nil }})
 		for j := range replicas {
 			if j != i {
 				steps = append(steps, pairSteps(i, j)...)

@@ -162,7 +162,7 @@ func TestTwoOlderCopiesWaitIfTheThirdReplicaHasSeenMore(t *testing.T) {
 			starts := w.startWaiters()
 			restartA := w.stop(record.Reboot, a)
 			restartB := w.stop(record.Reboot, b)
-			sound := a.backUp()
+			sound := []*inode{a.backUp(), b.backUp()}
 			a.disk.replace(dataDir, olderA)
 			b.disk.replace(dataDir, olderB)
 			heal()
@@ -170,7 +170,8 @@ func TestTwoOlderCopiesWaitIfTheThirdReplicaHasSeenMore(t *testing.T) {
 			restartB()
 			w.sleep(5 * time.Second)
 			w.mustNotDeny(c, starts)
-			a.losePowerAndPutBack(sound)
+			a.losePowerAndPutBack(sound[0])
+			b.losePowerAndPutBack(sound[1])
 			endWait()
 			w.awaitReady()
 			w.mustKeep(starts)
