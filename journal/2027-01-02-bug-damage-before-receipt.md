@@ -1,14 +1,17 @@
-# Damage to the last 20 ms of two logs passes for a loss of power
+# Damage to the last 20 ms of two logs passed for a loss of power
 
 **How it showed.** C was down. A and B acknowledged a start, lost power at once, and both came back with that start's batch damaged. The shard went on, and answered 404.
 
-**Cause.** A log's [receipt](2027-01-02-bug-two-damaged-ends.md) is synced 20 ms after a batch. Until that fsync has ended, a loss of power can leave the receipt before it, and then the damaged batch looks torn.
-The same holds for an end that vanishes without a trace together with its receipt, which is as good as an [older copy](2027-01-02-bug-two-older-copies.md). A node that sets `--trust-disks` only after the reboot notices all of this but an end that has vanished within those 20 ms.
+**Cause.** A log's [receipt](2027-01-02-bug-two-damaged-ends.md) was synced 20 ms after a batch. A loss of power in between left the receipt before it, and the damaged batch then looked torn.
+And a log whose receipt was gone counted as damaged only if the remains of a batch were left.
 
-**Still open.** A batch that is damaged before anything later has reached the disk is, byte for byte, one that was torn before it was acknowledged. So either each acknowledgement waits for a second fsync, or a shard waits for an operator whenever two of its replicas
-lose power in the middle of a write. The contract rules out the second. The first is built, and `--trust-disks` turns it on. It raised the median time to write a batch of 4 kB from 0.51 to 0.80 ms on a solid-state disk, and adds a whole fsync to every commit on any disk.
-The contract ranks safety above speed, so leaving it off is a choice and no necessity: the loss needs two machines to lose power within 20 ms of a write, and both disks to damage just what they have synced in that time.
+**Fix.** Each batch waits for its receipt's fsync, as it did under `--trust-disks` alone. A log without a valid receipt counts as lost, unless its mark vouches for it. These two rules replace the late sync, the search for remains, and the state of a log that was merely in doubt.
 
-**Test.** `TestTwoLogsThatAreDamagedJustAfterAWriteLoseNothing` in `internal/testing/sim/known_losses_test.go` is expected to fail.
+One fsync cannot do. A batch that is damaged before anything later has reached the disk is, byte for byte, one that was torn before it was acknowledged. So either an acknowledgement waits for a later write,
+or a shard needs an operator whenever two replicas lose power in the middle of one. The contract puts speed last.
 
-**Cost.** None.
+**Test.** `TestTwoLogsWithDamagedEndsMakeTheShardWait` in `internal/testing/sim/damaged_ends_test.go` now cuts the power straight after the acknowledgement, and fails without the fix. So does `TestAReceiptIsDurableAsSoonAsItsBatchIs` in
+`internal/raft/wal/receipt_test.go`, which also removes the receipt. `TestALossOfPowerLeavesNoDoubtAboutALog` cuts the power at each step of 120 batches, including those that open and delete segments.
+
+**Cost.** Every commit takes one more fsync, and a slow disk counts as twice as slow. The median time to write a batch of 4 kB rose from 0.51 to 0.80 ms on a solid-state disk. A receipt that is damaged while its machine is off
+counts as a bad disk, so a cluster of one then waits for `millrace recover`. The receipt's format changes.

@@ -13,3 +13,4 @@
 **Cost.** That of `millrace init` and of `--state-dir`.
 
 **Review.** A second person ran the tests of the empty disk with 30 timings, and checked the argument for the older copy, which holds. A third saw the test of the older copy fail without the note, and rebooted a real founder on an early copy. It waited, went on after `millrace recover`, and needed no order at the next reboot.
+A fourth found the proof sound. Kills and losses of power at random moments of the growth, with `--state-dir` kept, needed no operator.

@@ -16,3 +16,4 @@ But when the peer's clock fell back by 400 ms, the agreed time was that much ahe
 
 **Review.** A second person sent the starts through a node without a replica that is near the leader, and they still got 504 at 700 ms. A leader's answer to a ping now says how far its nearest follower is, and
 `TestTwoReplicasAnswerAnotherNodesWritesOverAVerySlowLink` fails without that. A route through a silent neighbour was never given up once an attempt could last as long as its request, which `TestASilentNeighbourIsGivenUpHoweverSlowTheLeaderWas` now rules out.
+A third person healed the link and then killed either replica, in case the old distance held up the next write. That write was acknowledged within 4 s each time.

@@ -16,3 +16,5 @@ in `load_test.go` beside it, fail without the fixes. `TestANodeThatWasAwayDuring
 
 **Cost.** While one replica is log-only and another is away, the leader's log grows, as the log-only replica's always did, and B counts only once it has received all of it. The leader gives those entries up if its disk is nearly full
 or its log is damaged, or once the shard has stood still while the node logged another 4 GiB. B then waits for a snapshot as before.
+
+**Review.** A second person killed and rebooted one node, each in turn, and all at once, just as B returned beside a log-only replica. No run needed an operator or lost a start. The second fix was only read.

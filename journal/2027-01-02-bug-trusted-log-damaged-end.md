@@ -4,16 +4,13 @@
 
 **Cause.** A damaged last batch looks like one that a loss of power tore before anybody was told of it. The reboot had erased the mark that tells them apart, and the flag let the replica vote without asking its peers.
 
-**Fix.** The log keeps a *receipt* beside its segments, which says where the last batch ends. With the flag it is synced after that batch and before anybody is told of it. A torn batch has no receipt, so a loss of power
+**Fix.** The log keeps a *receipt* beside its segments, which says where the last batch ends. It is synced after that batch and before anybody is told of it. A torn batch has no receipt, so a loss of power
 causes no wait. A log that falls short of its receipt has lost data, and its replicas recover as after a wipe.
 
-A log that was written without the flag has a receipt that is [synced later](2027-01-02-bug-two-damaged-ends.md). If it reaches that receipt and then ends in the remains of a batch, its replicas record that, and ask their peers in spite of the flag.
-So do those of a log whose receipt is missing or damaged.
-
 **Test.** `TestATrustedLogWithADamagedEndLosesNothing` in `internal/testing/sim/disks_test.go` fails without the fix, with the flag set from the start and with the flag set after the reboot.
-`internal/raft/wal/receipt_test.go` cuts the power at each step of a write, removes the end of the log in four ways, and turns the flag off and on.
+`internal/raft/wal/receipt_test.go` cuts the power at each step of a write, and removes the end of the log in five ways.
 
-**Cost.** With the flag, each batch takes two fsyncs, one after the other. A flag that is set only after the reboot no longer ends the wait of a replica whose last batch was torn.
+**Cost.** Each batch takes two fsyncs, one after the other.
 
 **Review.** A second person removed the end of a log without a trace, and set the flag only after the reboot. That lost an acknowledged start, so every log now keeps a receipt, and a log without one is not trusted.
-`TestDisksThatAreTrustedAfterTheRebootLoseNothingToDamage` in `internal/testing/sim/damaged_ends_test.go` shows it, and a [window of 20 ms](2027-01-02-bug-damage-before-receipt.md) remains.
+`TestDisksThatAreTrustedAfterTheRebootLoseNothingToDamage` in `internal/testing/sim/damaged_ends_test.go` shows it, and the [last window](2027-01-02-bug-damage-before-receipt.md) has been closed since.

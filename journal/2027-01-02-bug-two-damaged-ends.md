@@ -4,13 +4,16 @@
 
 **Cause.** A damaged end looks like a write that a loss of power tore, after which a cluster must go on by itself. Only `--trust-disks` kept the [receipt](2027-01-02-bug-trusted-log-damaged-end.md) that tells them apart, because each batch waited for its fsync.
 
-**Fix.** Every log keeps a receipt, which says where its last durable batch ends. It is written before anybody is told of the batch, and synced by another loop 20 ms later, and when the node stops. A log that falls short of its receipt
-has lost data, and its replicas recover as after a wipe. A torn batch never has a receipt, so a loss of power causes no wait. A log with the remains of a batch and no valid receipt counts as damaged too.
+**Fix.** Every log keeps a receipt, which says where its last durable batch ends. It is written and synced before anybody is told of the batch. A log that falls short of its receipt
+has lost data, and its replicas recover as after a wipe. A torn batch never has a receipt, so a loss of power causes no wait. A log without a valid receipt counts as damaged too.
 
 Two copies of a batch's trailer would not do, because a disk may store both and not what lies between them. Nor would an empty batch after the last: one bad sector, or a file that is cut short, takes both.
 
-**Test.** `TestTwoLogsWithDamagedEndsMakeTheShardWait` in `internal/testing/sim/damaged_ends_test.go` answers 404 at every seed if the receipt is not synced. `internal/raft/wal/receipt_test.go` removes the end of a log in four ways,
-and counts one fsync for each batch. `TestLogFollowsModelThroughFaults` shows that no loss of power passes for damage.
+**Test.** `TestTwoLogsWithDamagedEndsMakeTheShardWait` in `internal/testing/sim/damaged_ends_test.go` answers 404 at every seed if the receipt is not synced. `internal/raft/wal/receipt_test.go` removes the end of a log in five ways.
+`TestLogFollowsModelThroughFaults` shows that no loss of power passes for damage.
 
-**Cost.** Each batch takes one more write of 32 bytes to the page cache, and a busy node makes up to 50 more fsyncs a second, for which nothing waits. The median time to write a batch of 4 kB was 0.51 ms with those fsyncs and without them.
-A damaged end now counts as a lost disk after a reboot too. So if another replica has rebooted with it, the shard [waits](2027-01-02-bug-two-bad-disks-forget.md) where it used to go on. A [short window](2027-01-02-bug-damage-before-receipt.md) remains.
+**Cost.** Each batch takes [a second fsync](2027-01-02-bug-damage-before-receipt.md). A damaged end now counts as a lost disk after a reboot too. So if another replica has rebooted with it, the shard [waits](2027-01-02-bug-two-bad-disks-forget.md) where it used to go on.
+A receipt that named each group's last entry could spare that wait when another replica has the entry. This was begun and dropped: such a receipt outgrows a sector, and it changes the rules of testimony only to gain availability.
+
+**Review.** A second person cut the power at each step of a write, and of all nodes again and again under load, with small segments and full disks. No run needed an operator. Nor did one replica of three whose receipt was missing, empty, too long or garbled.
+The receipt was at first synced 20 ms late, and an end could vanish unnoticed together with its receipt. Both are [mended](2027-01-02-bug-damage-before-receipt.md).

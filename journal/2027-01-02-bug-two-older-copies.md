@@ -4,13 +4,17 @@
 
 **Cause.** Every disk and every message is the same as if the starts had never been sent and the two machines had merely lost power.
 
-**Still open.** The contract has a cluster come back from a loss of power by itself, and names this as its one exception to safety. The shard [waits](2027-01-02-bug-two-bad-disks-forget.md) if the third replica knows of anything that both copies lack.
+**Fix.** The shard waits wherever the replicas hold evidence against a copy. It already did so if C knows of [a committed entry that both lack](2027-01-02-bug-two-bad-disks-forget.md), or of a later incarnation.
+Now the answer to a probe also says [how far all three logs once reached](2027-01-02-bug-machine-restored-with-mark.md). A replica whose log is shorter counts as lost, and the others take no testimony from it.
+Testimony that such evidence discredits is dropped. It used to be kept, so once A's true disk was back, B could still go by the end of A's older copy.
 
-**Test.** `TestTwoRebootsOnOlderCopiesLoseNothing` in `internal/testing/sim/known_losses_test.go` is expected to fail.
+**Still open.** Both copies have all that C knows them to have had. Take one run in which all three machines lose power at the moment of the copies, and another in which A and B go on without C and are then rebooted on those copies.
+The three disks can be the same in both, and no mark is left. The contract has the first cluster go on by itself, so the second does too. It names this as its one exception to safety.
 
-**Cost.** None.
+**Test.** `TestTwoOlderCopiesWaitIfTheThirdReplicaKnowsOneToBeOld` in `internal/testing/sim/witness_test.go` and `TestTheTestimonyOfAnOlderCopyDoesNotOutliveIt` in `internal/raft/recovery` fail without the fix. The exhaustive search tries
+every order of two such disks. `TestTwoRebootsOnOlderCopiesLoseNothing` in `known_losses_test.go` is expected to fail.
 
-**Review.** A second person checked the proof. It holds for copies, which is the contract's exception: C has seen nothing that they lack, and the marks are gone. Two narrower cases lie outside it.
-Two logs that both lose their ends to damage are now told from a loss of power by [receipts](2027-01-02-bug-two-damaged-ends.md).
-And if just one of the copies is older than [what C remembers of all three](2027-01-02-bug-machine-restored-with-mark.md), the probes could expose that one. So could a note of the log's progress in `--state-dir`, where that folder is not restored too.
-Neither of those two was built. Both would narrow this loss, but a single older copy beside a loss of power would then need an operator, and the contract lets the shard go on here.
+**Cost.** A field in a probe. One older copy that comes with a reboot now makes its shard [wait](2027-01-02-bug-two-bad-disks-forget.md), as a wiped disk does, if another replica has rebooted too and has not yet proved its disk.
+Putting the true disk back ends that wait, and so does `millrace recover`. One older copy alone, or a loss of power alone, needs no operator.
+
+**Review.** A second person checked the proof, and found that it did not cover [two damaged ends](2027-01-02-bug-two-damaged-ends.md), nor one copy that is older than what C remembers. Both have been mended since.
