@@ -39,9 +39,6 @@ const (
 	// uncertainty of the clocks for the batch before and for its own, and one to commit.
 	writeRoundTrips = 4
 	tick            = 50 * time.Millisecond
-	// earlyRetriesPerTick is how many attempts are repeated early over links that lose frames. A leader whose
-	// link flaps needs many tries, but a full queue also loses frames, and must not be sent more of them.
-	earlyRetriesPerTick = 16
 )
 
 // A Request is a call on its way. It may be given to Send again once it is done, and then keeps its
@@ -65,6 +62,8 @@ type Request struct {
 	id, via, term uint64
 	forwarded     bool
 	sentAt        time.Duration
+	// copiedAt is when that attempt was last transmitted; see copies.go.
+	copiedAt time.Duration
 	// inFlight says that Router.attempts holds the request. Two attempts at once would break the invariant of InDoubt.
 	inFlight bool
 	// silentSince is when the first attempt since the last reply was sent. It is valid while silent is set.
@@ -116,7 +115,8 @@ type Router struct {
 	// searching has the routes that have calls parked, or had at the last tick.
 	searching []*route
 	// held has other nodes' pings, for the few groups that they are looking for here.
-	held []*heldPings
+	held   []*heldPings
+	recent recentWrites
 
 	// attempts holds the attempts in flight, from firstID on, and nil for those that have ended. Ids begin at
 	// a random number, so that a reply to an earlier run of this node matches none.
@@ -194,12 +194,18 @@ func (r *Router) Send(req *Request) {
 	req.forwarded = route.via != route.leader
 	req.inFlight = true
 	r.attempts = append(r.attempts, req)
+	r.transmit(req)
+}
+
+// transmit sends a request's latest attempt.
+func (r *Router) transmit(req *Request) {
+	req.copiedAt = r.Runtime.Now()
 	kind := req.Kind
 	if kind == wire.Call_START && req.InDoubt {
 		// It may be stored already, so admission control could no longer refuse it truthfully.
 		kind = wire.Call_WRITE
 	}
-	r.call(route.via, &wire.Call{Id: req.id, Group: route.group, Kind: kind, Body: req.Body, Forward: req.forwarded, Term: req.term, Caller: r.pingID})
+	r.call(req.via, &wire.Call{Id: req.id, Group: req.route.group, Kind: kind, Body: req.Body, Forward: req.forwarded, Term: req.term, Caller: r.pingID})
 }
 
 func (r *Router) route(group uint64) *route {
@@ -283,6 +289,7 @@ func (r *Router) keepTicking() {
 func (r *Router) tick() {
 	r.ticking = false
 	r.reviewAttempts()
+	r.sendCopies()
 	r.reviewRoutes()
 	r.reviewHeldPings()
 	if len(r.attempts) > 0 || len(r.searching) > 0 || len(r.held) > 0 {
@@ -294,7 +301,6 @@ func (r *Router) tick() {
 func (r *Router) reviewAttempts() {
 	now := r.Runtime.Now()
 	var overdue []*Request
-	earlyRetries := 0
 	for i, req := range r.attempts {
 		if req == nil || now-req.sentAt < tick {
 			continue
@@ -310,12 +316,8 @@ func (r *Router) reviewAttempts() {
 		// A leader that is merely slow answers in the end. One that has been replaced, or has missed a frame, may
 		// never answer.
 		replaced := route.via != 0 && route.via != req.via || route.moved
-		missed := r.Transport.LostSince(req.via, req.sentAt) && r.answerIsDue(req, now)
+		missed := !req.mayCopy() && r.Transport.LostSince(req.via, req.sentAt) && r.answerIsDue(req, now)
 		retryEarly := now-req.sentAt > 10*tick && (replaced || missed)
-		if !retryEarly && missed && req.InDoubt && now-req.sentAt > 2*tick && earlyRetries < earlyRetriesPerTick {
-			retryEarly = true // It is in doubt already, so giving up on this attempt costs no certainty.
-			earlyRetries++
-		}
 		if timedOut || retryEarly || now >= req.Deadline || r.Transport.Suspect(req.via) {
 			r.attempts[i] = nil
 			req.inFlight = false
@@ -339,7 +341,7 @@ func (r *Router) reviewAttempts() {
 // frames, attempts that are given up any sooner would never be answered, not even with the name of a new leader.
 func (r *Router) answerIsDue(req *Request, now time.Duration) bool {
 	roundTrip, known := r.Transport.RoundTrip(req.via)
-	return !known || now-req.sentAt > roundTrip+tick
+	return !known || now-req.copiedAt > roundTrip+tick
 }
 
 // linkDelay returns how long an attempt may take for the distance alone. One that is given up sooner would only be

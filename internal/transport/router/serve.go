@@ -33,7 +33,17 @@ func (r *Router) ReceiveCall(from uint64, call *wire.Call) {
 	if call.Forward && r.forward(from, call) {
 		return
 	}
+	if reply, isCopy := r.recent.find(call); isCopy {
+		if reply != nil {
+			r.Transport.Send(from, mesh.Reply, mesh.Batched, reply)
+		}
+		return
+	}
 	arrivedAt := r.Runtime.Now()
+	isWrite := call.Kind == wire.Call_WRITE || call.Kind == wire.Call_START
+	if isWrite && r.Transport.LostSince(from, max(0, arrivedAt-resendAfter)) {
+		r.recent.add(call, arrivedAt)
+	}
 	r.Replicas.Serve(call, func(reply *wire.Reply) {
 		reply.Id = call.Id
 		reply.Origin = call.Origin
@@ -45,6 +55,7 @@ func (r *Router) ReceiveCall(from uint64, call *wire.Call) {
 			if reply.Timing != nil {
 				reply.Timing.Total = wire.Microseconds(r.Runtime.Now() - arrivedAt)
 			}
+			r.recent.noteReply(call, reply)
 			r.Transport.Send(from, mesh.Reply, mesh.Batched, reply)
 			if call.Kind == wire.Call_PING && call.Forward && reply.Status == wire.Reply_NOT_LEADER {
 				r.hold(from, call, 0)
