@@ -12,7 +12,7 @@
 //  3. Once a leader is known, an attempt goes to it, or to a node that forwards it there (serve.go). An
 //     attempt names the leader's term and has a higher id than all before it.
 //  4. A reply that promises that nothing happened leads to another attempt. Silence does too, but it puts
-//     the request in doubt.
+//     the request in doubt. A mere loss of frames may lead to a copy of the same attempt instead (copies.go).
 //  5. A reply of DONE clears the doubt. A leader takes a write only in the term that it names, and not
 //     after a later one of the same caller, so no earlier attempt can follow it into the log. The shard
 //     recognizes by the request id an attempt that came before it.
