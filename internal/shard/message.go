@@ -93,6 +93,7 @@ func (mb *mailboxTable) load(slot uint32, name, correlationKey, messageID string
 	row := mb.rows.Get(b.key)
 	rows.Decode(row, b)
 	b.stored = row != nil
+	mb.prolongRefusals(b)
 	return b
 }
 
@@ -191,6 +192,7 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 				"nothing was stored, try again later", consumer.ProcessId, b.acknowledgedInLine(consumer))
 	}
 
+	mb.noteAcceptance(b)
 	key := mb.newKey(cmd.Slot)
 	msg := &record.Message{
 		Name: op.Name, CorrelationKey: op.CorrelationKey, MessageId: id, Variables: op.Variables,

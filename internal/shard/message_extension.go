@@ -35,7 +35,8 @@ import (
 //  4. The consumer's stays alone would let a stream of instances, which each wait once, pass an extension from one to
 //     the next. So it also keeps their reaches: an instance extends only what was alive at its first stay.
 //  5. A mailbox refuses publications that a loop would not reach in time (message_pace.go). The loop may be waiting for
-//     the sender, so each refusal counts as a stay until it may be retried.
+//     the sender, so each refusal counts as a stay until it may be retried. The sender may back off for longer, so for
+//     a loop that stay goes on until the loop has had its next turn, or until a message that can be the retry is accepted.
 const maxStays = 16
 
 // noteDeparture extends the messages that are in line, if an update says that a wait has closed and
@@ -56,6 +57,9 @@ func (mb *mailboxTable) noteDeparture(b *mailbox, consumer *record.Consumer, upd
 	if earlier := mb.storedStays(b, consumer, t); len(earlier) > 0 && lastDeparture(earlier) != update.LeftAt {
 		consumer.ReturnedAt = max(consumer.ReturnedAt, lastDeparture(earlier), update.LeftAt)
 	}
+	if update.LeftAt > consumer.RefusedAt {
+		consumer.RefusedAt = 0
+	}
 	if answersOffer && update.Took != 0 {
 		notePace(consumer, update.LeftAt, 1+len(update.TookFollowing))
 	}
@@ -69,6 +73,7 @@ func dropStays(consumer *record.Consumer) {
 	consumer.ReturnedAt = 0
 	consumer.TookAt = 0
 	consumer.Turn = 0
+	consumer.RefusedAt = 0
 }
 
 // addStays records some stays of a subscription's instance.
@@ -108,11 +113,37 @@ func (mb *mailboxTable) noteRefusal(b *mailbox) {
 	until := mb.meta.Now + api.RetryAfter.Milliseconds()
 	for _, consumer := range b.Consumers {
 		if len(consumer.Stays) > 0 {
-			consumer.Stays = withStay(consumer.Stays, mb.meta.Now, until)
-			consumer.Refusals = withStay(consumer.Refusals, mb.meta.Now, until)
+			addRefusal(consumer, mb.meta.Now, until)
+		}
+		if consumer.ReturnedAt != 0 {
+			consumer.RefusedAt = mb.meta.Now
 		}
 	}
 	mb.save(b)
+}
+
+func addRefusal(consumer *record.Consumer, since, until int64) {
+	consumer.Stays = withStay(consumer.Stays, since, until)
+	consumer.Refusals = withStay(consumer.Refusals, since, until)
+}
+
+// prolongRefusals brings the stays of refusals that have not been retried up to the present. No request is retried after the dedup window.
+func (mb *mailboxTable) prolongRefusals(b *mailbox) {
+	for _, consumer := range b.Consumers {
+		if since := consumer.RefusedAt; since != 0 {
+			addRefusal(consumer, since, min(mb.meta.Now, since+mb.meta.Settings.DedupWindow))
+		}
+	}
+}
+
+// noteAcceptance ends the refusals of which a new message can be the retry. Otherwise a loop that stays away for
+// its own reasons would keep all that is published meanwhile.
+func (mb *mailboxTable) noteAcceptance(b *mailbox) {
+	for _, consumer := range b.Consumers {
+		if consumer.RefusedAt+api.RetryAfter.Milliseconds() <= mb.meta.Now {
+			consumer.RefusedAt = 0
+		}
+	}
 }
 
 func staysKey(b *mailbox, consumer *record.Consumer, t *record.Subscription) rows.Key {

@@ -459,3 +459,85 @@ func TestAnInstanceThatDoesNotComeBackPreventsNoRenewal(t *testing.T) {
 	require.Equal(t, sent[1:], c.messagesTakenBy(c.must("second", "k2", start("p", "", nil))))
 	c.mustLeaveNothing()
 }
+
+// fillLine has a loop take some turns, and then publishes to it until a message is refused. It returns those that were accepted.
+func (c *cluster) fillLine(instance uint64, timeToLive int64) (accepted []uint64) {
+	c.settle()
+	for {
+		result := c.submit(c.command(fmt.Sprint(len(accepted)), "", publish("item", "k2", timeToLive, nil)))
+		if result.Code == api.Code_RESOURCE_EXHAUSTED {
+			return accepted
+		}
+		accepted = append(accepted, result.Key)
+		c.settle()
+		if len(accepted) == 5 || len(accepted) == 10 {
+			c.finishTurn(instance, 100)
+		}
+	}
+}
+
+func TestALineOutlastsAnyBackOffOfItsLoopsWorker(t *testing.T) {
+	const timeToLive = 5 * second
+	for name, place := range places {
+		for _, retries := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", with a retry: ", retries), func(t *testing.T) {
+				c := newDayLongCluster(t)
+				c.deploy("p", workingLoop)
+				instance := c.must("r", place, start("p", "", nil))
+				accepted := c.fillLine(instance, timeToLive)
+				c.now += hour
+				require.Equal(t, api.MessageStatus_BUFFERED, c.finalStatus(accepted[len(accepted)-1]).State)
+				if retries {
+					accepted = append(accepted, c.must("retry", "", publish("item", "k2", timeToLive, nil)))
+				}
+				for range accepted {
+					c.finishTurn(instance, 100)
+				}
+				require.Equal(t, accepted, c.messagesTakenBy(instance))
+				c.mustLeaveNothing()
+			})
+		}
+	}
+}
+
+func TestALineExpiresOnceItsLoopCannotBeWaitingForARefusedSender(t *testing.T) {
+	const timeToLive = 5 * second
+	for name, end := range map[string]func(c *cluster, instance uint64){
+		"the loop has had a turn": func(c *cluster, instance uint64) { c.finishTurn(instance, minute) },
+		"a retry is accepted": func(c *cluster, _ uint64) {
+			c.now += minute
+			c.must("retry", "", publish("item", "k2", timeToLive, nil))
+		},
+		"the dedup window is over": func(c *cluster, _ uint64) { c.now += 24 * hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("p", workingLoop)
+			instance := c.must("r", "k1", start("p", "", nil))
+			accepted := c.fillLine(instance, timeToLive)
+			end(c, instance)
+			c.now += timeToLive + 1
+			require.Equal(t, api.MessageStatus_EXPIRED, c.finalStatus(accepted[len(accepted)-1]).State)
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+// The loop samples a stream of readings. Refusals would keep those alive, and it would take ever older ones.
+func TestALoopWhoseTurnsOutlastTheTimeToLiveHasNoSenderRefused(t *testing.T) {
+	const timeToLive, step, stepsInTurn = 5 * second, 100, 80
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	for n := range 10 * stepsInTurn {
+		c.must(fmt.Sprint(n), "", publish("item", "k2", timeToLive, nil))
+		c.settle()
+		c.now += step
+		if n%stepsInTurn == stepsInTurn-1 {
+			c.finishTurn(instance, 0)
+		}
+	}
+	taken := c.messagesTakenBy(instance)
+	require.GreaterOrEqual(t, c.messageStatus(taken[len(taken)-1]).ExpiresAt, c.now)
+}

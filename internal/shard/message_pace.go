@@ -15,7 +15,10 @@ import (
 //
 // The rule: a publication is refused if the loop, at its pace, would not reach it within its time to live. The line
 // may be twice as long for each half of that time for which the loop has been away. So it is bounded for any loop
-// that keeps coming back, and a worker can publish any number of messages in the end.
+// that keeps coming back within that time.
+//
+// Nothing is refused for a loop that stays away for longer, now or as a rule. Either it is waiting for the
+// sender, or its line is meant to expire, which refusals would prevent.
 const (
 	// leastLine is a line that is never too long. The pace of so few turns says little.
 	leastLine = 16
@@ -54,9 +57,13 @@ func (mb *mailboxTable) overdueConsumer(b *mailbox, timeToLive int64) *record.Co
 			continue
 		}
 		// A short-lived message is not refused for a line that is in no hurry, nor for one that is gone before it could be retried.
-		horizon := max(timeToLive, mb.bufferedAfter(b, consumer.Cursor).GetTimeToLive(), api.RetryAfter.Milliseconds())
+		life := max(timeToLive, mb.bufferedAfter(b, consumer.Cursor).GetTimeToLive())
+		horizon := max(life, api.RetryAfter.Milliseconds())
 		// This goes by departures alone, so that refusals cannot prolong themselves.
 		away := max(0, mb.meta.Now-consumer.ReturnedAt)
+		if max(away, consumer.Turn/microsecondsPerMillisecond) > life {
+			continue
+		}
 		line >>= 2 * away / horizon
 		if line >= leastLine && line*consumer.Turn/microsecondsPerMillisecond >= horizon && mb.hasLiveLine(b, consumer) {
 			return consumer

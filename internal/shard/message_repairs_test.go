@@ -222,8 +222,7 @@ func TestMessagesDoNotExpireWhileTheirLoopsWorkerIsRefused(t *testing.T) {
 		for range 20 {
 			cmd := c.command(fmt.Sprint(len(accepted)), "", publish("item", "k2", timeToLive, nil))
 			result := c.submit(cmd)
-			// Each wait lets the line be four times as long.
-			for line := leastLine; result.Code == api.Code_RESOURCE_EXHAUSTED && line <= len(accepted); line *= 4 {
+			if result.Code == api.Code_RESOURCE_EXHAUSTED {
 				refusals++
 				c.now += api.RetryAfter.Milliseconds()
 				result = c.submit(cmd)

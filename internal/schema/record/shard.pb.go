@@ -5157,6 +5157,8 @@ type Consumer struct {
 	// Like the stays, they are dropped when its line is empty.
 	TookAt int64 `protobuf:"varint,60,opt,name=took_at,json=tookAt,proto3" json:"took_at,omitempty"`
 	Turn   int64 `protobuf:"varint,61,opt,name=turn,proto3" json:"turn,omitempty"`
+	// The last refusal, while a loop may still be waiting for its sender to try again.
+	RefusedAt int64 `protobuf:"varint,62,opt,name=refused_at,json=refusedAt,proto3" json:"refused_at,omitempty"`
 	// No subscription whose key ends in less than this may take a skipped message.
 	SearchFrom []byte `protobuf:"bytes,43,opt,name=search_from,json=searchFrom,proto3" json:"search_from,omitempty"`
 	// That search was put off, so a subscription may have a claim that it has not found yet.
@@ -5356,6 +5358,13 @@ func (x *Consumer) GetTookAt() int64 {
 func (x *Consumer) GetTurn() int64 {
 	if x != nil {
 		return x.Turn
+	}
+	return 0
+}
+
+func (x *Consumer) GetRefusedAt() int64 {
+	if x != nil {
+		return x.RefusedAt
 	}
 	return 0
 }
@@ -7138,7 +7147,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\fsegment_life\x18n \x01(\x03R\vsegmentLife\x12\x18\n" +
 	"\arenewal\x18\a \x01(\bR\arenewal\x12 \n" +
 	"\ftime_to_live\x18\b \x01(\x03R\n" +
-	"timeToLive\"\xaf\b\n" +
+	"timeToLive\"\xce\b\n" +
 	"\bConsumer\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x126\n" +
@@ -7166,7 +7175,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\vreturned_at\x18* \x01(\x03R\n" +
 	"returnedAt\x12\x17\n" +
 	"\atook_at\x18< \x01(\x03R\x06tookAt\x12\x12\n" +
-	"\x04turn\x18= \x01(\x03R\x04turn\x12\x1f\n" +
+	"\x04turn\x18= \x01(\x03R\x04turn\x12\x1d\n" +
+	"\n" +
+	"refused_at\x18> \x01(\x03R\trefusedAt\x12\x1f\n" +
 	"\vsearch_from\x18+ \x01(\fR\n" +
 	"searchFrom\x12\x1c\n" +
 	"\tsearching\x18, \x01(\bR\tsearching\x12'\n" +

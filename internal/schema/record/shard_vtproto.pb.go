@@ -4629,6 +4629,13 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.RefusedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedAt))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Turn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Turn))
 		i--
@@ -7822,6 +7829,9 @@ func (m *Consumer) SizeVT() (n int) {
 	}
 	if m.Turn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Turn))
+	}
+	if m.RefusedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedAt))
 	}
 	if m.OfferedAfterLoss != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfferedAfterLoss))
@@ -20342,6 +20352,25 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Turn |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedAt", wireType)
+			}
+			m.RefusedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
