@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"encoding/json"
 	"time"
 
@@ -43,7 +44,8 @@ func correlate(c *call, b *correlationRequest) *Correlated {
 	if c.problem != nil {
 		return nil
 	}
-	resp := c.publishToReceiver(b, c.r.Header.Get(RequestIDHeader))
+	requestID := c.r.Header.Get(RequestIDHeader)
+	resp := c.publishToReceiver(b, requestID)
 	if resp.Code != api.Code_OK {
 		c.problem = problemOf(resp)
 		return nil
@@ -51,14 +53,17 @@ func correlate(c *call, b *correlationRequest) *Correlated {
 	message := resp.Key
 	for attempt := 1; resp.Code == api.Code_OK; attempt++ {
 		message = resp.Key
-		status := c.awaitOutcome(message)
+		outcome := c.awaitOutcome(message)
+		status := outcome.GetMessage()
 		if deliveries := status.GetDeliveries(); len(deliveries) > 0 {
 			return &Correlated{publishedOf(resp), Key(deliveries[0].InstanceKey)}
 		}
-		if status.GetState() != api.MessageStatus_EXPIRED || attempt == maxCorrelationAttempts {
+		requestID = cmp.Or(requestID, status.GetMessageId()) // The node makes one up if the client gives none.
+		withdrawnByRepeat := outcome.Code == api.Code_NOT_FOUND && requestID != ""
+		if status.GetState() != api.MessageStatus_EXPIRED && !withdrawnByRepeat || attempt == maxCorrelationAttempts {
 			break
 		}
-		resp = c.publishToReceiver(b, status.MessageId) // The node has made that id up, if the client gave none.
+		resp = c.publishToReceiver(b, requestID)
 	}
 	if resp.Code == api.Code_NOT_FOUND {
 		c.problem = problemOf(resp)
@@ -79,12 +84,13 @@ func (c *call) publishToReceiver(b *correlationRequest, requestID string) *api.R
 	}
 }
 
-// awaitOutcome reads a message's status until it is no longer buffered, or for as long as a request may take. It returns nil if it cannot.
-func (c *call) awaitOutcome(message uint64) *api.MessageStatus {
+// awaitOutcome reads a message's status until it is no longer buffered, or for as long as a request may take. It returns the last answer.
+func (c *call) awaitOutcome(message uint64) *api.Response {
 	for pause := firstDeliveryPause; ; pause *= 2 {
-		status := c.submit(&api.Request{Op: &api.Request_GetMessage{GetMessage: &api.GetMessage{MessageKey: message}}}).GetMessage()
+		resp := c.submit(&api.Request{Op: &api.Request_GetMessage{GetMessage: &api.GetMessage{MessageKey: message}}})
+		status := resp.GetMessage()
 		if status == nil || status.State != api.MessageStatus_BUFFERED || pause > lastDeliveryPause || !c.pause(pause) {
-			return status
+			return resp
 		}
 	}
 }
