@@ -12,3 +12,7 @@ A node asks in rounds, each for all its requests, so a shard's work does not gro
 
 **Cost.** A publication of such a name takes one more commit if it is taken. Otherwise it takes two more and a round, and is unknown while any shard is down. A node begins a round at most once a millisecond for each shard.
 Every wait for a key on another shard writes and deletes one more row. Commands, receipts, mailboxes and deployments have new fields.
+
+**Review.** Two things broke, and are mended. A restarted node acknowledged publications by its old catalog, and now holds them, like starts, until it has heard what is deployed (`TestANodeThatHasMissedADeploymentStillAsksEveryShard`).
+Publications that waited for one dead shard had starts refused on all the others, and now have a bound of their own (`TestPublicationsThatWaitForAShardCrowdOutNoOtherRequest`).
+The analysis held against what random models do, and rounds held across pages and splits and under a count of their queries. Restores and the sandbox's clock were only read.

@@ -23,6 +23,9 @@ const horizonPausePerShard = time.Millisecond
 // A horizonFinder belongs to the control loop.
 type horizonFinder struct {
 	*core
+	// load is the weight of the requests that wait. One silent shard holds up all of them, so they are
+	// counted apart from the calls, which they would otherwise crowd out.
+	load load
 	// waiting has the waits for the next round.
 	waiting []*horizonWait
 	// busy says that a round is under way, or is about to begin.
@@ -48,9 +51,16 @@ func (w *horizonWait) end(horizon int64, ok bool) {
 }
 
 // await calls done with a mailbox's horizon once the mailbox has heard of all the waits that are open now, or else at the deadline.
-// It is safe on any goroutine.
-func (f *horizonFinder) await(mailbox uint64, deadline time.Duration, done func(horizon int64, ok bool)) {
-	w := &horizonWait{mailbox: mailbox, done: done}
+// It gives up at once if too many requests are waiting. It is safe on any goroutine.
+func (f *horizonFinder) await(mailbox uint64, weight int64, deadline time.Duration, done func(horizon int64, ok bool)) {
+	if !f.load.admit(weight, maxLoad) {
+		done(0, false)
+		return
+	}
+	w := &horizonWait{mailbox: mailbox, done: func(horizon int64, ok bool) {
+		f.load.release(weight)
+		done(horizon, ok)
+	}}
 	f.loop.Post(func() {
 		f.loop.After(deadline-f.runtime.Now(), func() { w.end(0, false) })
 		f.waiting = append(f.waiting, w)
@@ -67,8 +77,11 @@ func (f *horizonFinder) schedule() {
 
 // A horizonRound is one query to each shard, and more to those whose answers do not fit in one reply.
 type horizonRound struct {
-	finder *horizonFinder
-	waits  []*horizonWait
+	// ask queries the first shard that owns some of the slots, and returns which of them that is thought to have. A nil answer stands for none.
+	ask   func(slots keys.Range, q *record.HorizonQuery, done func(asked keys.Range, h *record.Horizon)) keys.Range
+	waits []*horizonWait
+	// done gets the waits that the round has not ended.
+	done func(left []*horizonWait)
 	// mailboxes has those of the waits, in order, and claimedSince the oldest unheard claim of each.
 	mailboxes    []uint64
 	claimedSince []int64
@@ -80,16 +93,37 @@ type horizonRound struct {
 }
 
 func (f *horizonFinder) beginRound() {
-	r := &horizonRound{finder: f, passed: math.MaxInt64, pending: 1}
+	r := &horizonRound{ask: f.ask, done: f.endRound}
 	r.waits = slices.DeleteFunc(f.waiting, func(w *horizonWait) bool { return w.done == nil })
 	f.waiting = nil
 	f.nextRound = f.runtime.Now() + horizonPausePerShard*time.Duration(len(f.catalog.Map().Shards))
+	r.begin()
+}
+
+func (f *horizonFinder) ask(slots keys.Range, q *record.HorizonQuery, done func(asked keys.Range, h *record.Horizon)) keys.Range {
+	slots.Last = min(slots.Last, f.catalog.Map().Owner(slots.First).LastSlot)
+	f.router.Send(&router.Request{
+		To: router.Slot(slots.First), Body: marshal(&record.Command{HorizonQuery: q}), Deadline: f.runtime.Now() + gatherTimeout,
+		Done: func(reply *wire.Reply) { done(slots, reply.GetReceipt().GetHorizon()) },
+	})
+	return slots
+}
+
+func (f *horizonFinder) endRound(left []*horizonWait) {
+	f.waiting = append(f.waiting, left...)
+	f.busy = false
+	f.schedule()
+}
+
+func (r *horizonRound) begin() {
 	for _, w := range r.waits {
 		r.mailboxes = append(r.mailboxes, w.mailbox)
 	}
 	slices.Sort(r.mailboxes)
 	r.mailboxes = slices.Compact(r.mailboxes)
 	r.claimedSince = slices.Repeat([]int64{math.MaxInt64}, len(r.mailboxes))
+	r.passed = math.MaxInt64
+	r.pending = 1
 	r.askOwners(allSlots, 0)
 	r.finishOne()
 }
@@ -97,14 +131,10 @@ func (f *horizonFinder) beginRound() {
 // askOwners asks each shard that owns some of the slots about the round's mailboxes from an index on.
 func (r *horizonRound) askOwners(slots keys.Range, from int) {
 	for from < len(r.mailboxes) && slots.First <= slots.Last {
-		part := keys.Range{First: slots.First, Last: min(slots.Last, r.finder.catalog.Map().Owner(slots.First).LastSlot)}
 		query := &record.HorizonQuery{FirstMailbox: r.mailboxes[from], LastMailbox: r.mailboxes[len(r.mailboxes)-1]}
 		r.pending++
-		r.finder.router.Send(&router.Request{
-			To: router.Slot(part.First), Body: marshal(&record.Command{HorizonQuery: query}), Deadline: r.finder.runtime.Now() + gatherTimeout,
-			Done: func(reply *wire.Reply) { r.answered(part, from, reply.GetReceipt().GetHorizon()) },
-		})
-		slots.First = part.Last + 1
+		asked := r.ask(slots, query, func(asked keys.Range, h *record.Horizon) { r.answered(asked, from, h) })
+		slots.First = asked.Last + 1
 	}
 }
 
@@ -132,17 +162,9 @@ func (r *horizonRound) answered(slots keys.Range, from int, h *record.Horizon) {
 
 func (r *horizonRound) finishOne() {
 	r.pending--
-	if r.pending > 0 {
-		return
+	if r.pending == 0 {
+		r.done(slices.DeleteFunc(r.waits, func(w *horizonWait) bool { return !r.failed && r.ends(w) }))
 	}
-	f := r.finder
-	for _, w := range r.waits {
-		if r.failed || !r.ends(w) {
-			f.waiting = append(f.waiting, w)
-		}
-	}
-	f.busy = false
-	f.schedule()
 }
 
 // ends ends a wait if a complete round allows that. Claims that began after its first round do not hold it up.

@@ -72,11 +72,7 @@ func (p *publication) answered(first *api.Response) {
 		return
 	}
 	op := p.command.Request.GetPublish()
-	calls := p.frontend.calls
-	weight := weigh(p.command.SizeVT())
-	calls.load.Add(weight)
-	p.frontend.horizons.await(shard.MailboxHash(op.Name, op.CorrelationKey), p.deadline, func(_ int64, ok bool) {
-		calls.load.Add(-weight)
+	p.frontend.horizons.await(shard.MailboxHash(op.Name, op.CorrelationKey), weigh(p.command.SizeVT()), p.deadline, func(_ int64, ok bool) {
 		switch {
 		case ok && isStored:
 			p.send(p.command, wire.Call_WRITE, p.repeated)
@@ -110,9 +106,7 @@ func (f *frontend) getMessage(req *api.Request, done func(*api.Response)) {
 			done(response)
 			return
 		}
-		f.calls.readLoad.Add(1)
 		f.expire(response.GetMessage(), func(later *api.Response) {
-			f.calls.readLoad.Add(-1)
 			if later.GetMessage() != nil {
 				response = later
 			}
@@ -123,14 +117,19 @@ func (f *frontend) getMessage(req *api.Request, done func(*api.Response)) {
 
 // expire has an overdue message marked as expired, if no shard has a claim to it. done gets its new status, or nil if some shard does not answer.
 func (f *frontend) expire(status *api.MessageStatus, done func(*api.Response)) {
-	f.horizons.await(shard.MailboxHash(status.Name, status.CorrelationKey), f.runtime.Now()+expiryTimeout, func(horizon int64, ok bool) {
+	f.horizons.await(shard.MailboxHash(status.Name, status.CorrelationKey), weigh(status.SizeVT()), f.runtime.Now()+expiryTimeout, func(horizon int64, ok bool) {
 		if !ok {
 			done(nil)
 			return
 		}
+		f.calls.readLoad.Add(1)
 		f.router.Send(&router.Request{
 			To: router.Slot(keys.Slot(status.Key)), Body: marshal(&record.Command{Expiry: &record.Expiry{Message: status.Key, Horizon: horizon}}),
-			Deadline: f.runtime.Now() + expiryTimeout, Done: func(reply *wire.Reply) { done(reply.GetResponse()) },
+			Deadline: f.runtime.Now() + expiryTimeout,
+			Done: func(reply *wire.Reply) {
+				f.calls.readLoad.Add(-1)
+				done(reply.GetResponse())
+			},
 		})
 	})
 }

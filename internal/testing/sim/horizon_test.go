@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -140,13 +141,7 @@ func TestOnlyAMessageThatATimedWaitMayYetTakeNeedsEveryShard(t *testing.T) {
 		withSleepers(t, seed, func(w *world) {
 			dead := w.groups()[1].nodes[:2]
 			isLive := func(g group) bool { return !slices.Contains(g.nodes, dead[0]) || !slices.Contains(g.nodes, dead[1]) }
-			liveBox := func() string {
-				for {
-					if box := w.fresh("box"); isLive(w.shardOfBox(box)) {
-						return box
-					}
-				}
-			}
+			liveBox := func() string { return w.boxOutside(dead) }
 			var awake sleeper
 			for awake.key == 0 || !isLive(w.shardOf(record.Key(awake.key))) {
 				awake.box = liveBox()
@@ -193,4 +188,90 @@ func TestAWorkersMessagesAreTakenAlthoughTheStartIsNotAcknowledged(t *testing.T)
 		})
 	})
 	knownissue.Expect(t, "unacknowledged-wait", func(t testing.TB) { require.Zero(t, missed) })
+}
+
+// withOneShardDown kills two replicas of a shard, and gives f a live node and a source of correlation keys on live shards.
+func (w *world) withOneShardDown(f func(via *node, liveBox func() string)) {
+	dead := w.groups()[1].nodes[:2]
+	defer w.stopAll(record.Kill, dead...)()
+	w.sleep(10 * time.Second)
+	f(w.others(dead...)[0], func() string { return w.boxOutside(dead) })
+}
+
+// boxOutside returns a correlation key whose shard does not depend on two nodes.
+func (w *world) boxOutside(pair []*node) string {
+	for {
+		box := w.fresh("box")
+		if nodes := w.shardOfBox(box).nodes; !slices.Contains(nodes, pair[0]) || !slices.Contains(nodes, pair[1]) {
+			return box
+		}
+	}
+}
+
+func TestPublicationsThatWaitForAShardCrowdOutNoOtherRequest(t *testing.T) {
+	t.Parallel()
+	withSleepers(t, 1, func(w *world) {
+		w.withOneShardDown(func(via *node, liveBox func() string) {
+			senders := taskGroup{scheduler: &w.scheduler}
+			for range 45 {
+				req := publication("paid", liveBox(), time.Hour)
+				req.GetPublish().Variables = fmt.Appendf(nil, `{"note":%q}`, strings.Repeat("x", 1_000_000))
+				senders.spawn(func() { w.exchange(via, req) })
+				w.sleep(100 * time.Millisecond)
+			}
+			_, response := w.exchange(via, &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "sleeper", BusinessId: liveBox()}}})
+			w.must(response.GetCode() == api.Code_OK, "a start on a live shard got %v", response)
+			w.must(w.eventually(time.Minute, senders.idle), "a publication was never answered")
+		})
+	})
+}
+
+func TestANodeThatHasMissedADeploymentStillAsksEveryShard(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "restart", func(t *testing.T, seed uint64) {
+		withSleepers(t, seed, func(w *world) {
+			dead := w.groups()[1].nodes[:2]
+			late := w.others(dead...)[0]
+			restart := w.stop(record.Kill, late)
+			w.deploy(sketched("reader", "nap: intermediateCatchEvent; duration PT1S\nread: receiveTask; message letter =box\nstart -> nap -> read"))
+			w.sleep(5 * time.Second)
+			box := w.boxOutside(dead)
+			defer w.stopAll(record.Kill, dead...)()
+			restart()
+			senders := taskGroup{scheduler: &w.scheduler}
+			for range 200 {
+				senders.spawn(func() {
+					_, response := w.exchange(late, publication("letter", box, time.Hour))
+					w.must(response == nil || response.Code != api.Code_OK, "a message was acknowledged without word from a shard")
+				})
+				w.sleep(5 * time.Millisecond)
+			}
+			w.must(w.eventually(time.Minute, senders.idle), "a publication was never answered")
+		})
+	})
+}
+
+// Each publication is logged twice in its own shard. No other shard has any part in them, apart from the queries.
+func TestAShardsQueriesDoNotGrowWithThePublications(t *testing.T) {
+	t.Parallel()
+	withSleepers(t, 1, func(w *world) {
+		const lasting = 500 * time.Millisecond
+		box := w.fresh("box")
+		bystander := w.groups()[1]
+		for w.shardOfBox(box).id == bystander.id {
+			box = w.fresh("box")
+		}
+		applied := func() uint64 { return bystander.nodes[0].replica(bystander.id).Applied }
+		before := applied()
+		began := w.now
+		senders := taskGroup{scheduler: &w.scheduler}
+		for w.now-began < lasting {
+			senders.spawn(func() { w.exchange(w.nodes[0], publication("paid", box, time.Hour)) })
+			w.sleep(200 * time.Microsecond)
+		}
+		w.must(w.eventually(time.Minute, senders.idle), "a publication was never answered")
+		rounds := uint64((w.now - began) / (time.Duration(len(w.layout().Shards)) * time.Millisecond))
+		entries := applied() - before
+		w.must(0 < entries && entries <= rounds, "a shard has logged %d entries, and there was time for %d rounds", entries, rounds)
+	})
 }
