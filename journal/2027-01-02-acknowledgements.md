@@ -7,7 +7,7 @@ might lead to a signal wait. Each gap in that list lost a message, and each repa
 - A publication is answered when every process that was known to wait has taken it, and the takers' next waits are in place.
 - A broadcast is answered when it has been delivered, and the receivers' next waits are in place.
 - A request whose step throws a signal waits for that signal's deliveries.
-- A wait that a timer opens has no request to hold, so [the publication asks every shard](2027-01-02-bug-timer-message-signal.md) instead.
+- A wait that a timer opens has no request to hold, so [the publication asks every shard](2027-01-02-bug-timer-message-signal.md) instead. So does one for a wait that opens beside a job.
 
 `shard/barrier.go` and `shard/message_barrier.go` have the protocol. The marks `Followed` and `Reopens`, the flags and counts that carried them to the mailboxes, and
 the settling of earlier subscriptions at a deployment are deleted.

@@ -10,3 +10,5 @@ The mark is stored, so a later outage cannot make it read as buffered again.
 **Test.** `TestAMessageThatWillBeDeliveredDoesNotReadExpired` and `FuzzAnExpiredMessageIsNeverDelivered` in `internal/shard`, and `TestAMessageReadsExpiredOnlyOnceNoWaitCanTakeIt` in the simulation, fail without the fix. Both forms of the reproduction hold.
 
 **Cost.** The first read of an expired message takes a round and a commit. While any shard is down it takes 2 s, and says `BUFFERED`.
+
+**Review.** Reads that waited for a dead shard used up the room of all other reads, and now share the bound of the publications that wait. The rest was read, and the simulation's test was run at more seeds.

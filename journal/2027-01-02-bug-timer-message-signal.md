@@ -10,9 +10,9 @@ A node asks in rounds, each for all its requests, so a shard's work does not gro
 
 **Test.** `TestAMessageForAWaitThatATimerOpenedIsTakenBeforeItIsAcknowledged` and its neighbours in `internal/testing/sim/horizon_test.go`, and `TestNothingOvertakesAMessageForAWaitThatATimerOpened` in `internal/shard`, fail without the fix. The reproduction now gets 504 during the outage, and its instance completes.
 
-**Cost.** A publication of such a name takes one more commit if it is taken. Otherwise it takes two more and a round, and is unknown while any shard is down. A node begins a round at most once a millisecond for each shard.
+**Cost.** A publication of such a name takes one more commit if it is taken. Otherwise it takes two more and a round, and is [unknown while any shard is down](2027-01-02-bug-publication-needs-every-shard.md). A node begins a round at most once a millisecond for each shard.
 Every wait for a key on another shard writes and deletes one more row. Commands, receipts, mailboxes and deployments have new fields.
 
-**Review.** Two things broke, and are mended. A restarted node acknowledged publications by its old catalog, and now holds them, like starts, until it has heard what is deployed (`TestANodeThatHasMissedADeploymentStillAsksEveryShard`).
+**Review.** Three things broke, and are mended. The analysis missed a wait behind a buffered message for the process's own event subprocess. A restarted node acknowledged publications by its old catalog, and now holds them, like starts, until it has heard what is deployed (`TestANodeThatHasMissedADeploymentStillAsksEveryShard`).
 Publications that waited for one dead shard had starts refused on all the others, and now have a bound of their own (`TestPublicationsThatWaitForAShardCrowdOutNoOtherRequest`).
-The analysis held against what random models do, and rounds held across pages and splits and under a count of their queries. Restores and the sandbox's clock were only read.
+Otherwise the analysis held against what random models do (`FuzzAPromptLeadsToNothingBeyondItsReach`), and rounds held across pages and splits and under a count of their queries. Restores and the sandbox's clock were only read.

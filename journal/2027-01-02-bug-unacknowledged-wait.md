@@ -4,10 +4,12 @@
 
 **Cause.** This is what remains of [timer-message-signal](2027-01-02-bug-timer-message-signal.md). The request that opens a wait is held until the mailbox knows, but a worker or a reader can learn of the wait sooner.
 
-**Still open.** Asking every shard for every message name was built, and passed the test. It was withdrawn, because every message that comes before its wait then gets 504 while any one shard of the cluster is down, in every model.
-That breaks P9 for all users, in return for a case in which the sender acts on a request that nobody has been told is done.
-Holding a job back until its instance's waits are known to their mailboxes has not been tried. It would cover workers but not readers, and would stop those jobs while the key's shard is down.
+**Fix.** A wait that is attached to a job, or opens on a path parallel to one, counts like one that a timer opens (`internal/model/bpmn/beside_jobs.go`). A publication of its name asks every shard unless it is taken.
 
-**Test.** `TestAWorkersMessagesAreTakenAlthoughTheStartIsNotAcknowledged` in `internal/testing/sim/horizon_test.go` is expected to fail.
+**Still open.** A sender can still know of a wait before its mailbox does if it reads the journal, sees a batch operation end, or works for another instance or for a path that did not fork from the wait's.
+A node that a deployment named as not reached does not know of that deployment's waits, and the analysis does not follow an instance that is migrated to another process out to its caller or its key.
+Asking every shard for every message name covers all of these. It was built and withdrawn, because [every early message then gets 504](2027-01-02-bug-publication-needs-every-shard.md) while any one shard is down, in every model.
 
-**Cost.** None.
+**Test.** `TestAWorkersMessagesAreTakenAlthoughTheStartIsNotAcknowledged` in `internal/testing/sim/horizon_test.go` fails without the fix. `TestAReadersMessagesAreTakenAlthoughTheResultIsNotAcknowledged` is expected to fail.
+
+**Cost.** Publications of these names cost what those behind a timer do: more commits, and 504 while any shard is down if nobody takes them. A deployment has a new field.

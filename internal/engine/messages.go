@@ -17,7 +17,7 @@ import (
 // expiryTimeout is how long the read of an overdue message waits to learn that it has expired. It covers an election.
 const expiryTimeout = 2 * time.Second
 
-// A publication is a client's message on its way to its mailbox. If a timer may have opened a wait for it of which the
+// A publication is a client's message on its way to its mailbox. If it may have a wait of which the
 // mailbox has not heard, it is sent a second time; see shard/message_horizon.go.
 type publication struct {
 	frontend *frontend
@@ -26,15 +26,15 @@ type publication struct {
 	deadline time.Duration
 	done     func(*api.Response)
 
-	// timedWaiters has the processes in which a timer can open a wait for it, and takers those that are known to have taken it.
-	timedWaiters, takers []string
+	// waiters has the processes that may have such a wait, and takers those that are known to have taken it.
+	waiters, takers []string
 }
 
 func (f *frontend) publish(m *catalog.Map, cmd *record.Command, deadline time.Duration, done func(*api.Response)) {
 	op := cmd.Request.GetPublish()
-	p := &publication{frontend: f, command: cmd, kind: wire.Call_WRITE, deadline: deadline, done: done, timedWaiters: m.TimedWaiters(op.Name)}
+	p := &publication{frontend: f, command: cmd, kind: wire.Call_WRITE, deadline: deadline, done: done, waiters: m.UnheardWaiters(op.Name)}
 	cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.CorrelationKey, cmd.Request.RequestId))
-	cmd.AwaitsHorizon = len(p.timedWaiters) > 0
+	cmd.AwaitsHorizon = len(p.waiters) > 0
 	answered := p.answered
 	// The shard decides what a message starts. This node's cache of the catalog only decides how it is admitted.
 	cmd.Definitions = m.StartedBy(op.Name)
@@ -67,7 +67,7 @@ func (p *publication) answered(first *api.Response) {
 	isStored := first.Code == api.Code_OK
 	hasNoReceiver := first.Code == api.Code_NOT_FOUND && p.command.Request.GetPublish().NeedsReceiver
 	mayYetTake := func(processID string) bool { return !slices.Contains(p.takers, processID) }
-	if !isStored && !hasNoReceiver || !slices.ContainsFunc(p.timedWaiters, mayYetTake) {
+	if !isStored && !hasNoReceiver || !slices.ContainsFunc(p.waiters, mayYetTake) {
 		p.done(first)
 		return
 	}
@@ -81,7 +81,7 @@ func (p *publication) answered(first *api.Response) {
 		case isStored:
 			p.done(unheardWait())
 		default:
-			p.done(api.RefuseForNow(api.Code_UNAVAILABLE, "a timer may have opened a wait for this message on a shard that does not answer"))
+			p.done(api.RefuseForNow(api.Code_UNAVAILABLE, "an instance may be waiting for this message on a shard that does not answer"))
 		}
 	})
 }
@@ -96,7 +96,7 @@ func (p *publication) repeated(response *api.Response) {
 
 func unheardWait() *api.Response {
 	return api.Failure(api.Code_UNKNOWN,
-		"the message is stored, but a timer may have opened a wait for it on a shard that has not answered in time: repeat it with the same request id")
+		"the message is stored, but an instance may be waiting for it on a shard that has not answered in time: repeat it with the same request id")
 }
 
 // getMessage reads a message's status.

@@ -12,7 +12,7 @@ import (
 // unheardClaims lists the claims to messages of which their mailboxes may not have heard. It owns tableUnheard.
 //
 // The problem: a mailbox cannot tell a wait that it has not heard of from no wait at all. A request that opens a wait is held until
-// the mailbox has heard, but a timer is not. So on its own the mailbox can neither say that a message has
+// the mailbox has heard, but a timer is not, nor a job that the same step creates. So on its own the mailbox can neither say that a message has
 // expired, nor that a publication has reached all who were waiting for it.
 //
 // The invariant: a shard has a row for each envelope in its outbox that may be the first news of a claim. A mailbox's
@@ -24,8 +24,8 @@ import (
 //     engine/horizon.go. Being logged, a query comes after every entry with an earlier time.
 //  2. A message whose time to live is over reads as buffered and overdue. The node then finds the horizon, and
 //     logs it in an Expiry. If it lies after the message's expiry, the message reads as expired from then on.
-//  3. A publication is marked if a timer can open a wait for its name. Its reply lists the processes that have taken it.
-//  4. If one is missing in which a timer can do so, the node waits until the horizon has passed the publication, and repeats it.
+//  3. A publication is marked if a wait for its name can open behind a timer or beside a job. Its reply lists the processes that have taken it.
+//  4. If one is missing that can have such a wait, the node waits until the horizon has passed the publication, and repeats it.
 //     The repeat waits for the offers that have been made meanwhile, and so for all that they lead to.
 type unheardClaims struct {
 	*state

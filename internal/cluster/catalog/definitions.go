@@ -99,14 +99,14 @@ type starts struct {
 	// timed has the ids of the processes of which any version has a timer start event.
 	timed        []string
 	barrierPaths uint32
-	// timedWaits has, for each message name, the processes in which a timer can open a wait for it.
-	timedWaits map[string][]string
+	// unheardWaits has, for each message name, what UnheardWaiters returns.
+	unheardWaits map[string][]string
 }
 
 func (m *Map) indexStarts() {
 	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses(), barrierPaths: m.findBarrierPaths()}
 	m.caught = map[string]bool{}
-	m.timedWaits = m.findTimedWaits()
+	m.unheardWaits = m.findUnheardWaits()
 	for _, d := range m.definitions {
 		for _, name := range d.MessageCatches {
 			m.caught[name] = true

@@ -194,11 +194,7 @@ func (e *Element) consequences(leads func(cause, effect moment)) {
 		leads(hearing(e), hearing(e.Scope))
 		e.handlings(leads)
 	}
-	for _, catch := range e.Catches {
-		if catch.Trigger.Kind == Message { // It may be in the inbox already.
-			leads(entering(e), ending(catch))
-		}
-	}
+	e.earlyMessages(leads)
 	for _, f := range e.Outgoing {
 		leads(ending(e), entering(f.Target))
 	}
@@ -215,6 +211,15 @@ func (e *Element) consequences(leads func(cause, effect moment)) {
 	leads(ending(e), joining(e.Scope))
 	if e.Kind == InclusiveGateway && e.Entry != nil {
 		leads(joining(e.Scope), entering(e))
+	}
+}
+
+// earlyMessages lets e's activation end its message catches, because their messages may be in the inbox or a mailbox already.
+func (e *Element) earlyMessages(leads func(cause, effect moment)) {
+	for _, catch := range e.Catches {
+		if catch.Trigger.Kind == Message {
+			leads(entering(e), ending(catch))
+		}
 	}
 }
 

@@ -36,12 +36,18 @@ var jumping = moment{nil, "jump"}
 func (p *Process) Reaches() (reaches [PromptCount]Reach) {
 	effects := map[moment][]moment{}
 	leads := func(cause, effect moment) { effects[cause] = append(effects[cause], effect) }
-	p.edges(leads)
-	p.jumpEdges(leads)
+	p.reachEdges(leads)
 	for prompt, sources := range p.promptedMoments() {
 		reaches[prompt] = p.reachOf(connected(sources, effects))
 	}
 	return reaches
+}
+
+// reachEdges adds to edges those that markGoals does without.
+func (p *Process) reachEdges(leads func(cause, effect moment)) {
+	p.edges(leads)
+	p.jumpEdges(leads)
+	p.Elements[0].earlyMessages(leads)
 }
 
 // jumpEdges lets each throw and compensation lead to all that any of them can.

@@ -128,6 +128,7 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			ListensAtStart:       process.ListensAtStart(),
 			ListensAfterCall:     process.ListensAfterCall(),
 			Reaches:              reachesOf(process),
+			MessagesBesideJobs:   process.MessagesBesideJobs(),
 		}
 		if start := process.NoneStart; start != nil && start.StartForm != nil && start.StartForm.ID.Static != "" {
 			form := start.StartForm

@@ -738,9 +738,11 @@ type Deployed struct {
 	Excerpt   []uint32 `protobuf:"varint,190,rep,packed,name=excerpt,proto3" json:"excerpt,omitempty"`
 	ParseWork int64    `protobuf:"varint,191,opt,name=parse_work,json=parseWork,proto3" json:"parse_work,omitempty"`
 	// What each kind of event can lead to without a further request, by bpmn.Prompt.
-	Reaches       []*Reach `protobuf:"bytes,200,rep,name=reaches,proto3" json:"reaches,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reaches []*Reach `protobuf:"bytes,200,rep,name=reaches,proto3" json:"reaches,omitempty"`
+	// The names of the messages for which a step that creates a job can open a wait.
+	MessagesBesideJobs []string `protobuf:"bytes,201,rep,name=messages_beside_jobs,json=messagesBesideJobs,proto3" json:"messages_beside_jobs,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Deployed) Reset() {
@@ -867,6 +869,13 @@ func (x *Deployed) GetParseWork() int64 {
 func (x *Deployed) GetReaches() []*Reach {
 	if x != nil {
 		return x.Reaches
+	}
+	return nil
+}
+
+func (x *Deployed) GetMessagesBesideJobs() []string {
+	if x != nil {
+		return x.MessagesBesideJobs
 	}
 	return nil
 }
@@ -1414,7 +1423,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
 	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xc6\x04\n" +
+	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xf9\x04\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -1433,7 +1442,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
 	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\x124\n" +
-	"\areaches\x18\xc8\x01 \x03(\v2\x19.millrace.record.v1.ReachR\areaches\"g\n" +
+	"\areaches\x18\xc8\x01 \x03(\v2\x19.millrace.record.v1.ReachR\areaches\x121\n" +
+	"\x14messages_beside_jobs\x18\xc9\x01 \x03(\tR\x12messagesBesideJobs\"g\n" +
 	"\x05Reach\x12\x1a\n" +
 	"\bmessages\x18\x01 \x03(\tR\bmessages\x12\x16\n" +
 	"\x06throws\x18\x02 \x01(\bR\x06throws\x12\x14\n" +

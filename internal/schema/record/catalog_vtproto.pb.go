@@ -775,6 +775,17 @@ func (m *Deployed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MessagesBesideJobs) > 0 {
+		for iNdEx := len(m.MessagesBesideJobs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MessagesBesideJobs[iNdEx])
+			copy(dAtA[i:], m.MessagesBesideJobs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MessagesBesideJobs[iNdEx])))
+			i--
+			dAtA[i] = 0xc
+			i--
+			dAtA[i] = 0xca
+		}
+	}
 	if len(m.Reaches) > 0 {
 		for iNdEx := len(m.Reaches) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Reaches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1767,6 +1778,12 @@ func (m *Deployed) SizeVT() (n int) {
 	if len(m.Reaches) > 0 {
 		for _, e := range m.Reaches {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.MessagesBesideJobs) > 0 {
+		for _, s := range m.MessagesBesideJobs {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4335,6 +4352,38 @@ func (m *Deployed) UnmarshalVT(dAtA []byte) error {
 			if err := m.Reaches[len(m.Reaches)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 201:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MessagesBesideJobs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MessagesBesideJobs = append(m.MessagesBesideJobs, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -154,7 +154,7 @@ type Command struct {
 	Referred bool `protobuf:"varint,34,opt,name=referred,proto3" json:"referred,omitempty"`
 	// The envelope's sender has no room to wait for a barrier to end; see Receipt.ask_again.
 	SkipBarrierWait bool `protobuf:"varint,35,opt,name=skip_barrier_wait,json=skipBarrierWait,proto3" json:"skip_barrier_wait,omitempty"`
-	// A timer may open a wait for this message, so it is published again once the horizon has passed it; see Receipt.takers.
+	// This message may have a wait of which its mailbox has not heard, so it is published again once the horizon has passed it; see Receipt.takers.
 	AwaitsHorizon bool `protobuf:"varint,200,opt,name=awaits_horizon,json=awaitsHorizon,proto3" json:"awaits_horizon,omitempty"`
 	// The form that the binding of an envelope names, if it is deployed.
 	FormKey       uint64          `protobuf:"varint,190,opt,name=form_key,json=formKey,proto3" json:"form_key,omitempty"`

@@ -187,7 +187,54 @@ func TestAWorkersMessagesAreTakenAlthoughTheStartIsNotAcknowledged(t *testing.T)
 			}
 		})
 	})
+	require.Zero(t, missed)
+}
+
+// The job comes before the wait here. Its result is not acknowledged, but the journal shows that the wait is open.
+func TestAReadersMessagesAreTakenAlthoughTheResultIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
+	missed := 0
+	withSleepers(t, 1, func(w *world) {
+		w.deploy(sketched("asker", "ask: serviceTask; job ask\nfirst: receiveTask; message first =box\nsecond: receiveTask; message second =box\n"+
+			"start -> ask -> first -> second"))
+		all(w, slices.Repeat(w.nodes, 30), func(*node) { w.startWith("asker", fmt.Sprintf(`{"box":%q}`, w.fresh("box"))) })
+		var jobs []*api.Job
+		w.must(w.eventually(time.Minute, func() bool {
+			jobs = append(jobs, w.activate("ask", 150)...)
+			return len(jobs) >= 150
+		}), "some jobs were not handed out")
+		faults := taskGroup{scheduler: &w.scheduler}
+		faults.spawn(func() { separations["partition"](w) })
+		w.sleep(3 * time.Second)
+		all(w, jobs, func(job *api.Job) {
+			var variables struct{ Box string }
+			require.NoError(t, json.Unmarshal(job.Variables, &variables))
+			faults.spawn(func() {
+				w.command(&api.Request{Op: &api.Request_CompleteJob{CompleteJob: &api.CompleteJob{JobKey: job.Key}}})
+			})
+			w.must(w.eventually(time.Minute, func() bool { return w.countEvents(record.Key(job.InstanceKey), record.MessageWaitOpened) > 0 }), "no wait opens")
+			w.command(publication("first", variables.Box, time.Hour))
+			second := w.command(publication("second", variables.Box, 0)).Key
+			w.must(w.eventually(time.Minute, faults.idle), "the fault never ended")
+			w.sleep(15 * time.Second)
+			if w.messageState(second) != api.MessageStatus_DELIVERED {
+				missed++
+			}
+		})
+	})
 	knownissue.Expect(t, "unacknowledged-wait", func(t testing.TB) { require.Zero(t, missed) })
+}
+
+func TestAPublicationOnALiveShardIsAcknowledgedWhileAnotherShardIsDown(t *testing.T) {
+	t.Parallel()
+	var response *api.Response
+	withSleepers(t, 1, func(w *world) {
+		w.withOneShardDown(func(via *node, liveBox func() string) {
+			_, response = w.exchange(via, publication("paid", liveBox(), time.Hour))
+		})
+	})
+	require.NotNil(t, response)
+	knownissue.Expect(t, "publication-needs-every-shard", func(t testing.TB) { require.Equal(t, api.Code_OK, response.Code) })
 }
 
 // withOneShardDown kills two replicas of a shard, and gives f a live node and a source of correlation keys on live shards.

@@ -6,10 +6,10 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 )
 
-// TimedWaiters returns the ids of the processes in which a timer, of any instance, can lead to a wait for a
-// message name. No request is held until the mailbox has heard of such a wait.
-func (m *Map) TimedWaiters(name string) []string {
-	return slices.Concat(m.timedWaits[name], m.timedWaits[""]) // The empty name stands for an expression.
+// UnheardWaiters returns the ids of the processes in which a sender can rely on a wait for a message name before its mailbox has heard of it.
+// Either a timer, of any instance, can lead to the wait, so that no request is held for it, or it can open beside a job, whose worker does not wait for that request.
+func (m *Map) UnheardWaiters(name string) []string {
+	return slices.Concat(m.unheardWaits[name], m.unheardWaits[""]) // The empty name stands for an expression.
 }
 
 // timerEffects says how timers can move instances other than their own. It does not tell signals or
@@ -18,7 +18,21 @@ type timerEffects struct {
 	throws, calls, endsChild bool
 }
 
-// findTimedWaits looks at all versions, since instances stay on theirs.
+// findUnheardWaits looks at all versions, since instances stay on theirs.
+func (m *Map) findUnheardWaits() map[string][]string {
+	waits := m.findTimedWaits()
+	for _, d := range m.definitions {
+		for _, name := range d.MessagesBesideJobs {
+			waits[name] = append(waits[name], d.Definition.GetProcessId())
+		}
+	}
+	for name, ids := range waits {
+		slices.Sort(ids)
+		waits[name] = slices.Compact(ids)
+	}
+	return waits
+}
+
 func (m *Map) findTimedWaits() map[string][]string {
 	called := map[string]bool{}
 	for _, d := range m.definitions {
@@ -62,10 +76,6 @@ func (m *Map) followTimers(known timerEffects, called map[string]bool) (waits ma
 	}
 	for _, d := range m.definitions {
 		follow(d, bpmn.VacancyPrompt, exits[d.Definition.GetProcessId()])
-	}
-	for name, ids := range waits {
-		slices.Sort(ids)
-		waits[name] = slices.Compact(ids)
 	}
 	return waits, found
 }
