@@ -10,3 +10,5 @@
 
 **Cost.** A shard's first wait for a name takes one more exchange with the name's shard for each 16,384 signals within the dedup window, and the request that opens it waits too.
 The shard stores 8 bytes for each of them. So as not to fetch them often, it stays in the directory for up to 8 minutes after its last wait. Three records have new fields.
+
+**Review.** Splits of both shards, accepted losses in both, a late repeat of a page and a new signal were put between two pages, and the fix held (`TestANamesPastIsCompleteWhateverHappensBetweenItsPages`). A shard whose accepted loss includes a signal's delivery takes a repeat of that signal for new, as it did before.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -77,6 +78,53 @@ func TestASignalWaitOpensOnlyWithTheLastPageOfItsNamesPast(t *testing.T) {
 	require.True(t, c.hasEvent(key, "SIGNAL_WAIT_OPENED"))
 	c.cancelAll()
 	c.mustLeaveNothing()
+}
+
+// A signal is also sent between two pages, with an id that belongs in the first.
+func TestANamesPastIsCompleteWhateverHappensBetweenItsPages(t *testing.T) {
+	for name, fault := range map[string]func(c *losingCluster, key uint64){
+		"a split below the instance":  func(c *losingCluster, key uint64) { c.splitAt(keys.Slot(key)) },
+		"a split above the instance":  func(c *losingCluster, key uint64) { c.splitAt(keys.Slot(key) + 1) },
+		"a split of the name's shard": func(c *losingCluster, _ uint64) { c.splitAt(keys.SlotOf(testSalt, "s1")) },
+		"a page that is asked for twice": func(c *losingCluster, key uint64) {
+			request := c.home(key).outbox()[0]
+			late := c.deliver(request)
+			c.deliverOnce()
+			c.commit(c.home(key), late)
+		},
+		"a loss in the name's shard": func(c *losingCluster, _ uint64) {
+			c.lose(1, c.deliverOnce)
+			c.repair()
+		},
+		"a loss in the instance's shard": func(c *losingCluster, _ uint64) {
+			c.deliverOnce() // The loss is to be of a page alone, and not of the signal too.
+			c.lose(2, c.deliverOnce)
+			c.repair()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newLosingCluster(t, "news: intermediateCatchEvent; signal s1\nstart -> news -> news")
+			earlier := c.broadcastMany(2*maxPast + 100)
+			key := c.must("r", "k2", start("p", "", nil))
+			c.deliverOnce()
+			between := c.command("a", "", broadcast("s1", nil))
+			c.submit(between)
+			require.False(t, c.hasEvent(key, "SIGNAL_WAIT_OPENED"))
+			fault(c, key)
+			c.settle()
+
+			before := c.signalsReceivedBy(key)
+			require.Subset(t, []string{"a"}, before)
+			for n := 0; n < len(earlier); n += 997 {
+				c.commit(c.home(key), fallback(earlier[n], c.home(key)))
+			}
+			c.commit(c.home(key), fallback(between, c.home(key)))
+			c.commit(c.home(key), fallback(c.command("new", "", broadcast("s1", nil)), c.home(key)))
+			c.settle()
+			require.Equal(t, append(before, "new"), c.signalsReceivedBy(key))
+		})
+	}
 }
 
 func TestTheRefusalOfASignalDoesNotDenyItsFallbackBroadcast(t *testing.T) {
