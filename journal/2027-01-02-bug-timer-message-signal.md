@@ -13,6 +13,6 @@ A node asks in rounds, each for all its requests, so a shard's work does not gro
 **Cost.** A publication of such a name takes one more commit if it is taken. Otherwise it takes two more and a round, and is [unknown while any shard is down](2027-01-02-bug-publication-needs-every-shard.md). A node begins a round at most once a millisecond for each shard.
 Every wait for a key on another shard writes and deletes one more row. Commands, receipts, mailboxes and deployments have new fields.
 
-**Review.** Three things broke, and are mended. The analysis missed a wait behind a buffered message for the process's own event subprocess. A restarted node acknowledged publications by its old catalog, and now holds them, like starts, until it has heard what is deployed (`TestANodeThatHasMissedADeploymentStillAsksEveryShard`).
+**Review.** Three things broke, and are mended. The analysis missed a wait behind a buffered message for the process's own event subprocess. A node that had missed a deployment did not ask, so each shard now keeps those names with its start events and tells the node, for two more reads of a row (`TestANodeThatHasMissedADeploymentStillAsksEveryShard`).
 Publications that waited for one dead shard had starts refused on all the others, and now have a bound of their own (`TestPublicationsThatWaitForAShardCrowdOutNoOtherRequest`).
 Otherwise the analysis held against what random models do (`FuzzAPromptLeadsToNothingBeyondItsReach`), and rounds held across pages and splits and under a count of their queries. Restores and the sandbox's clock were only read.

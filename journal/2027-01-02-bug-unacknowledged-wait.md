@@ -7,7 +7,7 @@
 **Fix.** A wait that is attached to a job, or opens on a path parallel to one, counts like one that a timer opens (`internal/model/bpmn/beside_jobs.go`). A publication of its name asks every shard unless it is taken.
 
 **Still open.** A sender can still know of a wait before its mailbox does if it reads the journal, sees a batch operation end, or works for another instance or for a path that did not fork from the wait's.
-A node that a deployment named as not reached does not know of that deployment's waits, and the analysis does not follow an instance that is migrated to another process out to its caller or its key.
+Nobody asks for the waits of a deployment that has reached neither the receiving node nor the key's shard, and the analysis does not follow an instance that is migrated to another process out to its caller or its key.
 Asking every shard for every message name covers all of these. It was built and withdrawn, because [every early message then gets 504](2027-01-02-bug-publication-needs-every-shard.md) while any one shard is down, in every model.
 
 **Test.** `TestAWorkersMessagesAreTakenAlthoughTheStartIsNotAcknowledged` in `internal/testing/sim/horizon_test.go` fails without the fix. `TestAReadersMessagesAreTakenAlthoughTheResultIsNotAcknowledged` is expected to fail.

@@ -216,11 +216,7 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		}
 		return
 	case *api.Request_Publish:
-		if f.settled.Load() {
-			f.publish(m, cmd, deadline, done)
-		} else {
-			f.parking.park(req, deadline, done)
-		}
+		f.publish(m, cmd, deadline, done)
 		return
 	case *api.Request_Broadcast:
 		cmd.Slot = keys.SlotOf(m.Salt, op.Broadcast.Name)

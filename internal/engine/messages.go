@@ -26,8 +26,10 @@ type publication struct {
 	deadline time.Duration
 	done     func(*api.Response)
 
-	// waiters has the processes that may have such a wait, and takers those that are known to have taken it.
-	waiters, takers []string
+	// waiters has the processes that may have such a wait, as far as this node knows.
+	waiters []string
+	// receipt is that of the last answer, or nil.
+	receipt *record.Receipt
 }
 
 func (f *frontend) publish(m *catalog.Map, cmd *record.Command, deadline time.Duration, done func(*api.Response)) {
@@ -57,7 +59,7 @@ func (p *publication) send(cmd *record.Command, kind wire.Call_Kind, done func(*
 			p.send(shard.Referred(cmd, f.catalog.Map().Salt), wire.Call_WRITE, done)
 			return
 		}
-		p.takers = receipt.GetTakers()
+		p.receipt = receipt
 		done(response)
 	})
 }
@@ -66,8 +68,7 @@ func (p *publication) send(cmd *record.Command, kind wire.Call_Kind, done func(*
 func (p *publication) answered(first *api.Response) {
 	isStored := first.Code == api.Code_OK
 	hasNoReceiver := first.Code == api.Code_NOT_FOUND && p.command.Request.GetPublish().NeedsReceiver
-	mayYetTake := func(processID string) bool { return !slices.Contains(p.takers, processID) }
-	if !isStored && !hasNoReceiver || !slices.ContainsFunc(p.waiters, mayYetTake) {
+	if !isStored && !hasNoReceiver || !p.needsHorizon() {
 		p.done(first)
 		return
 	}
@@ -84,6 +85,11 @@ func (p *publication) answered(first *api.Response) {
 			p.done(api.RefuseForNow(api.Code_UNAVAILABLE, "an instance may be waiting for this message on a shard that does not answer"))
 		}
 	})
+}
+
+func (p *publication) needsHorizon() bool {
+	mayYetTake := func(processID string) bool { return !slices.Contains(p.receipt.GetTakers(), processID) }
+	return p.receipt.GetNeedsHorizon() || slices.ContainsFunc(p.waiters, mayYetTake)
 }
 
 // repeated takes the second answer about a message that is stored, and so cannot be refused unless it has been withdrawn.

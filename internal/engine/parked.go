@@ -13,13 +13,12 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// The parking holds the starts, migrations and publications that the node's cache of the catalog cannot serve yet.
+// The parking holds the starts and migrations that the node's cache of the catalog cannot serve yet.
 //
 // A write normally takes its process definition from the cache, so that it needs no call to the
 // catalog. There are two exceptions. A node that has just started may have missed a deployment, so
-// its starts wait until the cache is settled. So do its publications, for which the cache says whether they need
-// word from every shard. And only the catalog can say that a process does not exist,
-// so a write whose process is not in the cache waits for a refresh.
+// its starts wait until the cache is settled. And only the catalog can say that a process does not
+// exist, so a write whose process is not in the cache waits for a refresh.
 type parking struct {
 	*core
 	// load is the caller's, which parked writes count towards.

@@ -1,10 +1,13 @@
 package shard
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -24,7 +27,7 @@ import (
 //     engine/horizon.go. Being logged, a query comes after every entry with an earlier time.
 //  2. A message whose time to live is over reads as buffered and overdue. The node then finds the horizon, and
 //     logs it in an Expiry. If it lies after the message's expiry, the message reads as expired from then on.
-//  3. A publication is marked if a wait for its name can open behind a timer or beside a job. Its reply lists the processes that have taken it.
+//  3. A publication is marked if a wait for its name can open behind a timer or beside a job, as far as its node or its shard knows. Its reply lists the processes that have taken it.
 //  4. If one is missing that can have such a wait, the node waits until the horizon has passed the publication, and repeats it.
 //     The repeat waits for the offers that have been made meanwhile, and so for all that they lead to.
 type unheardClaims struct {
@@ -114,6 +117,18 @@ func (mb *mailboxTable) expire(expiry *record.Expiry) Result {
 		mb.rows.Put(rows.In(tableMessage).Key(key), mb.encode(msg))
 	}
 	return Result{Message: mb.status(key, msg, mb.meta.Passed)}
+}
+
+// publishBeforeHorizon applies a publication, and tells its node if it needs the horizon. The node may have missed a deployment.
+func (mb *mailboxTable) publishBeforeHorizon(cmd *record.Command, op *api.Publish) Result {
+	waiters := mb.startEvents.unheardWaiters(op.Name)
+	cmd.AwaitsHorizon = cmd.AwaitsHorizon || len(waiters) > 0
+	result := mb.publish(cmd, op)
+	if slices.ContainsFunc(waiters, func(id string) bool { return !slices.Contains(result.Receipt.GetTakers(), id) }) {
+		result.Receipt = cmp.Or(result.Receipt, new(record.Receipt))
+		result.Receipt.NeedsHorizon = true
+	}
+	return result
 }
 
 // takersOf answers a publication that awaits the horizon. The mailbox may have heard of a wait after it had the message.

@@ -372,7 +372,7 @@ func (s *Shard) request(cmd *record.Command) Result {
 	case *api.Request_Start:
 		return s.starts.start(cmd, op.Start)
 	case *api.Request_Publish:
-		return s.mailboxes.publish(cmd, op.Publish)
+		return s.mailboxes.publishBeforeHorizon(cmd, op.Publish)
 	case *api.Request_EvaluateConditions:
 		return s.conditionals.evaluate(cmd, op.EvaluateConditions)
 	case *api.Request_Erase:

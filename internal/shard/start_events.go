@@ -44,10 +44,21 @@ func startEventKey(signal bool, name string) rows.Key {
 
 // lookUp returns the keys of the definitions that a name starts.
 func (se *startEventTable) lookUp(signal bool, name string) []uint64 {
+	return se.row(signal, name).GetDefinitions()
+}
+
+// row returns a name's row, or nil.
+func (se *startEventTable) row(signal bool, name string) *record.StartEvent {
 	if se.meta.StartEventsBegun == 0 {
 		return nil
 	}
-	return rows.Load[record.StartEvent](se.rows, startEventKey(signal, name)).GetDefinitions()
+	return rows.Load[record.StartEvent](se.rows, startEventKey(signal, name))
+}
+
+// unheardWaiters returns the processes that may have a wait for a message name of which its mailbox has not heard. No deployment waits
+// for these to be logged, so the receiving node goes by its own cache as well.
+func (se *startEventTable) unheardWaiters(name string) []string {
+	return slices.Concat(se.row(false, name).GetUnheardWaiters(), se.row(false, "").GetUnheardWaiters())
 }
 
 // caught reports whether instances can wait for a message name that also starts a process.
@@ -88,7 +99,7 @@ func (se *startEventTable) update(update *record.StartEvents) {
 	}
 	for _, event := range update.Events {
 		key := startEventKey(event.Signal, event.Name)
-		if len(event.Definitions) > 0 {
+		if len(event.Definitions) > 0 || len(event.UnheardWaiters) > 0 {
 			value, err := event.MarshalVT()
 			rows.Check(err)
 			se.rows.Put(key, value)
@@ -109,7 +120,8 @@ func (se *startEventTable) difference(wanted []*record.StartEvent) (updates []*r
 	isWanted := map[string]bool{}
 	for _, event := range wanted {
 		isWanted[string(startEventKey(event.Signal, event.Name))] = true
-		if !slices.Equal(se.lookUp(event.Signal, event.Name), event.Definitions) || !event.Signal && se.caught(event.Name) != event.Caught {
+		row := se.row(event.Signal, event.Name)
+		if !slices.Equal(row.GetDefinitions(), event.Definitions) || row.GetCaught() != event.Caught || !slices.Equal(row.GetUnheardWaiters(), event.UnheardWaiters) {
 			updates = append(updates, event)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // UnheardWaiters returns the ids of the processes in which a sender can rely on a wait for a message name before its mailbox has heard of it.
@@ -78,4 +79,15 @@ func (m *Map) followTimers(known timerEffects, called map[string]bool) (waits ma
 		follow(d, bpmn.VacancyPrompt, exits[d.Definition.GetProcessId()])
 	}
 	return waits, found
+}
+
+// mayChangeUnheardWaits is called for the sources of each change in turn. It avoids the search through all definitions.
+func (m *Map) mayChangeUnheardWaits(sources []*record.Source) bool {
+	opensWait := func(r *record.Reach) bool { return len(r.Messages) > 0 }
+	for _, source := range sources {
+		for _, p := range source.Processes {
+			m.everUnheard = m.everUnheard || len(p.MessagesBesideJobs) > 0 || slices.ContainsFunc(p.Reaches, opensWait)
+		}
+	}
+	return m.everUnheard && len(sources) > 0
 }

@@ -857,9 +857,11 @@ type StartEvent struct {
 	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Definitions []uint64               `protobuf:"varint,3,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
 	// Instances of some deployed process can also wait for a message of this name.
-	Caught        bool `protobuf:"varint,4,opt,name=caught,proto3" json:"caught,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Caught bool `protobuf:"varint,4,opt,name=caught,proto3" json:"caught,omitempty"`
+	// The processes that may have a wait for it of which its mailbox has not heard. Those of the empty name count for every name.
+	UnheardWaiters []string `protobuf:"bytes,5,rep,name=unheard_waiters,json=unheardWaiters,proto3" json:"unheard_waiters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StartEvent) Reset() {
@@ -918,6 +920,13 @@ func (x *StartEvent) GetCaught() bool {
 		return x.Caught
 	}
 	return false
+}
+
+func (x *StartEvent) GetUnheardWaiters() []string {
+	if x != nil {
+		return x.UnheardWaiters
+	}
+	return nil
 }
 
 // StartEventsProgress says that a shard, whose slots end at last_slot, has all the start events of a version of the catalog.
@@ -2515,6 +2524,8 @@ type Receipt struct {
 	BatchSlotsEnd uint32 `protobuf:"varint,170,opt,name=batch_slots_end,json=batchSlotsEnd,proto3" json:"batch_slots_end,omitempty"`
 	// Answers a publication with awaits_horizon: the ids of the processes that have taken the message.
 	Takers []string `protobuf:"bytes,200,rep,name=takers,proto3" json:"takers,omitempty"`
+	// Answers a publication: by the shard's own start events, it needs the horizon.
+	NeedsHorizon bool `protobuf:"varint,202,opt,name=needs_horizon,json=needsHorizon,proto3" json:"needs_horizon,omitempty"`
 	// Answers a HorizonQuery.
 	Horizon *Horizon `protobuf:"bytes,201,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// This refuses the repeat of a request that is stored. It must not be passed on to the call that stored it.
@@ -2677,6 +2688,13 @@ func (x *Receipt) GetTakers() []string {
 		return x.Takers
 	}
 	return nil
+}
+
+func (x *Receipt) GetNeedsHorizon() bool {
+	if x != nil {
+		return x.NeedsHorizon
+	}
+	return false
 }
 
 func (x *Receipt) GetHorizon() *Horizon {
@@ -6712,13 +6730,14 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x1a\n" +
 	"\bvariable\x18\x02 \x01(\tR\bvariable\x12\x14\n" +
-	"\x05since\x18\x03 \x01(\x04R\x05since\"r\n" +
+	"\x05since\x18\x03 \x01(\x04R\x05since\"\x9b\x01\n" +
 	"\n" +
 	"StartEvent\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\bR\x06signal\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vdefinitions\x18\x03 \x03(\x04R\vdefinitions\x12\x16\n" +
-	"\x06caught\x18\x04 \x01(\bR\x06caught\"[\n" +
+	"\x06caught\x18\x04 \x01(\bR\x06caught\x12'\n" +
+	"\x0funheard_waiters\x18\x05 \x03(\tR\x0eunheardWaiters\"[\n" +
 	"\x13StartEventsProgress\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\"e\n" +
@@ -6875,7 +6894,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"outbox_key\x18\x01 \x01(\fR\toutboxKey\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x125\n" +
 	"\areceipt\x18\x03 \x01(\v2\x1b.millrace.record.v1.ReceiptR\areceipt\x12\x14\n" +
-	"\x05plain\x18\x04 \x01(\bR\x05plain\"\x91\x06\n" +
+	"\x05plain\x18\x04 \x01(\bR\x05plain\"\xb7\x06\n" +
 	"\aReceipt\x123\n" +
 	"\x04past\x18\x01 \x01(\v2\x1f.millrace.record.v1.PastSignalsR\x04past\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\x06R\x06signal\x12\x12\n" +
@@ -6898,7 +6917,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\abacklog\x18\xa0\x01 \x01(\v2!.millrace.record.v1.SignalBacklogR\abacklog\x12\x19\n" +
 	"\acrowded\x18\xa1\x01 \x01(\bR\acrowded\x12'\n" +
 	"\x0fbatch_slots_end\x18\xaa\x01 \x01(\rR\rbatchSlotsEnd\x12\x17\n" +
-	"\x06takers\x18\xc8\x01 \x03(\tR\x06takers\x126\n" +
+	"\x06takers\x18\xc8\x01 \x03(\tR\x06takers\x12$\n" +
+	"\rneeds_horizon\x18\xca\x01 \x01(\bR\fneedsHorizon\x126\n" +
 	"\ahorizon\x18\xc9\x01 \x01(\v2\x1b.millrace.record.v1.HorizonR\ahorizon\x12&\n" +
 	"\x0erefuses_repeat\x18\xbe\x01 \x01(\bR\rrefusesRepeat\"K\n" +
 	"\rSignalBacklog\x12\x12\n" +

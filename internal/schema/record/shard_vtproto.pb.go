@@ -793,6 +793,15 @@ func (m *StartEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnheardWaiters) > 0 {
+		for iNdEx := len(m.UnheardWaiters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnheardWaiters[iNdEx])
+			copy(dAtA[i:], m.UnheardWaiters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnheardWaiters[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.Caught {
 		i--
 		if m.Caught {
@@ -2300,6 +2309,18 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsHorizon {
+		i--
+		if m.NeedsHorizon {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Horizon != nil {
 		size, err := m.Horizon.MarshalToSizedBufferVT(dAtA[:i])
@@ -6255,6 +6276,12 @@ func (m *StartEvent) SizeVT() (n int) {
 	if m.Caught {
 		n += 2
 	}
+	if len(m.UnheardWaiters) > 0 {
+		for _, s := range m.UnheardWaiters {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6885,6 +6912,9 @@ func (m *Receipt) SizeVT() (n int) {
 	if m.Horizon != nil {
 		l = m.Horizon.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NeedsHorizon {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10330,6 +10360,38 @@ func (m *StartEvent) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Caught = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnheardWaiters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnheardWaiters = append(m.UnheardWaiters, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14442,6 +14504,26 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 202:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsHorizon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsHorizon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
