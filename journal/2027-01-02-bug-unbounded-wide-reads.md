@@ -20,3 +20,5 @@ Queues to other nodes, and one log entry, also have bounds that do not shrink wi
 **Test.** `TestAMessageToAnInstancesKeyCostsTheSameAtAnyWidth` in `internal/shard/journal_pages_test.go` fails without the fix. `TestMessagesToAWideInstancesKeyGoToItsOldestWaits` checks the order.
 
 **Cost.** One more row for each message wait of a wide instance.
+
+**Review.** Each wait that the index chose was compared with a search of all waits, over the random models and the tests of postponed interruptions. They never differed.

@@ -35,6 +35,22 @@ func TestAMessageWithoutATimeToLiveReachesOnlyTheWaitsBeforeIt(t *testing.T) {
 	order.AssertCompleted()
 }
 
+// Such a publication is logged twice, and the second time renews it.
+func TestAMessageWithoutATimeToLiveReachesNoWaitThatATimerOpensLater(t *testing.T) {
+	engine := millracetest.New(t)
+	engine.Deploy(sketch("order", `
+		nap: intermediateCatchEvent; duration PT0.001S
+		paid: receiveTask; message paid ="a"
+		start -> nap -> paid -> end`))
+	order := engine.Start("order", nil)
+	require.Equal(t, "EXPIRED", publishBriefly(t, engine, "paid", "1"))
+	engine.Advance(time.Millisecond)
+	order.AssertWaitsAt("paid")
+
+	require.Equal(t, "DELIVERED", publishBriefly(t, engine, "paid", "2"))
+	order.AssertCompleted()
+}
+
 func TestAMessageWithoutATimeToLiveStartsNothingLater(t *testing.T) {
 	engine := millracetest.New(t)
 	engine.Deploy(sketch("case", `
