@@ -3,6 +3,8 @@ package catalog
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -81,13 +83,22 @@ func (m *Map) followTimers(known timerEffects, called map[string]bool) (waits ma
 	return waits, found
 }
 
-// mayChangeUnheardWaits is called for the sources of each change in turn. It avoids the search through all definitions.
+// mayChangeUnheardWaits is called for the sources of each change in turn, once it has been applied. It avoids the search through all definitions.
 func (m *Map) mayChangeUnheardWaits(sources []*record.Source) bool {
 	opensWait := func(r *record.Reach) bool { return len(r.Messages) > 0 }
+	differs := false
 	for _, source := range sources {
 		for _, p := range source.Processes {
 			m.everUnheard = m.everUnheard || len(p.MessagesBesideJobs) > 0 || slices.ContainsFunc(p.Reaches, opensWait)
+			versions := m.versions[p.Definition.GetProcessId()]
+			differs = differs || len(versions) < 2 || !reachesAlike(p, versions[len(versions)-2])
 		}
 	}
-	return m.everUnheard && len(sources) > 0
+	return m.everUnheard && differs
+}
+
+// reachesAlike reports whether two versions of a process are the same to findUnheardWaits.
+func reachesAlike(p *record.Deployed, d *Definition) bool {
+	return slices.Equal(p.MessagesBesideJobs, d.MessagesBesideJobs) && slices.Equal(p.Calls, d.Calls) &&
+		slices.EqualFunc(p.Reaches, d.Reaches, func(a, b *record.Reach) bool { return proto.Equal(a, b) })
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/model/deployment"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
 func TestUnheardWaitersAreThoseWithAWaitBehindATimerOrBesideAJob(t *testing.T) {
@@ -68,4 +69,27 @@ func TestUnheardWaitersAreThoseWithAWaitBehindATimerOrBesideAJob(t *testing.T) {
 			require.ElementsMatch(t, test.want, c.UnheardWaiters("m"))
 		})
 	}
+}
+
+func TestTheShardsHearOfEachDeploymentThatChangesTheUnheardWaits(t *testing.T) {
+	const take = "take: receiveTask; message m k\n"
+	c := newCatalog(t)
+	for n, step := range []struct {
+		id, sketch string
+		changes    bool
+	}{
+		{"plain", "work: serviceTask; job work\nstart -> work", false},
+		{"child", take + "start -> take", true},
+		{"child", take + "start -> take -> end", false},
+		{"plain", "nap: intermediateCatchEvent; duration PT1S\ncall: callActivity; call child\nstart -> nap -> call", true},
+	} {
+		before := c.StartEventsVersion()
+		sources, err := deployment.Parse([]*api.Resource{{Name: step.id + ".bpmn", Content: bpmntest.Sketch(step.id, step.sketch)}})
+		require.NoError(t, err)
+		c.deployResources(fmt.Sprint(n), sources...)
+		require.Equal(t, step.changes, c.StartEventsVersion() > before, "deployment %d", n)
+	}
+	events := c.StartEvents(keys.Range{}).Events
+	require.Len(t, events, 1)
+	require.Equal(t, []string{"child"}, events[0].UnheardWaiters)
 }
