@@ -9,3 +9,5 @@
 **Test.** The case "a repeat has withdrawn it" of `TestACorrelationIsRefusedOnlyIfNothingWasStored` fails without the fix.
 
 **Cost.** None.
+
+**Review.** Read by a second person. The attempts stay bounded, and the message is published again only under its first id, so it cannot be taken twice.

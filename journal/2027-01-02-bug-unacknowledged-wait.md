@@ -8,7 +8,7 @@
 
 **Still open.** A sender can still know of a wait before its mailbox does if it reads the journal, sees a batch operation end, or works for another instance or for a path that did not fork from the wait's.
 Nobody asks for the waits of a deployment that has reached neither the receiving node nor the key's shard, and the analysis does not follow an instance that is migrated to another process out to its caller or its key.
-Asking every shard for every message name covers all of these. It was built and withdrawn, because [every early message then gets 504](2027-01-02-bug-publication-needs-every-shard.md) while any one shard is down, in every model.
+Asking every shard for every message name covers all of these. It was built and withdrawn, because [every early message then gets 504](2027-01-02-bug-early-message-needs-all-shards.md) while any one shard is down, in every model.
 
 **Test.** `TestAWorkersMessagesAreTakenAlthoughTheStartIsNotAcknowledged` in `internal/testing/sim/horizon_test.go` fails without the fix. `TestAReadersMessagesAreTakenAlthoughTheResultIsNotAcknowledged` is expected to fail.
 

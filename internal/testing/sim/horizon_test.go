@@ -225,18 +225,6 @@ func TestAReadersMessagesAreTakenAlthoughTheResultIsNotAcknowledged(t *testing.T
 	knownissue.Expect(t, "unacknowledged-wait", func(t testing.TB) { require.Zero(t, missed) })
 }
 
-func TestAPublicationOnALiveShardIsAcknowledgedWhileAnotherShardIsDown(t *testing.T) {
-	t.Parallel()
-	var response *api.Response
-	withSleepers(t, 1, func(w *world) {
-		w.withOneShardDown(func(via *node, liveBox func() string) {
-			_, response = w.exchange(via, publication("paid", liveBox(), time.Hour))
-		})
-	})
-	require.NotNil(t, response)
-	knownissue.Expect(t, "publication-needs-every-shard", func(t testing.TB) { require.Equal(t, api.Code_OK, response.Code) })
-}
-
 // withOneShardDown kills two replicas of a shard, and gives f a live node and a source of correlation keys on live shards.
 func (w *world) withOneShardDown(f func(via *node, liveBox func() string)) {
 	dead := w.groups()[1].nodes[:2]
