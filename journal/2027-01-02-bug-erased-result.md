@@ -1,12 +1,13 @@
-# The repeat of an awaited start does not get its first answer once the instance has been erased
+# The repeat of an awaited start did not get its first answer once the instance had been erased
 
-**How it showed.** A start with `awaitCompletion` got 200 with the instance's variables. After an erasure, its repeat gets 409 with the instance's key.
+**How it showed.** A start with `awaitCompletion` got 200 with the instance's variables. After an erasure, its repeat got 409 with the instance's key.
 
-**Cause.** An erasure promises to delete the variables, and P1 promises a repeat the first answer, which consists of them.
+**Cause.** The erasure deleted the result. This was first taken for a conflict between two promises. But P1 gives every repeat its first answer, and no promise says that an erasure takes
+everything at once: the request ids stay for the dedup window, and a received message keeps its variables.
 
-**Still open.** No design keeps both: a cluster that can give the variables again has not deleted them. The repeat starts nothing, and its
-answer is final and says what has happened. Answering 200 without variables was tried, and withdrawn because it looks like a true result.
+**Fix.** An erasure keeps the result of an awaited start in the same way as a short retention does, until the request ids are forgotten (`internal/shard/start_awaited.go`). Only a repeat of that start can read it.
+Nothing is kept for a start that did not await its result, or for an instance that ended more than a dedup window ago.
 
-**Test.** `TestTheRepeatOfAnAwaitedStartGetsItsFirstAnswerAfterAnErasure` in `internal/shard/start_test.go`, which is expected to fail.
+**Test.** `TestTheRepeatOfAnAwaitedStartGetsItsFirstAnswerAfterAnErasure` in `internal/shard/start_test.go` fails without the fix. `TestAnErasureKeepsNoResultThatNoRepeatIsOwed` checks the limits.
 
-**Cost.** None.
+**Cost.** The final variables of such an instance stay on disk for up to one dedup window after its erasure, and no request removes them sooner.

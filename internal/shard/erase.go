@@ -9,9 +9,9 @@ import (
 // eraser deletes ended instances before their retention is over. It owns tableErased.
 //
 // The journal goes at once, as it would in a sweep. The request ids stay for the dedup window, or else
-// the repeat of a start would create the instance again. The change log still names the instance, so a
-// row in tableErased tells the change feed that these events were not lost by accident. The sweep that
-// would have deleted the journal deletes that row.
+// the repeat of a start would create the instance again. So does the result of an awaited start; see start_awaited.go.
+// The change log still names the instance, so a row in tableErased tells the change feed that these events
+// were not lost by accident. The sweep that would have deleted the journal deletes that row.
 type eraser struct {
 	*state
 	instances *instanceTable
@@ -33,10 +33,6 @@ func (e *eraser) apply(cmd *record.Command) Result {
 		return Result{}
 	case fingerprint != 0:
 		return reused(id)
-	case i == nil && e.rows.Get(annex(key, annexResult)) != nil:
-		e.rows.Delete(annex(key, annexResult))
-		e.rows.Put(receiptKey(key, key, id), rows.NumberValue(cmd.Fingerprint))
-		return Result{}
 	case i == nil:
 		return notFound(noun, key)
 	case i.State == api.State_ACTIVE:

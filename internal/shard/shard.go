@@ -73,7 +73,7 @@ type Result struct {
 	Definition *api.Definition
 	// Started answers an evaluation of conditional start events.
 	Started *api.StartedInstances
-	// Ended answers the repeat of an awaited start whose instance has passed its retention.
+	// Ended answers the repeat of an awaited start whose instance has been erased or has passed its retention.
 	Ended *api.Instance
 	// Unparsed is the definition at which a batch has stopped, for the leader to parse.
 	Unparsed uint64

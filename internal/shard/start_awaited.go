@@ -14,8 +14,8 @@ import (
 // The node that receives an awaited start reads the result from the instance. That fails if the instance
 // has been terminated or deleted, and a client would repeat its start for ever. So the shard answers those repeats.
 //
-// The result of an awaited start outlasts a short retention, in the instance's annex, until the request ids
-// are forgotten. An erasure deletes it. A repeat for which there is no result is refused, with the instance's key.
+// The result of an awaited start outlasts a short retention or an erasure, in the instance's annex, until the
+// request ids are forgotten. A repeat for which there is no result is refused, with the instance's key.
 
 // settledOutcome returns the reply to the repeat of an awaited start, and reports false if the instance itself can give that.
 func (st *startTable) settledOutcome(key uint64, await *api.Await) (_ Result, settled bool) {
@@ -59,9 +59,9 @@ func fetched(doc []byte, names []string) (part []byte) {
 	return part
 }
 
-// keepResult stores the result of an instance whose journal is about to be deleted, if its start awaited that.
+// keepResult stores the result of an instance whose journal is about to be deleted, if its start awaited that and may still be repeated.
 func (st *startTable) keepResult(i *instance) {
-	if i.State != api.State_COMPLETED {
+	if i.State != api.State_COMPLETED || i.EndedAt+st.idLife() <= st.meta.Passed {
 		return
 	}
 	row := st.startRow(i)

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func erase(instance uint64) *api.Request {
@@ -68,20 +67,42 @@ func TestTheResultOfAnAwaitedStartOutlastsAShortRetention(t *testing.T) {
 		}
 
 		key := started["latest"].Summary.InstanceKey
-		c.must("erase", "", erase(key))
-		c.must("erase", "", erase(key))
-		repeat := c.awaitStart("latest", businessID)
-		require.Equal(t, api.Code_INVALID_STATE, repeat.Code)
-		require.Equal(t, key, repeat.Key)
+		require.Equal(t, api.Code_NOT_FOUND, c.submit(c.command("erase", "", erase(key))).Code)
+		require.Equal(t, marshal(started["latest"]), marshal(c.awaitStart("latest", businessID).Ended))
 		c.mustLeaveNothing()
 	}
 }
 
-// An erasure promises to delete the variables, and a repeat is promised the first answer, which has them.
 func TestTheRepeatOfAnAwaitedStartGetsItsFirstAnswerAfterAnErasure(t *testing.T) {
+	for _, businessID := range []string{"", "order"} {
+		c := newDayLongCluster(t)
+		c.deploy("p", "start -> end")
+		started := map[string]*api.Instance{}
+		for _, id := range []string{"earlier", "latest"} {
+			started[id] = c.describe(c.awaitStart(id, businessID).Key)
+		}
+		for _, id := range []string{"latest", "earlier"} {
+			c.must("erase", "", erase(started[id].Summary.InstanceKey))
+		}
+		c.now += hour
+		c.settle()
+		for id, first := range started {
+			require.Nil(t, c.describe(first.Summary.InstanceKey))
+			require.Equal(t, marshal(first), marshal(c.awaitStart(id, businessID).Ended))
+		}
+		c.mustLeaveNothing()
+	}
+}
+
+func TestAnErasureKeepsNoResultThatNoRepeatIsOwed(t *testing.T) {
 	c := newCluster(t)
+	c.configure(time.Minute, 24*time.Hour)
 	c.deploy("p", "start -> end")
-	c.must("erase", "", erase(c.awaitStart("one", "").Key))
-	repeat := c.awaitStart("one", "")
-	knownissue.Expect(t, "erased-result", func(t testing.TB) { require.Contains(t, string(repeat.Ended.GetVariables()), "price") })
+	old := c.awaitStart("old", "").Key
+	c.now += hour
+	for _, key := range []uint64{old, c.must("not awaited", "", start("p", "", nil))} {
+		c.must("erase", "", erase(key))
+		require.Nil(t, c.home(key).rows.Get(annex(key, annexResult)))
+	}
+	c.mustLeaveNothing()
 }

@@ -142,11 +142,7 @@ func (sp *sweeper) forgetJournal(key uint64) {
 		sp.rows.Delete(erasedKey(key)) // It has been erased or set aside.
 		return
 	}
-	idsEnd := i.EndedAt + sp.idLife()
-	if idsEnd > sp.meta.Passed {
-		sp.starts.keepResult(i)
-	}
-	sp.deleteJournal(i, idsEnd)
+	sp.deleteJournal(i, i.EndedAt+sp.idLife())
 }
 
 // deleteJournal deletes an ended instance, and keeps its request ids until idsEnd.
@@ -157,6 +153,7 @@ func (sp *sweeper) deleteJournal(i *instance, idsEnd int64) {
 	if idsEnd <= sp.meta.Passed {
 		sp.sweep(sweepIDs, ids)
 	} else {
+		sp.starts.keepResult(i)
 		sp.instances.fileReceipts(key, i.tail())
 		sp.sweeps.at(idsEnd, sweepIDs, ids)
 		if i.head.chunked > 0 {

@@ -302,7 +302,7 @@ func TestTheRepeatOfAnAwaitedStartGetsAFinalAnswerOnceThereCanBeNoResult(t *test
 				w.must(repeat.Code == []api.Code{api.Code_OK, api.Code_INVALID_STATE}[n] && repeat.Key == first.Key, "a start got %v, and its repeat %v", first, repeat)
 				erased := w.command(&api.Request{Op: &api.Request_Erase{Erase: &api.Erase{InstanceKey: first.Key}}})
 				repeat = start()
-				w.must(repeat.Code == api.Code_INVALID_STATE && repeat.Key == first.Key, "an erasure got %v, and the repeat of the start %v", erased, repeat)
+				w.must(repeat.Code == []api.Code{api.Code_OK, api.Code_INVALID_STATE}[n] && repeat.Key == first.Key, "an erasure got %v, and the repeat of the start %v", erased, repeat)
 			}
 		}
 	})
