@@ -26,17 +26,17 @@ type publication struct {
 	deadline time.Duration
 	done     func(*api.Response)
 
-	// waiters has the processes that may have such a wait, as far as this node knows.
-	waiters []string
+	// catchers has the processes that can wait for it, as far as this node knows.
+	catchers []string
 	// receipt is that of the last answer, or nil.
 	receipt *record.Receipt
 }
 
 func (f *frontend) publish(m *catalog.Map, cmd *record.Command, deadline time.Duration, done func(*api.Response)) {
 	op := cmd.Request.GetPublish()
-	p := &publication{frontend: f, command: cmd, kind: wire.Call_WRITE, deadline: deadline, done: done, waiters: m.UnheardWaiters(op.Name)}
+	p := &publication{frontend: f, command: cmd, kind: wire.Call_WRITE, deadline: deadline, done: done, catchers: m.Catchers(op.Name)}
 	cmd.Slot = keys.SlotOf(m.Salt, cmp.Or(op.CorrelationKey, cmd.Request.RequestId))
-	cmd.AwaitsHorizon = len(p.waiters) > 0
+	cmd.AwaitsHorizon = len(p.catchers) > 0
 	answered := p.answered
 	// The shard decides what a message starts. This node's cache of the catalog only decides how it is admitted.
 	cmd.Definitions = m.StartedBy(op.Name)
@@ -74,6 +74,7 @@ func (p *publication) answered(first *api.Response) {
 	}
 	op := p.command.Request.GetPublish()
 	p.frontend.horizons.await(shard.MailboxHash(op.Name, op.CorrelationKey), weigh(p.command.SizeVT()), p.deadline, func(_ int64, ok bool) {
+		p.command.AfterHorizon = true
 		switch {
 		case ok && isStored:
 			p.send(p.command, wire.Call_WRITE, p.repeated)
@@ -89,7 +90,7 @@ func (p *publication) answered(first *api.Response) {
 
 func (p *publication) needsHorizon() bool {
 	mayYetTake := func(processID string) bool { return !slices.Contains(p.receipt.GetTakers(), processID) }
-	return p.receipt.GetNeedsHorizon() || slices.ContainsFunc(p.waiters, mayYetTake)
+	return p.receipt.GetNeedsHorizon() || slices.ContainsFunc(p.catchers, mayYetTake)
 }
 
 // repeated takes the second answer about a message that is stored, and so cannot be refused unless it has been withdrawn.

@@ -36,15 +36,16 @@ import (
 // maxDelayedAcks is a few offers' worth, so that only a consumer which is falling behind reaches it.
 const maxDelayedAcks = 4 * (maxFollowing + 1)
 
-// publicationResult returns the reply to a publication. One that can start instances, or that awaits the horizon, can
+// publicationResult returns the reply to a publication. One that can start instances, or that the horizon has passed, can
 // meet several barriers, one after another. So its reply is provisional: the command is repeated to find the next.
 func (mb *mailboxTable) publicationResult(cmd *record.Command, b *mailbox, key uint64) Result {
 	if b.StartsDue && !mb.continueMessageStarts(key) {
 		return putOff
 	}
-	if len(cmd.Definitions) == 0 && !cmd.AwaitsHorizon {
-		if b.delaysAcks() {
-			return Result{Key: key, Barrier: key}
+	if len(cmd.Definitions) == 0 && !cmd.AfterHorizon {
+		// A wait that arrives later in this commit may take the message, and raise its barrier.
+		if b.delaysAcks() || cmd.AwaitsHorizon {
+			return Result{Key: key, Barrier: key, ListsTakers: cmd.AwaitsHorizon}
 		}
 		return Result{Key: key}
 	}

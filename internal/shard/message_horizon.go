@@ -15,8 +15,8 @@ import (
 // unheardClaims lists the claims to messages of which their mailboxes may not have heard. It owns tableUnheard.
 //
 // The problem: a mailbox cannot tell a wait that it has not heard of from no wait at all. A request that opens a wait is held until
-// the mailbox has heard, but a timer is not, nor a job that the same step creates. So on its own the mailbox can neither say that a message has
-// expired, nor that a publication has reached all who were waiting for it.
+// the mailbox has heard, but a timer is not, and a worker or a reader can learn of the wait meanwhile. So on its own the mailbox can
+// neither say that a message has expired, nor that a publication has reached all who were waiting for it.
 //
 // The invariant: a shard has a row for each envelope in its outbox that may be the first news of a claim. A mailbox's
 // horizon is the least time among its rows on all shards, and of those shards' own times. The mailbox knows of every claim that began before its horizon.
@@ -27,8 +27,9 @@ import (
 //     engine/horizon.go. Being logged, a query comes after every entry with an earlier time.
 //  2. A message whose time to live is over reads as buffered and overdue. The node then finds the horizon, and
 //     logs it in an Expiry. If it lies after the message's expiry, the message reads as expired from then on.
-//  3. A publication is marked if a wait for its name can open behind a timer or beside a job, as far as its node or its shard knows. Its reply lists the processes that have taken it.
-//  4. If one is missing that can have such a wait, the node waits until the horizon has passed the publication, and repeats it.
+//  3. A publication is marked if any process can wait for its name, as far as its node or its shard knows. Its reply lists
+//     the processes that have taken it.
+//  4. If one of those that can wait is missing, the node waits until the horizon has passed the publication, and repeats it.
 //     The repeat waits for the offers that have been made meanwhile, and so for all that they lead to.
 type unheardClaims struct {
 	*state
@@ -121,14 +122,33 @@ func (mb *mailboxTable) expire(expiry *record.Expiry) Result {
 
 // publishBeforeHorizon applies a publication, and tells its node if it needs the horizon. The node may have missed a deployment.
 func (mb *mailboxTable) publishBeforeHorizon(cmd *record.Command, op *api.Publish) Result {
-	waiters := mb.startEvents.unheardWaiters(op.Name)
-	cmd.AwaitsHorizon = cmd.AwaitsHorizon || len(waiters) > 0
+	cmd.AwaitsHorizon = cmd.AwaitsHorizon || mb.lacksTaker(op.Name, nil)
 	result := mb.publish(cmd, op)
-	if slices.ContainsFunc(waiters, func(id string) bool { return !slices.Contains(result.Receipt.GetTakers(), id) }) {
+	if cmd.AwaitsHorizon && !result.ListsTakers && mb.lacksTaker(op.Name, result.Receipt.GetTakers()) {
 		result.Receipt = cmp.Or(result.Receipt, new(record.Receipt))
 		result.Receipt.NeedsHorizon = true
 	}
 	return result
+}
+
+// lacksTaker reports whether a process that can wait for a message name is not among some takers.
+func (mb *mailboxTable) lacksTaker(name string, takers []string) bool {
+	return slices.ContainsFunc(mb.startEvents.catchers(name), func(id string) bool { return !slices.Contains(takers, id) })
+}
+
+// Takers returns the receipt of a publication whose barrier has ended. It is for use between commits, and saves
+// the commit that a repeat would take.
+func (s *Shard) Takers(message uint64) *record.Receipt {
+	msg := s.mailboxes.message(message)
+	takers := processesOf(msg.GetDeliveries())
+	return &record.Receipt{Takers: takers, NeedsHorizon: msg == nil || s.mailboxes.lacksTaker(msg.Name, takers)}
+}
+
+func processesOf(deliveries []*api.Delivery) (ids []string) {
+	for _, d := range deliveries {
+		ids = append(ids, d.ProcessId)
+	}
+	return ids
 }
 
 // takersOf answers a publication that awaits the horizon. The mailbox may have heard of a wait after it had the message.
@@ -139,9 +159,5 @@ func (mb *mailboxTable) takersOf(b *mailbox, key uint64, msg *record.Message) Re
 			return mb.awaitAnswer(b, consumer, key)
 		}
 	}
-	receipt := new(record.Receipt)
-	for _, d := range msg.Deliveries {
-		receipt.Takers = append(receipt.Takers, d.ProcessId)
-	}
-	return Result{Key: key, Receipt: receipt}
+	return Result{Key: key, Receipt: &record.Receipt{Takers: processesOf(msg.Deliveries)}}
 }

@@ -38,18 +38,19 @@ func (c *cluster) finalStatus(key uint64) *api.MessageStatus {
 	return c.commit(c.home(key), &record.Command{Expiry: &record.Expiry{Message: key, Horizon: horizon}})[0].Message
 }
 
-// publishPastHorizon returns when a node would acknowledge a message for which a timer can open a wait.
+// publishPastHorizon returns when a node would acknowledge a message for which the process p can wait.
 func (c *impatientClient) publishPastHorizon(id string, req *api.Request) {
 	op := req.GetPublish()
 	cmd := c.command(id, "", req)
 	cmd.AwaitsHorizon = true
-	if slices.Contains(c.complete(cmd).Receipt.GetTakers(), "p") {
+	if key := c.complete(cmd).Key; slices.Contains(c.home(key).Takers(key).Takers, "p") {
 		return
 	}
 	c.stepUntil("the horizon", func() bool {
 		_, hasHeard := c.horizon(op.Name, op.CorrelationKey)
 		return hasHeard
 	})
+	cmd.AfterHorizon = true
 	c.complete(cmd)
 }
 
@@ -95,6 +96,25 @@ func TestNothingOvertakesAMessageForAWaitThatATimerOpened(t *testing.T) {
 				require.True(t, c.hasEvent(instance, "INSTANCE_COMPLETED"), "seed %d", seed)
 				c.mustLeaveNothing()
 			}
+		})
+	}
+}
+
+func TestAPublicationThatIsTakenNeedsNoSecondCommit(t *testing.T) {
+	for name, place := range places {
+		t.Run(name, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("p", "take: receiveTask; message paid k2\nstart -> take")
+			c.must("r", place, start("p", "", nil))
+			c.settle()
+			cmd := c.command("m", "", publish("paid", "k2", hour, nil))
+			cmd.AwaitsHorizon = true
+			result := c.submit(cmd)
+			require.False(t, result.Provisional)
+			require.True(t, result.ListsTakers)
+			c.settle()
+			require.False(t, c.home(result.Key).HasBarrier(result.Barrier))
+			require.Equal(t, []string{"p"}, c.home(result.Key).Takers(result.Key).Takers)
 		})
 	}
 }

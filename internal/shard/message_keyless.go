@@ -44,7 +44,8 @@ func (mb *mailboxTable) forgetReferral(key rows.Key) {
 // Referred returns the command that follows a publication's referral.
 func Referred(cmd *record.Command, salt keys.Salt) *record.Command {
 	return &record.Command{
-		Request: cmd.Request, Fingerprint: cmd.Fingerprint, BarrierPaths: cmd.BarrierPaths, AwaitsHorizon: cmd.AwaitsHorizon,
+		Request: cmd.Request, Fingerprint: cmd.Fingerprint, BarrierPaths: cmd.BarrierPaths,
+		AwaitsHorizon: cmd.AwaitsHorizon, AfterHorizon: cmd.AfterHorizon,
 		Slot: keys.SlotOf(salt, ""), Referred: true,
 	}
 }

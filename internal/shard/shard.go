@@ -82,6 +82,8 @@ type Result struct {
 	// Barrier, if set, is a key that must appear in Effects.Released before the
 	// result may be passed on.
 	Barrier uint64
+	// ListsTakers says that the reply is to carry what Shard.Takers returns for Key when the barrier has ended.
+	ListsTakers bool
 	// Provisional says that the command is to be repeated, because another barrier may follow this one or
 	// because it was put off. The shard does not keep the command: the leader answers NOT_YET, and the
 	// sender's router sends it again.

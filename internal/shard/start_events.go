@@ -55,10 +55,10 @@ func (se *startEventTable) row(signal bool, name string) *record.StartEvent {
 	return rows.Load[record.StartEvent](se.rows, startEventKey(signal, name))
 }
 
-// unheardWaiters returns the processes that may have a wait for a message name of which its mailbox has not heard. No deployment waits
+// catchers returns the ids of the processes that can wait for a message name. No deployment waits
 // for these to be logged, so the receiving node goes by its own cache as well.
-func (se *startEventTable) unheardWaiters(name string) []string {
-	return slices.Concat(se.row(false, name).GetUnheardWaiters(), se.row(false, "").GetUnheardWaiters())
+func (se *startEventTable) catchers(name string) []string {
+	return slices.Concat(se.row(false, name).GetCatchers(), se.row(false, "").GetCatchers())
 }
 
 // caught reports whether instances can wait for a message name that also starts a process.
@@ -99,7 +99,7 @@ func (se *startEventTable) update(update *record.StartEvents) {
 	}
 	for _, event := range update.Events {
 		key := startEventKey(event.Signal, event.Name)
-		if len(event.Definitions) > 0 || len(event.UnheardWaiters) > 0 {
+		if len(event.Definitions) > 0 || len(event.Catchers) > 0 {
 			value, err := event.MarshalVT()
 			rows.Check(err)
 			se.rows.Put(key, value)
@@ -121,7 +121,7 @@ func (se *startEventTable) difference(wanted []*record.StartEvent) (updates []*r
 	for _, event := range wanted {
 		isWanted[string(startEventKey(event.Signal, event.Name))] = true
 		row := se.row(event.Signal, event.Name)
-		if !slices.Equal(row.GetDefinitions(), event.Definitions) || row.GetCaught() != event.Caught || !slices.Equal(row.GetUnheardWaiters(), event.UnheardWaiters) {
+		if !slices.Equal(row.GetDefinitions(), event.Definitions) || row.GetCaught() != event.Caught || !slices.Equal(row.GetCatchers(), event.Catchers) {
 			updates = append(updates, event)
 		}
 	}

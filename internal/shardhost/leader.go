@@ -122,7 +122,11 @@ func (l *leaderState) tick() {
 func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replies []replica.Reply, effects *shard.Effects) {
 	held := 0
 	for i, reply := range replies {
-		switch r := results[i]; {
+		r := results[i]
+		if r.ListsTakers {
+			reply = l.withTakers(r.Key, reply)
+		}
+		switch {
 		case r.PutOff && l.env.BackedUp():
 			// The command ran out of its budget of writes. Its repeat may write as much again, so the reply is delayed
 			// to let checkpoints catch up.
@@ -156,6 +160,16 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	l.timers.committed()
 	l.admission.committed(effects.Booked)
 	l.readAhead.committed(&effects.Tally)
+}
+
+// withTakers adds to the answer about a message who has taken it by the time that the answer is given.
+func (l *leaderState) withTakers(message uint64, reply replica.Reply) replica.Reply {
+	return func(answer *wire.Reply) {
+		if answer.Response != nil {
+			answer.Receipt = l.shard.Takers(message)
+		}
+		reply(answer)
+	}
 }
 
 // lateness returns how far the shard's timers are behind after a commit. Paused instances count, because the

@@ -93,24 +93,18 @@ func (m *Map) binds(b *record.Binding, deployment *record.Change, tag string) bo
 type starts struct {
 	byMessage, bySignal map[string][]uint64
 	byConditions        []uint64
-	// caught has the names of the messages that an instance of any version can wait for. The empty
+	// catchers has, for each message name, the ids of the processes of which any version can wait for it. The empty
 	// name stands for an expression.
-	caught map[string]bool
+	catchers map[string][]string
 	// timed has the ids of the processes of which any version has a timer start event.
 	timed        []string
 	barrierPaths uint32
-	// unheardWaits has, for each message name, what UnheardWaiters returns.
-	unheardWaits map[string][]string
 }
 
 func (m *Map) indexStarts() {
 	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses(), barrierPaths: m.findBarrierPaths()}
-	m.caught = map[string]bool{}
-	m.unheardWaits = m.findUnheardWaits()
+	m.catchers = m.findCatchers()
 	for _, d := range m.definitions {
-		for _, name := range d.MessageCatches {
-			m.caught[name] = true
-		}
 		if m.latest(d.Definition.GetProcessId()) != d {
 			continue
 		}
@@ -157,7 +151,7 @@ func (m *Map) BarrierPaths() uint32 { return m.barrierPaths }
 func (m *Map) StartedBy(name string) []uint64 { return m.byMessage[name] }
 
 // Caught reports whether an instance of some deployed process can wait for a message name.
-func (m *Map) Caught(name string) bool { return m.caught[name] }
+func (m *Map) Caught(name string) bool { return len(m.catchers[name]) > 0 }
 
 // StartedBySignal returns the keys of the definitions that a signal name starts.
 func (m *Map) StartedBySignal(name string) []uint64 { return m.bySignal[name] }

@@ -59,8 +59,6 @@ type Map struct {
 	startEventsVersion uint64
 	// everStarting has the names of the messages that start any version of any process.
 	everStarting map[string]bool
-	// everUnheard says that some definition has a message wait that could open unheard, given the right neighbours.
-	everUnheard bool
 	// addedBarrierPath has the ids of the processes in each deployment that added a barrier path.
 	addedBarrierPath []string
 	resources        resources
@@ -106,7 +104,7 @@ func (m *Map) With(changes ...*record.Change) *Map {
 		if c.Backup {
 			next.LastBackup = version
 		}
-		if next.mayChangeUnheardWaits(c.Sources) || next.rolloutFor(next.processesIn(c.Sources, c.Deleted)) != nil {
+		if next.mayAddCatcher(c.Sources) || next.rolloutFor(next.processesIn(c.Sources, c.Deleted)) != nil {
 			next.startEventsVersion = version
 		}
 	}

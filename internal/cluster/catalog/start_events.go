@@ -12,18 +12,18 @@ import (
 // deployment's start events must log them before it is acknowledged. That is called a rollout.
 
 // StartEventsVersion returns the version of the last change that may have altered what some
-// message or signal starts, the processes with unheard waits, or the process settings. It is zero if there was none.
+// message or signal starts, the catchers of a message, or the process settings. It is zero if there was none.
 func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
 
 // StartEvents returns the start events that the shard of some slots must have: those of every
 // message name, and those of the signal names in its slots.
 func (m *Map) StartEvents(slots keys.Range) *record.StartEvents {
 	all := &record.StartEvents{CatalogVersion: m.startEventsVersion, BarrierPaths: m.barrierPaths, ProcessSettings: m.processSettings}
-	names := slices.AppendSeq(slices.Collect(maps.Keys(m.byMessage)), maps.Keys(m.unheardWaits))
+	names := slices.AppendSeq(slices.Collect(maps.Keys(m.byMessage)), maps.Keys(m.catchers))
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		all.Events = append(all.Events, &record.StartEvent{
-			Name: name, Definitions: m.byMessage[name], Caught: m.caught[name] || m.caught[""], UnheardWaiters: m.unheardWaits[name],
+			Name: name, Definitions: m.byMessage[name], Caught: len(m.Catchers(name)) > 0, Catchers: m.catchers[name],
 		})
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.bySignal)) {

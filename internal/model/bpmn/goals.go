@@ -49,14 +49,19 @@ var changing = moment{nil, "change"}
 func markGoals(p *Process) {
 	causes := map[moment][]moment{}
 	effects := map[moment][]moment{}
-	p.edges(func(cause, effect moment) {
-		causes[effect] = append(causes[effect], cause)
-		effects[cause] = append(effects[cause], effect)
-	})
 	goals := map[Goals][]moment{ToParent: {ending(p.Elements[0])}}
 	// The targets of throws and compensations are not analysed, so all candidates are assumed.
 	var jumps []moment
+	leads := func(cause, effect moment) {
+		causes[effect] = append(causes[effect], cause)
+		effects[cause] = append(effects[cause], effect)
+	}
+	p.Elements[0].handlings(leads)
 	for _, e := range p.Elements[1:] {
+		e.consequences(leads)
+		if p.Watched != nil {
+			e.changes(leads)
+		}
 		if awaitsSignal(e) {
 			goals[ToSignal] = append(goals[ToSignal], entering(e))
 		}
@@ -69,7 +74,12 @@ func markGoals(p *Process) {
 		if e.Kind == CallActivity {
 			goals[ToChild] = append(goals[ToChild], entering(e))
 		}
-		jumps = append(jumps, e.jumps()...)
+		if e.Kind == Throw || e.Kind == Compensate {
+			jumps = append(jumps, entering(e))
+		}
+		if e.Entry != nil && e.Kind != InclusiveGateway && e.Scope.Kind != MultiInstance && !e.isActivatable() {
+			jumps = append(jumps, entering(e), ending(e))
+		}
 	}
 	goals[ToChild] = append(goals[ToChild], callTerminations(p)...)
 	for _, goal := range []Goals{ToSignal, ToChild, ToParent, ToMessage, ToThrow} {
@@ -79,33 +89,6 @@ func markGoals(p *Process) {
 		}
 	}
 	markEnders(p, effects)
-}
-
-// edges calls leads for each edge of the graph of moments.
-func (p *Process) edges(leads func(cause, effect moment)) {
-	p.Elements[0].handlings(leads)
-	for _, e := range p.Elements[1:] {
-		e.consequences(leads)
-		if p.Watched != nil {
-			e.changes(leads)
-		}
-	}
-}
-
-// jumps returns the moments of e from which an instance may go on at a place that no edge leads to.
-func (e *Element) jumps() []moment {
-	switch {
-	case e.compensates():
-		return []moment{entering(e), ending(e)}
-	case e.Kind == Throw || e.Kind == Compensate:
-		return []moment{entering(e)}
-	}
-	return nil
-}
-
-// compensates reports whether e is a compensation handler.
-func (e *Element) compensates() bool {
-	return e.Entry != nil && e.Kind != InclusiveGateway && e.Scope.Kind != MultiInstance && !e.isActivatable()
 }
 
 // callTerminations returns the moments that may terminate a call on another path.
@@ -194,7 +177,11 @@ func (e *Element) consequences(leads func(cause, effect moment)) {
 		leads(hearing(e), hearing(e.Scope))
 		e.handlings(leads)
 	}
-	e.earlyMessages(leads)
+	for _, catch := range e.Catches {
+		if catch.Trigger.Kind == Message { // It may be in the inbox already.
+			leads(entering(e), ending(catch))
+		}
+	}
 	for _, f := range e.Outgoing {
 		leads(ending(e), entering(f.Target))
 	}
@@ -211,15 +198,6 @@ func (e *Element) consequences(leads func(cause, effect moment)) {
 	leads(ending(e), joining(e.Scope))
 	if e.Kind == InclusiveGateway && e.Entry != nil {
 		leads(joining(e.Scope), entering(e))
-	}
-}
-
-// earlyMessages lets e's activation end its message catches, because their messages may be in the inbox or a mailbox already.
-func (e *Element) earlyMessages(leads func(cause, effect moment)) {
-	for _, catch := range e.Catches {
-		if catch.Trigger.Kind == Message {
-			leads(entering(e), ending(catch))
-		}
 	}
 }
 

@@ -127,8 +127,6 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			IndexedVariables:     process.IndexedVariables,
 			ListensAtStart:       process.ListensAtStart(),
 			ListensAfterCall:     process.ListensAfterCall(),
-			Reaches:              reachesOf(process),
-			MessagesBesideJobs:   process.MessagesBesideJobs(),
 		}
 		if start := process.NoneStart; start != nil && start.StartForm != nil && start.StartForm.ID.Static != "" {
 			form := start.StartForm
@@ -150,15 +148,6 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 		}
 	}
 	return err
-}
-
-func reachesOf(process *bpmn.Process) (reaches []*record.Reach) {
-	for _, r := range process.Reaches() {
-		reaches = append(reaches, &record.Reach{
-			Messages: r.Messages, Throws: r.Goals&bpmn.ToThrow != 0, Calls: r.Goals&bpmn.ToChild != 0, Exits: r.Goals&bpmn.ToParent != 0,
-		})
-	}
-	return reaches
 }
 
 func (p *parser) decisions(r *api.Resource, source *record.Source) error {

@@ -735,14 +735,10 @@ type Deployed struct {
 	// The variables that its model declares as indexed.
 	IndexedVariables []string `protobuf:"bytes,170,rep,name=indexed_variables,json=indexedVariables,proto3" json:"indexed_variables,omitempty"`
 	// The offsets of the parts of the file that it needs, and the work of parsing those; see bpmn.Excerpt.
-	Excerpt   []uint32 `protobuf:"varint,190,rep,packed,name=excerpt,proto3" json:"excerpt,omitempty"`
-	ParseWork int64    `protobuf:"varint,191,opt,name=parse_work,json=parseWork,proto3" json:"parse_work,omitempty"`
-	// What each kind of event can lead to without a further request, by bpmn.Prompt.
-	Reaches []*Reach `protobuf:"bytes,200,rep,name=reaches,proto3" json:"reaches,omitempty"`
-	// The names of the messages for which a step that creates a job can open a wait.
-	MessagesBesideJobs []string `protobuf:"bytes,201,rep,name=messages_beside_jobs,json=messagesBesideJobs,proto3" json:"messages_beside_jobs,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Excerpt       []uint32 `protobuf:"varint,190,rep,packed,name=excerpt,proto3" json:"excerpt,omitempty"`
+	ParseWork     int64    `protobuf:"varint,191,opt,name=parse_work,json=parseWork,proto3" json:"parse_work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Deployed) Reset() {
@@ -866,89 +862,6 @@ func (x *Deployed) GetParseWork() int64 {
 	return 0
 }
 
-func (x *Deployed) GetReaches() []*Reach {
-	if x != nil {
-		return x.Reaches
-	}
-	return nil
-}
-
-func (x *Deployed) GetMessagesBesideJobs() []string {
-	if x != nil {
-		return x.MessagesBesideJobs
-	}
-	return nil
-}
-
-// A Reach is a bpmn.Reach.
-type Reach struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Messages      []string               `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
-	Throws        bool                   `protobuf:"varint,2,opt,name=throws,proto3" json:"throws,omitempty"`
-	Calls         bool                   `protobuf:"varint,3,opt,name=calls,proto3" json:"calls,omitempty"`
-	Exits         bool                   `protobuf:"varint,4,opt,name=exits,proto3" json:"exits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Reach) Reset() {
-	*x = Reach{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Reach) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Reach) ProtoMessage() {}
-
-func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Reach.ProtoReflect.Descriptor instead.
-func (*Reach) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Reach) GetMessages() []string {
-	if x != nil {
-		return x.Messages
-	}
-	return nil
-}
-
-func (x *Reach) GetThrows() bool {
-	if x != nil {
-		return x.Throws
-	}
-	return false
-}
-
-func (x *Reach) GetCalls() bool {
-	if x != nil {
-		return x.Calls
-	}
-	return false
-}
-
-func (x *Reach) GetExits() bool {
-	if x != nil {
-		return x.Exits
-	}
-	return false
-}
-
 // CatalogCommand asks for a change. Ids, keys and versions are left for the
 // catalog to fill in.
 type CatalogCommand struct {
@@ -982,7 +895,7 @@ type CatalogCommand struct {
 
 func (x *CatalogCommand) Reset() {
 	*x = CatalogCommand{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +907,7 @@ func (x *CatalogCommand) String() string {
 func (*CatalogCommand) ProtoMessage() {}
 
 func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +920,7 @@ func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCommand.ProtoReflect.Descriptor instead.
 func (*CatalogCommand) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CatalogCommand) GetJoin() *Member {
@@ -1148,7 +1061,7 @@ type Arrangement struct {
 
 func (x *Arrangement) Reset() {
 	*x = Arrangement{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1073,7 @@ func (x *Arrangement) String() string {
 func (*Arrangement) ProtoMessage() {}
 
 func (x *Arrangement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1086,7 @@ func (x *Arrangement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrangement.ProtoReflect.Descriptor instead.
 func (*Arrangement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Arrangement) GetAfter() uint64 {
@@ -1202,7 +1115,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1127,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1140,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TermStart) GetCachedVersion() uint64 {
@@ -1254,7 +1167,7 @@ type MoveOutcome struct {
 
 func (x *MoveOutcome) Reset() {
 	*x = MoveOutcome{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1179,7 @@ func (x *MoveOutcome) String() string {
 func (*MoveOutcome) ProtoMessage() {}
 
 func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1192,7 @@ func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOutcome.ProtoReflect.Descriptor instead.
 func (*MoveOutcome) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveOutcome) GetMove() uint64 {
@@ -1307,7 +1220,7 @@ type DeployAnswer struct {
 
 func (x *DeployAnswer) Reset() {
 	*x = DeployAnswer{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1232,7 @@ func (x *DeployAnswer) String() string {
 func (*DeployAnswer) ProtoMessage() {}
 
 func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1245,7 @@ func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployAnswer.ProtoReflect.Descriptor instead.
 func (*DeployAnswer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{12}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeployAnswer) GetFingerprint() uint64 {
@@ -1423,7 +1336,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
 	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xf9\x04\n" +
+	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\x90\x04\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -1441,14 +1354,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\x12\x19\n" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\x124\n" +
-	"\areaches\x18\xc8\x01 \x03(\v2\x19.millrace.record.v1.ReachR\areaches\x121\n" +
-	"\x14messages_beside_jobs\x18\xc9\x01 \x03(\tR\x12messagesBesideJobs\"g\n" +
-	"\x05Reach\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\tR\bmessages\x12\x16\n" +
-	"\x06throws\x18\x02 \x01(\bR\x06throws\x12\x14\n" +
-	"\x05calls\x18\x03 \x01(\bR\x05calls\x12\x14\n" +
-	"\x05exits\x18\x04 \x01(\bR\x05exits\"\xfe\x05\n" +
+	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\"\xfe\x05\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1498,7 +1404,7 @@ func file_millrace_record_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_catalog_proto_rawDescData
 }
 
-var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*Change)(nil),             // 0: millrace.record.v1.Change
 	(*Restoration)(nil),        // 1: millrace.record.v1.Restoration
@@ -1507,21 +1413,20 @@ var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*Move)(nil),               // 4: millrace.record.v1.Move
 	(*Source)(nil),             // 5: millrace.record.v1.Source
 	(*Deployed)(nil),           // 6: millrace.record.v1.Deployed
-	(*Reach)(nil),              // 7: millrace.record.v1.Reach
-	(*CatalogCommand)(nil),     // 8: millrace.record.v1.CatalogCommand
-	(*Arrangement)(nil),        // 9: millrace.record.v1.Arrangement
-	(*TermStart)(nil),          // 10: millrace.record.v1.TermStart
-	(*MoveOutcome)(nil),        // 11: millrace.record.v1.MoveOutcome
-	(*DeployAnswer)(nil),       // 12: millrace.record.v1.DeployAnswer
-	(*api.IndexVariable)(nil),  // 13: millrace.v1.IndexVariable
-	(*Loss)(nil),               // 14: millrace.record.v1.Loss
-	(*api.Requirements)(nil),   // 15: millrace.v1.Requirements
-	(*api.Decision)(nil),       // 16: millrace.v1.Decision
-	(*api.Form)(nil),           // 17: millrace.v1.Form
-	(*api.Definition)(nil),     // 18: millrace.v1.Definition
-	(*api.SuspendProcess)(nil), // 19: millrace.v1.SuspendProcess
-	(*api.Drain)(nil),          // 20: millrace.v1.Drain
-	(*api.Deployment)(nil),     // 21: millrace.v1.Deployment
+	(*CatalogCommand)(nil),     // 7: millrace.record.v1.CatalogCommand
+	(*Arrangement)(nil),        // 8: millrace.record.v1.Arrangement
+	(*TermStart)(nil),          // 9: millrace.record.v1.TermStart
+	(*MoveOutcome)(nil),        // 10: millrace.record.v1.MoveOutcome
+	(*DeployAnswer)(nil),       // 11: millrace.record.v1.DeployAnswer
+	(*api.IndexVariable)(nil),  // 12: millrace.v1.IndexVariable
+	(*Loss)(nil),               // 13: millrace.record.v1.Loss
+	(*api.Requirements)(nil),   // 14: millrace.v1.Requirements
+	(*api.Decision)(nil),       // 15: millrace.v1.Decision
+	(*api.Form)(nil),           // 16: millrace.v1.Form
+	(*api.Definition)(nil),     // 17: millrace.v1.Definition
+	(*api.SuspendProcess)(nil), // 18: millrace.v1.SuspendProcess
+	(*api.Drain)(nil),          // 19: millrace.v1.Drain
+	(*api.Deployment)(nil),     // 20: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
@@ -1529,33 +1434,32 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	3,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
 	5,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
 	4,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
-	13, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
+	12, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
 	1,  // 6: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
-	14, // 7: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
+	13, // 7: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
 	3,  // 8: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
 	6,  // 9: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	15, // 10: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	16, // 11: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	17, // 12: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	18, // 13: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	7,  // 14: millrace.record.v1.Deployed.reaches:type_name -> millrace.record.v1.Reach
-	2,  // 15: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	5,  // 16: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	19, // 17: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
-	13, // 18: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	9,  // 19: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	11, // 20: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	20, // 21: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	10, // 22: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	9,  // 23: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	14, // 24: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	0,  // 25: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	21, // 26: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	14, // 10: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	15, // 11: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	16, // 12: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	17, // 13: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	2,  // 14: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	5,  // 15: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	18, // 16: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	12, // 17: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	8,  // 18: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	10, // 19: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	19, // 20: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	9,  // 21: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	8,  // 22: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	13, // 23: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	0,  // 24: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	20, // 25: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }
@@ -1570,7 +1474,7 @@ func file_millrace_record_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_catalog_proto_rawDesc), len(file_millrace_record_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -156,6 +156,8 @@ type Command struct {
 	SkipBarrierWait bool `protobuf:"varint,35,opt,name=skip_barrier_wait,json=skipBarrierWait,proto3" json:"skip_barrier_wait,omitempty"`
 	// This message may have a wait of which its mailbox has not heard, so it is published again once the horizon has passed it; see Receipt.takers.
 	AwaitsHorizon bool `protobuf:"varint,200,opt,name=awaits_horizon,json=awaitsHorizon,proto3" json:"awaits_horizon,omitempty"`
+	// This is that second publication.
+	AfterHorizon bool `protobuf:"varint,203,opt,name=after_horizon,json=afterHorizon,proto3" json:"after_horizon,omitempty"`
 	// The form that the binding of an envelope names, if it is deployed.
 	FormKey       uint64          `protobuf:"varint,190,opt,name=form_key,json=formKey,proto3" json:"form_key,omitempty"`
 	Envelope      *Envelope       `protobuf:"bytes,5,opt,name=envelope,proto3" json:"envelope,omitempty"`
@@ -276,6 +278,13 @@ func (x *Command) GetSkipBarrierWait() bool {
 func (x *Command) GetAwaitsHorizon() bool {
 	if x != nil {
 		return x.AwaitsHorizon
+	}
+	return false
+}
+
+func (x *Command) GetAfterHorizon() bool {
+	if x != nil {
+		return x.AfterHorizon
 	}
 	return false
 }
@@ -858,10 +867,10 @@ type StartEvent struct {
 	Definitions []uint64               `protobuf:"varint,3,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
 	// Instances of some deployed process can also wait for a message of this name.
 	Caught bool `protobuf:"varint,4,opt,name=caught,proto3" json:"caught,omitempty"`
-	// The processes that may have a wait for it of which its mailbox has not heard. Those of the empty name count for every name.
-	UnheardWaiters []string `protobuf:"bytes,5,rep,name=unheard_waiters,json=unheardWaiters,proto3" json:"unheard_waiters,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The ids of the processes that can wait for it. Those of the empty name count for every name.
+	Catchers      []string `protobuf:"bytes,5,rep,name=catchers,proto3" json:"catchers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartEvent) Reset() {
@@ -922,9 +931,9 @@ func (x *StartEvent) GetCaught() bool {
 	return false
 }
 
-func (x *StartEvent) GetUnheardWaiters() []string {
+func (x *StartEvent) GetCatchers() []string {
 	if x != nil {
-		return x.UnheardWaiters
+		return x.Catchers
 	}
 	return nil
 }
@@ -6666,7 +6675,7 @@ var File_millrace_record_v1_shard_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\x1a\x17millrace/v1/views.proto\"\xc5\t\n" +
+	"\x1emillrace/record/v1/shard.proto\x12\x12millrace.record.v1\x1a\x15millrace/v1/api.proto\x1a\x17millrace/v1/views.proto\"\xeb\t\n" +
 	"\aCommand\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.millrace.v1.RequestR\arequest\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12 \n" +
@@ -6677,7 +6686,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x0fpostpone_starts\x18! \x01(\bR\x0epostponeStarts\x12\x1a\n" +
 	"\breferred\x18\" \x01(\bR\breferred\x12*\n" +
 	"\x11skip_barrier_wait\x18# \x01(\bR\x0fskipBarrierWait\x12&\n" +
-	"\x0eawaits_horizon\x18\xc8\x01 \x01(\bR\rawaitsHorizon\x12\x1a\n" +
+	"\x0eawaits_horizon\x18\xc8\x01 \x01(\bR\rawaitsHorizon\x12$\n" +
+	"\rafter_horizon\x18\xcb\x01 \x01(\bR\fafterHorizon\x12\x1a\n" +
 	"\bform_key\x18\xbe\x01 \x01(\x04R\aformKey\x128\n" +
 	"\benvelope\x18\x05 \x01(\v2\x1c.millrace.record.v1.EnvelopeR\benvelope\x12F\n" +
 	"\rconfirmations\x18\x06 \x03(\v2 .millrace.record.v1.ConfirmationR\rconfirmations\x12,\n" +
@@ -6730,14 +6740,14 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x1a\n" +
 	"\bvariable\x18\x02 \x01(\tR\bvariable\x12\x14\n" +
-	"\x05since\x18\x03 \x01(\x04R\x05since\"\x9b\x01\n" +
+	"\x05since\x18\x03 \x01(\x04R\x05since\"\x8e\x01\n" +
 	"\n" +
 	"StartEvent\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\bR\x06signal\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vdefinitions\x18\x03 \x03(\x04R\vdefinitions\x12\x16\n" +
-	"\x06caught\x18\x04 \x01(\bR\x06caught\x12'\n" +
-	"\x0funheard_waiters\x18\x05 \x03(\tR\x0eunheardWaiters\"[\n" +
+	"\x06caught\x18\x04 \x01(\bR\x06caught\x12\x1a\n" +
+	"\bcatchers\x18\x05 \x03(\tR\bcatchers\"[\n" +
 	"\x13StartEventsProgress\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1b\n" +
 	"\tlast_slot\x18\x02 \x01(\rR\blastSlot\"e\n" +

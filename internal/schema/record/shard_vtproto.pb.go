@@ -50,6 +50,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AfterHorizon {
+		i--
+		if m.AfterHorizon {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Expiry != nil {
 		size, err := m.Expiry.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -793,11 +805,11 @@ func (m *StartEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.UnheardWaiters) > 0 {
-		for iNdEx := len(m.UnheardWaiters) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.UnheardWaiters[iNdEx])
-			copy(dAtA[i:], m.UnheardWaiters[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnheardWaiters[iNdEx])))
+	if len(m.Catchers) > 0 {
+		for iNdEx := len(m.Catchers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Catchers[iNdEx])
+			copy(dAtA[i:], m.Catchers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Catchers[iNdEx])))
 			i--
 			dAtA[i] = 0x2a
 		}
@@ -6089,6 +6101,9 @@ func (m *Command) SizeVT() (n int) {
 		l = m.Expiry.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AfterHorizon {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6276,8 +6291,8 @@ func (m *StartEvent) SizeVT() (n int) {
 	if m.Caught {
 		n += 2
 	}
-	if len(m.UnheardWaiters) > 0 {
-		for _, s := range m.UnheardWaiters {
+	if len(m.Catchers) > 0 {
+		for _, s := range m.Catchers {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -9155,6 +9170,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 203:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterHorizon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AfterHorizon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10362,7 +10397,7 @@ func (m *StartEvent) UnmarshalVT(dAtA []byte) error {
 			m.Caught = bool(v != 0)
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnheardWaiters", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Catchers", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -10390,7 +10425,7 @@ func (m *StartEvent) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.UnheardWaiters = append(m.UnheardWaiters, string(dAtA[iNdEx:postIndex]))
+			m.Catchers = append(m.Catchers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

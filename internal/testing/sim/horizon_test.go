@@ -134,7 +134,7 @@ func TestAMessageReadsExpiredOnlyOnceNoWaitCanTakeIt(t *testing.T) {
 	})
 }
 
-func TestOnlyAMessageThatATimedWaitMayYetTakeNeedsEveryShard(t *testing.T) {
+func TestOnlyAMessageThatAWaitMayYetTakeNeedsEveryShard(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "two-dead", func(t *testing.T, seed uint64) {
 		var early api.Code
@@ -154,7 +154,7 @@ func TestOnlyAMessageThatATimedWaitMayYetTakeNeedsEveryShard(t *testing.T) {
 				w.must(response.GetCode() == want, "%v got %v", req, response)
 			}
 			mustGet(api.Code_OK, publication("paid", awake.box, time.Hour))
-			mustGet(api.Code_OK, publication("shipped", liveBox(), time.Hour))
+			mustGet(api.Code_OK, publication("never caught", liveBox(), time.Hour))
 			_, response := w.exchange(w.others(dead...)[0], publication("paid", liveBox(), time.Hour))
 			early = response.GetCode()
 		})
@@ -222,7 +222,37 @@ func TestAReadersMessagesAreTakenAlthoughTheResultIsNotAcknowledged(t *testing.T
 			}
 		})
 	})
-	knownissue.Expect(t, "unacknowledged-wait", func(t testing.TB) { require.Zero(t, missed) })
+	require.Zero(t, missed)
+}
+
+// The key's shard and the sender's node are cut off from the catalog, and so do not know that any process can wait for the message.
+func TestMessagesAreTakenAlthoughTheirShardHasNotHeardOfTheDeployment(t *testing.T) {
+	t.Parallel()
+	var state api.MessageStatus_State
+	withSleepers(t, 1, func(w *world) {
+		isOutsideCatalog := func(n *node) bool { return !slices.Contains(w.groups()[0].nodes, n) }
+		var box string
+		var pair []*node
+		for !slices.ContainsFunc(pair, isOutsideCatalog) {
+			box = w.fresh("box")
+			pair = w.shardOfBox(box).nodes[:2]
+		}
+		rest := w.others(pair...)
+		heal := w.sever(pair, rest)
+		w.sleep(10 * time.Second)
+		model := sketched("reader", "first: receiveTask; message first =box\nsecond: receiveTask; message second =box\nstart -> first -> second")
+		_, deployed := w.exchange(rest[0], &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: []*api.Resource{model}}}})
+		w.must(deployed.GetCode() == api.Code_OK, "the deployment got %v", deployed)
+		start := &api.Start{ProcessId: "reader", BusinessId: w.boxOutside(pair), Variables: fmt.Appendf(nil, `{"box":%q}`, box)}
+		w.exchange(rest[0], &api.Request{Op: &api.Request_Start{Start: start}})
+		_, first := w.exchange(pair[0], publication("first", box, time.Hour))
+		_, second := w.exchange(pair[0], publication("second", box, 0))
+		heal()
+		w.sleep(15 * time.Second)
+		w.must(first.GetCode() == api.Code_OK && w.messageState(first.Key) == api.MessageStatus_DELIVERED, "the first message got %v, and is not taken", first)
+		state = w.messageState(second.GetKey())
+	})
+	knownissue.Expect(t, "unacknowledged-wait", func(t testing.TB) { require.Equal(t, api.MessageStatus_DELIVERED, state) })
 }
 
 // withOneShardDown kills two replicas of a shard, and gives f a live node and a source of correlation keys on live shards.
