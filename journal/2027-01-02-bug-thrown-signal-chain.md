@@ -6,12 +6,16 @@
 Nor was the signal of a child that ended straight after throwing it, because the child's result took the call out of its parent's barrier. The same went for an instance that a kept message started when its key was freed.
 
 **Fix.** Each envelope has a depth, which is the number of thrown signals between it and a request. A signal waits for its receivers' envelopes of its own depth or more, so no barrier can wait for itself (`internal/shard/barrier_depth.go`).
-A paused instance's throws are followed. A parent goes on waiting for a child that has ended with envelopes unconfirmed, and an instance for such a successor.
+A paused instance's throws are followed, after any number of pauses. A parent goes on waiting for a child that has ended with envelopes unconfirmed, and an instance for such a successor.
 
-**Still open.** Instances can answer each other for ever, and a loop can throw for ever, yet their starts must be answered. So there is a bound: six signals in a chain, and 64 pauses before a throw, or one for throttling.
-A message with no time to live can still miss a wait that lies behind those. A higher bound would only move the edge.
+**Still open.** There are two bounds: six signals in a chain, and 64 steps that throw in one run of work, or one pause for throttling. A message with no time to live can still miss a wait that lies behind those.
 
-**Test.** `TestARequestWaitsForWhatItsThrownSignalLeadsTo`, `TestARequestWaitsForTheSignalOfASuccessorThatHasEnded` and `FuzzPlacementChangesNoHistory` in `internal/shard` fail without the fix, and `TestEveryStartIsAcknowledged` has the endless models.
+Following signals without a bound was tried, with wider names for the barriers. A chain of 20 was then safe. But each link waits for the next, so a signal that starts its own thrower
+left one more envelope in an outbox for every link: 403 after 402 links, and none was ever released. Each also keeps its signal from being deleted. So one model could fill a shard, against P10, and the change was withdrawn.
+A higher bound only moves the edge. No engine can tell an endless chain from a long one, so a full fix must leave such requests unknown, and must find the end of a chain without keeping its links. That needs another protocol, and was not built.
+
+**Test.** `TestARequestWaitsForWhatItsThrownSignalLeadsTo`, `TestARequestFollowsAThrowAfterAnyNumberOfPauses`, `TestARequestWaitsForTheSignalOfASuccessorThatHasEnded` and `FuzzPlacementChangesNoHistory` in `internal/shard` fail without the fix, and `TestEveryStartIsAcknowledged` has the endless models.
 `TestARequestFollowsEveryThrownSignal` shows what is left, and is expected to fail.
 
 **Cost.** Each link adds about five commits to the acknowledgement. Envelopes, signals and the barriers' rows have new fields.
+A request into an endless loop whose exit leads to a throw [stays unknown](2027-01-02-bug-endless-work-holds-reply.md), as it does if the exit leads to a wait.

@@ -29,7 +29,7 @@ const (
 	maxDepth = 6
 	// unfollowed is the depth of the steps and the signals that nothing waits for.
 	unfollowed = maxDepth + 1
-	// maxPausedSteps is for how many steps the throws of a paused instance are followed. A loop can throw for ever.
+	// maxPausedSteps is for how many steps that throw a paused instance is followed. A loop can throw for ever.
 	maxPausedSteps = 64
 )
 
@@ -107,6 +107,7 @@ func (ab *ackBarriers) attach(i *instance, m *record.Envelope) {
 
 // attachThrow is like attach for the envelope of a thrown signal, and gives the signal its depth.
 func (ab *ackBarriers) attachThrow(i *instance, m *record.Envelope) {
+	i.threw = true
 	depth := ab.depthOfStep(i)
 	m.BroadcastRequest.Depth = min(depth+1, unfollowed)
 	if depth < maxDepth {
@@ -128,9 +129,10 @@ func (ab *ackBarriers) noteStep(i *instance) {
 	if i.Pause() != nil && i.HeadsFor(bpmn.ToThrow) {
 		ab.countPausedStep(i)
 	}
+	i.threw = false
 }
 
-// countPausedStep measures one run of work that may be a loop. An instance that is paused for long because it has many
+// countPausedStep measures one run of work that may be a loop of throws. An instance that is paused for long because it has many
 // events, each with a short path, has no such run.
 func (ab *ackBarriers) countPausedStep(i *instance) {
 	stored := ab.load(i.Key)
@@ -140,7 +142,7 @@ func (ab *ackBarriers) countPausedStep(i *instance) {
 		row.pausedSteps = maxPausedSteps // It is throttled, and a loop of throws would take a second for each step.
 	case row.pausedSteps == 0 || i.CaughtUpThrough() != 0:
 		row.pausedSteps = 1
-	case pause.ID == i.Version:
+	case i.threw:
 		row.pausedSteps = min(row.pausedSteps+1, maxPausedSteps)
 	}
 	if row != stored {

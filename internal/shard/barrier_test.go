@@ -156,11 +156,16 @@ func TestARequestFollowsAChainOfThrownSignals(t *testing.T) {
 	require.True(t, waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> cry", maxDepth))
 }
 
+func TestARequestFollowsAThrowAfterAnyNumberOfPauses(t *testing.T) {
+	require.True(t, waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> long -> cry\n"+
+		"long: scriptTask; script n =count(for i in 1..4000 return i); each x =for i in 1..400 return i; sequential", 1))
+}
+
 func TestARequestFollowsEveryThrownSignal(t *testing.T) {
 	for name, isOpen := range map[string]bool{
 		"in a long chain": waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> cry", maxDepth+1),
-		"after many pauses": waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> long -> cry\n"+
-			"long: scriptTask; script n =count(for i in 1..4000 return i); each x =for i in 1..400 return i; sequential", 1),
+		"after many throws": waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> again -> cry\n"+
+			"again: subProcess; each x =for i in 1..100 return i; sequential\n  begin: startEvent\n  long: "+longScript+"\n  shout: endEvent; signal s1\n  begin -> long -> shout", 1),
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownissue.Expect(t, "thrown-signal-chain", func(t testing.TB) { require.True(t, isOpen) })
@@ -271,8 +276,6 @@ func TestEveryStartIsAcknowledged(t *testing.T) {
 		"a child that signals to its parent": "call: callActivity; call crier\nhear: boundaryEvent; on call; signal s3; non-interrupting\n" +
 			"take: receiveTask; message item k2\nstart -> call\nhear -> take",
 		"an endless loop": "add: scriptTask; script n =1\ntake: receiveTask; message item k2\nstart -> add -> add\nstart -> take",
-		"an endless loop that may throw": "add: scriptTask; script n =1\nchoice: exclusiveGateway\ncry: endEvent; signal s1\n" +
-			"start -> add -> choice\nchoice -> cry if =n > 1\nchoice -> add by default",
 		"a parent and a child that answer each other": "call: callActivity; call ping\nhear: boundaryEvent; on call; signal ping; non-interrupting\n" +
 			"cry: endEvent; signal pong\nstart -> call\nhear -> cry",
 		"a signal that starts its own thrower": "cry: endEvent; signal again\nstart -> cry",

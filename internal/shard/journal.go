@@ -105,6 +105,8 @@ type instance struct {
 	coreBytes int
 	// unsettled says that the instance had work of its own left after its last recorded step; see ackBarriers.
 	unsettled bool
+	// threw says that the step which is running has thrown a signal.
+	threw bool
 	// reportedVersion is the last version that the change log has for it.
 	reportedVersion uint64
 	// weight is what the cache has counted for it.

@@ -102,6 +102,7 @@ func TestAStartIsAcknowledgedAlthoughItsLoopNeverTakesItsExit(t *testing.T) {
 	require.True(t, isAcknowledged(t, "serviceTask; job work", "parent"), "a loop that leads to no wait is not waited for")
 	for name, c := range map[string]struct{ exit, started string }{
 		"to a wait":             {"receiveTask; message item k2", "looper"},
+		"to a throw":            {"endEvent; signal s1", "looper"},
 		"to the end of a child": {"endEvent", "parent"},
 	} {
 		t.Run(name, func(t *testing.T) {
