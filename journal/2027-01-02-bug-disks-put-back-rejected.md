@@ -12,3 +12,4 @@ A displaced log that the mark does know is as verified as it was before.
 **Cost.** None, but both disks must be back: one that has rebooted is [no witness](2027-01-02-bug-two-bad-disks-forget.md) for one that is still empty.
 
 **Review.** A second person reran the reproduction, and ran the test with 30 timings. Nothing broke.
+A third person tried [rows of wrong folders](2027-01-02-bug-true-disk-after-older-copy.md) before the true disks came back.

@@ -12,3 +12,6 @@ Raft's positions are compared, and not the chain of batches, because the true lo
 `TestANewMarkAllowsOnlyForALogThatContinuesTheOneThatItMet` in `internal/raft/wal/mark_test.go` tries every pair of five copies, and shows that each older one is still recognized.
 
 **Cost.** The mark has a new format, and 40 more bytes for each group until that group's first write after a reboot.
+
+**Review.** A second person gave B five wrong folders in a row, empty or of two ages, with reboots and without, and then put the true disks back. No start was denied in 40 runs.
+In the three with no reboot after the first, the shard still waited for `millrace recover`, because a mark remembers only four displaced logs.

@@ -17,3 +17,4 @@ A receipt that named each group's last entry could spare that wait when another 
 
 **Review.** A second person cut the power at each step of a write, and of all nodes again and again under load, with small segments and full disks. No run needed an operator. Nor did one replica of three whose receipt was missing, empty, too long or garbled.
 The receipt was at first synced 20 ms late, and an end could vanish unnoticed together with its receipt. Both are [mended](2027-01-02-bug-damage-before-receipt.md).
+On real nodes, `millrace verify --schedule aimed` held for nine minutes.

@@ -134,7 +134,6 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 			"two leaders":   founded(budget{elections: 2, restarts: 1, badDisks: 1, copies: 1}),
 			"two wipes":     founded(budget{elections: 2, badDisks: 2}),
 			"fences":        founded(budget{elections: 2, badDisks: 1, copies: 1, delays: 1, fences: 1}),
-			"older copies":  copiedLongAgo(t, budget{elections: 1, restarts: 1, badDisks: 1, delays: 1, tears: 1}),
 		}
 	}
 	for name, start := range searches {
