@@ -7,3 +7,5 @@
 **Still open.** The contract names this conflict, and lets safety win. Take a loop with a job between its waits, and a message that is published while the job runs. Nobody knows then whether the job will end within the time to live. If the message is acknowledged and the job takes longer, it is either lost although its taker keeps coming back, or taken late. If it is held or refused until the instance is back, a worker that publishes before it completes that job waits for ever, although such a model runs in Camunda. So it is taken late.
 
 **Test.** `TestALoopTakesNoMessageAtAWaitThatOpenedAfterItsTimeToLive` in `internal/shard/known_issues_test.go` is expected to fail.
+
+**Review.** A second person checked this argument against the extensions and the pacing of loops, and found no way round it. Both reproductions still show messages that are taken late.
