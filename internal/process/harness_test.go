@@ -410,6 +410,7 @@ func (h *harness) checkTree(t *token) {
 	check(t.parent == nil || !t.parent.termination.begun || t.termination.begun, "is running in a scope that is terminating")
 	for w := t.waits; w != nil; w = w.next {
 		check(!t.termination.begun || t.listeners.stage == cancelingTask && w.element == t.element || w == inst.pause, "is terminating and still waits for an event")
+		check(w.element == t.element || t.waitOf(w.element) == w.ID, "waits twice for "+w.element.ID)
 		check(!w.Pending || w.Kind == SignalWait, "has a pending wait that no signal's directory will confirm")
 		check(!w.deferred || inst.paused(), "has a deferred condition that nothing will check")
 	}
