@@ -31,6 +31,7 @@ import (
 //
 // An instance with an endless loop always has something else to do. So once it has not caught up for patienceOfTimers, the first
 // result is overdue: it is resumed before anything else. Each result still leaves maxWaitedSteps to the path of the one before it.
+// Work that has not gone round a loop for maxWaitedTurns will end, however long it takes, and only a timer may pass it.
 type backlog struct {
 	results []postponed
 	// bytes is the size of the results. Variables that a result repeats count only once.
@@ -41,7 +42,9 @@ type backlog struct {
 	// is the version of the last such step. Decisions that were pending together count once.
 	waited    int
 	countedAt uint64
-	// since is the time of the first such step after the instance last caught up, or zero.
+	// turns counts the turns of loops since a result was last resumed, up to maxWaitedTurns.
+	turns int
+	// since is the time of the first waited step after the instance last caught up, or zero.
 	since int64
 	// interruptions has those of the results that are interruptions, by their token.
 	interruptions map[uint64][]postponed
@@ -62,6 +65,7 @@ type postponed struct {
 
 const (
 	maxWaitedSteps = 32
+	maxWaitedTurns = 32
 	// maxBacklogBytes is the size from which the host keeps the variables of further results. Writes that would
 	// join the backlog are refused from twice that size.
 	maxBacklogBytes = api.MaxInstanceVariables
@@ -169,6 +173,13 @@ func (b *backlog) noteStep(version uint64, now int64) {
 		b.waited = min(b.waited+1, maxStepsBeforeInterruption)
 		b.countedAt = version
 		b.since = cmp.Or(b.since, now)
+	}
+}
+
+// noteEnd is called when a token at an element completes or is terminated.
+func (b *backlog) noteEnd(element *bpmn.Element) {
+	if element.Recurs && !b.empty() {
+		b.turns = min(b.turns+1, maxWaitedTurns)
 	}
 }
 
@@ -315,6 +326,7 @@ func (inst *Instance) applyResumption(t *token, e *event) bool {
 
 func (inst *Instance) takeFirstResult() {
 	inst.backlog.waited = 0
+	inst.backlog.turns = 0
 	if len(inst.arrivals) == 0 && !inst.awaitsCatalog() {
 		inst.backlog.since = 0
 	}
@@ -455,7 +467,7 @@ func (r *Runner) writeResult(p postponed) {
 }
 
 func (b *backlog) append(dst []byte) []byte {
-	dst = appendNumbers(dst, uint64(b.waited), b.countedAt, uint64(b.since), uint64(len(b.results)))
+	dst = appendNumbers(dst, uint64(b.waited), b.countedAt, uint64(b.turns), uint64(b.since), uint64(len(b.results)))
 	for i, p := range b.results {
 		element := 0 // The process itself gets no result.
 		if p.element != nil {
@@ -477,6 +489,7 @@ func (b *backlog) append(dst []byte) []byte {
 func (r *restorer) backlog() {
 	r.inst.backlog.waited = r.below(maxStepsBeforeInterruption + 1)
 	r.inst.backlog.countedAt = r.uint()
+	r.inst.backlog.turns = r.below(maxWaitedTurns + 1)
 	r.inst.backlog.since = int64(r.uint())
 	r.repeat(func() {
 		p := postponed{r.uint(), r.uint(), r.element(), nil, destination(r.below(int(destinationCount))), nil}

@@ -214,7 +214,44 @@ func TestAPathThatTakesMinutesKeepsItsVariables(t *testing.T) {
 	for h.answerOne() {
 		h.now += 2000
 	}
+	require.Equal(t, `["Leeds","Hull","Kiel"]`, h.route())
+}
+
+func TestALoopThatTakesMinutesKeepsItsVariables(t *testing.T) {
+	h, _ := started(t, scansBeside+"price: "+decideDepot+`; output n =n + 1
+zero: scriptTask; script n =0
+more: exclusiveGateway
+scan -> zero -> price -> more
+more -> price if =n < 40
+more -> log by default`, `{"route":[]}`)
+	h.scanThrice()
+	for h.answerOne() {
+		h.now += 2000
+	}
 	knownissue.Expect(t, "long-path-sees-later-variables", func(t testing.TB) { require.Equal(t, `["Leeds","Hull","Kiel"]`, h.route()) })
+}
+
+// Each model spins for ever in its own way.
+func TestNoKindOfEndlessWorkStarvesTheBacklog(t *testing.T) {
+	for name, spin := range map[string]string{
+		"a loop through an error":   "spin: subProcess\n  fail: endEvent; error E\n  inner-start -> fail\nagain: boundaryEvent; on spin; error E\nstart -> spin\nagain -> spin",
+		"a loop of multi-instances": "spin: task; each x =[1,2,3]\nstart -> spin -> spin",
+		"a loop inside an item":     "each: subProcess; each x =[1]\n  spin: task\n  inner-start -> spin -> spin\nstart -> each",
+		"a loop through a gateway":  "race: eventBasedGateway\nmet: intermediateCatchEvent; when =n >= 0\nstart -> race -> met -> race",
+		"a condition":               "work: serviceTask; job work\nmet: boundaryEvent; on work; when =n >= 0; non-interrupting; output n =n + 1\nstart -> work",
+		"an event subprocess":       "again: eventSubProcess\n  met: startEvent; when =n >= 0; non-interrupting\n  add: scriptTask; script n =n + 1\n  met -> add",
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, _ := started(t, "stop: intermediateCatchEvent; signal stop\nstart -> stop\n"+spin, `{"n":0}`)
+			h.quickly(end(h.waitAt("stop"), nil))
+			require.True(t, h.live.HasBacklog())
+			for range maxWaitedSteps {
+				h.now += patienceOfTimers
+				h.runner.FireTimer(h.live, Cause{Time: h.now}, h.live.pause.ID)
+			}
+			require.False(t, h.live.HasBacklog())
+		})
+	}
 }
 
 func TestPostponedPathsTakeNoRoomFromEarlierOnes(t *testing.T) {

@@ -30,7 +30,7 @@ type interruption struct {
 	dueAt, since int64
 }
 
-// An endless loop must be interrupted, and cannot be told from a long path. So a result stops waiting after
+// An endless loop must be interrupted, and cannot be told from a long one. So a result stops waiting for a loop after
 // maxStepsBeforeInterruption, or once it has waited for maxWaitedSteps and for some milliseconds. A timer has to be on time.
 const (
 	maxStepsBeforeInterruption = 1024
@@ -42,7 +42,11 @@ const (
 func (r *Runner) waitsLonger(p postponed) bool {
 	waitedSince := func(time int64) int64 { return r.now - max(time, r.inst.resumedAt) }
 	switch i := p.interruption; {
-	case r.inst.backlog.waited >= maxStepsBeforeInterruption || r.inst.hasLapsed(p):
+	case r.inst.hasLapsed(p):
+		return false
+	case r.inst.backlog.turns < maxWaitedTurns && !p.isTimer():
+		return true
+	case r.inst.backlog.waited >= maxStepsBeforeInterruption:
 		return false
 	case i == nil: // It may be a timer's, or have one behind it.
 		return waitedSince(r.inst.backlog.since) < patienceOfTimers
@@ -190,6 +194,10 @@ func (i *interruption) inboxName() string {
 		return publishedName(i.name, i.correlationKey)
 	}
 	return i.name
+}
+
+func (p postponed) isTimer() bool {
+	return p.element != nil && p.element.Trigger != nil && isTimer(p.element.Trigger)
 }
 
 func (p postponed) isMessage() bool {

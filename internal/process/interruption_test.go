@@ -227,6 +227,25 @@ func TestAnInterruptionWaitsForTheEndOfALongPath(t *testing.T) {
 	require.Equal(t, "20000", turnsBeforeSignal(t, 100))
 }
 
+func TestOnlyATimerInterruptsAPathWithoutALoop(t *testing.T) {
+	for trigger, want := range map[string]string{"signal stop": `["filed"]`, "message stop k": `["filed"]`, "duration PT1S": "[]"} {
+		h, _ := started(t, `
+trip: subProcess
+  price: `+decideDepot+`; each x =for i in 1..40 return i; sequential
+  log: scriptTask; script route =["filed"]
+  file: serviceTask; job file
+  inner-start -> price -> log -> file
+stop: boundaryEvent; on trip; `+trigger+`
+start -> trip`, `{"route":[]}`)
+		h.must(end(h.waitAt("stop"), nil))
+		for h.answerOne() {
+			h.now += 2000
+		}
+		require.Equal(t, want, h.route(), trigger)
+		require.Equal(t, api.State_COMPLETED, h.live.State)
+	}
+}
+
 func TestAnInterruptionWaitsForAPathThatTakesMinutes(t *testing.T) {
 	turns := turnsBeforeSignal(t, 2000)
 	knownissue.Expect(t, "interruption-cuts-off-paths", func(t testing.TB) { require.Equal(t, "20000", turns) })

@@ -241,6 +241,7 @@ func (inst *Instance) removeToken(t *token) bool {
 		return false
 	}
 	inst.finish(t)
+	inst.backlog.noteEnd(t.element)
 	inst.localBytes -= t.localBytes()
 	if t.older != nil {
 		t.older.newer = t.newer

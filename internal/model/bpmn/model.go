@@ -135,6 +135,9 @@ type Element struct {
 	// NonInterrupting marks a boundary or start event that leaves its activity or
 	// scope running.
 	NonInterrupting bool
+	// Recurs marks one element of each loop of flows, and the events that can happen again and again.
+	// Work that never ends passes such elements for ever. A multi-instance activity always ends.
+	Recurs bool
 	// EntryLeads has the goals that may follow the element's activation, and Leads those that may
 	// follow the end of its wait.
 	EntryLeads, Leads Goals
