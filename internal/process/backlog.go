@@ -442,7 +442,9 @@ func (r *Runner) writeResult(p postponed) {
 	outer := t.parent
 	if p.interruption != nil {
 		t = t.scopeFor(p.element)
-		outer = t
+		if p.element != t.element {
+			outer = t
+		}
 	}
 	if p.isMessage() {
 		doc = r.inst.inbox[p.interruption.inboxName()][0].variables

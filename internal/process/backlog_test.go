@@ -316,7 +316,10 @@ func (h *harness) compareWithPaused(d dice, suspends bool) {
 			in = request((*Runner).ThrowError, &api.ThrowError{JobKey: w.JobKey, ErrorCode: "E", Variables: d.document()})
 		}
 		// An interruption that comes too late must change nothing. A message would be kept for the next wait.
-		mayLapse := (w.Kind == SignalWait && !w.Pending || w.Kind == TimerWait) && w.element != w.token.element && w.token.endsScope(w.element)
+		mayLapse := (w.Kind == SignalWait && !w.Pending || w.Kind == TimerWait) && w.token.waitsForTurn(w.element)
+		if (w.Kind == JobWait || w.Kind == UserTaskWait) && r.refuseToOvertake(paused, w.token) != nil {
+			continue
+		}
 		if plain.Wait(id) != nil {
 			in(r, plain, c)
 		} else if !mayLapse {

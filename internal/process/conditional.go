@@ -7,6 +7,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/variables"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // conditionChecks is what a step still has to do for conditional events.
@@ -166,9 +167,32 @@ func (r *Runner) checkFirstDue() {
 	}
 	w := r.inst.Wait(c.due[0])
 	c.due = c.due[1:]
-	if w != nil {
+	// The input's changes come too late for a wait that a postponed interruption will end.
+	if w != nil && (!r.behind || r.inst.doomedSince(w.token, w.element) == 0) {
 		r.checkCondition(w)
 	}
+}
+
+// refuseToOvertake refuses a request that would complete t, if its instance is suspended with work left that may trigger one
+// of its conditional events first. Such a request cannot wait for its turn, because its sender must learn whether it counts.
+func (r *Runner) refuseToOvertake(inst *Instance, t *token) *Refusal {
+	if !inst.Suspended() || !inst.paused() || t.waitFor(ConditionWait) == nil {
+		return nil
+	}
+	r.earlierWork += inst.backlog.bytes / bytesPerWork
+	names, known := inst.backlog.names()
+	for w := t.waits; w != nil; w = w.next {
+		if w.Kind != ConditionWait {
+			continue
+		}
+		c := w.element.Trigger.Condition
+		mayBeBrought := !known || len(inst.inbox) > 0 || slices.ContainsFunc(c.Variables, func(name string) bool { return names[name] })
+		if w.deferred || c.IsWritten || mayBeBrought {
+			return refuse(api.Code_INVALID_STATE, "the instance is suspended, and its earlier events may trigger the condition of %q "+
+				"before %q ends: resume the instance, and try again", w.element.ID, t.element.ID)
+		}
+	}
+	return nil
 }
 
 // isInterruptedByLastItem checks the conditions of a multi-instance body whose items have all ended, because it is about

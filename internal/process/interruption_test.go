@@ -271,11 +271,90 @@ func TestAPauseDoesNotLetAResultOvertakeACondition(t *testing.T) {
 	})
 }
 
+// watching replaces the task of watchedWork.
+func watching(task string) string {
+	return strings.Replace(watchedWork, "serviceTask; job work", task, 1)
+}
+
 func TestAResultDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue(t *testing.T) {
-	h, _ := started(t, watchedWork, `{"route":[]}`)
+	for _, task := range []string{"serviceTask; job work", "userTask; with userTask"} {
+		h, _ := started(t, watching(task), `{"route":[]}`)
+		h.must(suspend(false))
+		h.must(end(h.waitAt("other"), nil))
+		h.refuses(end(h.waitAt("work"), nil), api.Code_INVALID_STATE)
+		require.Equal(t, `{"route":["alarm"]}`, h.finalVariables("route"))
+	}
+}
+
+func TestASuspendedInstanceRefusesAResultOnlyIfEarlierEventsMayChangeItsCondition(t *testing.T) {
+	for doc, isRefused := range map[string]bool{`{"level":1}`: true, `{"depot":"Hull"}`: false} {
+		model := strings.Replace(watchedWork, "script level", "script other", 1) + "\nthird: serviceTask; job third\nstart -> third"
+		h, _ := started(t, model, `{"route":[]}`)
+		h.must(suspend(false))
+		h.must(end(h.waitAt("other"), nil))
+		h.must(end(h.waitAt("third"), []byte(doc)))
+		_, refusal := h.do(end(h.waitAt("work"), nil))
+		require.Equal(t, isRefused, refusal != nil, doc)
+	}
+}
+
+func TestAnEventDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue(t *testing.T) {
+	for name, model := range map[string]string{
+		"a task's message":  strings.ReplaceAll(watching("receiveTask; message go k"), "work", "go"),
+		"a boundary signal": watchedWork + "\ngo: boundaryEvent; on work; signal go",
+		"a boundary timer":  watchedWork + "\ngo: boundaryEvent; on work; duration PT1S",
+		"a gateway's signal": strings.Replace(watching("eventBasedGateway"), "boundaryEvent; on work", "intermediateCatchEvent", 1) +
+			"\ngo: intermediateCatchEvent; signal go\nwork -> go\nwork -> alarm",
+	} {
+		for level, want := range []string{`{"route":["went"]}`, `{"route":["alarm"]}`} {
+			t.Run(fmt.Sprint(name, " at level ", level), func(t *testing.T) {
+				model := strings.Replace(model, "script level =1", fmt.Sprint("script level =", level), 1)
+				h, _ := started(t, model+"\nwent: scriptTask; script route =[how]\ngo -> went", `{"route":[],"how":"went"}`)
+				h.must(suspend(false))
+				h.must(end(h.waitAt("other"), nil))
+				h.must(end(h.waitAt("go"), nil))
+				require.Equal(t, want, h.finalVariables("route"))
+				require.Equal(t, api.State_COMPLETED, h.live.State)
+				h.checkHistory()
+			})
+		}
+	}
+}
+
+func TestACancellationKeepsTheMappedVariablesOfATaskThatWaitsForItsTurn(t *testing.T) {
+	h, _ := started(t, watching("receiveTask; message go k; input seal =0; output seal =code"), `{"route":[]}`)
 	h.must(suspend(false))
 	h.must(end(h.waitAt("other"), nil))
-	h.must(end(h.waitAt("work"), nil))
-	route := h.finalVariables("route")
-	knownissue.Expect(t, "result-overtakes-condition", func(t testing.TB) { require.Equal(t, `{"route":["alarm"]}`, route) })
+	h.must(send("go", `{"code":7}`))
+	h.must(cancel)
+	require.Equal(t, `{"seal":7}`, string(h.live.Variables([]string{"seal"})))
+}
+
+func TestALaterWriteTriggersNoConditionThatAnInterruptionWillEnd(t *testing.T) {
+	const model = trip + `
+stop: boundaryEvent; on trip; signal stop
+alarm: boundaryEvent; on trip; when =level = 1; non-interrupting
+note: scriptTask; script route =append(route, "alarm")
+rest: serviceTask; job rest
+start -> rest
+alarm -> note`
+	inEachPause(t, model, func(h *harness, take func(input), catchUp func()) {
+		take(send("scan", `{"depot":"Hull"}`))
+		take(end(h.waitAt("stop"), nil))
+		take(h.set([]byte(`{"level":1}`)))
+		catchUp()
+		require.Equal(h.t, `["Hull"]`, h.route())
+	})
+}
+
+func TestAResultDoesNotOvertakeAConditionThatALongLoopMakesTrue(t *testing.T) {
+	h, _ := started(t, strings.Replace(watchedWork, "other -> raise", "other -> add -> more", 1)+`
+add: scriptTask; script n =n + 1
+more: exclusiveGateway
+more -> add if =n < 2000
+more -> raise by default`, `{"route":[],"n":0}`)
+	h.must(end(h.waitAt("other"), nil))
+	h.do(end(h.waitAt("work"), nil))
+	h.catchUp()
+	knownissue.Expect(t, "result-overtakes-condition", func(t testing.TB) { require.Equal(t, `["alarm"]`, h.route()) })
 }

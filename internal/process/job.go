@@ -94,6 +94,9 @@ func (t *token) jobKind() api.Job_Kind {
 // CompleteJob completes a job's task, or goes on from its listener or its ad-hoc subprocess.
 func (r *Runner) CompleteJob(inst *Instance, c Cause, req *api.CompleteJob) ([]byte, *Refusal) {
 	t, refusal := inst.workedOn(req.JobKey)
+	if refusal == nil && (t.jobKind() == api.Job_BPMN_ELEMENT || t.listeners.stage == completingTask) {
+		refusal = r.refuseToOvertake(inst, t)
+	}
 	if refusal != nil {
 		return nil, refusal
 	}

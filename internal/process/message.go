@@ -195,7 +195,7 @@ func (inst *Instance) oldestWaitsForInbox() (waits []*Wait, ok bool) {
 func (r *Runner) takeFromInbox(w *Wait, name string, m inboxMessage) {
 	r.noteServedFromInbox(w)
 	behind := r.behind
-	r.behind = behind || r.inst.awaitsCatalog() || w.token.endsScope(w.element) && r.inst.backlog.hasResultBefore(m.version)
+	r.behind = behind || r.inst.awaitsCatalog() || w.token.waitsForTurn(w.element) && r.inst.backlog.hasResultBefore(m.version)
 	r.inst.postponedFromInbox = r.inst.postponedFromInbox || r.behind
 	e := consumption(w.Name, w.CorrelationKey, name != w.Name, m.variables)
 	r.trigger(w, &e, m.variables, inboxSize(name, m.variables))

@@ -174,6 +174,9 @@ func (inst *Instance) changeableTask(key uint64) (*token, *Refusal) {
 // CompleteUserTask moves on from a user task.
 func (r *Runner) CompleteUserTask(inst *Instance, c Cause, req *api.CompleteUserTask) ([]byte, *Refusal) {
 	t, refusal := inst.changeableTask(req.UserTaskKey)
+	if refusal == nil {
+		refusal = r.refuseToOvertake(inst, t)
+	}
 	if refusal != nil {
 		return nil, refusal
 	}

@@ -43,6 +43,7 @@ func (p *parser) process(n *node) *Process {
 	if len(p.problems) == 0 {
 		markGoals(g.Process)
 		markRecurrences(g.Process)
+		markWrittenConditions(g.Process)
 	}
 	g.Excerpt = p.excerpt()
 	return g.Process
