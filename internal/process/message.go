@@ -272,8 +272,8 @@ func (inst *Instance) addToInbox(name string, l inboxMessage) {
 	inst.inbox[name] = append(inst.inbox[name], l)
 	inst.localBytes += inboxSize(name, l.variables)
 	if l.expiresAt != 0 && len(inst.inbox[name]) == 1 {
-		inst.published = append(inst.published, name)
-		slices.Sort(inst.published)
+		at, _ := slices.BinarySearch(inst.published, name)
+		inst.published = slices.Insert(inst.published, at, name)
 	}
 }
 
