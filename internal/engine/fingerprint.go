@@ -107,7 +107,7 @@ func timeless(plan *api.BatchPlan) *api.BatchPlan {
 		return plan
 	}
 	plan = proto.CloneOf(plan)
-	plan.Conditions = slices.DeleteFunc(plan.Conditions, func(c *api.Condition) bool { return c.Field == api.FieldEndDate })
+	plan.Conditions = slices.DeleteFunc(plan.Conditions, (*api.Condition).IsLatestEndDate)
 	return plan
 }
 

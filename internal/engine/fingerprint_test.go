@@ -24,3 +24,13 @@ func TestARepeatedBatchOperationIsKnownByItsAgeAndNotByItsDate(t *testing.T) {
 	require.NotEqual(t, erasure("a", 1000, age), erasure("a", 1000, new(int64(0))))
 	require.NotEqual(t, erasure("a", 1000, nil), erasure("a", 2000, nil))
 }
+
+func TestAnAgeDoesNotStandForTheEarliestEndDateOfABatchOperation(t *testing.T) {
+	erasure := func(endedFrom int64) uint64 {
+		return fingerprint(&api.Request{Op: &api.Request_CreateBatch{CreateBatch: &api.BatchPlan{EndedAgo: new(int64(500)), Conditions: []*api.Condition{
+			{Field: api.FieldEndDate, Operator: api.Condition_AT_LEAST, Operands: []*api.Operand{{Number: endedFrom}}},
+			{Field: api.FieldEndDate, Operator: api.Condition_AT_MOST, Operands: []*api.Operand{{Number: 1000}}},
+		}}}})
+	}
+	require.NotEqual(t, erasure(1), erasure(2))
+}

@@ -42,8 +42,8 @@ func (c *check) batchPlan(p *api.BatchPlan) {
 			c.invalid("what the filter compares %.40q with is empty: give a value, or leave the condition out", condition.Field)
 		}
 	}
-	if p.EndedAgo != nil && !slices.ContainsFunc(p.Conditions, func(on *api.Condition) bool { return on.Field == api.FieldEndDate }) {
-		c.invalid("endedAgo selects nothing by itself: give the date that it stands for as the filter's endDate")
+	if p.EndedAgo != nil && !slices.ContainsFunc(p.Conditions, (*api.Condition).IsLatestEndDate) {
+		c.invalid("endedAgo selects nothing by itself: give the date that it stands for as $lte or $lt of the filter's endDate")
 	}
 	if size := p.SizeVT(); size > maxBatchPlan {
 		c.refuse(api.Code_TOO_LARGE, "the filter and the instructions are %d bytes and the limit is %d: use several operations", size, maxBatchPlan)

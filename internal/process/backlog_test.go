@@ -140,6 +140,22 @@ func TestABacklogJournalsASignalForManyWaitsOnce(t *testing.T) {
 	require.Less(t, len(h.journal), 3*len(doc))
 }
 
+func TestAStepResumesOnlyAFewResultsWithLargeVariables(t *testing.T) {
+	doc := fmt.Appendf(nil, `{"photo":"%s"}`, strings.Repeat("x", 500_000))
+	h, _ := started(t, "wait: intermediateCatchEvent; signal s; output seen =true\nwait -> end"+strings.Repeat("\nstart -> wait", 100), "")
+	h.must(suspend(false))
+	for n := range 100 {
+		h.runner.Signal(h.live, Cause{Time: h.now, Repeat: n > 0}, h.waitAt("wait").ID, 6, doc)
+	}
+	suspend(true)(h.runner, h.live, Cause{Time: h.now})
+	for h.live.paused() {
+		before := h.runner.Work()
+		h.runner.FireTimer(h.live, Cause{Time: h.now}, h.live.pause.ID)
+		require.Less(t, h.runner.Work()-before, 2*BatchWork)
+	}
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+}
+
 func TestAnEndlessLoopDoesNotStarveTheBacklog(t *testing.T) {
 	h, _ := started(t, "spin: task\nstop: intermediateCatchEvent; signal stop\nquit: endEvent; terminate\nstart -> spin -> spin\nstart -> stop -> quit", "")
 	h.must(end(h.waitAt("stop"), nil))

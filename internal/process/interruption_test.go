@@ -358,3 +358,31 @@ more -> raise by default`, `{"route":[],"n":0}`)
 	h.catchUp()
 	knownissue.Expect(t, "result-overtakes-condition", func(t testing.TB) { require.Equal(t, `["alarm"]`, h.route()) })
 }
+
+func TestAMessageInTheInboxDoesNotExpireWhileItsWaitLacksRoom(t *testing.T) {
+	h, _ := started(t, shortTrip+`
+stop: boundaryEvent; on trip; message stop k
+rest: serviceTask; job rest
+note: boundaryEvent; on rest; message stop k; non-interrupting
+log: scriptTask; script route =append(route, depot)
+wide: serviceTask; job wide; each n =[1,2,3,4,5,6]
+start -> trip -> rest
+start -> wide
+note -> log`, `{"route":[]}`)
+	h.must(suspend(false))
+	h.must(end(h.waitAt("travel"), nil))
+	h.must(end(h.waitAt("stop"), []byte(`{"depot":"Hull"}`)))
+	h.must(suspend(true))
+	h.loadLimit = 8
+	h.configured(h.live)
+	h.paged = pagedReplicas{}
+	h.catchUp()
+	require.True(t, h.live.overfull())
+	h.now += 1000
+	var events []*api.Event
+	for range 6 {
+		events = append(events, h.must(end(h.waitAt("wide"), nil))...)
+	}
+	require.Zero(t, count(events, "MESSAGE_EXPIRED"))
+	require.Empty(t, h.live.inbox)
+}

@@ -146,8 +146,9 @@ func (r *Runner) drainInbox() {
 
 // expirePublications drops the published messages that came too late to interrupt their scope, and have outlived their time
 // to live. It does nothing in an instance that is behind, whose earlier paths would have opened their waits in time.
+// Nor does it in an overfull one, whose waits may have opened in time and still not have taken them.
 func (r *Runner) expirePublications() {
-	if r.wasBehind || len(r.inst.published) == 0 {
+	if r.wasBehind || r.wasOverfull || len(r.inst.published) == 0 {
 		return
 	}
 	r.work += len(r.inst.published)

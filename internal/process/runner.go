@@ -120,6 +120,8 @@ type Runner struct {
 	behind, repeat bool
 	// wasBehind says that the instance had work left when the step began.
 	wasBehind bool
+	// wasOverfull says that it then had no room for the path of a message in its inbox.
+	wasOverfull bool
 	// keepUntil is when the published message that the step takes would expire in the inbox.
 	keepUntil int64
 	// staysInEvent says that the instance only counts as behind because the step is brief. It has no earlier paths to wait for.
@@ -160,7 +162,8 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.evaluated = 0
 	r.scope.work = 0
 	r.inboxDue = inst.paused()
-	r.inboxNeedsRoom = inst.overfull()
+	r.wasOverfull = inst.overfull()
+	r.inboxNeedsRoom = r.wasOverfull
 	r.step = beginStep(r.step, inst.Key, c)
 	r.brief = c.Brief
 	r.behind = inst.isBehind(c)

@@ -206,3 +206,8 @@ func ofInstance(fields map[string]Datatype) map[string]Datatype {
 
 // EvaluationKey returns the key of a decision instance, given the version of its event in an instance's journal.
 func EvaluationKey(instance, version uint64) string { return fmt.Sprintf("%d-%d", instance, version) }
+
+// IsLatestEndDate reports whether a condition bounds the end date from above, as one that stands for BatchPlan.EndedAgo does.
+func (c *Condition) IsLatestEndDate() bool {
+	return c.Field == FieldEndDate && (c.Operator == Condition_AT_MOST || c.Operator == Condition_BELOW)
+}

@@ -187,6 +187,28 @@ func TestABatchDoesNotMoveATokenThatIsTerminating(t *testing.T) {
 	})
 }
 
+func TestABatchMovesOnlyTheRunningTokensOfAnElement(t *testing.T) {
+	t.Parallel()
+	runScript(t, reliablePlan(1, 3), func(w *world) {
+		w.deploy(sketched("claim", `
+check: serviceTask; job unserved
+review: subProcess; each n =[1,2]
+  approve: userTask; with userTask; listen canceling unserved
+  inner-start -> approve
+pay: serviceTask; job unserved
+start -> check -> review -> pay
+start -> review`))
+		instances := w.startMany("claim", 3)
+		move := planFor(api.BatchPlan_MODIFY_PROCESS_INSTANCE, "claim")
+		move.Mappings = []*api.ElementMapping{{SourceId: "check", TargetId: "review"}, {SourceId: "review", TargetId: "pay"}}
+		// The second operation finds one review that runs and one that is terminating.
+		for _, changed := range []int{3, 3, 0} {
+			w.mustComplete(w.createBatch(w.fresh("id"), move), changed, 0)
+		}
+		w.mustEachHave(instances, "JOB_CREATED", times(1+4+2)) // Four are the listeners'.
+	})
+}
+
 func TestEveryKindOfBatchOperation(t *testing.T) {
 	t.Parallel()
 	runScript(t, reliablePlan(1, 3), func(w *world) {
