@@ -333,15 +333,14 @@ func (h *harness) compareWithPaused(d dice, suspends bool) {
 		}
 		// An interruption that comes too late must change nothing. A message would be kept for the next wait.
 		mayLapse := (w.Kind == SignalWait && !w.Pending || w.Kind == TimerWait) && w.token.waitsForTurn(w.element)
-		if (w.Kind == JobWait || w.Kind == UserTaskWait) && r.refuseToOvertake(paused, w.token) != nil {
+		if plain.Wait(id) == nil && !mayLapse {
 			continue
 		}
-		if plain.Wait(id) != nil {
+		_, _, refusal := briefly(in)(r, paused, c)
+		mustResume := refusal != nil && strings.HasPrefix(refusal.Detail, suspendedWithWork)
+		if plain.Wait(id) != nil && !mustResume {
 			in(r, plain, c)
-		} else if !mayLapse {
-			continue
 		}
-		briefly(in)(r, paused, c)
 	}
 	if suspends {
 		suspend(true)(r, paused, c)

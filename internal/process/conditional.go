@@ -7,7 +7,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/model/variables"
-	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // conditionChecks is what a step still has to do for conditional events.
@@ -176,7 +175,7 @@ func (r *Runner) checkFirstDue() {
 // refuseToOvertake refuses a request that would complete t, if its instance is suspended with work left that may trigger one
 // of its conditional events first. Such a request cannot wait for its turn, because its sender must learn whether it counts.
 func (r *Runner) refuseToOvertake(inst *Instance, t *token) *Refusal {
-	if !inst.Suspended() || !inst.paused() || t.waitFor(ConditionWait) == nil {
+	if !inst.isSuspendedWithWork() || t.waitFor(ConditionWait) == nil {
 		return nil
 	}
 	r.earlierWork += inst.backlog.bytes / bytesPerWork
@@ -188,8 +187,7 @@ func (r *Runner) refuseToOvertake(inst *Instance, t *token) *Refusal {
 		c := w.element.Trigger.Condition
 		mayBeBrought := !known || len(inst.inbox) > 0 || slices.ContainsFunc(c.Variables, func(name string) bool { return names[name] })
 		if w.deferred || c.IsWritten || mayBeBrought {
-			return refuse(api.Code_INVALID_STATE, "the instance is suspended, and its earlier events may trigger the condition of %q "+
-				"before %q ends: resume the instance, and try again", w.element.ID, t.element.ID)
+			return resumeFirst("may trigger the condition of %q before %q ends", w.element.ID, t.element.ID)
 		}
 	}
 	return nil

@@ -298,6 +298,22 @@ func TestASuspendedInstanceRefusesAResultOnlyIfEarlierEventsMayChangeItsConditio
 	}
 }
 
+func TestATaskListenerDoesNotOvertakeTheVariablesOfItsType(t *testing.T) {
+	h, _ := started(t, `
+approve: userTask; with userTask; listen completing =desk
+other: serviceTask; job other
+move: scriptTask; script desk ="Hull"
+start -> approve
+start -> other -> move`, `{"desk":"Leeds"}`)
+	h.must(suspend(false))
+	h.must(end(h.waitAt("other"), nil))
+	completion := end(h.waitAt("approve"), nil)
+	h.refuses(completion, api.Code_INVALID_STATE)
+	h.finalVariables()
+	h.must(completion)
+	require.Equal(t, "Hull", h.waitAt("approve").token.job.kind)
+}
+
 func TestAnEventDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue(t *testing.T) {
 	for name, model := range map[string]string{
 		"a task's message":  strings.ReplaceAll(watching("receiveTask; message go k"), "work", "go"),

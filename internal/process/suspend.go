@@ -7,7 +7,8 @@ import "github.com/millrace-io/millrace/internal/schema/api"
 // Whatever arrives meanwhile is still recorded, and ends the wait that it was meant for. A sender cannot know
 // of the suspension, and is owed a place in the journal. The token then stays on its sequence flow, just as
 // in a step that was cut short, and the timer of that pause takes it on once the instance is resumed. An
-// instance whose last path ends without a sequence flow puts off its completion in the same way.
+// instance whose last path ends without a sequence flow puts off its completion in the same way. The only results that are refused
+// are those that could overtake such work; see refuseToOvertake.
 
 // Suspend suspends an active instance, or resumes a suspended one. Its step has only that event, so it
 // neither opens nor closes a wait.
@@ -31,6 +32,15 @@ func (r *Runner) Suspend(inst *Instance, c Cause, req *api.Suspend) ([]byte, *Re
 
 // Suspended reports whether the instance is suspended, or was when it ended.
 func (inst *Instance) Suspended() bool { return inst.suspendedAt != 0 }
+
+func (inst *Instance) isSuspendedWithWork() bool { return inst.Suspended() && inst.paused() }
+
+// suspendedWithWork begins the refusal of a request that must not overtake the work which a suspended instance has left.
+const suspendedWithWork = "the instance is suspended, and its earlier events "
+
+func resumeFirst(format string, args ...any) *Refusal {
+	return refuse(api.Code_INVALID_STATE, suspendedWithWork+format+": resume the instance, and try again", args...)
+}
 
 // ResumedAt returns when the instance was last resumed, or zero.
 func (inst *Instance) ResumedAt() int64 { return inst.resumedAt }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -38,6 +39,10 @@ func proposal(at stage, present *api.UserTask, change *api.TaskChange) *event {
 
 // proposeChange runs a request to change a task that has listeners for it.
 func (r *Runner) proposeChange(inst *Instance, c Cause, t *token, at stage, change *api.TaskChange, variables []byte) ([]byte, *Refusal) {
+	readsVariables := func(l *bpmn.Job) bool { return l.Type.Expression != nil || l.Retries.Expression != nil }
+	if inst.isSuspendedWithWork() && slices.ContainsFunc(t.element.Listeners.On(at.event()), readsVariables) {
+		return nil, resumeFirst("may change the variables that the listeners of %q read", t.element.ID)
+	}
 	e := proposal(at, decodeTask(t.task), change)
 	e.key = t.key
 	e.variables = variables
