@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Review.** A second person read the fix, and ran the original reproduction again, which holds.
+A third moved a multi-instance subprocess that had one running and one terminating token, by a chain of two instructions. Only the running one moved (`TestABatchMovesOnlyTheRunningTokensOfAnElement`).

@@ -11,3 +11,5 @@ And throws are [followed for 64 pauses](2027-01-02-bug-thrown-signal-chain.md), 
 **Test.** `FuzzNoRequestIsAcknowledgedBeforeItsWaitIsOpen` in `internal/shard/barrier_rounds_test.go` fails without either change, and `TestASignalForManyWaitsOfOneInstanceWaitsForTheirThrows` without the second. The fuzz test holds for 1,500 seeds.
 
 **Cost.** Such requests are acknowledged later.
+
+**Review.** A second person read the fix and ran 2,000 new seeds of the fuzz test, which held.

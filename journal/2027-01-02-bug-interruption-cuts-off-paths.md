@@ -7,15 +7,24 @@
 **Fix.** Such an event now joins the backlog (`internal/process/interruption.go`), whether it is a message, a signal, a timer, an error, an escalation, or a condition that a request has made true. The waits inside its scope close at once, so nothing later reaches them.
 The event happens in its turn. If the earlier paths have ended the scope by then, it lapses, as it would have come too late without the pause. A timer then has not fired, and a message stays in the inbox for the next wait with its name and key.
 
-**Still open.** The event interrupts whatever still runs after 1,024 steps, or after 32 steps and 30 s. A timer waits for 3 s instead. No bound can be right for every model: whether a loop ends cannot be decided, and an endless one must be interrupted.
-A cancellation gives them one step, and that of a child by its parent or of an ad-hoc subprocess's paths still takes effect at once. So does a message for an instance that is at its limit of 4 MiB.
-A published message that lapses in a suspended instance, or behind a long path, does not pass to another instance. Its sender has been told who took it, and could otherwise be answered only when the suspension ends.
+**Still open.** The event waits for the end of any path without a loop. It interrupts a loop after 32 turns, and 1,024 steps or else 32 steps and 30 s. No bound can be right for every model. An endless loop must be interrupted after some number of turns,
+or the acknowledged event is lost. Whether a loop ends cannot be decided, so some loop that would have ended later is interrupted too.
+
+A timer interrupts any path after 32 steps and 3 s, because it must have moved its instance on within 5 s of its due time, and the path is by then past its deadline.
+A cancellation, also of a child by its parent or of an ad-hoc subprocess's paths, takes effect at once, because it is how an operator stops a runaway. So does a message for an instance that is at its limit of 4 MiB, which has no room to wait in.
+
+Two cases are not forced, but mending them needs a way to hold an event back without closing any wait, and that has not been built. A published message that lapses in a suspended instance, or behind a long path, does not pass to another instance:
+its sender has been told who took it, and holding it back would stop its key's later messages until the suspension ends. And an event subprocess interrupts an ad-hoc subprocess whose completion condition the earlier paths have met, because the paths that remain have lost their waits.
 
 **Test.** `internal/process/interruption_test.go`. `TestAnInterruptionLetsEarlierPathsRun` fails without the fix for each kind of event, and so do `FuzzAPauseChangesNoOutcomeOfARandomModel` and `FuzzPlacementChangesNoHistory`, which now draw interruptions.
+`TestOnlyATimerInterruptsAPathWithoutALoop` fails without the rule about loops.
 `TestAnInterruptionWaitsForAPathThatTakesMinutes` is expected to fail, and so is `TestAMessagePassesToTheNextTakerIfASuspendedInstanceWillLeaveItsScope` in `internal/shard`.
 
-**Cost.** The journal has the new event `INTERRUPTION_POSTPONED`, and an event for each wait that is closed early. Snapshots have new fields. An endless loop is interrupted only after those limits, and a modification of that scope is refused meanwhile.
+**Cost.** The journal has the new event `INTERRUPTION_POSTPONED`, and an event for each wait that is closed early. Snapshots have new fields. An endless loop is interrupted only after those limits, and a modification of that scope is refused meanwhile. Only a timer or a cancellation stops a long multi-instance activity that never waits.
 A paused instance first runs a step, or its backlog, before it takes a published message for such an event.
 
 **Review.** A second person found three faults, which are mended. A lapsed message with no time to live interrupted a later turn of its loop, and now expires (`MESSAGE_EXPIRED`). A briefly paused instance kept a message from the next taker. Searches showed the subscription that took it as deleted.
 The tests are in the `interruption_test.go` of `internal/shard` and of `internal/process`. The fuzz tests held for over 100,000 random models, also with decisions and with most steps cut short.
+A third found three more, also mended. A message expired although its wait had opened in time, if the instance was overfull (`TestAMessageInTheInboxDoesNotExpireWhileItsWaitLacksRoom`). A client's later write triggered a conditional event that the interruption
+was about to end (`TestALaterWriteTriggersNoConditionThatAnInterruptionWillEnd`). Loading an instance sorted the names in its inbox once for each of them. The third person also added the rule about loops.
+`FuzzPlacementChangesNoHistory` held for 1,999 of 2,000 new seeds. In the other, 300542, one signal moves two instances of a process to wait for one buffered message, and either may take it.

@@ -9,3 +9,5 @@
 **Test.** `TestATimerIsADeadlineAlthoughARequestRunsTheRestOfItsPath` in `internal/shard/message_deadline_test.go` fails without the fix.
 
 **Cost.** The note can also appear when the earlier work was a request's, as it could already in a step that ends a pause.
+
+**Review.** A second person read the fix and ran the random models on it, but built no new case for it.

@@ -6,12 +6,21 @@
 
 **Fix.** A step checks the conditions that its own input has affected before it pauses. A step without budget checks two simple ones.
 A paused instance with conditional events also runs its next step before it takes a message, a signal, or the result of a job or a user task.
+In an instance that is behind, a message, a signal, a timer or an error that would end an element with a conditional event [waits for its turn](2027-01-02-bug-interruption-cuts-off-paths.md), and lapses if the condition comes first.
+A suspended instance refuses the completion of such a task with 409, if the model or a postponed result writes one of the condition's variables. It likewise refuses a change of a user task whose listeners' job types are expressions.
 
-**Still open.** If the instance is suspended, or the variable is written more than a step later, the later result still wins. A result is matched to its wait when it arrives, because its sender is answered then,
-and the engine cannot know without running the earlier paths that they would have ended that wait. The journal is that of an instance in which those paths were slower. Likewise, the job type of a task listener is evaluated when the task's change is requested, before postponed results are written.
+**Still open.** In an instance that is not suspended, the completion of a job or a user task still wins if the variable is written more than a step later. Its sender is answered when it arrives, so it cannot lapse without being lost.
+It could only be refused until the earlier paths have run. If they are a loop that spins until this very task has ended, it would be refused for ever, and such a loop cannot be told from one that is about to trigger the condition.
+For paths without a loop that proof does not hold. Refusing there was not built, because an instance that is always a little behind would never take the result.
 
-**Test.** `TestAPauseDoesNotLetAResultOvertakeACondition` in `internal/process/interruption_test.go` fails without the fix. `TestAResultDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue` is expected to fail.
+A child's result wins too, also in a suspended instance, and the job type of a second task listener is evaluated when the first has ended. In each case the journal is that of an instance in which the earlier paths were slower.
+
+**Test.** `TestAPauseDoesNotLetAResultOvertakeACondition` in `internal/process/interruption_test.go` fails without the fix, and so do `TestAResultDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue`,
+`TestAnEventDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue` and `TestATaskListenerDoesNotOvertakeTheVariablesOfItsType`. `TestAResultDoesNotOvertakeAConditionThatALongLoopMakesTrue` is expected to fail.
 
 **Cost.** A step without budget may evaluate two conditions. A result for a paused instance with conditional events pays for one more step.
+A job whose completion is refused is handed out again after the suspension, even if the condition then stays false.
 
 **Review.** A second person added the step before a result, because late timers and signals now leave instances paused for a moment. `TestAResultDoesNotOvertakeAConditionThatTheNextStepMakesTrue` in `internal/shard/interruption_test.go` fails without it.
+A third added the waiting and the refusals, which nobody else has yet attacked. With three times as many conditional events as usual, 7,000 new seeds each of `FuzzRandomModels` and `FuzzRandomRepairs` held.
+Of 60,000 comparisons with paused copies, five differed: two in the order of local variables, one in a second listener's job type, one in an ad-hoc subprocess as [described](2027-01-02-bug-interruption-cuts-off-paths.md), and one in a model that fills its instance.

@@ -11,6 +11,7 @@ The elements after it see what the timer's path has written, as they would after
 **Still open.** Messages, signals and results still wait, and so does a timer behind one of them. Keeping variables does not help there. Let two messages each lead through a decision to a script that appends the message's depot to a list.
 The first script needs the first depot, and the second needs the list that the first has written. If the second message went on, the first script would have to see some of its writes and not others, and the second could not be right before the first has run.
 So one of the two waits, and P5 and P9 give way to the right answer. For that reason a cycle whose own path leads to the waiting task waits too, and a timer that was due before the task began to wait. So does a timer if the tasks would keep over 1 MiB, or more than the instance has room for.
+Results, and the timers behind them, also wait for [a long path without a loop](2027-01-02-bug-long-path-sees-later-variables.md), for the same reason.
 
 **Test.** `TestATimerMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog` in `internal/shard/decision_test.go` and `TestADecisionAndAFormKeepTheirVariablesWhenATimerPassesThem` in `internal/process/kept_variables_test.go` fail without the fix.
 `TestAResultMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog` in `internal/shard/known_issues_test.go` is expected to fail.
