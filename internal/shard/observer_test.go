@@ -192,7 +192,7 @@ func (o *observer) answered(req *api.Request, result Result) {
 	if first, repeat := o.accepted[req.RequestId]; repeat {
 		require.Equal(o.t, api.Code_OK, result.Code, "the repeat of %v", req)
 		require.Equal(o.t, first.key, result.Key, "the repeat of %v", req)
-	} else if result.Code == api.Code_OK {
+	} else if isPutOff := req.GetBroadcast() != nil && result.Provisional && result.Key == 0; result.Code == api.Code_OK && !isPutOff {
 		o.accepted[req.RequestId] = acceptance{req, result.Key}
 	}
 	if g := o.signals[req.RequestId]; g != nil {

@@ -272,6 +272,7 @@ func FuzzStorm(f *testing.F) {
 	for seed := range uint64(12) {
 		f.Add(seed)
 	}
+	f.Add(uint64(500064)) // A signal is put off, and is not sent again.
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
 		s := newStorm(t, seed, 24*time.Hour, 2*time.Minute)
