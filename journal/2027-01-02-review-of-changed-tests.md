@@ -37,3 +37,37 @@ changes from `5c48dae` to `45cd45d`. The checkers in `internal/testing/verify` a
 The shard scripts were compared mechanically for lost lines, and their new lines "held" and "released" were not read one by one. Wholly new
 tests, and the outside checker's new stories, were not reviewed. The browser tests and the outside checker were read, and not run, for this review.
 The exhaustive search ran with six passes at its usual depth only.
+
+## The second batch
+
+These are the verdicts on the changes from `45cd45d` to `8fdeb62`. The reviewer read each removed or changed line, and looked for the successor of each test that has gone.
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| The harness of `internal/process`, `checkChains` | It also judges paused instances, but had come to excuse any step of an instance with a backlog. | **Narrowed** to the steps that resume a result. |
+| `FuzzPlacementChangesNoHistory` | It has 70 more seeds, and did not resume an instance that had ended in any way. | **Narrowed** to one that was terminated. |
+| The harness of `internal/process`, `checkTree` | Tokens that await a postponed interruption need no waits. | As strict for every state that existed before. |
+| `FuzzAPauseChangesNoOutcomeOfARandomModel` | It replaces the test of suspensions, with the same 1,500 models, as many more, and more inputs. | Stricter, but it leaves out a timer that races with the catalog, and a result that a suspended instance refuses. |
+| `TestAnEndlessLoopDoesNotStarveTheBacklog`, `TestAMultiInstanceCanBeInterruptedWhileItBegins` | An interruption now waits for earlier paths. | **Later** by design, with the same outcome. |
+| `TestALoopBehindSlowEnvelopesTakesWhatIsAcknowledged` and two other tests of a loop's line | A sender is refused sooner. | **Looser** about acceptance, as P2 allows: only behind more than 30 messages. As strict about loss. |
+| `TestMessagesDoNotExpireWhileTheirLoopsWorkerIsRefused` | It had come to allow several retries instead of one. | **Restored** to its earlier text, and the engine was mended. |
+| Tests and scripts of a message's status | They ask all shards first, as a node does. Four lines read `BUFFERED` that had read `EXPIRED`. | Rightly replaced. Those messages could still be delivered. |
+| `TestAStormOfTimersIsOnTimeWhenAMachineIsLost` | It was an expected failure, and now passes because starts are refused. | The plan, the seed, the 1,500 starts and the 5 s are the same, and it also measures by reads. The case in which all are accepted is still an expected failure. |
+| About twenty other expected failures | They are ordinary tests now, or have successors that are. Narrower cases are expected to fail instead. | As strict or stricter. A node on its former machine may be named as not reached, as the contract allows. |
+| `TestTwoOlderCopiesWaitIfTheThirdReplicaHasSeenMore` | Both true disks are put back, where one was enough. | **Looser** about going on, as the contract's first conflict requires. As strict about data. |
+| The simulated operator | It also vouches for a replica that has caught up on a node that is not ready, and names absent members. | **Looser** about going on unaided. As strict about data. |
+| `TestOnlyOneReplicaIsLogOnlyAtATime`, tests of recovering the catalog | They need one more step to reach their cases. | As strict. |
+| Receipts, `spoilTwoDisks`, the exhaustive search | The tests of the deleted late sync went with it. Damage comes sooner, and in more cases. | Stricter. |
+| `verify`, its rules and the simulation's faults | [Most excuses were removed.](2027-01-02-stricter-verify.md) | Stricter, apart from the next two rows. |
+| `verify`, the grace after a reboot or a bad disk | It does not run while that node's disk is slow or full. | **Looser** by at most one grace period. A full disk needs that, since no store can be opened. A slow disk has not been shown to. |
+| `verify`, `lossy-leader-stays`, `slow-pair-late`, `unacknowledged-wait` | A violation that one of these known issues explains is reported and does not fail the run. | No looser than before, when a wider excuse hid each. |
+| `verify`, damage to the newest file | It passes over the log's receipt. | As strict. The receipt can still be garbled. |
+| `TestEveryStartIsAcknowledged`, an endless loop that may throw | The case is now an expected failure, since its acknowledgement was unsafe. | **Looser**, because safety wins. It is part of `endless-work-holds-reply`. |
+| `TestOnlyAMessageThatAWaitMayYetTakeNeedsEveryShard` | While a shard is down, it demands an acknowledgement only for a name that nothing catches. The tests of the deleted analysis went with that. | **Looser**, because safety wins. It is part of `early-message-needs-all-shards`. |
+| The repeat of an awaited start after an erasure | It must get its first answer instead of 409. An instance that has outlived its retention can no longer be erased. | Stricter about the repeat. The result now outlasts an erasure. |
+| The deep search "older copies" | It was added and removed again, with no reason given. | It found nothing in 170 s on two cores, and had not ended. The smaller search "two older copies" stays. |
+| `spareRows` | It no longer counts the rows of deployed message names. | Sound, since they belong to models. It would not notice a leak of such rows. |
+| Strangers' connections | The expected failure became a test of those that are open at once. | As strict for strangers. Known callers are a new expected failure. |
+| The console's retry, the backlog's limit, rigs, listeners, signatures | They follow the code. | As strict or stricter. |
+
+Wholly new tests were only skimmed. The random runs of the simulation have no `--state-dir`, so only scripts test it there.
