@@ -114,8 +114,10 @@ type Sizes struct {
 	BlockCache, InstanceCache, CheckpointBytes int
 	// FileCache is for deployed files, and ModelCache for the parsed models of all the node's shards.
 	FileCache, ModelCache int
-	CheckpointEvery       time.Duration
-	LogSegment, LogSpare  int64
+	// WarmStores is the size up to which the node's stores are taken to fit in memory. With zero they always are.
+	WarmStores           int
+	CheckpointEvery      time.Duration
+	LogSegment, LogSpare int64
 	// WriteSetEvery is how often a leader sends its followers rows. With zero they run all commands themselves.
 	WriteSetEvery time.Duration
 	// ScrubEvery is the least time between two scrubs of the same files. With zero there are none.
@@ -136,14 +138,14 @@ const coresPerCheckpointLoop = 2
 // DefaultSizes suit a memory budget of 2 GiB.
 var DefaultSizes = Sizes{
 	BlockCache: 128 << 20, InstanceCache: 48 << 20, CheckpointBytes: 240 << 20, CheckpointEvery: 15 * time.Second,
-	FileCache: 64 << 20, ModelCache: 192 << 20,
+	FileCache: 64 << 20, ModelCache: 192 << 20, WarmStores: 2 << 30,
 	LogSegment: 16 << 20, LogSpare: 256 << 20, WriteSetEvery: 100 * time.Millisecond, DirectPeers: 20,
 	ScrubEvery: time.Minute, CompareEvery: 15 * time.Second, AuditOneIn: 200,
 }
 
-// Scaled returns s with scale applied to each size that takes memory.
+// Scaled returns s with scale applied to each size that depends on the memory.
 func (s Sizes) Scaled(scale func(bytes int) int) Sizes {
-	for _, size := range []*int{&s.BlockCache, &s.InstanceCache, &s.CheckpointBytes, &s.FileCache, &s.ModelCache} {
+	for _, size := range []*int{&s.BlockCache, &s.InstanceCache, &s.CheckpointBytes, &s.FileCache, &s.ModelCache, &s.WarmStores} {
 		*size = scale(*size)
 	}
 	return s
@@ -382,7 +384,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		Abandoned:       func(move uint64) { e.membership.abandonMove(move) },
 		CheckpointEvery: e.Sizes.CheckpointEvery, CheckpointLoops: 1 + int(e.Self.Cores)/coresPerCheckpointLoop, TrustDisks: e.TrustDisks,
 		WriteSetEvery: e.Sizes.WriteSetEvery, ScrubEvery: e.Sizes.ScrubEvery, CompareEvery: e.Sizes.CompareEvery, AuditOneIn: e.Sizes.AuditOneIn,
-		FenceAfter: e.FenceAfter, Cores: int(e.Self.Cores),
+		FenceAfter: e.FenceAfter, Cores: int(e.Self.Cores), WarmStores: uint64(e.Sizes.WarmStores),
 	})
 	if err != nil {
 		return err

@@ -121,6 +121,8 @@ type Pace struct {
 	Deliveries Work
 	// Assured is how much work the shard can count on in a second, at any time to come.
 	Assured Work
+	// Cold says that the node's stores do not fit in memory, so that work on idle instances is far slower than that.
+	Cold bool
 }
 
 // A Refusal says why a command is not taken. It completes a sentence about the shard, and is empty if it is taken.

@@ -11,6 +11,8 @@ const (
 	// A timer fits if the shard, at its assured speed, is no more than fireWithin behind when it has fired.
 	// The rest of the 5 s is for a change of leader.
 	fireWithin = 3 * time.Second
+	// If the stores do not fit in memory, timers that are due more than coldAfter from now take coldSlowdown times as long.
+	coldAfter, coldSlowdown = 30 * time.Second, 8
 	// A review looks so far before and after a due time.
 	reviewSpan = 8 * time.Second
 	// There is a review whenever one part in reviewsPerStorm of the largest storm that fits has been booked.
@@ -68,8 +70,7 @@ func newTimerAdmission(l *leaderState) *timerAdmission {
 
 // committed is given the bookings of each commit.
 func (a *timerAdmission) committed(booked []shard.Booking) {
-	speed := int64(a.leader.env.Pace().Assured)
-	if speed == 0 {
+	if a.leader.env.Pace().Assured == 0 {
 		return
 	}
 	var latest *shard.Booking
@@ -79,12 +80,24 @@ func (a *timerAdmission) committed(booked []shard.Booking) {
 			latest = &booked[n]
 		}
 	}
-	if latest != nil && a.unreviewed >= workIn(fireWithin, speed)/reviewsPerStorm {
+	if latest == nil {
+		return
+	}
+	if speed := a.speedAt(latest.Due); a.unreviewed >= workIn(fireWithin, speed)/reviewsPerStorm {
 		a.unreviewed = 0
 		if c := a.review(*latest, speed); c != nil {
 			a.add(c)
 		}
 	}
+}
+
+// speedAt returns the work in a second that the shard can count on for the timers that are set now for a due time.
+func (a *timerAdmission) speedAt(due int64) int64 {
+	pace := a.leader.env.Pace()
+	if pace.Cold && due-a.leader.env.Now() > coldAfter.Milliseconds() {
+		return max(1, int64(pace.Assured)/coldSlowdown)
+	}
+	return int64(pace.Assured)
 }
 
 func workIn(span time.Duration, speed int64) int64 { return speed * span.Milliseconds() / 1000 }
@@ -106,7 +119,7 @@ func (a *timerAdmission) tick(now time.Duration) {
 	a.recheckAt = now + recheckEvery
 	oldest := a.crowds[0]
 	a.crowds = append(a.crowds[1:], oldest)
-	thinned := a.review(oldest.cause, int64(a.leader.env.Pace().Assured)) == nil
+	thinned := a.review(oldest.cause, a.speedAt(oldest.cause.Due)) == nil
 	passed := a.leader.env.Now()
 	a.crowds = slices.DeleteFunc(a.crowds, func(c *crowd) bool {
 		gone := c.last < passed || c == oldest && thinned

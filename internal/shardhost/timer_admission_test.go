@@ -54,6 +54,16 @@ func TestAUsualNodeAcceptsAStormThatItCanFireAndNoMore(t *testing.T) {
 	require.Less(t, admitted, 180_000)
 }
 
+// The peak night has 15,000 timers for each node at three times its share, and 42,000 on 48 cores.
+func TestAColdNodeAcceptsFewerTimersUnlessTheyAreDueSoon(t *testing.T) {
+	r, tomorrow := newSlowRig(t)
+	r.pace.Assured = usualAssured
+	r.pace.Cold = true
+	definition := r.deploy("p", alarmClock)
+	require.InDelta(t, 22_000, len(r.offer(definition, 42_000, at(tomorrow))), 3000)
+	require.Len(t, r.offer(definition, 42_000, at(r.Now()+coldAfter.Milliseconds())), 42_000)
+}
+
 func TestTimersThatAreFarApartAreNotRefused(t *testing.T) {
 	r, tomorrow := newSlowRig(t)
 	require.Len(t, r.offer(r.deploy("p", alarmClock), 20_000, func(n int) int64 { return tomorrow + int64(n)*2 }), 20_000)

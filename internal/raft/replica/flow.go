@@ -54,6 +54,7 @@ func (f *flowControl) tick() {
 	if f.node.leading {
 		pace := f.node.leadership.proposals.scheduler.Pace()
 		pace.Assured = flow.Work(float64(pace.Assured) / f.node.host.leadersPerCore())
+		pace.Cold = f.node.host.storesOutgrowMemory()
 		f.node.replica.applier.pace.Store(&pace)
 	}
 	f.node.replica.applier.scheduler.priority.Store(f.applyPriority())
@@ -68,6 +69,14 @@ func (h *Host) leadersPerCore() float64 {
 		}
 	}
 	return max(1, leaders/float64(max(1, h.Cores)))
+}
+
+func (h *Host) storesOutgrowMemory() bool {
+	var stored uint64
+	for _, r := range h.replicas {
+		stored += r.vitals.DiskBytes
+	}
+	return h.WarmStores > 0 && stored > h.WarmStores
 }
 
 // measureDelay takes the next sample, once the last one has been applied.

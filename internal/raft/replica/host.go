@@ -35,6 +35,8 @@ type Config struct {
 
 	// Cores is the node's share of its machine.
 	Cores int
+	// WarmStores is the size up to which the node's stores are taken to fit in memory. With zero they always are.
+	WarmStores uint64
 
 	Log *wal.Log
 	// LogLimit is the size up to which the log is kept for replicas that are slow.

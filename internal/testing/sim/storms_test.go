@@ -97,6 +97,18 @@ func TestAStormOfTimersIsOnTimeOnNodesThatAreColdByThen(t *testing.T) {
 	knownissue.Expect(t, "night-misses-5s", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }
 
+func TestNodesWhoseStoresOutgrowTheirMemoryAcceptSmallerStorms(t *testing.T) {
+	t.Parallel()
+	p := crawlingPlan()
+	p.timePerWork /= 2
+	warm, _ := stormBesideALostMachine(t, p)
+	p.sizes.WarmStores = 1
+	cold, latest := stormBesideALostMachine(t, p)
+	require.Positive(t, cold)
+	require.Less(t, cold, warm/2)
+	require.LessOrEqual(t, latest, promisedDelay)
+}
+
 // All the instances have been started before the first of them sets its timer.
 func TestAStormOfTimersThatRunningInstancesSetIsOnTime(t *testing.T) {
 	t.Parallel()
