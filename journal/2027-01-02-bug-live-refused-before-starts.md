@@ -8,7 +8,14 @@ So 40 of them could fill the shard. Changing the weights of single flows, or onl
 **Fix.** Due work, requests and starts share a leader by weight first, and their flows only within that. All processes together take on no more than one alone may.
 Once a queue of requests is 400 ms old, starts together are cut to a third of the shard or less, the heaviest first, and a process with a backlog of timers gets none. That limit follows the machine's speed, since it otherwise outlasted a cold storm by 5 s.
 
+Below that third, the limit goes on falling while the shard is saturated. While requests are behind, the log may also hold the work of a slow commit, so that the core is not idle.
+
+**Still open.** Each of hundreds of processes is light by itself, so a few of their starts are accepted while requests that need most of the core are refused. To refuse light processes too would let one flood of messages stop all starts, against P10.
+`TestStartsOfVeryManyProcessesYieldToRequestsThatNeedMostOfTheCore` is expected to fail.
+
 **Test.** `TestNoRequestToALiveInstanceIsRefusedWhileStartsAreAccepted`, `TestStartsYieldToRequestsThatNeedMostOfTheCore` and `TestManyProcessesTakeOnNoMoreThanTheirTimersCanFire` in `internal/flow/scheduler_test.go` fail without the fix. The reproduction had 1,071 publications refused just before the fix, and none in three runs after it, with timers at most 1.6 s late.
 
 **Cost.** Beside one process's backlog of timers, the starts of all others share a fifth of the leader, where each had a share before. Once starts have had to yield, their limit rises by about 16% a second for as long as any are refused.
 A light process's starts are still accepted while a flood of one message name is refused, as P10 demands.
+
+**Review.** A second person read the fix, saw its tests fail without the yielding, and ran the mixed load three times: with the callers on another core, on the nodes' core, and there beside a busy loop. No message or job result was refused, and sampled timers were at most 1.2 s late. At 7,500 shipments a second on three nodes, no start was refused.

@@ -14,3 +14,5 @@ A mend needs a step that can stop before a large write. Making light flows wait 
 `TestManyProcessesTurnHeavyTogetherWhileTheDiskIsBehind` is expected to fail. In two runs of the reproduction the bystander was at most 1.5 s late. Five nodes peaked at 1.5 to 1.9 GB and one at 2.5 GB, against 2.6 to 2.9 GB just before.
 
 **Cost.** Beside many heavy processes, a light one that has had no timer for a minute takes the step after its timer only once the disk has caught up. When many idle processes are due, the last begins a few commits later. The `Work` command has a new field.
+
+**Review.** A second person read the fix, checked that a batch without steps leaves no state that a later command reads, and saw two of its tests fail without the trial. The reproduction was not run again.

@@ -6,10 +6,16 @@
 
 **Fix.** [Starts are refused](2027-01-02-bug-unfit-timers-accepted.md) once a due time has more timers than a node could fire in 3 s while leading twice its share, at the speed that its leader has measured. On three one-core nodes, of which
 one was killed, 200,000 timers for each were 6.0 s late, so the limit is 170,000.
+That alone accepted the share of the night on 48 cores, which is 42,000 cold timers for each node, and they were 7.5 and 10.0 s late. So a node whose stores are larger than its memory budget counts a timer eight times
+if it is due in over 30 s. Its limit is about 22,000 for each core. The factor is from this one machine, where 20,000 were 2.9 s late.
 
-**Still open.** That speed is measured while the instances are started, on warm nodes, and the night's 125,000 cold timers for each node are below the limit. A limit for cold nodes would have to be near 15,000, and would refuse
-the cold storms of 83,000 for each node that [keep their 5 s](../docs/performance.md#storms-and-fan-outs) when no machine is lost. Nothing tells a leader days ahead how cold it will be. Fan-outs are not booked.
+**Still open.** Stores that fit in memory can be cold all the same, as after a reboot. To count those as cold would refuse the storms of 150,000 for each node that keep their 5 s. A store can also outgrow its memory after
+the timers were accepted, or lie on a slower disk. Fan-outs are not booked. The night on 400 nodes, with 5,000 timers for each, has not been run again, and its lateness does not show on one machine.
 
-**Test.** `TestAStormOfTimersIsOnTimeWhenAMachineIsLost` in `internal/testing/sim/storms_test.go` fails without the fix, where its 1,500 timers are 10 s late. `TestAStormOfTimersIsOnTimeOnNodesThatAreColdByThen` is expected to fail.
+**Test.** `TestAStormOfTimersIsOnTimeWhenAMachineIsLost` in `internal/testing/sim/storms_test.go` fails without the fix, where its 1,500 timers are 10 s late. `TestAColdNodeAcceptsFewerTimersUnlessTheyAreDueSoon` in `internal/shardhost`
+fails without the factor. `TestAStormOfTimersIsOnTimeOnNodesThatAreColdByThen` is expected to fail. [Performance](../docs/performance.md#storms-and-overload-after-the-fixes) has the runs on real nodes.
 
-**Cost.** Storms above the limit are refused, even if no machine would have been lost.
+**Cost.** Storms above the limit are refused, even if no machine would have been lost. A node with large stores also refuses starts that steadily set more than about 9,000 distant timers a second for each core.
+
+**Review.** A second person ran the nights, found the 48-core share accepted and late, and added the factor, which nobody else has attacked. The first test was once an expected failure in which all 1,500 starts were accepted.
+It has the same nodes, starts and bound, and now allows the refusal that the contract allows. The expected failure still requires that all 1,500 are accepted.

@@ -11,3 +11,5 @@ Refusals took 0.12 s at p99, and recovery 4 s. With builds competing for those c
 Twenty-four nodes on those cores did not recover in two minutes, but the load that followed was twice what they had completed, so that run shows nothing.
 
 **Cost.** A burst of a process whose cost is not yet known is cut off after 500 ms instead of 2 s. A node that is short of CPU time outside its apply loops can still be slow to pass a refusal on.
+
+**Review.** A second person read the fix, and saw its test fail without it. With three nodes, 3,000 callers and a busy loop on one core, the answers to starts took 1.9 s at p99 and up to 2.7 s, acceptances included.

@@ -7,7 +7,8 @@ P5 asks that the instance has moved on. Such an instance has only left the event
 
 **Fix.** Only in part. The backlog of postponed steps refuses its process's starts, and [the gauge and the alert show it](2027-01-02-bug-postponed-lateness-unseen.md).
 
-**Still open.** The starts that were accepted before the first timer fired can already be too many. No fix exists: the cost of a step is known only once it has run, it can depend on variables that arrive after the timer was set, and an accepted instance may not be dropped.
+**Still open.** The starts that were accepted before the first timer fired can already be too many. In that flood, nearly all came in the first 5 s. No general fix exists: the cost of a step can depend on variables that arrive after the timer was set, and an accepted instance may not be dropped.
+To run the later steps of a few starts on trial would catch a flood like this one. That was not built.
 A deadline around postponed steps fires only after them. To cut them off would change the outcome, which the order of promises puts above the 5 s. The steps after a signal are late in the same way.
 
 **Test.** `TestTheCostlyStepsAfterAStormOfTimersRunInTime` and `TestADeadlineAroundPostponedStepsFiresInTime` in `internal/shard/known_issues_test.go` are expected to fail.

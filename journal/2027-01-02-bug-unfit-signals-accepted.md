@@ -16,3 +16,5 @@ Nor is a first signal refused for the mere number of its subscribers, or for oth
 `TestAThrownSignalWithLargeVariablesArrivesInTime` in `internal/shard/known_issues_test.go` is expected to fail.
 
 **Cost.** A postponed instance is loaded and written once more, and its journal shows the pause. A subscription has four more bytes.
+
+**Review.** A second person ran both reproductions. The one with the thrown signal still reports 7.3 s, because it looks at the subscribers only after the start has had its 504. With the start sent in the background, the other process had the signal after 0.8 s.
