@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -35,6 +36,17 @@ func TestAnUnknownSubcommandFails(t *testing.T) {
 	}
 	require.NoError(t, run("batch"), "a command alone prints its help")
 	try(root)
+}
+
+func TestHelpSucceedsForACommandThatExists(t *testing.T) {
+	root.SetOut(io.Discard)
+	for _, line := range []string{"--help start", "batch --help cancel", "variables 4503599627370504 --help"} {
+		args := strings.Fields(line)
+		require.NoError(t, execute(t.Context(), args), line)
+		cmd, _, err := root.Find(args)
+		require.NoError(t, err)
+		require.NoError(t, cmd.Flags().Set("help", "false")) // The next run would inherit it.
+	}
 }
 
 func TestQueuesThatLackAShardFail(t *testing.T) {

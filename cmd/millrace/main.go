@@ -39,13 +39,24 @@ func execute(ctx context.Context, args []string) error {
 	refuseUnknownHelpTopics(root)
 	cmd, err := root.ExecuteContextC(ctx)
 	if asked, _ := cmd.Flags().GetBool("help"); err == nil && asked && cmd.HasSubCommands() {
-		return cobra.NoArgs(cmd, cmd.Flags().Args()) // Cobra has shown the help of the nearest command that exists.
+		return refuseStrayWords(cmd, cmd.Flags().Args()) // Cobra has shown the help of the nearest command that exists.
 	}
 	return err
 }
 
+// refuseStrayWords fails for what follows a command that has subcommands, unless it is a key which the command takes itself.
+func refuseStrayWords(cmd *cobra.Command, args []string) error {
+	if len(args) == 1 && cmd.Args != nil && cmd.ValidateArgs(args) == nil {
+		if _, err := instanceKeyArg(args[0]); err == nil {
+			return nil
+		}
+	}
+	return cobra.NoArgs(cmd, args)
+}
+
 // refuseUnknownSubcommands makes each command that only groups others fail if it gets an argument. Cobra would print the help and succeed.
 func refuseUnknownSubcommands(cmd *cobra.Command) {
+	cmd.InitDefaultHelpFlag() // Otherwise Cobra takes a subcommand that follows --help for the flag's value.
 	if !cmd.Runnable() {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
 			if len(args) > 0 {
