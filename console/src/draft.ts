@@ -55,6 +55,13 @@ export class Draft {
     this.shown = withValue(this.shown, path, value);
   }
 
+  /** noteChosen says which options the user has chosen. A stored item among them is on offer now, even if it was not at first. */
+  noteChosen(path: Path, chosen: unknown) {
+    const [stored, shown] = [this.stored, this.shown].map((root) => valueAt(root, path));
+    if (!Array.isArray(chosen) || !Array.isArray(stored) || !Array.isArray(shown)) return;
+    this.noteShown(path, [...shown, ...chosen.filter((item) => includes(forFormJS(stored), item) && !includes(shown, item))]);
+  }
+
   /** noteExact says what a value that the form shows stands for. */
   noteExact(path: Path, shown: unknown, exact: unknown) {
     this.noteShown(path, shown);

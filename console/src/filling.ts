@@ -57,6 +57,7 @@ export class Filling {
     bus.on("import.done", () => void (this.draft = new Draft(variables, structuredClone(this.form._getState().data))));
     bus.on<{ fieldInstance: FieldInstance; value: unknown }>("field.updated", ({ fieldInstance, value }) => {
       if (this.changesByItself(fieldInstance)) this.draft.noteShown(fieldInstance.valuePath, value);
+      else if (this.isSelection(fieldInstance)) this.draft.noteChosen(fieldInstance.valuePath, value);
     });
     bus.on<ListChange>("repeatRenderManager.add", ({ dataPath, index }) => this.draft.spliceList(dataPath, index, 0, {}));
     bus.on<ListChange>("repeatRenderManager.remove", ({ dataPath, index }) => this.draft.spliceList(dataPath, index, 1));
@@ -77,7 +78,7 @@ export class Filling {
     const { data, errors } = this.form.submit();
     if (Object.keys(errors).length > 0) throw new Error("some fields are missing or not valid: correct those that are marked");
     const enabled = this.instances().filter((instance) => !this.fieldOf(instance).disabled);
-    const selections = enabled.filter((instance) => ["checklist", "taglist"].includes(this.fieldOf(instance).type));
+    const selections = enabled.filter((instance) => this.isSelection(instance));
     const result = this.draft.result(data, pathsOf(enabled), pathsOf(selections));
     return Object.fromEntries(Object.entries(result).filter(([name, value]) => !isSame(value, valueAt(this.given, [name]))));
   }
@@ -102,6 +103,10 @@ export class Filling {
 
   private fieldOf({ id }: FieldInstance) {
     return this.form.get<{ get(id: string): Field }>("formFieldRegistry").get(id);
+  }
+
+  private isSelection(instance: FieldInstance) {
+    return ["checklist", "taglist"].includes(this.fieldOf(instance).type);
   }
 
   /** elementOf finds a field by the id that form-js gives its input. A field that has several adds a suffix to that. */

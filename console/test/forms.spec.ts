@@ -238,3 +238,14 @@ test("a list of options that the user changes keeps the items that it does not o
     fresh: '["ice"]',
   });
 });
+
+test("a stored item that a list of options offers only later can be removed", async ({ page, programs }) => {
+  const fields = [
+    { type: "checkbox", key: "abroad", label: "Abroad" },
+    { type: "checklist", key: "papers", label: "Papers", valuesExpression: '=if abroad then ["note", "visa"] else ["note"]' },
+  ];
+  const key = await openTask(page, programs, "offered", fields, '{"papers": ["note", "visa", "permit"]}');
+  for (const label of ["Abroad", "visa"]) await page.getByLabel(label, { exact: true }).check();
+  await page.getByLabel("visa", { exact: true }).uncheck();
+  expect(await complete(page, programs, key)).toEqual({ abroad: "true", papers: '["note","permit"]' });
+});
