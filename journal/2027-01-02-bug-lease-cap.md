@@ -15,3 +15,4 @@ It took about 200 types before the last leases were kept back. No rule of sharin
 
 **Review.** A second person read the fix, saw its test fail without the share of each type, and reran the original reproduction, which held.
 A third filled the table with the shares of many types. `TestTheLeasesOfManyTypesLeaveRoomForOthers` shows that remainder, and is expected to fail.
+A fourth saw the test of the last leases fail without them, and took and ended leases at random over 300 to 12,400 types. The table stayed within its bound, and a new type always had room.
