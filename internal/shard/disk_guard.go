@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
@@ -13,19 +14,19 @@ import (
 // write without end. Yet the other live instances must go on, and all replicas must stop the same
 // instances at the same step, although their disks differ.
 //
-// The invariant: an instance is stopped only while the log says that the disk is nearly full, and only
+// The invariant: an instance is stopped only while the log says that the disk is low or nearly full, and only
 // if its journal has lately grown by several chunks.
 //
 // The steps:
 //
 //  1. Each chunk that a journal gains is added to a leaky bucket of its instance.
-//  2. The leader logs a DiskState whenever its disk becomes nearly full, or has room again.
-//  3. While the disk is nearly full, a step of an instance with a full bucket raises an incident
-//     instead of entering the next element.
+//  2. The leader logs a DiskState whenever its disk becomes low, becomes nearly full, or has room again.
+//  3. From when the disk is low, a step of an instance with a full bucket raises an incident
+//     instead of entering the next element. So a loop stops before it has all starts refused.
 //  4. An operator makes room and resolves the incident, or cancels the instance and erases it.
 //
-// Whatever else could go on filling the disk waits or is refused meanwhile: the starts that one request has
-// left for later entries, messages beyond maxBufferedWhileFull, and variables for an instance with a full bucket.
+// Whatever else could go on filling the disk waits or is refused: variables for such an instance, and on a nearly full
+// disk also the starts that one request has left for later entries, and messages beyond maxBufferedWhileFull.
 type diskGuard struct{ *state }
 
 const (
@@ -54,7 +55,7 @@ func (g *diskGuard) addChunk(instance uint64, bytes int) {
 }
 
 func (g *diskGuard) isFilling(instance uint64) bool {
-	return g.meta.DiskNearlyFull && g.growth(instance) > stopGrowth
+	return (g.meta.DiskLow || g.meta.DiskNearlyFull) && g.growth(instance) > stopGrowth
 }
 
 // MustStop implements process.Host.
@@ -63,9 +64,10 @@ func (ph *processHost) MustStop(inst *process.Instance) bool {
 }
 
 // report applies a DiskState.
-func (g *diskGuard) report(nearlyFull bool) {
-	g.meta.DiskNearlyFull = nearlyFull
-	if !nearlyFull {
+func (g *diskGuard) report(disk *record.DiskState) {
+	g.meta.DiskLow = disk.Low
+	g.meta.DiskNearlyFull = disk.NearlyFull
+	if !disk.NearlyFull {
 		g.meta.BufferedWhileFull = 0
 	}
 }
@@ -100,3 +102,6 @@ func (g *diskGuard) refuses(instance uint64, req *api.Request) bool {
 
 // DiskNearlyFull returns what the last DiskState in the log said.
 func (s *Shard) DiskNearlyFull() bool { return s.meta.DiskNearlyFull }
+
+// DiskLow returns what the last DiskState in the log said.
+func (s *Shard) DiskLow() bool { return s.meta.DiskLow }

@@ -283,7 +283,7 @@ func (s *Shard) execute(cmd *record.Command) Result {
 	case cmd.SetAside != nil:
 		s.setAside(cmd.SetAside)
 	case cmd.Disk != nil:
-		s.disk.report(cmd.Disk.NearlyFull)
+		s.disk.report(cmd.Disk)
 	case cmd.Settings != nil || cmd.Losses != nil:
 		s.meta.Settings = cmp.Or(cmd.Settings, s.meta.Settings)
 		if cmd.Losses != nil {

@@ -2,7 +2,7 @@ package shardhost
 
 import "github.com/millrace-io/millrace/internal/schema/record"
 
-// A diskReporter logs whether the leader's disk is nearly full, so that all replicas stop the same
+// A diskReporter logs whether the leader's disk is low or nearly full, so that all replicas stop the same
 // instances.
 type diskReporter struct {
 	leader   *leaderState
@@ -12,9 +12,10 @@ type diskReporter struct {
 // poll logs the disk's state if it differs from the one that was logged last.
 func (d *diskReporter) poll() {
 	nearlyFull := d.leader.env.NearlyFull()
-	if d.inFlight || nearlyFull == d.leader.shard.DiskNearlyFull() {
+	low := !nearlyFull && d.leader.env.LowOnDisk()
+	if d.inFlight || nearlyFull == d.leader.shard.DiskNearlyFull() && low == d.leader.shard.DiskLow() {
 		return
 	}
 	d.inFlight = true
-	d.leader.propose(&record.Command{Disk: &record.DiskState{NearlyFull: nearlyFull}}, func(bool) { d.inFlight = false })
+	d.leader.propose(&record.Command{Disk: &record.DiskState{NearlyFull: nearlyFull, Low: low}}, func(bool) { d.inFlight = false })
 }

@@ -160,6 +160,7 @@ func (r *rig) Crowded() bool                  { return r.crowded }
 func (r *rig) ReportBurst()                   { r.bursts++ }
 func (*rig) ClusterVersion() uint32           { return record.ClusterVersion }
 func (r *rig) BackedUp() bool                 { return r.backedUp }
+func (*rig) LowOnDisk() bool                  { return false }
 func (*rig) NearlyFull() bool                 { return false }
 func (r *rig) ReportLateness(d time.Duration) { r.lateness = d }
 func (*rig) CountReplies(int, int)            {}

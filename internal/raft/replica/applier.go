@@ -101,6 +101,8 @@ func (a *applier) BackedUp() bool {
 
 func (a *applier) NearlyFull() bool { return a.host.disk.nearlyFull.Load() }
 
+func (a *applier) LowOnDisk() bool { return a.host.disk.low.Load() }
+
 // Post runs f on the apply loop, unless the applier has been closed by then.
 func (a *applier) Post(f func()) { a.replica.applyLoop.Post(func() { a.protect(f) }) }
 

@@ -36,6 +36,8 @@ type diskWatch struct {
 	recent     recentSyncs
 	// nearlyFull is shared with the other loops. So is critical, which says that half of the reserve is gone too.
 	nearlyFull, critical atomic.Bool
+	// low says that less than one and a half times the reserve would be free.
+	low atomic.Bool
 	// unmeasured is what has been logged since the sync loop last looked at the free space for that reason.
 	unmeasured int64
 	// logWithRoom is the size of the log when the disk last had room, or when the host started.
@@ -76,6 +78,7 @@ func (h *Host) measureRoom() {
 func (d *diskWatch) addUnwritten(bytes int) {
 	unwritten := d.unwritten.Add(int64(bytes))
 	room := d.room.Load()
+	d.low.Store(unwritten+d.reserve.Load()/2 > room)
 	d.nearlyFull.Store(unwritten > room)
 	d.critical.Store(unwritten-d.reserve.Load()/2 > room)
 	if unwritten-d.reserve.Load()/4*3 > room {

@@ -60,6 +60,8 @@ type Env interface {
 	BackedUp() bool
 	// NearlyFull reports whether starts are refused for want of room on the disk.
 	NearlyFull() bool
+	// LowOnDisk reports whether the disk is nearly full or close to it.
+	LowOnDisk() bool
 	// Crowded reports whether any of the node's replicas is short of time to apply its log.
 	Crowded() bool
 	// ReportBurst says that the machine is working off a storm or a fan-out, so that the node's

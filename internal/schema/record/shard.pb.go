@@ -610,8 +610,10 @@ func (x *LossRepair) GetSetbacks() []uint64 {
 
 // DiskState is what a leader has found out about its disk.
 type DiskState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NearlyFull    bool                   `protobuf:"varint,1,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	NearlyFull bool                   `protobuf:"varint,1,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	// The disk is not nearly full yet, but close to it.
+	Low           bool `protobuf:"varint,2,opt,name=low,proto3" json:"low,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -649,6 +651,13 @@ func (*DiskState) Descriptor() ([]byte, []int) {
 func (x *DiskState) GetNearlyFull() bool {
 	if x != nil {
 		return x.NearlyFull
+	}
+	return false
+}
+
+func (x *DiskState) GetLow() bool {
+	if x != nil {
+		return x.Low
 	}
 	return false
 }
@@ -3982,6 +3991,7 @@ type Meta struct {
 	StartEventsBegun   uint64 `protobuf:"varint,61,opt,name=start_events_begun,json=startEventsBegun,proto3" json:"start_events_begun,omitempty"`
 	// As the last DiskState said.
 	DiskNearlyFull bool `protobuf:"varint,155,opt,name=disk_nearly_full,json=diskNearlyFull,proto3" json:"disk_nearly_full,omitempty"`
+	DiskLow        bool `protobuf:"varint,157,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
 	// The bytes of the messages without a receiver that it has stored since the disk became nearly full.
 	BufferedWhileFull int64 `protobuf:"varint,156,opt,name=buffered_while_full,json=bufferedWhileFull,proto3" json:"buffered_while_full,omitempty"`
 	// All the work that has been charged for parsing models.
@@ -4180,6 +4190,13 @@ func (x *Meta) GetStartEventsBegun() uint64 {
 func (x *Meta) GetDiskNearlyFull() bool {
 	if x != nil {
 		return x.DiskNearlyFull
+	}
+	return false
+}
+
+func (x *Meta) GetDiskLow() bool {
+	if x != nil {
+		return x.DiskLow
 	}
 	return false
 }
@@ -6722,10 +6739,11 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"registered\x18\x03 \x01(\x04R\n" +
 	"registered\x12:\n" +
 	"\vunannounced\x18\x04 \x01(\v2\x18.millrace.record.v1.SpanR\vunannounced\x12\x1a\n" +
-	"\bsetbacks\x18\x05 \x03(\x04R\bsetbacks\",\n" +
+	"\bsetbacks\x18\x05 \x03(\x04R\bsetbacks\">\n" +
 	"\tDiskState\x12\x1f\n" +
 	"\vnearly_full\x18\x01 \x01(\bR\n" +
-	"nearlyFull\"\xfe\x01\n" +
+	"nearlyFull\x12\x10\n" +
+	"\x03low\x18\x02 \x01(\bR\x03low\"\xfe\x01\n" +
 	"\vStartEvents\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x126\n" +
 	"\x06events\x18\x02 \x03(\v2\x1e.millrace.record.v1.StartEventR\x06events\x12\x18\n" +
@@ -7056,7 +7074,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1a\n" +
 	"\bdeclined\x18\x06 \x01(\bR\bdeclined\x12\x12\n" +
-	"\x04cost\x18\a \x01(\x03R\x04cost\"\xdc\b\n" +
+	"\x04cost\x18\a \x01(\x03R\x04cost\"\xf8\b\n" +
 	"\x04Meta\x12)\n" +
 	"\x10has_costly_model\x18\xf0\x01 \x01(\bR\x0ehasCostlyModel\x12\x1c\n" +
 	"\tset_aside\x18\x8c\x01 \x03(\x06R\bsetAside\x129\n" +
@@ -7083,7 +7101,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rbarrier_paths\x18\x1e \x01(\rR\fbarrierPaths\x120\n" +
 	"\x14start_events_version\x18< \x01(\x04R\x12startEventsVersion\x12,\n" +
 	"\x12start_events_begun\x18= \x01(\x04R\x10startEventsBegun\x12)\n" +
-	"\x10disk_nearly_full\x18\x9b\x01 \x01(\bR\x0ediskNearlyFull\x12/\n" +
+	"\x10disk_nearly_full\x18\x9b\x01 \x01(\bR\x0ediskNearlyFull\x12\x1a\n" +
+	"\bdisk_low\x18\x9d\x01 \x01(\bR\adiskLow\x12/\n" +
 	"\x13buffered_while_full\x18\x9c\x01 \x01(\x03R\x11bufferedWhileFull\x12\x1e\n" +
 	"\n" +
 	"parse_work\x18\xbe\x01 \x01(\x04R\tparseWork\x123\n" +

@@ -563,6 +563,16 @@ func (m *DiskState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Low {
+		i--
+		if m.Low {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.NearlyFull {
 		i--
 		if m.NearlyFull {
@@ -3669,6 +3679,18 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.DiskLow {
+		i--
+		if m.DiskLow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.BufferedWhileFull != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BufferedWhileFull))
 		i--
@@ -6188,6 +6210,9 @@ func (m *DiskState) SizeVT() (n int) {
 	if m.NearlyFull {
 		n += 2
 	}
+	if m.Low {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7429,6 +7454,9 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.BufferedWhileFull != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BufferedWhileFull))
+	}
+	if m.DiskLow {
+		n += 3
 	}
 	if m.SignalsRefusedUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignalsRefusedUntil))
@@ -9703,6 +9731,26 @@ func (m *DiskState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NearlyFull = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Low", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Low = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17738,6 +17786,26 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 157:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskLow = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SignalsRefusedUntil", wireType)

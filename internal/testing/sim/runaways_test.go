@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -114,7 +113,7 @@ func TestALoopIsStoppedBeforeItsDisksRefuseStarts(t *testing.T) {
 	})
 	require.Empty(t, w.failures)
 	require.Len(t, waits, 1)
-	knownissue.Expect(t, "loop-uses-up-disk", func(t testing.TB) { require.Equal(t, "DISK_NEARLY_FULL", waits[0].Name) })
+	require.Equal(t, "DISK_NEARLY_FULL", waits[0].Name)
 }
 
 func TestLargeWritesAreRefusedOnceHalfOfTheDisksReserveIsGone(t *testing.T) {
