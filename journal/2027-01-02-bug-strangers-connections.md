@@ -6,7 +6,7 @@
 far larger than usual: with a long TLS handshake message, with long frames of settings that it left unanswered, or with long headers, whose buffer gRPC keeps.
 
 **Fix.** Each port serves only as many connections without a valid token as fit into 3/32 of the budget at their largest. Further ones wait as bare sockets, and are
-refused after 5 s. The newest of them takes the place of a stranger that has had a second. A connection that has shown a token is never closed for that.
+refused after 5 s. The newest of those that have sent something, or else of the silent ones, takes the place of a stranger that has had a second. A connection that has shown a token is never closed for that.
 TLS may read 8 KiB for a handshake and one record for each read, a frame has at most 32 settings, and long headers stay charged.
 
 **Test.** `TestStrangersConnectionsAreBoundedByTheBudget` in `internal/node/memory_test.go`, the tests in `internal/gateway/serve/listener_test.go`, and
@@ -20,3 +20,6 @@ takes longer. Connections with a token are still [outside the budget](2027-01-02
 `answer-within-7s` in `millrace verify`, and 4,000 strangers kept a caller with a token out for 50 s. A second person read the form above and ran those cases again on real nodes.
 `verify` held. Beside 4,000 or 9,000 strangers that kept reconnecting to a node with 2 GiB, over HTTP and gRPC, with and without TLS, half of the new callers with a token were served within 0.5 s,
 and up to 5 in 60 were refused after 5 s. The node held 6,000 HTTP and 4,000 gRPC connections of such callers.
+A further check had 12,000 silent strangers connect again as soon as they were closed. They turned over the waiting connections within 0.3 s, and 54 of 121 new connections with a token were refused. The
+listener now looks for input on the sockets that wait, without reading it, and serves and keeps those that have some first (`peek_unix_test.go`). None of 123 was refused then. That costs ten system calls a second for each silent
+socket that waits. [Strangers who send something](2027-01-02-bug-strangers-crowd-out-callers.md) remain.

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"container/list"
 	"net"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	lastWords = 250 * time.Millisecond
 	// spareSockets is how many connections may wait beside a port that is full.
 	spareSockets = 1024
+	// peekEvery is how often the silent connections that wait are checked for input.
+	peekEvery = 100 * time.Millisecond
 )
 
 // Places say which connections a port serves. A connection is a stranger's until it shows a valid token.
@@ -62,7 +65,8 @@ func (r Rules) places(all, strangersBytes, connectionBytes int) Places {
 // Listen accepts TCP connections. One that finds no place waits as a bare socket, which costs next to nothing.
 // It does not wait in the kernel's backlog, since nobody there can be refused, or overtake the strangers ahead of it.
 //
-// Of those that wait, the one that came last is served first. It takes the place of the oldest stranger whose grace is over.
+// Of those that wait, one that has sent something is served before any that is silent, and otherwise the newest comes first.
+// It takes the place of the oldest stranger whose grace is over.
 // No other connection is ever closed for another's sake.
 func Listen(address string, places Places) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
@@ -93,6 +97,9 @@ type boundedListener struct {
 	mu sync.Mutex
 	// waiting has the connections that have no place, and strangers those whose place can be taken. The oldest come first.
 	waiting, strangers list.List
+	// Each connection that waits is also in heard, once it has been found to have input, or else in silent.
+	heard, silent list.List
+	peekedAt      time.Time
 	// served counts the connections that have a place, and leaving those of them that have been displaced.
 	served, leaving int
 }
@@ -144,10 +151,52 @@ func (l *boundedListener) receive() {
 func (l *boundedListener) enqueue(socket *net.TCPConn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.waiting.PushBack(&countedConn{halfCloser: socket, listener: l, since: time.Now(), closeRead: socket.CloseRead})
+	c := &countedConn{halfCloser: socket, socket: socket, listener: l, since: time.Now()}
+	c.asWaiting = l.waiting.PushBack(c)
+	c.inLine = l.silent.PushBack(c)
 	if l.served+l.waiting.Len() > l.places.All+spareSockets {
-		l.turnAwayOldest()
+		l.turnAway(l.leastPromising())
 	}
+}
+
+// leastPromising returns the oldest connection of the longer line. If it were always a silent one, then
+// strangers who send a byte would leave a newcomer no time to send its own.
+func (l *boundedListener) leastPromising() *countedConn {
+	for l.silent.Len() > l.heard.Len() {
+		if c := oldest(&l.silent); !l.peek(c) {
+			return c
+		}
+	}
+	return oldest(&l.heard)
+}
+
+// peek moves a silent connection to the other line if it has input, and reports whether it has.
+func (l *boundedListener) peek(c *countedConn) bool {
+	if !hasInput(c.socket) {
+		return false
+	}
+	l.silent.Remove(c.inLine)
+	c.inLine = l.heard.PushBack(c)
+	return true
+}
+
+// peekAtAll looks for input if that is due, and returns when it is due next. A goroutine for each socket would cost too much memory.
+func (l *boundedListener) peekAtAll() time.Duration {
+	if time.Since(l.peekedAt) >= peekEvery {
+		for e := l.silent.Front(); e != nil; {
+			c := e.Value.(*countedConn)
+			e = e.Next()
+			l.peek(c)
+		}
+		l.peekedAt = time.Now()
+	}
+	return peekEvery - time.Since(l.peekedAt)
+}
+
+func (l *boundedListener) stopWaiting(c *countedConn) {
+	l.waiting.Remove(c.asWaiting)
+	l.silent.Remove(c.inLine) // A list ignores an element of another.
+	l.heard.Remove(c.inLine)
 }
 
 func (l *boundedListener) notify() {
@@ -162,19 +211,20 @@ func (l *boundedListener) next() (*countedConn, time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.waiting.Len() > 0 && timeLeft(&l.waiting, l.places.Wait) <= 0 {
-		l.turnAwayOldest()
+		l.turnAway(oldest(&l.waiting))
 	}
 	if l.waiting.Len() == 0 {
 		return nil, time.Hour
 	}
 	if l.served < l.places.All && l.strangers.Len()+l.leaving < l.places.Strangers {
-		c := l.waiting.Remove(l.waiting.Back()).(*countedConn)
+		c := cmp.Or(l.heard.Back(), l.silent.Back()).Value.(*countedConn)
+		l.stopWaiting(c)
 		c.since = time.Now()
 		c.asStranger = l.strangers.PushBack(c)
 		l.served++
 		return c, 0
 	}
-	pause := timeLeft(&l.waiting, l.places.Wait)
+	pause := min(l.peekAtAll(), timeLeft(&l.waiting, l.places.Wait))
 	for l.leaving < l.waiting.Len() && l.strangers.Len() > 0 {
 		if grace := timeLeft(&l.strangers, l.places.Grace); grace > 0 {
 			return nil, min(pause, grace)
@@ -186,23 +236,25 @@ func (l *boundedListener) next() (*countedConn, time.Duration) {
 
 // timeLeft returns what the oldest of some connections has left of a span of time.
 func timeLeft(conns *list.List, span time.Duration) time.Duration {
-	return span - time.Since(conns.Front().Value.(*countedConn).since)
+	return span - time.Since(oldest(conns).since)
 }
+
+func oldest(conns *list.List) *countedConn { return conns.Front().Value.(*countedConn) }
 
 func (l *boundedListener) turnAwayAll() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.waiting.Len() > 0 {
-		l.turnAwayOldest()
+		l.turnAway(oldest(&l.waiting))
 	}
 }
 
-// turnAwayOldest does not block, since nothing else has been written to the socket.
-func (l *boundedListener) turnAwayOldest() {
-	socket := l.waiting.Remove(l.waiting.Front()).(*countedConn).halfCloser
-	_, _ = socket.Write([]byte(l.places.Refusal))
-	_ = socket.CloseWrite()
-	_ = socket.Close()
+// turnAway refuses a connection that waits. It does not block, since nothing else has been written to the socket.
+func (l *boundedListener) turnAway(c *countedConn) {
+	l.stopWaiting(c)
+	_, _ = c.socket.Write([]byte(l.places.Refusal))
+	_ = c.socket.CloseWrite()
+	_ = c.socket.Close()
 }
 
 // displaceOldest ends the input of the oldest stranger. Its place is free only once its server has let go of its buffers.
@@ -210,7 +262,7 @@ func (l *boundedListener) displaceOldest() {
 	c := l.strangers.Remove(l.strangers.Front()).(*countedConn)
 	c.displaced = true
 	l.leaving++
-	_ = c.closeRead()
+	_ = c.socket.CloseRead()
 	time.AfterFunc(lastWords, func() { _ = c.halfCloser.Close() })
 }
 
@@ -228,13 +280,13 @@ type halfCloser interface {
 // A countedConn has one of a boundedListener's places, or waits for one.
 type countedConn struct {
 	halfCloser
-	closeRead func() error
-	listener  *boundedListener
-	leave     sync.Once
+	socket   *net.TCPConn
+	listener *boundedListener
+	leave    sync.Once
 	// The listener's mutex guards the rest. since is when the connection arrived, and then when it got its place.
-	since      time.Time
-	asStranger *list.Element
-	displaced  bool
+	since                         time.Time
+	asWaiting, inLine, asStranger *list.Element
+	displaced                     bool
 }
 
 // keepPlace makes sure that the connection is never closed for another's sake. It reports false if it is too late for that.

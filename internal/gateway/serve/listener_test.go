@@ -129,7 +129,7 @@ func TestTheConnectionsThatWaitAreBounded(t *testing.T) {
 	t.Parallel()
 	listener := serveHTTP(t, patient(), Places{All: 1, Strangers: 1, Wait: time.Hour, Grace: time.Hour, Refusal: noPlace})
 	answerOn(t, say(t, listener, knownRequest))
-	oldest := say(t, listener, knownRequest)
+	oldest := say(t, listener, "")
 	for range spareSockets {
 		say(t, listener, "")
 	}
