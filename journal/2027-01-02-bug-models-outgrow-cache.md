@@ -16,3 +16,5 @@ With twenty such processes on real nodes, none of the other process's starts is 
 **Cost.** One more commit for each such parse. On a shard that has a costly model, and has paid for a second of parsing, a delivery reads its instance's row twice. A replica that replays an entry can spend one more second on models. Two records have new fields.
 
 **Review.** A second person found that the fix could stop paused instances for good. A batch stopped at each of its versions, even one with no timer due, so with more costly versions than stay paid for it never reached the pauses. It now stops only before work that is due (`TestPausedInstancesOfManyCostlyVersionsGoOn`).
+A third ran 24 costly versions in the simulation, with timers, long paths and restarts. Paused instances still stood for minutes where the timers of other versions never caught up. A flow's count of batches began anew after
+each parse, so their turn did not come, and one turn would only have found their model unparsed. They now go first in two of every eight batches that bring a model (`TestPausedInstancesGoOnBesideTheTimersOfManyCostlyVersions`). They are slow, but move.

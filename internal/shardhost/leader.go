@@ -47,7 +47,7 @@ func newLeaderState(s *Host) *leaderState {
 	l := &leaderState{Host: s, barriers: ackBarriers{held: map[uint64][]heldReply{}}}
 	l.schedules = &scheduleSync{leader: l}
 	l.timers = newTimerScheduler(l)
-	l.parses = &parseQueue{leaderState: l, awaited: map[flow.ID]*awaitedModel{}}
+	l.parses = &parseQueue{leaderState: l, awaited: map[flow.ID]*awaitedModel{}, taken: map[flow.ID]int{}}
 	l.admission = newTimerAdmission(l)
 	l.outbox = newOutboxSender(l)
 	l.jobs = newJobLeaser(l)

@@ -26,6 +26,8 @@ type parseQueue struct {
 	// queued has those that have not begun, and running says that one has.
 	queued  []*awaitedModel
 	running bool
+	// taken counts the models that each flow's batches have taken along.
+	taken map[flow.ID]int
 }
 
 type awaitedModel struct {
@@ -94,5 +96,12 @@ func (q *parseQueue) take(id flow.ID) (definition uint64, release func()) {
 		return 0, func() {}
 	}
 	delete(q.awaited, id)
+	q.taken[id]++
 	return awaited.definition, func() { runtime.KeepAlive(awaited.model) }
+}
+
+// isTurnOfPauses reports whether the batch that has just taken a model should serve its paused instances first. They need
+// two such batches in a row: one that stops at their model, and one that brings it.
+func (q *parseQueue) isTurnOfPauses(id flow.ID) bool {
+	return q.taken[id]%pausedFirstEvery >= pausedFirstEvery-2
 }

@@ -224,7 +224,7 @@ func (t *timerScheduler) topUp(work dueWork, now int64) {
 		batch.Parsed = parsed
 		batch.LeavesParsing = t.Parsers != nil
 		state.proposed++
-		batch.PausedFirst = batch.Timers > 0 && state.proposed%pausedFirstEvery == 0
+		batch.PausedFirst = batch.Timers > 0 && (state.proposed%pausedFirstEvery == 0 || parsed != 0 && t.parses.isTurnOfPauses(work.flow))
 		t.busy[work.flow] = state
 		state.inFlight++
 		t.proposeAs(ticket, &record.Command{Work: batch}, func(applied bool) {

@@ -365,6 +365,32 @@ func TestASignalToTheInstancesOfManyCostlyModels(t *testing.T) {
 	require.Zero(t, refused, "the bystander's starts were refused")
 }
 
+// The timers of the ticking versions never catch up, because nearly each batch has to wait for a model.
+func TestPausedInstancesGoOnBesideTheTimersOfManyCostlyVersions(t *testing.T) {
+	t.Parallel()
+	var padding, steps string
+	for n := range 5 {
+		padding += fmt.Sprintf("\nunused%d: scriptTask; script v =%q", n, strings.Repeat("x", 60_000))
+	}
+	for n := range 10 {
+		steps += fmt.Sprintf("\nstep%d: scriptTask; script n =count(for i in 1..10000 return i)\nstep%[1]d -> step%d", n, n+1)
+	}
+	w := simulate(t, reliablePlan(1, 3), logs(), func(w *world) {
+		w.awaitReady()
+		for n := range 16 {
+			w.deploy(sketched("p", fmt.Sprintf("nap%d: intermediateCatchEvent; duration PT1S\nstart -> nap%[1]d -> nap%[1]d", n)+padding))
+			for range 12 {
+				w.command(startOf("p"))
+			}
+		}
+		w.deploy(sketched("p", "nap: intermediateCatchEvent; duration PT10S\nstart -> nap -> step0\nstep10: endEvent"+steps+padding))
+		key := w.command(startOf("p")).Key
+		w.sleep(time.Minute)
+		w.must(w.describe(key).GetSummary().GetState() == api.State_COMPLETED, "the paused instance stands still")
+	})
+	require.Empty(t, w.failures)
+}
+
 func TestRequestsToTheInstancesOfManyCostlyModels(t *testing.T) {
 	t.Parallel()
 	refused := refusalsBesideCostlyModels(t, "message go k", func(w *world, instances []uint64) {
