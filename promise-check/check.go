@@ -15,14 +15,15 @@ import (
 var promises = []struct{ title, rules string }{
 	{"1 exactly once", "lost doubled doubled-by-migration wrong-place uncaused answers-differ repeat-refused reused-id refused-took-effect bad-status message-lost message-beaten message-status overtaken signal-missed signal-after job-phantom child"},
 	{"2 journals", "journal-gap journal-after-end journal-listed-twice read-changed read-backwards read-misses-write"},
-	{"3 timers", "timer-early timer-twice timer-lost timer-late timer-skipped stamp-ahead"},
+	{"3 timers", "timer-early timer-twice timer-lost timer-late timer-not-moved-on timer-skipped stamp-ahead"},
 	{"4 views", "view-names-version view-wrong view-backwards position-backwards position-silent view-behind feed search-wrong counts-wrong"},
 	{"5 overload", "start-dropped refusal-unclear"},
-	{"messages", "next-message-expired next-expired-after-throw acknowledged-before-taken loop-lost-message child-loop-lost-message extended-message-taken expired-message-taken missed-without-outage message-start-overlaps correlation-wrong correlation-refused signal-wait-not-open message-wait-not-open wait-behind-catcher-not-open next-expired-behind-timer recall-overtaken worker-held-up acknowledged-before-delivered"},
+	{"messages", "next-message-expired next-expired-after-throw acknowledged-before-taken loop-lost-message child-loop-lost-message extended-message-taken expired-message-taken missed-without-outage message-start-overlaps correlation-wrong correlation-refused signal-wait-not-open message-wait-not-open wait-behind-catcher-not-open next-expired-behind-timer next-expired-behind-start status-changed message-not-passed-on recall-overtaken worker-held-up acknowledged-before-delivered"},
 	{"jobs", "leased-to-nobody lease-shared lease-deadline"},
 	{"newer requests", "business-id task-wrong modification-wrong migration-lost-input modification-lost-message erasure-harms listeners-skipped suspension-ignored left-running left-suspended conditional-wrong erasure-wrong erased-result-differs batch-stuck batch-count batch-total batch-stood-half-done batch-turns batch-goes-on repair-refused await-wrong deployment-wrong malformed-accepted story-hung"},
-	{"recovery", "comes-back disks-back-in-vain node-hung backup"},
-	{"notes", "node-exited timer-late-plain-reading timer-slow-after-outage unavailable-while-live unavailable-while-all-live signal-slow answer-slow view-misses-write"},
+	{"recovery", "comes-back one-bad-disk-waits disks-back-in-vain node-hung backup"},
+	{"isolation and access", "runaway long-history role-ignored locked-out"},
+	{"notes", "node-exited unknown-without-fault refused-after-outage timer-late-plain-reading timer-slow-after-outage unavailable-while-live unavailable-while-all-live signal-slow answer-slow view-misses-write"},
 }
 
 var digits = regexp.MustCompile(`[0-9][0-9.]*`)
@@ -494,6 +495,16 @@ func (r *Record) history(key uint64) []Event {
 	return r.Journals[key]
 }
 
+// movedOn is when the events after a timer first show another wait or the end, or 0. P5 counts that as part of firing.
+func movedOn(after []Event) int64 {
+	for _, e := range after {
+		if slices.Contains([]string{"TIMER_SCHEDULED", "JOB_CREATED", "MESSAGE_WAIT_OPENED", "INSTANCE_COMPLETED", "INSTANCE_TERMINATED"}, e.Type) {
+			return e.Time
+		}
+	}
+	return 0
+}
+
 func (v *verdict) timers() {
 	var worst int64
 	worstText := "under 0.5 s"
@@ -501,7 +512,7 @@ func (v *verdict) timers() {
 	for key, h := range v.Journals {
 		s, pending := v.starter[key], map[string]Event{}
 		var sent, lastTick, lastFired int64 // sent: when the latest request that led here was first sent
-		for _, e := range h {
+		for i, e := range h {
 			if r := v.byID[e.RequestID]; r != nil {
 				sent = max(sent, r.first())
 			}
@@ -555,6 +566,12 @@ func (v *verdict) timers() {
 					}
 				}
 				late := fired - due
+				if at := movedOn(h[i+1:]); late <= 5*sec && at != 0 && e.Element != "box-tick" {
+					v.weigh("timer-not-moved-on", at <= due+5*sec || !v.live(key, due, at, false), at-due, func() string {
+						return fmt.Sprintf("%d v%d %s, due %s, fired after %.1f s, but its instance moved on after %.1f s; %s; %s", key, e.Version, e.Element, stamp(due),
+							secs(late), secs(at-due), v.during(due, at), v.pressure(due, at))
+					})
+				}
 				lateness = append(lateness, late)
 				text := func() string {
 					return fmt.Sprintf("%d v%d %s, due %s, was %.1f s late %s; replicas %v; %s; %s", key, e.Version, e.Element, stamp(due), secs(late), how,
@@ -748,6 +765,9 @@ func (v *verdict) availability() {
 		v.need("unavailable-while-live", !fine, about)
 		v.need("unavailable-while-all-live", !fine || !v.allLive(from, got), about) // no other shard on its way can be to blame
 	}
+	flooded := slices.ContainsFunc(v.Episodes, func(e *Episode) bool {
+		return strings.HasPrefix(e.What, "flood") || strings.HasPrefix(e.What, "full-disk")
+	})
 	outcomes, kinds, refusals := map[string]int{}, map[string]int{}, map[string][]int64{}
 	for _, r := range v.Requests {
 		switch kinds[r.Kind]++; {
@@ -763,6 +783,15 @@ func (v *verdict) availability() {
 			if strings.HasPrefix(a.Note, "RESOURCE_EXHAUSTED") {
 				why := fmt.Sprintf("%.130s", digits.ReplaceAllString(r.Kind+" "+r.Name+strings.TrimPrefix(a.Note, "RESOURCE_EXHAUSTED"), "N"))
 				refusals[why] = append(refusals[why], a.Got-a.Sent)
+				if !flooded && r.Kind == "start" && a.Sent > v.Began {
+					whole := int64(0) // for how long every shard had had a majority
+					for whole < 10*sec && v.allLive(a.Sent-whole, a.Got) {
+						whole += 100 * ms
+					}
+					v.weigh("refused-after-outage", whole < sec, whole, func() string {
+						return fmt.Sprintf("%s through n%d at %s, when all shards had been live for %.1f s: %.100s; %s; %s", r.ID, a.Node, stamp(a.Sent), secs(whole), a.Note, v.during(a.Sent-5*sec, a.Got), v.pressure(a.Sent-sec, a.Got))
+					})
+				}
 			}
 			if took := a.Got - a.Sent; took > 8*sec {
 				v.weigh("answer-slow", v.any(a.Node, -1, a.Sent, a.Got, "down"), took, f("%s through n%d %s+%dms=%d; %s", r.ID, a.Node, stamp(a.Sent), took/ms, a.Status, v.during(a.Sent, a.Got)))

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -88,10 +90,7 @@ func (m *nemesis) twoBad(t []*node) (string, func()) {
 		for _, n := range []*node{b, a} { // the second's disk is the newer
 			if await(8*time.Second, m.unready) != "" && len(claim(n)) == 1 {
 				say("    putting back the disk of n%d; it said %.300s", n.i, m.unready())
-				m.kill(n)
-				os.RemoveAll(n.data())
-				must(shell("cp", "-a", n.dir+"/true", n.data()))
-				m.revive([]*node{n}, "baddisk")()
+				m.putBack(n)
 			}
 			os.RemoveAll(n.dir + "/true")
 		}
@@ -103,7 +102,7 @@ func (m *nemesis) twoBad(t []*node) (string, func()) {
 }
 
 // fenced keeps one replica away for longer than -fence. Then the others reboot, lose a disk or go away
-// while it returns, in a random order. At most one disk is bad.
+// while it returns, in a random order. At most one disk is bad, and it is put back if the shard waits for it.
 func (m *nemesis) fenced(t []*node) (string, func()) {
 	m.r.Shuffle(3, func(a, b int) { t[a], t[b] = t[b], t[a] })
 	if t = claim(t...); len(t) < 3 {
@@ -136,7 +135,10 @@ func (m *nemesis) fenced(t []*node) (string, func()) {
 		},
 		func() string {
 			defer m.start(b, "baddisk")
-			return m.spoil(b, m.one("stale", "stale", "wipe", "badlog"))
+			kind := m.one("stale", "stale", "wipe", "badlog")
+			what := m.halt(b, kind)
+			must(shell("cp", "-a", b.data(), b.dir+"/true"))
+			return m.damage(b, kind, what)
 		},
 		func() string {
 			heal("reset")
@@ -151,5 +153,36 @@ func (m *nemesis) fenced(t []*node) (string, func()) {
 		time.Sleep(m.between(0, 3))
 	}
 	m.revive(t, "restart")()
-	return what, func() { heal("reset") }
+	return what, func() {
+		heal("reset")
+		defer os.RemoveAll(b.dir + "/true")
+		if why := await(*recoverLimit, m.unready); why != "" && len(claim(b)) == 1 { // a violation, but the rest is still to be judged
+			m.trouble("one-bad-disk-waits", "%s: %.700s", what, why)
+			m.putBack(b)
+		}
+	}
+}
+
+// tear flips a bit so many bytes before the end of a stopped node's log.
+func tear(n *node, back int) {
+	files := glob(n.data(), "*/log/*.log")
+	if len(files) == 0 {
+		must(fmt.Errorf("n%d has no log", n.i))
+	}
+	path := slices.Max(files)
+	content, err := os.ReadFile(path)
+	must(err)
+	at := max(0, len(bytes.TrimRight(content, "\x00"))-back)
+	content[at] ^= 1
+	must(os.WriteFile(path, content, 0o644))
+	say("flipped a bit at %d of %s", at, path)
+}
+
+// putBack restarts a claimed node on its true disk.
+func (m *nemesis) putBack(n *node) {
+	m.kill(n)
+	os.RemoveAll(n.data())
+	must(shell("cp", "-a", n.dir+"/true", n.data()))
+	must(shell("sync", "-f", n.data())) // or a later loss of power would damage the copy
+	m.revive([]*node{n}, "baddisk")()
 }

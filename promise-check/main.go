@@ -20,6 +20,9 @@ import (
 
 var (
 	program      = flag.String("bin", os.Getenv("MILLRACE_BIN"), "the millrace binary (default $MILLRACE_BIN)")
+	upgrade      = flag.String("upgrade", "", "a second binary of the same formats, which the operation roll puts in the place of the first")
+	python       = flag.String("python", "", "a Python that has pyzeebe, which then carries much of the steady load over gRPC")
+	withTokens   = flag.Bool("tokens", false, "make the nodes require tokens; not with -python")
 	seed         = flag.Uint64("seed", 1, "draws the faults; the threads' timing is not replayed")
 	duration     = flag.Duration("duration", 2*time.Minute, "of load and faults")
 	founders     = flag.Int("nodes", 7, "nodes at the start")
@@ -27,7 +30,7 @@ var (
 	faults       = flag.String("faults", "all", "all, plain, disk, harsh, none, or a list of: "+strings.Join(slices.Compact(slices.Concat(plainFaults, diskFaults, harshFaults)), ","))
 	operations   = flag.String("ops", "index,grow,backup,index,drain,grow,roll", "what an operator does meanwhile, in turn, or none")
 	scenario     = flag.String("scenario", "", "a scripted run instead of random faults; see scenarios.go")
-	rate         = flag.Float64("rate", 80, "starts a second; other requests follow from it")
+	rate         = flag.Float64("rate", 80, "starts a second; other requests follow from it; 0 means no steady load")
 	storyNames   = flag.String("stories", "all", "all, none, or a list of kind or kind:variant from stories.go")
 	batchSize    = flag.Int("batch", 6, "instances in each batch operation")
 	storyRate    = flag.Float64("story-rate", 25, "stories begun each second")
@@ -126,6 +129,9 @@ func run() *Record {
 	go func() { <-interrupted; exit(2) }()
 	say("%s; logs and the record go to %s", strings.Join(os.Args[1:], " "), *dir)
 
+	if *withTokens {
+		issueTokens()
+	}
 	rec := &Record{Feed: map[uint64][]uint64{}, Views: map[uint64]int64{}, Statuses: map[string]string{}}
 	c := newCluster(rec, *dir, *port, *founders, *founders+*grow, append(strings.Fields(*nodeFlags), "--replace-after", *replaceAfter, "--fence-after", fence.String())...)
 	atExit(func() { os.RemoveAll(filepath.Join(*dir, "backups")) })
@@ -141,10 +147,15 @@ func run() *Record {
 	if *mixed > 0 {
 		exit(map[bool]int{true: 0, false: 1}[l.mix()])
 	}
+	if *python != "" {
+		l.stock = c.startStock()
+	}
 	l.deploy(0, models)
 	l.ballast(*ballastSize)
 	rec.Began = now()
-	l.begin(*rate)
+	if *rate > 0 {
+		l.begin(*rate)
+	}
 	if *storyNames != "none" {
 		l.tell(*storyRate, *storyNames)
 	}
@@ -175,6 +186,7 @@ func run() *Record {
 	}
 	m.finish()
 	l.finished.Store(true)
+	l.stock.report()
 	c.close()
 	time.Sleep(500 * time.Millisecond)
 	if !m.stuck {
@@ -253,7 +265,7 @@ func (m *nemesis) finish() {
 	go func() { m.follows.Wait(); close(followed) }()
 	select {
 	case <-followed:
-		rec.FeedWhole = *feed
+		rec.FeedWhole = *feed && *rate > 0
 	case <-time.After(60 * time.Second):
 		m.trouble("feed", "it did not catch up")
 	}

@@ -17,6 +17,7 @@ const mixedProcesses = 40
 type mixture struct {
 	*load
 	accepted, unknown atomic.Int64
+	turnedAway        atomic.Int64 // messages and results for live instances that got 503
 	statuses          map[string]int
 	took              []int64
 	sampled           []uint64
@@ -40,6 +41,9 @@ func (x *mixture) post(kind, path, id string, body any) (int, string) {
 	x.lock.Lock()
 	defer x.lock.Unlock()
 	answer := fmt.Sprint(kind, " ", status)
+	if status == 503 && kind != "start" {
+		x.turnedAway.Add(1)
+	}
 	if status == 503 {
 		answer += fmt.Sprintf(" (%.160s)", digits.ReplaceAllString(str(dig(string(reply), "detail")), "N"))
 	}
@@ -135,7 +139,7 @@ func (x *mixture) excessive(until time.Time) {
 }
 
 // mix offers -rate starts a second, then all that -mixed callers can send, then -rate twice more, each for -duration.
-// It says whether every accepted instance ended, and the timers of every 25th were on time.
+// It says whether every accepted instance ended, the timers of every 25th were on time, and only starts were refused.
 func (l *load) mix() bool {
 	x := &mixture{load: l, statuses: map[string]int{}}
 	l.deploy(0, mixedModels())
@@ -161,16 +165,23 @@ func (l *load) mix() bool {
 		return ""
 	})
 	l.finished.Store(true)
-	var lateness []int64
+	var lateness, onward []int64
 	each(x.sampled, 16, func(key uint64) {
 		var page wireInstance
 		must(l.get(fmt.Sprintf("/api/v1/instances/%d/journal", key), &page))
+		var h []Event
 		for _, e := range page.Events {
+			h = append(h, e.event())
+		}
+		for i, e := range h {
 			if e.Type == "TIMER_FIRED" {
-				l.rec.do(func() { lateness = append(lateness, e.Time.Sub(e.DueAt).Microseconds()) })
+				l.rec.do(func() {
+					lateness, onward = append(lateness, e.Time-e.Due), append(onward, max(e.Time, movedOn(h[i+1:]))-e.Due)
+				})
 			}
 		}
 	})
 	say("%d starts were accepted and %d left unknown. %d sampled timers were late by %s. %s", x.accepted.Load(), x.unknown.Load(), len(lateness), spread(lateness), unfinished)
-	return unfinished == "" && len(lateness) > 0 && lateness[0] >= 0 && lateness[len(lateness)-1] <= 5*sec
+	say("their instances had moved on after %s. %d messages and results for live instances were refused.", spread(onward), x.turnedAway.Load())
+	return unfinished == "" && len(lateness) > 0 && lateness[0] >= 0 && onward[len(onward)-1] <= 5*sec && x.turnedAway.Load() == 0
 }

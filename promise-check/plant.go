@@ -111,6 +111,10 @@ func planted(rec *Record, clean *verdict) bool {
 			key, e := nap(r)
 			r.Reads = append(r.Reads, Read{Kind: "state", Instance: key, Sent: e.Due + 5100*ms, Got: e.Due + 5200*ms, Status: 200, Version: e.Version - 1})
 		}},
+		{"an instance moved on 5.1 s after its timer", "timer-not-moved-on", func(r *Record) {
+			key, e := nap(r)
+			r.Journals[key][len(r.Journals[key])-1].Time = e.Due + 5100*ms
+		}},
 		{"a view went back", "view-backwards", backwards("view")},
 		{"a view did not match its version", "view-wrong", func(r *Record) { read(r, "view").State = "SUSPENDED" }},
 		{"a position went back", "position-backwards", func(r *Record) {

@@ -95,10 +95,26 @@ func (m *nemesis) play(script string) {
 		m.revive(t[:2], "baddisk")()
 		hold()
 		for _, n := range claim(b, a) {
-			m.kill(n)
-			os.RemoveAll(n.data())
-			must(os.Rename(n.dir+"/true", n.data()))
-			m.revive([]*node{n}, "baddisk")()
+			m.putBack(n)
+		}
+	case "two-torn": // two replicas lose power, and a bit flips so many bytes before the ends of their logs, in writes that the third lacks
+		heal := m.cut(ways([]*node{c}, m.nodes, true))
+		time.Sleep(5 * time.Second)
+		apart := m.cut(ways(t[:1], t[1:2], true)) // so that nothing is acknowledged in the last moment
+		time.Sleep(200 * time.Millisecond)
+		m.powerOff(a, b)
+		for _, n := range t[:2] {
+			must(shell("cp", "-a", n.data(), n.dir+"/true"))
+			tear(n, number(1, 20000))
+		}
+		apart("reset")
+		heal("reset")
+		m.revive(t[:2], "baddisk")()
+		if hold(); m.unready() == "" { // the cluster has accepted these disks, so it must have forgotten nothing
+			break
+		}
+		for _, n := range claim(b, a) {
+			m.putBack(n)
 		}
 	case "clock-jump": // all clocks are 30 days ahead for so many ms
 		var spans []*Span
@@ -325,6 +341,45 @@ func (m *nemesis) play(script string) {
 			}
 		}
 		m.net.change(func() { clear(m.net.delay) })
+	case "outage": // two of a shard's nodes are frozen, or killed if the number is 1; three times over
+		for range 3 {
+			back := m.revive(t[:2], "restart")
+			if number(1, 0) == 1 {
+				each(t[:2], 2, m.kill)
+			} else {
+				first, second := m.pause(a), m.pause(b)
+				back = func() { first(); second() }
+			}
+			time.Sleep(*duration)
+			back()
+			m.recover(e)
+			time.Sleep(8 * time.Second)
+			e = m.episode(script)
+		}
+	case "fenced-return": // needs -fence: a replica is fenced off, and restarts once a second one is down
+		m.kill(a)
+		time.Sleep(*fence + 4*time.Second)
+		m.kill(b)
+		m.start(a, "restart")
+		hold()
+		m.start(b, "restart")
+	case "fenced-reboots": // needs -fence and -strict: a replica is fenced off, and the other two reboot in turn
+		m.kill(a)
+		time.Sleep(*fence + 4*time.Second)
+		for _, n := range t[1:] {
+			m.powerOff(n)
+			m.start(n, "reboot")
+			hold()
+		}
+		m.start(a, "restart")
+	case "kept-ids": // needs -node-flags "--dedup-window 60s" and -rate 0
+		m.outliveWindow()
+	case "roles": // needs -tokens
+		m.tryRoles()
+	case "strangers": // needs -tokens: so many connections without a token crowd one node
+		m.besiege(a, number(1, 3000))
+	case "runaway": // needs -rate 0: one instance loops until it has so many thousand events, and is then erased
+		m.runaway(1000 * int64(number(1, 3000)))
 	case "storm": // so many timers fall due as a leader is frozen
 		m.storm(number(1, 50000))
 		resume := m.pause(a)

@@ -323,7 +323,7 @@ func (l *load) retell() {
 		calls = slices.DeleteFunc(calls, func(c *Call) bool { return c.Method == "GET" || !c.ok() || strings.HasSuffix(c.Path, "/search") })
 	})
 	each(calls, 48, func(c *Call) {
-		if c.Path == "/v2/messages/publication" {
+		if c.Path == "/v2/messages/publication" && c.Label != "kept" { // a status is not kept beyond the dedup window
 			var status struct{ State string }
 			var key uint64
 			l.rec.do(func() { key = c.key() })
@@ -481,6 +481,9 @@ func (v *verdict) stories() {
 					continue
 				}
 				v.need("bad-status", slices.Contains([]int{notSent, noReply, 200, 204, 404, 409, 503, 504}, a.Status) || a.Status == 400 && s.Kind == "modify" || (a.Status == 400 || a.Status == 413) && s.Kind == "malformed", v.about(s, "%v", c))
+				if a.Status == 504 && a.Got < v.Stopped && s.Kind != "await" && s.Variant != "await" {
+					v.need("unknown-without-fault", !v.calm(a.Sent, a.Got), v.about(s, "%s got 504 after %d ms: %s", c.Path, (a.Got-a.Sent)/ms, a.Note))
+				}
 				switch {
 				case a.Status == 503:
 					v.need("refusal-unclear", !a.NoRetry && (strings.HasPrefix(a.Note, "RESOURCE_EXHAUSTED") || strings.HasPrefix(a.Note, "UNAVAILABLE")), v.about(s, "%v", c))
