@@ -35,7 +35,7 @@ func (w *world) makeLogOnly() (starts []*record.Call, restartB func()) {
 	w.sleep(10 * time.Second)
 	restartB = w.stop(record.Kill, b)
 	restartC()
-	starts = w.startWaiters()
+	starts = w.startWaitersVia(w.nodes[0], c)
 	w.must(len(logOnlyGroups(c)) > 0, "the starts waited for C's snapshots")
 	return starts, restartB
 }
