@@ -13,6 +13,9 @@ The flag lets B go on with A alone after a reboot, and that rules a fix out. Sup
 In the second, A is cut off for that minute; C returns and acknowledges a write with B; C dies again, and B reboots on a copy from before. A and B see the same in both. If they go on, the second history loses a write with only one bad disk.
 If they wait, the flag does nothing.
 
+The aimed schedule of `millrace verify` sets the flag, and met this at seed 12008: one episode ended a partition, and the next killed the fence's holder 0.3 s later. A quicker release would only narrow that window.
+So the report now [puts such violations down to this issue](../docs/verify.md#slow-links-and-known-issues) if a node's `/readyz` names the fence and the log of faults bears it out. That explains all 658 violations in that run's record.
+
 **Test.** `TestFencesAreOffByDefault` in `cmd/millrace/fence_test.go` fails without the fix. The reproduction with default flags now fires its timers on time. The one that sets `--fence-after 3s` still waits, as that flag now says.
 
 **Cost.** With the default flags, a replica that reboots or loses its disk now [waits](2027-01-02-bug-reboot-beside-dead.md) for a dead third one, however long that has been dead.

@@ -13,12 +13,14 @@ const (
 	slowPairLate = "slow-pair-late"
 	// lossyLeaderStays lets requests go unanswered while a replica, which may be the leader, has links that lose frames.
 	lossyLeaderStays = "lossy-leader-stays"
+	// fenceBlocksMajority lets a replica not count while another says that it cannot lift its fence against it; see fences.go.
+	fenceBlocksMajority = "fence-blocks-majority"
 	// unacknowledgedWait lets a publication be acknowledged before it is taken, if the request
 	// that opened its wait had not been acknowledged when it was sent.
 	unacknowledgedWait = "unacknowledged-wait"
 )
 
-var knownIssues = []string{slowPairLate, lossyLeaderStays, unacknowledgedWait}
+var knownIssues = []string{slowPairLate, lossyLeaderStays, fenceBlocksMajority, unacknowledgedWait}
 
 // allowForKnownIssues judges a record again that has broken a rule, and finds out what each known issue explains.
 func allowForKnownIssues(r *record.Record, strict *Report) *Report {

@@ -51,6 +51,8 @@ type liveness struct {
 	majorityLag time.Duration
 	// toleratesLossyLeaders lets a group answer nobody while a link between its members loses frames.
 	toleratesLossyLeaders bool
+	// stuckFences is empty unless they are tolerated.
+	stuckFences []stuckFence
 	// groups has each set of replicas that was ever listed, the catalog's too.
 	groups  []*group
 	tenures []*tenure
@@ -88,6 +90,9 @@ func newLiveness(r *record.Record, tolerated []string) *liveness {
 	}
 	for _, f := range r.Faults {
 		l.apply(f)
+	}
+	if slices.Contains(tolerated, fenceBlocksMajority) {
+		l.stuckFences = l.findStuckFences(r.Probes)
 	}
 	l.findTenures(r)
 	for _, n := range l.nodes {
@@ -209,6 +214,11 @@ func (l *liveness) group(layout *record.Layout, replicas []int, faults []*record
 	g := &group{members: members, live: map[string]track{}, up: l.newTrack(), quick: l.newTrack(), down: l.newTrack(), inCharge: l.newTrack()}
 	for _, n := range members {
 		g.live[n] = l.replicaLife(n, members, faults)
+	}
+	for _, f := range l.stuckFences {
+		if slices.Equal(f.members, members) {
+			clear(l.during(g.live[f.fenced], f.from, f.until))
+		}
 	}
 	for i := range l.ticks {
 		g.quick[i] = len(l.quorate(g, i, quickLag)) > 0
