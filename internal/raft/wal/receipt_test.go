@@ -1,12 +1,15 @@
 package wal
 
 import (
+	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 func grownRig(t *testing.T) *rig {
@@ -189,4 +192,56 @@ func TestOldRecordsInARecycledFileLeaveNoDoubt(t *testing.T) {
 		require.False(t, r.RolledBack())
 	}
 	require.Greater(t, r.segments[0].number, uint64(3))
+}
+
+// Each trial is a chain of batches and starts that run out of room at some step, and of kills and losses of power between those.
+func TestNoChainOfFullDisksAndLossesOfPowerLooksLikeDamage(t *testing.T) {
+	for seed := range uint64(200) {
+		tr := &trial{rig: newRig(t), random: rand.New(rand.NewPCG(seed, 1))}
+		tr.disk = vfs.NewCrashableMem()
+		tr.memory = vfs.NewMem()
+		tr.settings.OnlyCopy = seed%2 == 0
+		tr.settings.SegmentBytes = 4 << 10
+		tr.settings.SpareBytes = 4 << 10
+		for range 20 {
+			if tr.oneIn(2) {
+				tr.cutPower()
+			}
+			if tr.runOutOfRoom(tr.tryRestart) != nil {
+				continue
+			}
+			require.False(t, tr.RolledBack() || tr.Damaged(), "seed %d", seed)
+			for tr.growUntilFull() {
+			}
+		}
+	}
+}
+
+// growUntilFull tries a batch twice, and reports whether it was written.
+func (tr *trial) growUntilFull() bool {
+	g := tr.Group(1)
+	g.Release(g.last())
+	g.Append([]*raftpb.Entry{testEntry(g.last()+1, 1, 1000)})
+	b := tr.Take()
+	for range 2 {
+		if tr.runOutOfRoom(b.Write) == nil {
+			tr.Finish(b)
+			return true
+		}
+	}
+	return false
+}
+
+// runOutOfRoom runs f on a disk that is full from some step on.
+func (tr *trial) runOutOfRoom(f func() error) error {
+	left := tr.random.IntN(1 << tr.random.IntN(8))
+	tr.onDisk = func(op errorfs.Op) error {
+		left--
+		if left < 0 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	defer func() { tr.onDisk = nil }()
+	return f()
 }
