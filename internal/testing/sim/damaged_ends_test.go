@@ -71,7 +71,7 @@ func TestTwoLogsWithDamagedEndsMakeTheShardWait(t *testing.T) {
 			mustHold(t, reliablePlan(seed, 3), func(w *world) {
 				pair := w.nodes[:2]
 				starts, sound, restart := w.startAndDamage(damage, pair...)
-				endWait := w.logFault(record.SlowDisk, "two bad disks", pair, nil)
+				endWait := w.logWait("two bad disks", pair)
 				restart()
 				w.sleep(5 * time.Second)
 				w.mustNotDeny(pair[1], starts)

@@ -76,6 +76,13 @@ func (w *world) logFault(kind record.Kind, note string, nodes, peers []*node) (e
 	}
 }
 
+// logWait excuses nodes that may wait although their disks work, for just as long as the entry lasts.
+func (w *world) logWait(note string, nodes []*node) (end func()) {
+	end = w.logFault(record.SlowDisk, note, nodes, nil)
+	w.history.Faults[len(w.history.Faults)-1].Nominal = true
+	return end
+}
+
 func addresses(nodes []*node) (all []string) {
 	for _, n := range nodes {
 		all = append(all, n.address)
@@ -436,7 +443,7 @@ const joiningNote = "joining"
 func (n *node) watchRecovery() {
 	w := n.world
 	// A node is not live before it has first been ready, which is what the rules make of a slow disk.
-	joined := sync.OnceFunc(w.logFault(record.SlowDisk, joiningNote, []*node{n}, nil))
+	joined := sync.OnceFunc(w.logWait(joiningNote, []*node{n}))
 	for ; ; w.sleep(200 * time.Millisecond) {
 		n.orderFounding()
 		if n.unsound && !n.diskFaulty && n.checkReplicas() {

@@ -252,7 +252,7 @@ func TestAFencedReplicaIsAdmittedAgainOnlyWithBothOthers(t *testing.T) {
 					recorded := w.history.Calls[len(w.history.Calls)-1] // This has the reply even if that was lost.
 					w.must(recorded.OK(), "B and C are no majority again")
 				} else {
-					excuse := w.logFault(record.SlowDisk, "fenced", []*node{c}, nil)
+					excuse := w.logWait("fenced", []*node{c})
 					restartC()
 					w.mustSay(b, "fenced off node 3")
 					w.mustNotAnswer(b, starts)
@@ -293,7 +293,7 @@ func TestSeedsWithFences(t *testing.T) {
 			p := drawPlan(seed)
 			p.fenceAfter = 1500 * time.Millisecond
 			w := simulate(t, p, logs(), func(w *world) {
-				w.logFault(record.SlowDisk, "fences", w.nodes, nil)
+				w.logWait("fences", w.nodes)
 				w.storm()
 			})
 			v := w.judge()

@@ -40,7 +40,7 @@ func TestAWipedReplicaTakesNoTestimonyFromARebootedOne(t *testing.T) {
 				sound := a.backUp()
 				a.disk.replace(dataDir, nil)
 				harm(b.disk, older)
-				endWait := w.logFault(record.SlowDisk, "two bad disks", []*node{a, b}, nil)
+				endWait := w.logWait("two bad disks", []*node{a, b})
 				restartA()
 				restartB()
 				restartC()
@@ -158,7 +158,7 @@ func TestTwoOlderCopiesWaitIfTheThirdReplicaHasSeenMore(t *testing.T) {
 			w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised}))
 			w.sleep(time.Second)
 			heal := w.sever([]*node{c}, []*node{a, b})
-			endWait := w.logFault(record.SlowDisk, "two older copies", w.nodes, nil)
+			endWait := w.logWait("two older copies", w.nodes)
 			starts := w.startWaiters()
 			restartA := w.stop(record.Reboot, a)
 			restartB := w.stop(record.Reboot, b)
@@ -194,7 +194,7 @@ func TestTwoOlderCopiesWaitIfTheThirdReplicaKnowsOneToBeOld(t *testing.T) {
 			restartC := w.stop(record.Kill, w.nodes[2])
 			older = append(older, pair[1].backUp())
 			starts := w.startWaiters()
-			endWait := w.logFault(record.SlowDisk, "two older copies", w.nodes, nil)
+			endWait := w.logWait("two older copies", w.nodes)
 			sound := w.exchangeDisks(record.Reboot, pair, older)
 			restartC()
 			w.sleep(5 * time.Second)
@@ -351,7 +351,7 @@ func TestAShardWhoseThreeDisksAreBlankWaits(t *testing.T) {
 				groups := w.groups()
 				// The seeds of --join are left alone, so that the wiped nodes find their cluster again.
 				cell := groups[slices.IndexFunc(groups[1:], func(g group) bool { return !slices.Contains(g.nodes, w.nodes[0]) })+1].nodes
-				endWait := w.logFault(record.SlowDisk, "three blank disks", w.nodes, nil)
+				endWait := w.logWait("three blank disks", w.nodes)
 				sound := w.exchangeDisks(stop, cell, make([]*inode, len(cell)))
 				w.sleep(5 * time.Second)
 				w.mustNotDeny(w.nodes[0], starts)
@@ -376,7 +376,7 @@ func TestASuccessorWhoseThreeDisksAreBlankWaits(t *testing.T) {
 			w.revise(founders[0], 1)
 			cell := w.join(3)
 			w.awaitSuccessorOn(cell)
-			endWait := w.logFault(record.SlowDisk, "three blank disks", w.nodes, nil)
+			endWait := w.logWait("three blank disks", w.nodes)
 			restart := w.stopAll(record.Kill, founders[1:]...)
 			var starts []*record.Call
 			all(w, cell, func(via *node) {
@@ -414,7 +414,7 @@ func TestBlankSuccessorsDoNotBelieveADeposedLeaderOfTheirParent(t *testing.T) {
 				w.must(w.drain(n, false), "%s cannot be drained", n)
 			}
 			deposed := w.awaitLeaderOfMoveTo(cell)
-			endWait := w.logFault(record.SlowDisk, "three blank disks", w.nodes, nil)
+			endWait := w.logWait("three blank disks", w.nodes)
 			deposed.process.pauses++
 			followers := w.others(append(slices.Clone(cell), deposed)...)
 			heal := w.sever([]*node{deposed}, followers)
@@ -457,7 +457,7 @@ func TestASuccessorIsNotToldThatItIsNewWhileTheSealIsOnItsWay(t *testing.T) {
 				w.must(w.drain(n, false), "%s cannot be drained", n)
 			}
 			leader := w.awaitLeaderOfMoveTo(cell)
-			endWait := w.logFault(record.SlowDisk, "three blank disks", w.nodes, nil)
+			endWait := w.logWait("three blank disks", w.nodes)
 			for _, n := range w.others(append(slices.Clone(cell), leader)...) {
 				n.slowSyncsFor(time.Hour, 6*time.Second, w.now)
 			}
@@ -572,7 +572,7 @@ func TestADiskThatIsPutBackAfterARebootOnAMuchOlderCopyKeepsEverything(t *testin
 			}
 			restartC := w.stop(record.Kill, w.nodes[2])
 			starts = append(starts, w.startWaiters()...)
-			endWait := w.logFault(record.SlowDisk, "two bad disks", pair, nil)
+			endWait := w.logWait("two bad disks", pair)
 			sound := w.exchangeDisks(record.Reboot, pair, []*inode{nil, older})
 			restartC()
 			for i, n := range slices.Backward(pair) {
@@ -616,7 +616,7 @@ func TestAnOnlyReplicaThatRebootsWithoutItsFilesWaits(t *testing.T) {
 			sound := n.backUp()
 			n.disk.find(n.disk.nodeDir()).replace("log", nil)
 			n.disk.find(n.disk.nodeDir()).replace("groups", nil)
-			endWait := w.logFault(record.SlowDisk, "no files", w.nodes, nil)
+			endWait := w.logWait("no files", w.nodes)
 			restart()
 			w.mustSay(n, "has lost its data and has no other replica")
 			w.putBack(n, sound)
@@ -633,7 +633,7 @@ func TestDisksThatArePutBackAfterARebootAreAccepted(t *testing.T) {
 		mustHold(t, plainPlan(seed, 3), func(w *world) {
 			starts := w.startWaiters()
 			pair := w.nodes[:2]
-			endWait := w.logFault(record.SlowDisk, "not mounted", pair, nil)
+			endWait := w.logWait("not mounted", pair)
 			sound := w.exchangeDisks(record.Reboot, pair, make([]*inode, len(pair)))
 			for _, n := range pair {
 				w.mustSay(n, "has lost its data, and so have nodes")

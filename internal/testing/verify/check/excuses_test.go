@@ -93,6 +93,10 @@ func TestTheGraceAfterARebootDoesNotRunOnAFullDisk(t *testing.T) {
 	life := l.groups[0].live["a"]
 	require.NotContains(t, l.during(life, at(10_000), at(39_900)), true)
 	require.True(t, l.throughout(life, at(40_200), at(auditAt)))
+
+	s.Faults[1].Nominal = true
+	l = newLiveness(s.Record, nil)
+	require.True(t, l.throughout(l.groups[0].live["a"], at(30_200), at(auditAt)), "an excused wait does not put the grace off")
 }
 
 func TestAStuckFenceExcusesOnlyWhatTheEvidenceShows(t *testing.T) {

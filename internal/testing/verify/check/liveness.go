@@ -239,7 +239,7 @@ func (l *liveness) replicaLife(n string, members []string, faults []*record.Faul
 	}
 	crawling := l.newTrack()
 	for _, f := range faults {
-		if f.Kind == record.SlowDisk && f.Hits(n) {
+		if f.Kind == record.SlowDisk && !f.Nominal && f.Hits(n) {
 			l.mark(crawling, record.At(f.From), record.At(f.Until))
 		}
 	}

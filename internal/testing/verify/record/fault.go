@@ -79,6 +79,8 @@ type Fault struct {
 	// LagMs is how long a Delay holds each frame, each way. Without it, frames may be held for any time, or lost.
 	LagMs int64  `json:"lagMs,omitempty"`
 	Note  string `json:"note,omitempty"`
+	// Nominal says that a SlowDisk only stands for a wait that is excused. The disk itself works.
+	Nominal bool `json:"nominal,omitempty"`
 	// Effect is the injector's own evidence that the fault bit, if it has any.
 	Effect string `json:"effect,omitempty"`
 }
