@@ -18,3 +18,4 @@ and then no shard outlives the failure of one node. The contract's faults leave 
 
 **Review.** A second person checked the proof. It holds only for a snapshot that is no older than C's last news of B, and the fix above now takes the evidence against older ones. The rest leans on P8's 10 s for a restarted process,
 and the contract ranks that below safety. But making every restart wait would not end the loss either, since a snapshot with memory resumes a running process, which cannot tell that from a pause. Only waiting for all three replicas at every election would, and no shard would then outlive one failure.
+Another reviewer saw the boot id's test fail without it, and checked that the note of an earlier membership keeps its name across boots. No real machine was rebooted.

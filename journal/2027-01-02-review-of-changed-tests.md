@@ -59,7 +59,7 @@ These are the verdicts on the changes from `45cd45d` to `8fdeb62`. The reviewer 
 | `TestOnlyOneReplicaIsLogOnlyAtATime`, tests of recovering the catalog | They need one more step to reach their cases. | As strict. |
 | Receipts, `spoilTwoDisks`, the exhaustive search | The tests of the deleted late sync went with it. Damage comes sooner, and in more cases. | Stricter. |
 | `verify`, its rules and the simulation's faults | [Most excuses were removed.](2027-01-02-stricter-verify.md) | Stricter, apart from the next two rows. |
-| `verify`, the grace after a reboot or a bad disk | It does not run while that node's disk is slow or full. | **Looser** by at most one grace period. A full disk needs that, since no store can be opened. A slow disk has not been shown to. |
+| `verify`, the grace after a reboot or a bad disk | It does not run while that node's disk is slow or full. | **Looser** by at most one grace period. A full disk needs that, since no store can be opened. A slow disk has not been shown to, though its syncs take up to 4 s. A further reviewer found that it also put the grace off after each scripted wait and each joining, which the simulation logs as a slow disk. **Narrowed** to disks that are really slow or full. |
 | `verify`, `lossy-leader-stays`, `slow-pair-late`, `unacknowledged-wait` | A violation that one of these known issues explains is reported and does not fail the run. | No looser than before, when a wider excuse hid each. |
 | `verify`, damage to the newest file | It passes over the log's receipt. | As strict. The receipt can still be garbled. |
 | `TestEveryStartIsAcknowledged`, an endless loop that may throw | The case is now an expected failure, since its acknowledgement was unsafe. | **Looser**, because safety wins. It is part of `endless-work-holds-reply`. |
