@@ -15,14 +15,41 @@ import (
 // the wait or in a scope around it. The checks run between elements, and before the next arrival. A check
 // that finds the condition false leaves no event. If the step runs out of budget, it journals the checks
 // that are left, and the step that resumes it finds them as deferred waits.
+//
+// Events that trigger themselves or each other would never let anything else run. So after maxConditionTurns
+// the checks take turns, whatever their age, and now and then give way to an arrival.
 type conditionChecks struct {
 	// changes has the watched variables that have changed, by the ID of their scope. The value says
 	// whether the variable is new.
 	changes map[uint64]map[string]bool
-	// due has the IDs of the waits to check, in ascending order. A wait may have closed since.
+	// due has the IDs of the waits to check, in ascending order unless they are spinning. A wait may have closed since.
 	due []uint64
 	// mayHaveDeferred is set until the deferred waits have been added to due.
 	mayHaveDeferred bool
+	// turns counts the checks that have changed a watched variable and closed no wait, and all checks once they are spinning.
+	// An arrival that finds no check outstanding resets it. Deferred waits carry it to the next step.
+	turns uint32
+}
+
+const (
+	maxConditionTurns     = 1000
+	checksBetweenArrivals = 32
+)
+
+// areConditionsSpinning reports whether so many checks have led to further ones that some events must have repeated.
+func (r *Runner) areConditionsSpinning() bool {
+	return int(r.conditions.turns) >= maxConditionTurns+r.inst.waiting[ConditionWait]
+}
+
+func (r *Runner) conditionsGiveWay() bool {
+	return len(r.inst.arrivals) > 0 && r.conditions.turns%checksBetweenArrivals == 0 && r.areConditionsSpinning()
+}
+
+func (c *conditionChecks) noteArrival() {
+	c.turns++
+	if !c.outstanding() {
+		c.turns = 0
+	}
 }
 
 func (c *conditionChecks) begin(inst *Instance) {
@@ -125,6 +152,7 @@ func (r *Runner) findDeferredConditions() {
 	for _, w := range r.inst.waits {
 		if w.deferred {
 			r.conditions.due = append(r.conditions.due, w.ID)
+			r.conditions.turns = max(r.conditions.turns, w.turns)
 		}
 	}
 	r.conditions.mayHaveDeferred = false
@@ -138,7 +166,16 @@ func (r *Runner) checkNextCondition() {
 	if c.mayHaveDeferred {
 		r.findDeferredConditions()
 	}
+	isSpinning := r.areConditionsSpinning()
+	if isSpinning && len(c.due) > 0 {
+		next := int(c.turns) % len(c.due)
+		c.due[0], c.due[next] = c.due[next], c.due[0]
+	}
+	waiting := r.inst.waiting[ConditionWait]
 	r.checkFirstDue()
+	if isSpinning || len(c.changes) > 0 && r.inst.waiting[ConditionWait] >= waiting {
+		c.turns++
+	}
 }
 
 // briefConditionWork lets a brief step check two simple conditions.
@@ -234,7 +271,7 @@ func (r *Runner) checkCondition(w *Wait) {
 func (r *Runner) deferConditions() {
 	for _, id := range r.conditions.due {
 		if w := r.inst.Wait(id); w != nil && !w.deferred {
-			r.emit(&event{kind: conditionDeferred, element: w.element, subject: w.ID})
+			r.emit(&event{kind: conditionDeferred, element: w.element, subject: w.ID, number: uint64(r.conditions.turns)})
 		}
 	}
 }
@@ -244,5 +281,6 @@ func applyToCondition(w *Wait, e *event) bool {
 		return false
 	}
 	w.deferred = e.kind == conditionDeferred
+	w.turns = uint32(e.number)
 	return true
 }

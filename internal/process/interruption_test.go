@@ -402,3 +402,30 @@ note -> log`, `{"route":[]}`)
 	require.Zero(t, count(events, "MESSAGE_EXPIRED"))
 	require.Empty(t, h.live.inbox)
 }
+
+// The event triggers itself for ever, and passes no flow.
+func TestAConditionThatTriggersItselfStarvesNothingElse(t *testing.T) {
+	const quit = "\nquit: endEvent; terminate\n"
+	for name, rest := range map[string]string{
+		"another path":        "first: task" + quit + "start -> first -> quit",
+		"a younger condition": "enough: boundaryEvent; on work; when =n > 10",
+		"a timer's path":      "stop: boundaryEvent; on work; duration PT0S; non-interrupting" + quit + "stop -> quit",
+	} {
+		for _, step := range []string{"1", "count(for i in 1..300 return i)"} {
+			t.Run(name+" adding "+step, func(t *testing.T) {
+				h, _ := started(t, "work: serviceTask; job work\nmet: boundaryEvent; on work; when =n >= 0; non-interrupting; output n =n + "+step+"\nstart -> work\n"+rest, `{"n":0}`)
+				if h.live.Model.Element("stop") != nil {
+					h.must(end(h.waitAt("stop"), nil))
+				}
+				for range maxConditionTurns / 2 {
+					if h.live.paused() {
+						h.now += 100
+						h.quickly(end(h.live.pause, nil))
+						h.live = h.restore(h.live.Snapshot())
+					}
+				}
+				require.Equal(t, api.State_COMPLETED, h.live.State)
+			})
+		}
+	}
+}

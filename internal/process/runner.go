@@ -268,7 +268,7 @@ func (r *Runner) run() {
 			return
 		case r.isFirstResultOverdue():
 			r.resumeResult()
-		case r.conditions.outstanding():
+		case r.conditions.outstanding() && !r.conditionsGiveWay():
 			r.checkNextCondition()
 		case len(inst.arrivals) > 0 && mustStop:
 			r.stop(inst.arrivals[0])
@@ -276,6 +276,7 @@ func (r *Runner) run() {
 			r.throttled = true
 		case len(inst.arrivals) > 0:
 			r.noteResumePoint()
+			r.conditions.noteArrival()
 			r.arrive(inst.arrivals[0])
 		case r.resuming != 0:
 			r.resumePath()

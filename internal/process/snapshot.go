@@ -62,7 +62,7 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.JobKey)
 		b = appendBytes(appendBytes(b, w.Name), w.CorrelationKey)
 		if w.Kind == ConditionWait {
-			b = appendNumbers(b, bit(w.deferred))
+			b = appendNumbers(b, bit(w.deferred), uint64(w.turns))
 		}
 		if w.Kind == ChildWait {
 			b = appendNumbers(b, w.Child, bit(w.CallHasDeadline))
@@ -302,6 +302,7 @@ func (r *restorer) wait() {
 	}
 	if w.Kind == ConditionWait {
 		w.deferred = r.uint() != 0
+		w.turns = uint32(r.uint())
 	}
 	if w.Kind == ChildWait {
 		w.Child = r.uint()

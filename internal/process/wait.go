@@ -38,7 +38,7 @@ var waitKindNames = [...]string{"JOB", "TIMER", "MESSAGE", "SIGNAL", "USER_TASK"
 func (k WaitKind) String() string { return waitKindNames[k] }
 
 // A Wait is an instance's open interest in something outside it, such as a job's result or a timer.
-// Only Pending, deferred and Child ever change.
+// Only Pending, deferred, turns and Child ever change.
 type Wait struct {
 	// ID is the version of the event that opened the wait.
 	ID   uint64
@@ -50,7 +50,9 @@ type Wait struct {
 	// CallHasDeadline is Caller.HasDeadline as a ChildWait's child was told it. A migration does not change it.
 	CallHasDeadline bool
 	// timedOut is set in the step in which a deadline closes the wait.
-	timedOut        bool
+	timedOut bool
+	// turns is conditionChecks.turns as it was when a condition was deferred.
+	turns           uint32
 	OpenedAt, DueAt int64
 	// Name is a job's type, a message's or a signal's name, a timer's cycle, a called
 	// process's, a decision's or a form's id, or a thrown code.
