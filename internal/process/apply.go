@@ -281,7 +281,7 @@ func (inst *Instance) applyCompletion(t *token, e *event) bool {
 }
 
 func (inst *Instance) applyResult(t *token, to destination, doc []byte) {
-	inst.finish(t)
+	inst.finishWithResult(t, to)
 	inst.put(t, to, doc)
 }
 
@@ -377,7 +377,7 @@ func (inst *Instance) applyJobResult(t *token, e *event) {
 	case t.hasListenerJob():
 		t.listeners.done++
 	case t.element.AdHoc == nil:
-		inst.finish(t)
+		inst.finishWithResult(t, e.destination)
 	}
 	inst.dropJob(t)
 	inst.put(t, e.destination, e.variables)

@@ -283,6 +283,9 @@ func (r *Runner) resumeResult() {
 		r.emitWithWrites(t, &event{kind: resultResumed, variables: doc}, []write{{t, doc}})
 	case t.element.Kind == bpmn.AdHocPath:
 		r.emitAbout(t, &event{kind: resultResumed, destination: nowhere})
+	case t.listeners.stage.changesTask():
+		r.emitAbout(t, &event{kind: resultResumed, destination: nowhere})
+		r.continueTaskChange(t)
 	case t.isListenerPostponed():
 		r.resumeListener(t, doc)
 	default:
@@ -318,6 +321,9 @@ func (inst *Instance) applyResumption(t *token, e *event) bool {
 	element := b.results[0].element
 	if element != nil {
 		t.postponedAt = 0
+	}
+	for element != nil && t.finished && t.waitFor(ConditionWait) != nil {
+		inst.closeWait(t.waitFor(ConditionWait))
 	}
 	inst.takeFirstResult()
 	inst.put(t, e.destination, e.variables)
@@ -452,6 +458,7 @@ func (r *Runner) writeResult(p postponed) {
 	var writes []write
 	switch {
 	case p.interruption == nil && t.element != p.element: // An ad-hoc path has not begun.
+	case p.interruption == nil && t.listeners.stage.changesTask(): // A task listener brings no variables.
 	case p.interruption == nil && t.isListenerPostponed():
 		writes = r.listenerWrites(t, doc)
 	case len(p.element.Outputs) == 0:

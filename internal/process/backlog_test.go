@@ -338,6 +338,7 @@ func (h *harness) compareWithPaused(d dice, suspends bool) {
 		}
 		_, _, refusal := briefly(in)(r, paused, c)
 		mustResume := refusal != nil && strings.HasPrefix(refusal.Detail, suspendedWithWork)
+		require.False(h.t, mustResume && w.Kind == JobWait, "a job that is still to be done has refused its result")
 		if plain.Wait(id) != nil && !mustResume {
 			in(r, plain, c)
 		}

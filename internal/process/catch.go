@@ -77,6 +77,8 @@ func (r *Runner) react(t *token, catch *bpmn.Element, e *event, doc []byte, free
 	case catch.NonInterrupting:
 	case catch.Kind == bpmn.StartEvent:
 		r.emptyFor(t, caught.parent, caught)
+	case t.postponedAt != 0: // A child's result has come too late, or a listener's has nothing to write.
+		r.terminateTree(t, caught)
 	default:
 		r.terminate(t, caught)
 	}

@@ -203,31 +203,52 @@ func (r *Runner) checkFirstDue() {
 	}
 	w := r.inst.Wait(c.due[0])
 	c.due = c.due[1:]
-	// The input's changes come too late for a wait that a postponed interruption will end.
-	if w != nil && (!r.behind || r.inst.doomedSince(w.token, w.element) == 0) {
+	// The input's changes come too late for a wait that a postponed result or interruption will end.
+	if w != nil && (!r.behind || !w.token.finished && r.inst.doomedSince(w.token, w.element) == 0) {
 		r.checkCondition(w)
 	}
 }
 
-// refuseToOvertake refuses a request that would complete t, if its instance is suspended with work left that may trigger one
-// of its conditional events first. Such a request cannot wait for its turn, because its sender must learn whether it counts.
-func (r *Runner) refuseToOvertake(inst *Instance, t *token) *Refusal {
-	if !inst.isSuspendedWithWork() || t.waitFor(ConditionWait) == nil {
+// refuseToOvertake refuses a request that would complete t, if its instance is suspended with work left that will interrupt t
+// by a conditional event first. Such a request cannot wait for its turn, because its sender must learn whether it counts.
+// If a preview cannot tell, a user can try again later, but a job accepts the first result to arrive.
+func (r *Runner) refuseToOvertake(inst *Instance, t *token, now int64) *Refusal {
+	if !inst.isSuspendedWithWork() || !r.mayMeetInterruptingCondition(inst, t) {
 		return nil
+	}
+	later := r.previewResumption(inst, now)
+	switch {
+	case later != nil && later.running(t.id) == nil:
+		return resumeFirst("will end %q before this result counts", t.element.ID)
+	case t.job.key == 0 && (later == nil || later.paused() || later.awaitsCatalog()):
+		return resumeFirst("may trigger a condition that interrupts %q", t.element.ID)
+	}
+	return nil
+}
+
+func (r *Runner) mayMeetInterruptingCondition(inst *Instance, t *token) bool {
+	if t.waitFor(ConditionWait) == nil {
+		return false
 	}
 	r.earlierWork += inst.backlog.bytes / bytesPerWork
 	names, known := inst.backlog.names()
 	for w := t.waits; w != nil; w = w.next {
-		if w.Kind != ConditionWait {
+		if w.Kind != ConditionWait || w.element.NonInterrupting {
 			continue
 		}
 		c := w.element.Trigger.Condition
 		mayBeBrought := !known || len(inst.inbox) > 0 || slices.ContainsFunc(c.Variables, func(name string) bool { return names[name] })
 		if w.deferred || c.IsWritten || mayBeBrought {
-			return resumeFirst("may trigger the condition of %q before %q ends", w.element.ID, t.element.ID)
+			return true
 		}
 	}
-	return nil
+	return false
+}
+
+// outlastsPostponedResult reports whether a wait stays open until its element's result has its turn, because earlier paths may
+// still trigger it. A condition may then interrupt only a call: any other result has been acknowledged to its sender.
+func (w *Wait) outlastsPostponedResult() bool {
+	return w.Kind == ConditionWait && (w.element.NonInterrupting || w.token.element.Call != nil)
 }
 
 // isInterruptedByLastItem checks the conditions of a multi-instance body whose items have all ended, because it is about

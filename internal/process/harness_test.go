@@ -401,7 +401,7 @@ func (h *harness) checkTree(t *token) {
 	check(t.arrivals == 0 || inst.paused(), "has arrivals that nothing will run")
 	check(t.id == 0 || t.key == 0 || inst.tokenWith(t.key) == t, "is not found by its key")
 	check(t.job.key == 0 || isDoomed || t.incident != nil || t.waitFor(JobWait) != nil || t.waitFor(TimerWait) != nil || t.waitFor(ParentWait) != nil, "has a job that nothing will offer")
-	check(!t.listeners.stage.changesTask() || isDoomed || t.job.key != 0 || t.incident != nil, "has a change of its task that nothing will make")
+	check(!t.listeners.stage.changesTask() || isDoomed || t.job.key != 0 || t.incident != nil || t.postponedAt != 0, "has a change of its task that nothing will make")
 	awaited := 0
 	for _, u := range inst.tokens {
 		awaited += int(bit(t.id != 0 && u.termination.sequel == t.id))

@@ -298,6 +298,92 @@ func TestASuspendedInstanceRefusesAResultOnlyIfEarlierEventsMayChangeItsConditio
 	}
 }
 
+func TestASuspendedInstanceTakesAResultThatNoConditionWillPrecede(t *testing.T) {
+	for _, task := range []string{"serviceTask; job work", "userTask; with userTask"} {
+		h, _ := started(t, strings.Replace(watching(task), "script level =1", "script level =2", 1), `{"route":[]}`)
+		h.must(suspend(false))
+		h.must(end(h.waitAt("other"), nil))
+		h.must(end(h.waitAt("work"), []byte(`{"seal":7}`)))
+		require.Equal(t, `{"route":[],"seal":7}`, h.finalVariables("route", "seal"))
+	}
+}
+
+func TestOnlyAJobTakesItsResultIfThePreviewCannotTell(t *testing.T) {
+	for task, isRefused := range map[string]bool{"serviceTask; job work": false, "userTask; with userTask": true} {
+		h, _ := started(t, strings.Replace(watching(task), "script level =1", "script level =2", 1)+"\nraise -> raise", `{"route":[]}`)
+		h.must(suspend(false))
+		h.must(end(h.waitAt("other"), nil))
+		before := h.runner.Work()
+		_, refusal := h.do(end(h.waitAt("work"), nil))
+		require.Equal(t, isRefused, refusal != nil, task)
+		require.Less(t, h.runner.Work()-before, 2*BatchWork)
+	}
+}
+
+func TestAPostponedResultDoesNotOvertakeANonInterruptingCondition(t *testing.T) {
+	for _, task := range []string{"serviceTask; job work", "userTask; with userTask"} {
+		model := strings.Replace(watching(task), "when =level = 1", "when =level = 1; non-interrupting", 1)
+		inEachPause(t, model, func(h *harness, take func(input), catchUp func()) {
+			take(end(h.waitAt("other"), nil))
+			take(end(h.waitAt("work"), []byte(`{"seal":7}`)))
+			catchUp()
+			require.Equal(h.t, `{"route":["alarm"],"seal":7}`, string(h.live.Variables([]string{"route", "seal"})))
+			h.checkHistory()
+		})
+	}
+}
+
+func TestOnlyAnEarlierPathInterruptsACallWhoseResultIsPostponed(t *testing.T) {
+	for level, want := range []string{`{"route":[],"seal":7}`, `{"route":["alarm"]}`} {
+		model := strings.Replace(watching("callActivity; with calledElement processId q"), "script level =1", fmt.Sprint("script level =", level), 1)
+		h, _ := started(t, model, `{"route":[]}`)
+		h.must(end(h.waitAt("work"), nil))
+		h.must(suspend(false))
+		h.must(end(h.waitAt("other"), nil))
+		h.must(end(h.waitAt("work"), []byte(`{"seal":7}`)))
+		if level == 0 {
+			h.must(h.set([]byte(`{"level":1}`)))
+		}
+		require.Equal(t, want, h.finalVariables("route", "seal"))
+		require.Equal(t, api.State_COMPLETED, h.live.State)
+		h.checkHistory()
+	}
+}
+
+func TestASecondTaskListenerDoesNotOvertakeTheVariablesOfItsType(t *testing.T) {
+	const model = `
+approve: userTask; with userTask; listen completing check; listen completing =desk; listen canceling undo; output seal =1
+other: serviceTask; job other
+move: scriptTask; script desk ="Hull"
+start -> approve
+start -> other -> move`
+	jobOf := func(h *harness) input {
+		return request((*Runner).CompleteJob, &api.CompleteJob{JobKey: h.waitAt("approve").token.job.key})
+	}
+	inEachPause(t, model, func(h *harness, take func(input), catchUp func()) {
+		take(h.set([]byte(`{"desk":"Leeds"}`)))
+		take(end(h.waitAt("approve"), nil))
+		take(end(h.waitAt("other"), nil))
+		take(jobOf(h))
+		catchUp()
+		require.Equal(h.t, "Hull", h.waitAt("approve").token.job.kind)
+		h.must(jobOf(h))
+		require.Equal(h.t, api.State_COMPLETED, h.live.State)
+		h.checkHistory()
+	})
+	t.Run("a cancellation meanwhile", func(t *testing.T) {
+		h, _ := started(t, model, `{"desk":"Leeds"}`)
+		h.must(end(h.waitAt("approve"), nil))
+		h.must(briefly(end(h.waitAt("other"), nil)))
+		h.must(briefly(jobOf(h)))
+		h.must(cancel)
+		require.Zero(t, h.waitAt("approve").token.postponedAt, "a second termination would look for a result that is gone")
+		h.must(jobOf(h))
+		require.Equal(t, api.State_TERMINATED, h.live.State)
+		require.Nil(t, h.live.root.lookup("seal"))
+	})
+}
+
 func TestATaskListenerDoesNotOvertakeTheVariablesOfItsType(t *testing.T) {
 	h, _ := started(t, `
 approve: userTask; with userTask; listen completing =desk
@@ -428,4 +514,36 @@ func TestAConditionThatTriggersItselfStarvesNothingElse(t *testing.T) {
 			})
 		}
 	}
+}
+
+// careBeforeStop returns a suspended instance in which a result comes before an event that interrupts an ad-hoc subprocess.
+func careBeforeStop(t *testing.T, result string) *harness {
+	h, _ := started(t, `
+care: adHocSubProcess; with adHoc activeElementsCollection =["call","reply"]; completes =enough; keeps-remaining
+  call: serviceTask; job call
+  note: task
+  reply: receiveTask; message reply k
+  call -> note
+  stops: eventSubProcess
+    stop: startEvent; signal stop
+    halt: scriptTask; script route =["stopped"]
+    stop -> halt
+later: receiveTask; message reply k
+start -> care -> later`, `{"route":[],"enough":false}`)
+	h.must(suspend(false))
+	h.must(end(h.waitAt("call"), []byte(result)))
+	h.must(end(h.waitAt("stop"), nil))
+	return h
+}
+
+func TestAnEventSubprocessDoesNotInterruptAfterAnEarlierCompletionCondition(t *testing.T) {
+	variables := careBeforeStop(t, `{"enough":true}`).finalVariables("route")
+	knownissue.Expect(t, "interruption-cuts-off-paths", func(t testing.TB) { require.Equal(t, `{"route":[]}`, variables) })
+}
+
+func TestAnAdHocPathTakesNoMessageThatComesAfterItsInterruption(t *testing.T) {
+	h := careBeforeStop(t, `{"enough":false}`)
+	h.must(send("reply", ""))
+	require.Equal(t, `{"route":["stopped"]}`, h.finalVariables("route"))
+	require.Equal(t, api.State_COMPLETED, h.live.State, "the wait after the subprocess has not had the message")
 }

@@ -95,7 +95,7 @@ func (t *token) jobKind() api.Job_Kind {
 func (r *Runner) CompleteJob(inst *Instance, c Cause, req *api.CompleteJob) ([]byte, *Refusal) {
 	t, refusal := inst.workedOn(req.JobKey)
 	if refusal == nil && (t.jobKind() == api.Job_BPMN_ELEMENT || t.listeners.stage == completingTask) {
-		refusal = r.refuseToOvertake(inst, t)
+		refusal = r.refuseToOvertake(inst, t, c.Time)
 	}
 	if refusal != nil {
 		return nil, refusal

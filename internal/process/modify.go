@@ -53,20 +53,14 @@ func (r *Runner) startBefore(inst *Instance, definitionKey uint64, c Cause, req 
 // leave the instance unchanged, so the change runs on a copy first. It returns the IDs of the
 // tokens that are to be entered afterwards.
 func (r *Runner) withDryRun(inst *Instance, c Cause, change func(*Runner) ([]uint64, *Refusal)) ([]byte, *Refusal) {
-	snapshot := inst.Snapshot()
-	clone, err := Restore(inst.Key, inst.Model, snapshot)
-	if err != nil {
-		panic(err)
-	}
-	clone.Models = inst.Models
-	clone.lowLoadLimit = inst.lowLoadLimit
+	clone := r.clone(inst)
 	trial := NewRunner(dryRunHost{r.host})
 	trial.begin(clone, &c)
 	placed, refusal := change(trial)
 	if refusal == nil && len(placed) > 1 {
 		refusal = trial.enterAll(placed)
 	}
-	r.earlierWork += trial.Work() + len(snapshot)/bytesPerWork + inst.load()*elementWork
+	r.earlierWork += trial.Work()
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -76,6 +70,18 @@ func (r *Runner) withDryRun(inst *Instance, c Cause, change func(*Runner) ([]uin
 		r.enterPlaced(id)
 	}
 	return r.finish(), nil
+}
+
+func (r *Runner) clone(inst *Instance) *Instance {
+	snapshot := inst.Snapshot()
+	clone, err := Restore(inst.Key, inst.Model, snapshot)
+	if err != nil {
+		panic(err)
+	}
+	clone.Models = inst.Models
+	clone.lowLoadLimit = inst.lowLoadLimit
+	r.earlierWork += len(snapshot)/bytesPerWork + inst.load()*elementWork
+	return clone
 }
 
 // enterAll enters the placed tokens in a dry run. They cannot be left for a later step, so it

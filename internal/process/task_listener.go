@@ -39,7 +39,6 @@ func proposal(at stage, present *api.UserTask, change *api.TaskChange) *event {
 
 // proposeChange runs a request to change a task that has listeners for it.
 func (r *Runner) proposeChange(inst *Instance, c Cause, t *token, at stage, change *api.TaskChange, variables []byte) ([]byte, *Refusal) {
-	readsVariables := func(l *bpmn.Job) bool { return l.Type.Expression != nil || l.Retries.Expression != nil }
 	if inst.isSuspendedWithWork() && slices.ContainsFunc(t.element.Listeners.On(at.event()), readsVariables) {
 		return nil, resumeFirst("may change the variables that the listeners of %q read", t.element.ID)
 	}
@@ -148,7 +147,11 @@ func (r *Runner) completeTaskListener(inst *Instance, c Cause, t *token, req *ap
 		}
 	}
 	r.begin(inst, &c)
-	r.emitAbout(t, &event{kind: jobCompleted, key: req.JobKey})
+	e := event{kind: jobCompleted, key: req.JobKey}
+	if !verdict.Denied && t.followingListenerReadsVariables() {
+		r.postponeIfBehind(&e, nil)
+	}
+	r.emitAbout(t, &e)
 	if verdict.Denied {
 		task.State = api.UserTask_CREATED
 		task.Change = nil
@@ -158,8 +161,22 @@ func (r *Runner) completeTaskListener(inst *Instance, c Cause, t *token, req *ap
 	if corrects {
 		r.emitAbout(t, &event{kind: userTaskCorrected, key: t.key, text: encodeTask(task)})
 	}
-	r.continueTaskChange(t)
+	if !e.destination.postpones() {
+		r.continueTaskChange(t)
+	}
 	return r.finish(), nil
+}
+
+func readsVariables(listener *bpmn.Job) bool {
+	return listener.Type.Expression != nil || listener.Retries.Expression != nil
+}
+
+// followingListenerReadsVariables reports whether the listener after the one that is running has to see what earlier
+// paths write. A terminating task has no place in the backlog.
+func (t *token) followingListenerReadsVariables() bool {
+	listeners := t.element.Listeners.On(t.listeners.stage.event())
+	following := int(t.listeners.done) + 1
+	return !t.termination.begun && following < len(listeners) && readsVariables(listeners[following])
 }
 
 func correct(task *api.UserTask, verdict *api.TaskVerdict) {

@@ -175,6 +175,7 @@ func (inst *Instance) applyTerminating(t *token, sequelID uint64) bool {
 		inst.finish(t)
 		t.termination.begun = true
 		t.listeners = listenerProgress{}
+		t.postponedAt = 0 // A task listener's result lapses.
 	}
 	if !inst.setSequel(t, sequelID) {
 		return false

@@ -225,9 +225,14 @@ func (inst *Instance) addToken(id uint64, element *bpmn.Element, parent *token) 
 }
 
 // finish closes t's waits, drops its job and incident, and marks it as finished.
-func (inst *Instance) finish(t *token) {
-	for t.waits != nil {
-		inst.closeWait(t.waits)
+func (inst *Instance) finish(t *token) { inst.finishWithResult(t, nowhere) }
+
+// finishWithResult is finish, except that some waits stay open if the result is postponed.
+func (inst *Instance) finishWithResult(t *token, to destination) {
+	for w := t.waits; w != nil; w = w.next {
+		if !to.postpones() || !w.outlastsPostponedResult() {
+			inst.closeWait(w)
+		}
 	}
 	inst.setIncident(t, nil)
 	t.job = job{}

@@ -175,7 +175,7 @@ func (inst *Instance) changeableTask(key uint64) (*token, *Refusal) {
 func (r *Runner) CompleteUserTask(inst *Instance, c Cause, req *api.CompleteUserTask) ([]byte, *Refusal) {
 	t, refusal := inst.changeableTask(req.UserTaskKey)
 	if refusal == nil {
-		refusal = r.refuseToOvertake(inst, t)
+		refusal = r.refuseToOvertake(inst, t, c.Time)
 	}
 	if refusal != nil {
 		return nil, refusal
