@@ -104,3 +104,29 @@ func TestAResultDoesNotOvertakeAConditionThatTheNextStepMakesTrue(t *testing.T) 
 		})
 	}
 }
+
+// Had the instance declined the first message because it was about to leave, its wait would no longer be in line.
+func TestASuspendedInstanceThatIsRepairedToStayInItsScopeIsStillInterrupted(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", `
+trip: subProcess
+  travel: serviceTask; job travel
+  more: exclusiveGateway
+  in-start -> travel -> more
+  more -> travel if =again = true
+  more -> in-end by default
+recall: boundaryEvent; on trip; message recall k2
+start -> trip`)
+	key := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	job := c.openJobs()["travel"]
+	c.must("suspend", "", suspension(key, false))
+	c.must("done", "", complete(job, nil))
+	c.must("m", "", publish("recall", "k2", hour, nil))
+	c.settle()
+	c.must("set", "", &api.Request{Op: &api.Request_SetVariables{SetVariables: &api.SetVariables{ScopeKey: key, Variables: []byte(`{"again":true}`)}}})
+	c.must("resume", "", suspension(key, true))
+	c.settle()
+	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
+	c.mustLeaveNothing()
+}
