@@ -547,3 +547,28 @@ func TestAnAdHocPathTakesNoMessageThatComesAfterItsInterruption(t *testing.T) {
 	require.Equal(t, `{"route":["stopped"]}`, h.finalVariables("route"))
 	require.Equal(t, api.State_COMPLETED, h.live.State, "the wait after the subprocess has not had the message")
 }
+
+func TestAnEndlessLoopDoesNotKeepAMessageInTheInbox(t *testing.T) {
+	for name, inside := range map[string]string{
+		"of flows":      "spin: task\n  inner-start -> spin -> spin",
+		"of conditions": "work: serviceTask; job work\n  met: boundaryEvent; on work; when =n >= 0; non-interrupting; output n =n + 1\n  inner-start -> work",
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, _ := started(t, "gate: serviceTask; job gate\ntrip: subProcess\n  "+inside+scansOnTrip, `{"n":0,"route":[]}`)
+			h.scanThrice()
+			h.quickly(end(h.waitAt("gate"), nil))
+			run := func(steps int) {
+				for range steps {
+					h.runner.FireTimer(h.live, Cause{Time: h.now}, h.live.pause.ID)
+				}
+			}
+			run(100)
+			require.NotEmpty(t, h.live.inbox, "a loop that is about to end must not be passed")
+			h.now += patienceOfOtherEvents
+			run(10)
+			require.Equal(t, `["Leeds","Hull","Kiel"]`, h.route())
+		})
+	}
+}
+
+const scansOnTrip = "\nscan: boundaryEvent; on trip; message scan k; non-interrupting" + logDepot + "start -> gate -> trip\nscan -> log"

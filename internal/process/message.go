@@ -113,12 +113,33 @@ func (r *Runner) drainInbox() {
 	r.inboxDue = false
 	r.inboxNeedsRoom = false
 	r.expirePublications()
-	if len(r.inst.inbox) == 0 || !r.inst.Awaits(MessageWait) {
-		return
+	if w, name, m := r.nextFromInbox(); w != nil {
+		r.takeFromInbox(w, name, *m)
 	}
-	var receiver *Wait
-	var oldest *inboxMessage
-	var name string
+}
+
+// The inbox is drained when the paths have run, which an endless loop never has. So a message and its wait give a
+// loop patienceOfOtherEvents, and this many events, which an outage alone does not bring.
+const maxEventsBeforeInbox = 50_000
+
+func (r *Runner) isAtTurnOfLoop() bool {
+	return len(r.inst.arrivals) > 0 && r.inst.arrivals[0].flow.Target.Recurs || r.areConditionsSpinning()
+}
+
+func (r *Runner) takeOverdueFromInbox() {
+	r.inboxMayBeOverdue = false
+	inst := r.inst
+	w, name, m := r.nextFromInbox()
+	if w != nil && inst.Version-max(w.ID, m.version) >= maxEventsBeforeInbox && r.now-max(w.OpenedAt, inst.resumedAt) >= patienceOfOtherEvents {
+		r.takeFromInbox(w, name, *m)
+	}
+}
+
+// nextFromInbox returns the oldest message in the inbox that a wait can take, its name there, and that wait. The wait is nil if there is none.
+func (r *Runner) nextFromInbox() (receiver *Wait, name string, oldest *inboxMessage) {
+	if len(r.inst.inbox) == 0 || !r.inst.Awaits(MessageWait) {
+		return nil, "", nil
+	}
 	reserved := r.reservedMessages()
 	for _, w := range r.waitsForInbox() {
 		if w.Kind != MessageWait {
@@ -139,9 +160,7 @@ func (r *Runner) drainInbox() {
 			name = under
 		}
 	}
-	if receiver != nil {
-		r.takeFromInbox(receiver, name, *oldest)
-	}
+	return receiver, name, oldest
 }
 
 // expirePublications drops the published messages that came too late to interrupt their scope, and have outlived their time

@@ -115,7 +115,9 @@ type Runner struct {
 	// inboxNeedsRoom is set while such a wait may exist, but the instance is too full to start its
 	// path.
 	inboxNeedsRoom bool
-	brief          bool
+	// inboxMayBeOverdue is set until the step has looked for a message that a loop has kept from its wait.
+	inboxMayBeOverdue bool
+	brief             bool
 	// behind is set while the step takes its input, if a result has to join the backlog. repeat is Cause.Repeat.
 	behind, repeat bool
 	// wasBehind says that the instance had work left when the step began.
@@ -162,6 +164,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.evaluated = 0
 	r.scope.work = 0
 	r.inboxDue = inst.paused()
+	r.inboxMayBeOverdue = inst.paused() && len(inst.inbox) > 0 && inst.Version >= maxEventsBeforeInbox
 	r.wasOverfull = inst.overfull()
 	r.inboxNeedsRoom = r.wasOverfull
 	r.step = beginStep(r.step, inst.Key, c)
@@ -268,6 +271,8 @@ func (r *Runner) run() {
 			return
 		case r.isFirstResultOverdue():
 			r.resumeResult()
+		case r.inboxMayBeOverdue && r.isAtTurnOfLoop():
+			r.takeOverdueFromInbox()
 		case r.conditions.outstanding() && !r.conditionsGiveWay():
 			r.checkNextCondition()
 		case len(inst.arrivals) > 0 && mustStop:
