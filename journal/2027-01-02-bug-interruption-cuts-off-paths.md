@@ -11,14 +11,21 @@ The event happens in its turn. If the earlier paths have ended the scope by then
 or the acknowledged event is lost. Whether a loop ends cannot be decided, so some loop that would have ended later is interrupted too.
 
 A timer interrupts any path after 32 steps and 3 s, because it must have moved its instance on within 5 s of its due time, and the path is by then past its deadline.
-A cancellation, also of a child by its parent or of an ad-hoc subprocess's paths, takes effect at once, because it is how an operator stops a runaway. So does a message for an instance that is at its limit of 4 MiB, which has no room to wait in.
+A cancellation takes effect after one step, because it is how an operator stops a runaway. That of a child by its parent, or of an ad-hoc subprocess's paths, takes effect at once. So does a message for an instance that is at its limit of 4 MiB, which has no room to wait in.
 
-Two cases are not forced, but mending them needs a way to hold an event back without closing any wait, and that has not been built. A published message that lapses in a suspended instance, or behind a long path, does not pass to another instance:
+Two cases are not forced, but mending them needs a way to hold an event back without closing any wait. A published message that lapses in a suspended instance, or behind a long path, does not pass to another instance:
 its sender has been told who took it, and holding it back would stop its key's later messages until the suspension ends. And an event subprocess interrupts an ad-hoc subprocess whose completion condition the earlier paths have met, because the paths that remain have lost their waits.
+
+A small rule was tried for each. Both mended their case, did more harm elsewhere, and were undone.
+
+- The suspended instance resumed a copy of itself, and declined the message if the wait ended in that preview. The next instance then took it. But declining takes the wait out of the key's line. After an operator had set a variable that kept
+  the instance in its scope, the wait was open and never got the message (`TestASuspendedInstanceThatIsRepairedToStayInItsScopeIsStillInterrupted`).
+- The paths of such an ad-hoc subprocess kept their waits, and the interruption lapsed once the completion condition was met. When it was not met, a path took a message that came after the interruption and was then terminated,
+  so the next wait never got that message (`TestAnAdHocPathTakesNoMessageThatComesAfterItsInterruption`).
 
 **Test.** `internal/process/interruption_test.go`. `TestAnInterruptionLetsEarlierPathsRun` fails without the fix for each kind of event, and so do `FuzzAPauseChangesNoOutcomeOfARandomModel` and `FuzzPlacementChangesNoHistory`, which now draw interruptions.
 `TestOnlyATimerInterruptsAPathWithoutALoop` fails without the rule about loops.
-`TestAnInterruptionWaitsForAPathThatTakesMinutes` is expected to fail, and so is `TestAMessagePassesToTheNextTakerIfASuspendedInstanceWillLeaveItsScope` in `internal/shard`.
+`TestAnInterruptionWaitsForAPathThatTakesMinutes` is expected to fail, and so are `TestAnEventSubprocessDoesNotInterruptAfterAnEarlierCompletionCondition` and `TestAMessagePassesToTheNextTakerIfASuspendedInstanceWillLeaveItsScope` in `internal/shard`.
 
 **Cost.** The journal has the new event `INTERRUPTION_POSTPONED`, and an event for each wait that is closed early. Snapshots have new fields. An endless loop is interrupted only after those limits, and a modification of that scope is refused meanwhile. Only a timer or a cancellation stops a long multi-instance activity that never waits.
 A paused instance first runs a step, or its backlog, before it takes a published message for such an event.
@@ -28,3 +35,4 @@ The tests are in the `interruption_test.go` of `internal/shard` and of `internal
 A third found three more, also mended. A message expired although its wait had opened in time, if the instance was overfull (`TestAMessageInTheInboxDoesNotExpireWhileItsWaitLacksRoom`). A client's later write triggered a conditional event that the interruption
 was about to end (`TestALaterWriteTriggersNoConditionThatAnInterruptionWillEnd`). Loading an instance sorted the names in its inbox once for each of them. The third person also added the rule about loops.
 `FuzzPlacementChangesNoHistory` held for 1,999 of 2,000 new seeds. In the other, 300542, one signal moves two instances of a process to wait for one buffered message, and either may take it.
+A fourth saw the tests of the rule about loops and of the overfull instance fail without their fixes, and [attacked that rule](2027-01-02-bug-long-path-sees-later-variables.md).

@@ -22,4 +22,6 @@ So does `TestAPathThatTakesMinutesKeepsItsVariables`, and `TestNoKindOfEndlessWo
 Beside a long path without a loop, results and [the timers behind them](2027-01-02-bug-timer-waits-for-decision.md) wait for its end. Snapshots have three more numbers.
 
 **Review.** A second person saw that a change of leader of 3 s was enough to mix the variables of 40 decisions in a row, and added the rule about loops. In 12,000 random models with loops, of which 203 spun beside a postponed result, none starved it.
-Nobody else has yet attacked that rule.
+A third ran seven more kinds of endless loop, through gateways, terminate end events, escalations and conditions. Beside each, a timer moved the instance on after 3 s, or 3.4 s behind a signal, and a cancellation ended it at once.
+Beside nested multi-instance activities of nine million items, a timer and a cancellation did the same, but a timer behind a signal was still waiting after 15 s, which is [the recorded cost](2027-01-02-bug-timer-waits-for-decision.md).
+The third also found that [a loop kept messages in the inbox](2027-01-02-bug-loop-starves-inbox.md), which is an older bug.

@@ -7,20 +7,28 @@
 **Fix.** A step checks the conditions that its own input has affected before it pauses. A step without budget checks two simple ones.
 A paused instance with conditional events also runs its next step before it takes a message, a signal, or the result of a job or a user task.
 In an instance that is behind, a message, a signal, a timer or an error that would end an element with a conditional event [waits for its turn](2027-01-02-bug-interruption-cuts-off-paths.md), and lapses if the condition comes first.
-A suspended instance refuses the completion of such a task with 409, if the model or a postponed result writes one of the condition's variables. It likewise refuses a change of a user task whose listeners' job types are expressions.
+While a result is postponed, its element's non-interrupting conditions go on waiting. So do all those of a call activity, because nobody has been told that the child's result counts.
+A suspended instance resumes a copy of itself for ten steps, and refuses a task's completion with 409 if the task ends in that preview. If the preview cannot tell, it refuses only that of a user task.
+It also refuses a change of a user task whose listeners' job types are expressions. A task listener's result is postponed if the next listener has an expression.
 
-**Still open.** In an instance that is not suspended, the completion of a job or a user task still wins if the variable is written more than a step later. Its sender is answered when it arrives, so it cannot lapse without being lost.
+**Still open.** In an instance that is not suspended, the completion of a job or a user task still wins against an interrupting condition if the variable is written more than a step later. Its sender is answered when it arrives, so it cannot lapse without being lost.
 It could only be refused until the earlier paths have run. If they are a loop that spins until this very task has ended, it would be refused for ever, and such a loop cannot be told from one that is about to trigger the condition.
 For paths without a loop that proof does not hold. Refusing there was not built, because an instance that is always a little behind would never take the result.
 
-A child's result wins too, also in a suspended instance, and the job type of a second task listener is evaluated when the first has ended. In each case the journal is that of an instance in which the earlier paths were slower.
+In a suspended instance, a job's result wins if the preview cannot tell: the path needs a decision or more than ten steps, the instance has over 1,000 active elements and waits, or its postponed results exceed 4 MiB.
+Refusing there was tried and undone, because a job must accept the first result to arrive (P1). In each case the journal is that of an instance in which the earlier paths were slower.
 
 **Test.** `TestAPauseDoesNotLetAResultOvertakeACondition` in `internal/process/interruption_test.go` fails without the fix, and so do `TestAResultDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue`,
-`TestAnEventDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue` and `TestATaskListenerDoesNotOvertakeTheVariablesOfItsType`. `TestAResultDoesNotOvertakeAConditionThatALongLoopMakesTrue` is expected to fail.
+`TestAnEventDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue` and `TestATaskListenerDoesNotOvertakeTheVariablesOfItsType`. So do
+`TestASuspendedInstanceTakesAResultThatNoConditionWillPrecede`, `TestAPostponedResultDoesNotOvertakeANonInterruptingCondition`, `TestOnlyAnEarlierPathInterruptsACallWhoseResultIsPostponed`
+and `TestASecondTaskListenerDoesNotOvertakeTheVariablesOfItsType`. `TestAResultDoesNotOvertakeAConditionThatALongLoopMakesTrue` is expected to fail.
 
 **Cost.** A step without budget may evaluate two conditions. A result for a paused instance with conditional events pays for one more step.
-A job whose completion is refused is handed out again after the suspension, even if the condition then stays false.
+A preview costs a copy of the instance and up to ten steps. If an operator then changes the instance so that the task stays, the refused job is handed out again.
+A call activity can be terminated after its `CHILD_COMPLETED`.
 
 **Review.** A second person added the step before a result, because late timers and signals now leave instances paused for a moment. `TestAResultDoesNotOvertakeAConditionThatTheNextStepMakesTrue` in `internal/shard/interruption_test.go` fails without it.
-A third added the waiting and the refusals, which nobody else has yet attacked. With three times as many conditional events as usual, 7,000 new seeds each of `FuzzRandomModels` and `FuzzRandomRepairs` held.
+A third added the waiting and the refusals. With three times as many conditional events as usual, 7,000 new seeds each of `FuzzRandomModels` and `FuzzRandomRepairs` held.
 Of 60,000 comparisons with paused copies, five differed: two in the order of local variables, one in a second listener's job type, one in an ad-hoc subprocess as [described](2027-01-02-bug-interruption-cuts-off-paths.md), and one in a model that fills its instance.
+A fourth saw the third's tests fail without the fixes, and found that the refusal broke P1. A job's first result was refused whenever the model wrote a variable of the condition, even if the condition stayed false,
+so the worker dropped its result and the work was done twice. The fourth added the preview, and the rules for non-interrupting conditions, calls and later listeners. Nobody else has yet attacked those.

@@ -32,6 +32,14 @@ changes from `5c48dae` to `45cd45d`. The checkers in `internal/testing/verify` a
 | `promise-check`, `twobad` and `bad-status` | More disks go bad with a reboot. The new story `malformed` may get 400 and 413. | Stricter, and as strict. |
 | `promise-check`, `-fence` | It defaults to 0, as the nodes now do. | No rule changed, but the fault `fenced` **tests no fence** unless the flag is given. |
 
+## Later changes to the tests of pauses
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `TestAPathThatTakesMinutesKeepsItsVariables`, `TestAResultDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue` | They are ordinary tests now, and two tests with loops have taken over the known issues. | Stricter. Both fail without their fixes. |
+| `compareWithPaused` | It also sends signals and timers that may lapse at an element with a condition. It withholds from the plain copy any request that the suspended copy refuses until it is resumed. | The first is stricter. The second was **looser**, and hid needless refusals of jobs. **Narrowed:** a job that the plain copy still has must take its result. |
+| The observer of `FuzzStorm` | A signal that was put off without a key no longer counts as accepted. | Sound. That reply is no acknowledgement, and the seed is kept. |
+
 ## What was only skimmed
 
 The shard scripts were compared mechanically for lost lines, and their new lines "held" and "released" were not read one by one. Wholly new
