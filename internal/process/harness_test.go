@@ -469,6 +469,9 @@ func (h *harness) checkConditions() {
 		if w.Kind != ConditionWait || w.element.NonInterrupting || !w.element.Trigger.Condition.OnCreate {
 			continue
 		}
+		if w.token.finished || h.live.doomedSince(w.token, w.element) != 0 {
+			continue // A write comes too late for a wait that something postponed will end.
+		}
 		value, _, _ := w.element.Trigger.Condition.Expression.Eval(&expressionScope{token: w.token}, time.UnixMilli(h.now))
 		require.NotEqual(h.t, true, value, "%s still waits although its condition holds", w.element.ID)
 	}
