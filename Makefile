@@ -107,6 +107,7 @@ soak: build
 	bin/millrace verify --nodes 3 --duration 20m --schedule aimed
 	bin/millrace verify --nodes 5 --duration 10m --schedule floods
 	go test ./internal/raft/recovery -timeout 0 -deep
+	go test ./internal/model/bpmn ./internal/shard -timeout 0 -run Statements -counted-seeds 200
 	go test ./internal/testing/sim -timeout 0 -seeds 5000 -nodes 1000 -flat-nodes 1000
 	go test ./internal/testing/sim -timeout 0 -run Backup -backup-seeds 2000
 	go test ./internal/testing/sim -timeout 0 -seeds 1 -script-seeds 50

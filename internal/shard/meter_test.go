@@ -16,6 +16,7 @@ import (
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/testing/statements"
 )
 
 // The bounds on one entry. They are measured beside the meter, so that they also catch work
@@ -415,26 +416,40 @@ func TestAPageOfAJournalIsBoundedByAllThatItsEventsHold(t *testing.T) {
 	require.Len(t, c.page(headed, 1, maxEventsPerPage), int(c.version(headed)), "events leave out what the model fixes")
 }
 
-// FuzzReadIsBounded runs many versions of a random model with large headers, and then reads each instance with
-// no model in the cache. What a read allocates must be covered by its answer, and by what it has loaded and parsed.
+// startManyVersions runs many versions of a random model with large headers, and leaves no model in the cache.
+func startManyVersions(t *testing.T, seed uint64) (c *cluster, instances []uint64) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	c = newBoundedCluster(t)
+	header := "; header form " + strings.Repeat("x", []int{10, 20_000, 200_000}[random.IntN(3)])
+	withHeaders := strings.NewReplacer("; with userTask", "; with userTask"+header, "; job j", "; job j"+header)
+	for version := range 1 + random.Uint64N(20) {
+		c.deploy("p", withHeaders.Replace(bpmntest.Random{Shape: seed, Trim: version}.Sketch()))
+		instances = append(instances, c.must(fmt.Sprint(version), "k1", start("p", "", []byte(`{"a":1,"b":"j","c":[1,2,3],"d":true,"k":"k1"}`))))
+	}
+	c.workFor(3)
+	c.shards[0].forgetAllModels()
+	return c, instances
+}
+
+// readInstance reads an instance, its journal and its user tasks.
+func readInstance(key uint64, read func(*api.Request) *api.Response) {
+	read(&api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: key, Limit: maxEventsPerPage}}})
+	for _, w := range read(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}}).GetInstance().Waits {
+		if w.Kind == process.UserTaskWait.String() {
+			read(&api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: w.Key}}})
+		}
+	}
+}
+
+// FuzzReadIsBounded requires that what a read allocates is covered by its answer, and by what it has loaded and parsed.
 func FuzzReadIsBounded(f *testing.F) {
 	for seed := range uint64(12) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		const fixedBytes, bytesPerByte, bytesPerWork = 4 << 20, 50, 10
-		random := rand.New(rand.NewPCG(seed, 0))
-		c := newBoundedCluster(t)
-		header := "; header form " + strings.Repeat("x", []int{10, 20_000, 200_000}[random.IntN(3)])
-		withHeaders := strings.NewReplacer("; with userTask", "; with userTask"+header, "; job j", "; job j"+header)
-		var instances []uint64
-		for version := range 1 + random.Uint64N(20) {
-			c.deploy("p", withHeaders.Replace(bpmntest.Random{Shape: seed, Trim: version}.Sketch()))
-			instances = append(instances, c.must(fmt.Sprint(version), "k1", start("p", "", []byte(`{"a":1,"b":"j","c":[1,2,3],"d":true,"k":"k1"}`))))
-		}
-		c.workFor(3)
+		c, instances := startManyVersions(t, seed)
 		r := c.shards[0]
-		r.forgetAllModels()
 		read := func(req *api.Request) *api.Response {
 			brake.on.Store(true)
 			defer brake.on.Store(false)
@@ -452,13 +467,30 @@ func FuzzReadIsBounded(f *testing.F) {
 			return response
 		}
 		for _, key := range instances {
-			read(&api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: key, Limit: maxEventsPerPage}}})
-			for _, w := range read(&api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}}).GetInstance().Waits {
-				if w.Kind == process.UserTaskWait.String() {
-					read(&api.Request{Op: &api.Request_GetUserTask{GetUserTask: &api.GetUserTask{UserTaskKey: w.Key}}})
-				}
-			}
+			readInstance(key, read)
 			c.submit(c.command("cancel", "", cancel(key)))
+		}
+	})
+}
+
+// Unlike FuzzReadIsBounded, this sees loops that allocate nothing.
+func TestTheStatementsOfReadsAreBounded(t *testing.T) {
+	const statementsPerRead, statementsPerByte, statementsPerWork = 5000, 20, 20
+	statements.Bound(t, func(t *testing.T, seed uint64) statements.Work {
+		c, instances := startManyVersions(t, seed)
+		r := c.shards[0]
+		return func() (allowed int) {
+			loadedBefore := r.LoadedBytes()
+			parsedBefore := r.ParseWork()
+			for _, key := range instances {
+				readInstance(key, func(req *api.Request) *api.Response {
+					defer r.instances.cache.release()
+					response := r.Read(req, c.now)
+					allowed += statementsPerRead + statementsPerByte*response.SizeVT()
+					return response
+				})
+			}
+			return allowed + statementsPerByte*(r.LoadedBytes()-loadedBefore) + statementsPerWork*(r.ParseWork()-parsedBefore)
 		}
 	})
 }

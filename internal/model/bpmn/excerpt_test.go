@@ -2,14 +2,17 @@ package bpmn
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/testing/statements"
 )
 
 // repeated formats a text with each number below count.
@@ -102,6 +105,25 @@ func TestTheWorkOfAnExcerptCoversItsParsing(t *testing.T) {
 			checkExcerpt(t, file, processes[0])
 		})
 	}
+}
+
+// Unlike checkExcerpt, this sees loops that allocate nothing. The costly files come first, and then random models.
+func TestTheWorkOfAnExcerptCoversItsStatements(t *testing.T) {
+	const statementsPerWork, fixedStatements = 20, 20_000
+	statements.Bound(t, func(t *testing.T, seed uint64) statements.Work {
+		file := bpmntest.Sketch("p", bpmntest.Random{Shape: seed, Trim: seed, Calls: "q"}.Sketch())
+		if names := slices.Sorted(maps.Keys(costlyFiles)); seed < uint64(len(names)) {
+			file = costlyFiles[names[seed]]
+		}
+		processes, err := Parse("m.bpmn", file)
+		require.NoError(t, err)
+		p := processes[0]
+		return func() int {
+			_, err := ParseProcess("m.bpmn", p.ID, Cut(file, p.Excerpt.Offsets))
+			require.NoError(t, err)
+			return fixedStatements + statementsPerWork*p.Excerpt.Work
+		}
+	})
 }
 
 func TestAnExcerptHasOnlyWhatItsProcessNeeds(t *testing.T) {
