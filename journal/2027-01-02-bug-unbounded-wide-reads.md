@@ -22,3 +22,5 @@ Queues to other nodes, and one log entry, also have bounds that do not shrink wi
 **Cost.** One more row for each message wait of a wide instance.
 
 **Review.** Each wait that the index chose was compared with a search of all waits, over the random models and the tests of postponed interruptions. They never differed.
+Another reviewer read the index against paging and migration, and migrated instances of 5 and of 400 items to models with changed or swapped message names, with and without their boundary events.
+Messages to their keys were taken alike at both widths, with the instance in memory or not. Nothing further was tried for the reads that remain.
