@@ -280,6 +280,7 @@ func TestEveryStartIsAcknowledged(t *testing.T) {
 			"cry: endEvent; signal pong\nstart -> call\nhear -> cry",
 		"a signal that starts its own thrower": "cry: endEvent; signal again\nstart -> cry",
 		"an endless loop of throws":            "cry: intermediateThrowEvent; signal s1\nstart -> cry -> cry",
+		"pauses between endless throws":        "cry: intermediateThrowEvent; signal s1\nlong: " + longScript + "\nstart -> long -> cry -> long",
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newImpatientClient(newDayLongCluster(t), 1)

@@ -112,6 +112,23 @@ func TestAStartIsAcknowledgedAlthoughItsLoopNeverTakesItsExit(t *testing.T) {
 	}
 }
 
+// This loop is held up by pauses, and not by decisions.
+func TestAStartIsAcknowledgedAlthoughItsScriptsNeverReachTheirThrow(t *testing.T) {
+	isAcknowledged := func(exit string) bool {
+		c := newDayLongCluster(t)
+		c.deploy("p", "add: scriptTask; script n =1\nchoice: exclusiveGateway\nexit: "+exit+"\nstart -> add -> choice\nchoice -> exit if =n > 1\nchoice -> add by default")
+		key := c.must("r", "k1", start("p", "", nil))
+		for range 2 * maxPausedSteps {
+			c.now++
+			c.commit(c.home(key), work(512, 512, 256))
+		}
+		return !c.home(key).HasBarrier(key)
+	}
+	require.True(t, isAcknowledged("endEvent"))
+	acknowledged := isAcknowledged("endEvent; signal s1")
+	knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.True(t, acknowledged) })
+}
+
 func TestRequestsThatOutrunADecisionAndAChildAreAcknowledged(t *testing.T) {
 	const requests = 250
 	c := newDayLongCluster(t)

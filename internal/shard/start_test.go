@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
 func erase(instance uint64) *api.Request {
@@ -92,6 +93,22 @@ func TestTheRepeatOfAnAwaitedStartGetsItsFirstAnswerAfterAnErasure(t *testing.T)
 		}
 		c.mustLeaveNothing()
 	}
+}
+
+// The erasure of a long journal sweeps the annex, in which the result is kept.
+func TestTheResultOfAnErasedInstanceOutlastsItsLongJournalAndASplit(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "add: scriptTask; script n =x; each x =for i in 1..500 return i; sequential\nstart -> add")
+	key := c.awaitStart("one", "").Key
+	c.settle()
+	require.NotZero(t, c.home(key).instances.get(key).head.chunked)
+	first := c.describe(key)
+	c.must("erase", "", erase(key))
+	c.splitAt(keys.Slot(key))
+	c.now += hour
+	c.settle()
+	require.Equal(t, marshal(first), marshal(c.awaitStart("one", "").Ended))
+	c.mustLeaveNothing()
 }
 
 func TestAnErasureKeepsNoResultThatNoRepeatIsOwed(t *testing.T) {

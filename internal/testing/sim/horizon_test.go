@@ -225,34 +225,63 @@ func TestAReadersMessagesAreTakenAlthoughTheResultIsNotAcknowledged(t *testing.T
 	require.Zero(t, missed)
 }
 
-// The key's shard and the sender's node are cut off from the catalog, and so do not know that any process can wait for the message.
+// The key's shard and the sender's node are cut off from the catalog, and so do not know that the reader can wait for the message.
 func TestMessagesAreTakenAlthoughTheirShardHasNotHeardOfTheDeployment(t *testing.T) {
 	t.Parallel()
-	var state api.MessageStatus_State
-	withSleepers(t, 1, func(w *world) {
-		isOutsideCatalog := func(n *node) bool { return !slices.Contains(w.groups()[0].nodes, n) }
-		var box string
-		var pair []*node
-		for !slices.ContainsFunc(pair, isOutsideCatalog) {
-			box = w.fresh("box")
-			pair = w.shardOfBox(box).nodes[:2]
+	for name, hasOlderTaker := range map[string]bool{"a new name": false, "a name that an older process takes": true} {
+		t.Run(name, func(t *testing.T) {
+			var takers []string
+			withSleepers(t, 1, func(w *world) { takers = w.publishBehindHiddenDeployment(hasOlderTaker) })
+			knownissue.Expect(t, "unacknowledged-wait", func(t testing.TB) { require.Contains(t, takers, "reader") })
+		})
+	}
+}
+
+// publishBehindHiddenDeployment sends two messages, each once the last is acknowledged, and returns the processes that have taken the second in the end.
+func (w *world) publishBehindHiddenDeployment(hasOlderTaker bool) []string {
+	const model = "first: receiveTask; message first =box\nsecond: receiveTask; message second =box\nstart -> first -> second"
+	isOutsideCatalog := func(n *node) bool { return !slices.Contains(w.groups()[0].nodes, n) }
+	var box string
+	var pair []*node
+	for !slices.ContainsFunc(pair, isOutsideCatalog) {
+		box = w.fresh("box")
+		pair = w.shardOfBox(box).nodes[:2]
+	}
+	start := func(processID, businessID string) *api.Request {
+		return &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: processID, BusinessId: businessID, Variables: fmt.Appendf(nil, `{"box":%q}`, box)}}}
+	}
+	if hasOlderTaker {
+		w.deploy(sketched("older", model))
+		w.command(start("older", box))
+	}
+	rest := w.others(pair...)
+	heal := w.sever(pair, rest)
+	w.sleep(10 * time.Second)
+	_, deployed := w.exchange(rest[0], &api.Request{Op: deployment(sketched("reader", model).Content)})
+	w.must(deployed.GetCode() == api.Code_OK, "the deployment got %v", deployed)
+	w.exchange(rest[0], start("reader", w.boxOutside(pair)))
+	sender := taskGroup{scheduler: &w.scheduler}
+	var messages []uint64
+	sender.spawn(func() {
+		for _, req := range []*api.Request{publication("first", box, time.Hour), publication("second", box, 0)} {
+			req.RequestId = w.fresh("id")
+			messages = append(messages, w.sendUntilAnswered(req, pair[0]).GetKey())
 		}
-		rest := w.others(pair...)
-		heal := w.sever(pair, rest)
-		w.sleep(10 * time.Second)
-		model := sketched("reader", "first: receiveTask; message first =box\nsecond: receiveTask; message second =box\nstart -> first -> second")
-		_, deployed := w.exchange(rest[0], &api.Request{Op: &api.Request_Deploy{Deploy: &api.Deploy{Resources: []*api.Resource{model}}}})
-		w.must(deployed.GetCode() == api.Code_OK, "the deployment got %v", deployed)
-		start := &api.Start{ProcessId: "reader", BusinessId: w.boxOutside(pair), Variables: fmt.Appendf(nil, `{"box":%q}`, box)}
-		w.exchange(rest[0], &api.Request{Op: &api.Request_Start{Start: start}})
-		_, first := w.exchange(pair[0], publication("first", box, time.Hour))
-		_, second := w.exchange(pair[0], publication("second", box, 0))
-		heal()
-		w.sleep(15 * time.Second)
-		w.must(first.GetCode() == api.Code_OK && w.messageState(first.Key) == api.MessageStatus_DELIVERED, "the first message got %v, and is not taken", first)
-		state = w.messageState(second.GetKey())
 	})
-	knownissue.Expect(t, "unacknowledged-wait", func(t testing.TB) { require.Equal(t, api.MessageStatus_DELIVERED, state) })
+	w.sleep(10 * time.Second)
+	heal()
+	w.must(w.eventually(time.Minute, sender.idle), "a publication was never answered")
+	w.sleep(15 * time.Second)
+	w.must(slices.Contains(w.takersOf(messages[0]), "reader"), "the first message is not taken")
+	return w.takersOf(messages[1])
+}
+
+func (w *world) takersOf(message uint64) (processIDs []string) {
+	_, response := w.ask(&api.Request{Op: &api.Request_GetMessage{GetMessage: &api.GetMessage{MessageKey: message}}})
+	for _, d := range response.GetMessage().GetDeliveries() {
+		processIDs = append(processIDs, d.ProcessId)
+	}
+	return processIDs
 }
 
 // withOneShardDown kills two replicas of a shard, and gives f a live node and a source of correlation keys on live shards.
