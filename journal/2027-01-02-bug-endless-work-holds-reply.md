@@ -14,7 +14,7 @@ that is deployed later. Then the start was acknowledged before the wait that it 
 So it may not acknowledge the start while the loop runs, and "unknown" is the only true answer. An operator can suspend or cancel the instance, which releases the reply.
 
 **Test.** `TestAnInstanceThatAlwaysHasADecisionPendingAcknowledgesItsRequests` and the paths with decisions in `TestABusyInstanceAcknowledgesEachRequestInItsTurn`, in `internal/shard/barrier_rounds_test.go`, fail without the fix.
-`TestAStartIsAcknowledgedAlthoughItsLoopNeverTakesItsExit` and `TestRequestsThatOutrunADecisionAndAChildAreAcknowledged` in `internal/shard/known_issues_test.go` are expected to fail.
+`TestAStartIsAcknowledgedAlthoughItsLoopNeverTakesItsExit`, `TestAStartIsAcknowledgedAlthoughItsScriptsNeverReachTheirThrow` and `TestRequestsThatOutrunADecisionAndAChildAreAcknowledged` in `internal/shard/known_issues_test.go` are expected to fail.
 
 **Cost.** An instance's barrier row has two more fields, and is read and often written in each step of an instance that has work left.
 

@@ -19,3 +19,6 @@ A higher bound only moves the edge. No engine can tell an endless chain from a l
 
 **Cost.** Each link adds about five commits to the acknowledgement. Envelopes, signals and the barriers' rows have new fields.
 A request into an endless loop whose exit leads to a throw [stays unknown](2027-01-02-bug-endless-work-holds-reply.md), as it does if the exit leads to a wait.
+
+**Review.** A second person checked the part about pauses. Its test fails without it. Starts are still answered for endless loops that pause between their throws, spin beside them, or spin after one.
+An endless loop whose own instance catches each of its throws [leaves its start unknown](2027-01-02-bug-endless-work-holds-reply.md), because each catch begins the count again. It did so before this change too.

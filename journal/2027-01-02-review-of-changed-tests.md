@@ -79,3 +79,14 @@ These are the verdicts on the changes from `45cd45d` to `8fdeb62`. The reviewer 
 | The console's retry, the backlog's limit, rigs, listeners, signatures | They follow the code. | As strict or stricter. |
 
 Wholly new tests were only skimmed. The random runs of the simulation have no `--state-dir`, so only scripts test it there.
+
+## A second look at the tests of messages
+
+| Test | Verdict |
+|---|---|
+| The repeat of an awaited start after an erasure | Stricter, since it demands the first answer. It fails without the fix. The erased instance that had been cancelled still covers the 409. |
+| `TestAPublicationOnALiveShardIsAcknowledgedWhileAnotherShardIsDown` | Rightly removed. `TestOnlyAMessageThatAWaitMayYetTakeNeedsEveryShard` has the same fault, request and expected failure, with more seeds. |
+| `TestOnlyAMessageThatAWaitMayYetTakeNeedsEveryShard` | **Looser** about early messages, because safety wins. It still fails if a taken message, or one that nothing catches, needs every shard. The deleted tests had only the deleted analysis as their subject. |
+| `TestEveryStartIsAcknowledged`, an endless loop that may throw | **Restored** as an expected failure. The case that had replaced it loops through a decision, and failed before the change too. `TestAStartIsAcknowledgedAlthoughItsScriptsNeverReachTheirThrow` has the original model. |
+| `spareRows` | Sound. Only a rollout writes that table, so no instance or message can leave a row there. |
+| `TestMessagesAreTakenAlthoughTheirShardHasNotHeardOfTheDeployment` | Changed by this review, and **not checked by another person**. Its sender now repeats until it is answered, so that a fix can pass it. It has a second case, and demands that the new process is the taker. |
