@@ -197,6 +197,9 @@ func (h *Host) Costs() ([]flow.Work, []flow.Usage) {
 	usage := slices.Clone(h.usage)
 	for i := range usage {
 		usage[i].Process = h.processOf(usage[i].Process)
+		if h.leader != nil && !h.leader.timers.hadTimeToCatchUp() {
+			usage[i].CycleLag = 0
+		}
 	}
 	return costs, usage
 }

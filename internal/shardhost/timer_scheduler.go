@@ -20,8 +20,9 @@ const (
 	pausedFirstEvery = 8
 	// A backlog is no burst until so many batches in a row have left work behind. Fewer follow any hiccup.
 	burstAfter = 4
-	// A new leader has catchUpTime for the timers that an outage has made late, before those get starts refused.
-	catchUpTime = time.Second
+	// A leader has catchUpTime for the timers that an outage has made late, before those get starts refused.
+	// A term may outlast an outage, so a pause of minOutage between two commits counts as one too.
+	catchUpTime, minOutage = time.Second, 2 * time.Second
 	// A poll looks at every queue of timers. With more than fewQueues, commits therefore prompt one only after
 	// pausePerQueue for each, which keeps polling to a small share of the loop.
 	fewQueues, pausePerQueue = 256, 4 * time.Microsecond
@@ -48,8 +49,8 @@ type timerScheduler struct {
 	writes writeThrottle
 	// bursts counts the busy flows that are working off a burst.
 	bursts int
-	// termBegan is when this node began to lead.
-	termBegan time.Duration
+	// committedAt is the time of the last commit, and resumedAt that of the first since an outage. Both begin with the term.
+	committedAt, resumedAt time.Duration
 }
 
 // batches describes one flow's.
@@ -66,7 +67,8 @@ type batches struct {
 }
 
 func newTimerScheduler(l *leaderState) *timerScheduler {
-	t := &timerScheduler{leaderState: l, busy: map[flow.ID]*batches{}, writes: newWriteThrottle(), termBegan: l.Runtime.Now()}
+	now := l.Runtime.Now()
+	t := &timerScheduler{leaderState: l, busy: map[flow.ID]*batches{}, writes: newWriteThrottle(), committedAt: now, resumedAt: now}
 	t.alarm = loop.NewAlarm(l.Runtime, l.loop, func() {
 		if !l.ended {
 			t.poll()
@@ -84,6 +86,11 @@ type dueWork struct {
 
 // committed is called after each commit, which may have made work due.
 func (t *timerScheduler) committed() {
+	now := t.Runtime.Now()
+	if now-t.committedAt > minOutage {
+		t.resumedAt = now
+	}
+	t.committedAt = now
 	if pause := t.pause(); pause > 0 {
 		t.alarm.Within(pause)
 	} else {
@@ -169,7 +176,7 @@ func (t *timerScheduler) batchFor(work dueWork, now int64) (flow.Ticket, *record
 	}
 	slices.SortStableFunc(work.queues, byUrgency)
 	first := work.queues[0]
-	ticket.Late = !first.OfPauses() && now-first.Next > flow.MaxLateness.Milliseconds() && t.Runtime.Now()-t.termBegan > catchUpTime
+	ticket.Late = !first.OfPauses() && now-first.Next > flow.MaxLateness.Milliseconds() && t.hadTimeToCatchUp()
 	batch.Timers = timersPerBatch
 	batch.Process = first.Definition()
 	batch.TimersFrom = t.shard.Passed()
@@ -183,6 +190,11 @@ func (t *timerScheduler) batchFor(work dueWork, now int64) (flow.Ticket, *record
 		}
 	}
 	return ticket, batch
+}
+
+// hadTimeToCatchUp goes by commits and not by the clock, because no timer fires while the shard stands still.
+func (t *timerScheduler) hadTimeToCatchUp() bool {
+	return t.committedAt-t.resumedAt > catchUpTime && t.Runtime.Now()-t.committedAt <= minOutage
 }
 
 // byUrgency puts timers before pauses, and then the oldest first.

@@ -330,3 +330,28 @@ func TestABacklogOfTimersGetsItsProcessesStartsRefused(t *testing.T) {
 	r.clock.Advance(2*time.Second + flow.MaxLateness + 2*r.latency)
 	require.True(t, slices.ContainsFunc(r.tickets, func(ticket flow.Ticket) bool { return ticket.Late }))
 }
+
+func TestALateCycleGetsStartsRefusedOnlyOnceItHasHadTimeToCatchUp(t *testing.T) {
+	r := newRig(t)
+	r.start(r.deploy("ticker", `
+		hold: serviceTask; job hold
+		tick: boundaryEvent; on hold; non-interrupting; cycle R/PT0.1S
+		start -> hold
+		tick -> end`), 1)
+	reportedLag := func() (lag time.Duration) {
+		_, usages := r.host.Costs()
+		for _, usage := range usages {
+			lag = max(lag, usage.CycleLag)
+		}
+		return lag
+	}
+	r.clock.Advance(2 * catchUpTime)
+	r.latency = time.Minute
+	r.clock.Advance(time.Minute - time.Second)
+	r.latency = 200 * time.Millisecond
+	r.clock.Advance(time.Second + catchUpTime/2)
+	require.Greater(t, r.lateness, flow.MaxLateness)
+	require.Zero(t, reportedLag())
+	r.clock.Advance(catchUpTime)
+	require.Greater(t, reportedLag(), flow.MaxLateness)
+}

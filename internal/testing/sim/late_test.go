@@ -220,34 +220,51 @@ func withSeed(p plan, seed uint64) plan {
 	return p
 }
 
-// A hundred timers fall due during the minute for which a majority is down.
 func TestAFewTimersThatAnOutageHasMadeLateRefuseNoStarts(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "kill", func(t *testing.T, seed uint64) {
-		var refusals []string
-		w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
-			w.awaitReady()
-			w.deploy(sketched("nap", dozeSketch+"start -> doze -> end"))
-			outage := w.now + time.Minute
-			for due := outage; due < outage+time.Minute; due += 600 * time.Millisecond {
-				w.startDozers("nap", due, 1)
-			}
-			w.sleep(outage - w.now)
+		requireNoRefusalsAfter(t, seed, func(w *world) {
 			restart := w.stopAll(record.Kill, w.nodes[1:]...)
 			w.sleep(time.Minute)
 			restart()
-			for end := w.now + 5*time.Second; w.now < end; w.sleep(50 * time.Millisecond) {
-				w.meanwhile(0, func() {
-					start := startNap()
-					start.GetStart().Variables = w.spanUntil(w.now + time.Second)
-					if _, response := w.exchange(w.nodes[0], start); response.GetCode() == api.Code_RESOURCE_EXHAUSTED {
-						refusals = append(refusals, response.Detail)
-					}
-				})
-			}
-			w.sleep(time.Minute)
 		})
-		require.Empty(t, w.failures)
-		require.Empty(t, refusals)
 	})
+}
+
+// A leader that was frozen goes on in the same term.
+func TestAFewTimersThatAFreezeHasMadeLateRefuseNoStarts(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "pause", func(t *testing.T, seed uint64) {
+		requireNoRefusalsAfter(t, seed, func(w *world) {
+			w.meanwhile(0, func() { w.pause(w.nodes[1], time.Minute) })
+			w.pause(w.nodes[2], time.Minute)
+		})
+	})
+}
+
+// requireNoRefusalsAfter lets a hundred timers fall due during an outage, which takes a majority away for a minute.
+func requireNoRefusalsAfter(t *testing.T, seed uint64, outage func(*world)) {
+	var refusals []string
+	w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("nap", dozeSketch+"start -> doze -> end"))
+		begins := w.now + time.Minute
+		for due := begins; due < begins+time.Minute; due += 600 * time.Millisecond {
+			w.startDozers("nap", due, 1)
+		}
+		w.sleep(begins - w.now)
+		outage(w)
+		for end := w.now + 5*time.Second; w.now < end; w.sleep(50 * time.Millisecond) {
+			w.meanwhile(0, func() {
+				start := startNap()
+				start.GetStart().Variables = w.spanUntil(w.now + time.Second)
+				if _, response := w.exchange(w.nodes[0], start); response.GetCode() == api.Code_RESOURCE_EXHAUSTED {
+					refusals = append(refusals, response.Detail)
+				}
+			})
+		}
+		w.sleep(time.Minute)
+	})
+	require.Empty(t, w.failures)
+	require.Empty(t, refusals)
 }
