@@ -10,6 +10,6 @@ A late occurrence [has a fixed cost](2027-01-02-bug-unfit-timers-accepted.md), a
 **Test.** `TestACycleIsLateFromItsDueTimeAndCatchesUp` in `internal/shard/timer_test.go` fails without the fix. The cycle of 1 ms is now on time. The costly cycles are 0.5 s late, and their scripts fall behind instead.
 `TestCyclesAreRefusedBeforeTheyNeedMoreThanTheShardCanDo` in `internal/shardhost/timer_admission_test.go` fails without the bookings.
 
-**Cost.** A process's starts are refused while its cycles catch up after an outage.
+**Cost.** A process's starts are refused while its cycles catch up after an outage, if that takes [over a second](2027-01-02-bug-refusals-after-outage.md).
 
 **Review.** A second person ran both reproductions again. The fast cycle was on time. The costly cycles were 23 s late and were counted. That was before a firing had a fixed cost.

@@ -4,8 +4,12 @@
 
 **Cause.** A timer that is over 2.5 s late refuses its process's starts for a second, and the other nodes shed them for a second more. After an outage the first batch is always that late, even if it fires all that is due.
 
-**Fix.** Late timers refuse no starts in a leader's first second. A backlog that outlasts that still does.
+**Fix.** Late timers and cycles refuse no starts in a leader's first second, nor in the second after its shard has gone for 2 s without a commit. A backlog that outlasts that still does.
 
-**Test.** `TestAFewTimersThatAnOutageHasMadeLateRefuseNoStarts` in `internal/testing/sim/late_test.go` fails without the fix. `TestABacklogOfTimersGetsItsProcessesStartsRefused` in `internal/shardhost` covers the other side.
+**Test.** `TestAFewTimersThatAnOutageHasMadeLateRefuseNoStarts` in `internal/testing/sim/late_test.go` and `TestAFewTimersThatAFreezeHasMadeLateRefuseNoStarts` beside it fail without the fix. `TestABacklogOfTimersGetsItsProcessesStartsRefused` in `internal/shardhost` covers the other side, and
+`TestALateCycleGetsStartsRefusedOnlyOnceItHasHadTimeToCatchUp` both sides for cycles.
 
-**Cost.** A process with a real backlog gets one more second of starts after an outage. A cycle that is still over 2.5 s behind after it has fired refuses starts at once, as before.
+**Cost.** A process with a real backlog gets one more second of starts after an outage. On a shard whose commits are always over 2 s apart, only its queues refuse starts.
+
+**Review.** The first fix went by the leader's term alone. A second person found that a frozen leader keeps its term, and that cycles were left out, and mended both. Nobody else has attacked that. In three freezes of 10 s on real nodes,
+765 attempts had been refused for late timers, and now none was. Ten were refused as too much work, out of the burst that had waited through a freeze.

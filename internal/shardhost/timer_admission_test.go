@@ -131,3 +131,11 @@ func TestStartsAreRefusedForTheTimersThatLaterStepsSet(t *testing.T) {
 	}
 	require.Less(t, admitted, 3500, "of 12,000")
 }
+
+func TestAColdNodeAcceptsASteadyLoadOfDistantTimers(t *testing.T) {
+	const perMillisecond, starts = 5, 60_000
+	r, tomorrow := newSlowRig(t)
+	r.pace.Assured = usualAssured
+	r.pace.Cold = true
+	require.Len(t, r.offer(r.deploy("p", alarmClock), starts, func(n int) int64 { return tomorrow + int64(n)/perMillisecond }), starts)
+}

@@ -1,0 +1,12 @@
+# Timers are late while callers take most of a node's CPU time
+
+**How it showed.** Three nodes shared one core, and 9,000 callers repeated their refused starts within 0.2 s. Sampled timers were 5 to 15 s late, and one instance moved on after 22 s. Answers to starts took up to 10 s, and thousands were 504.
+`2224b8c` had timers 12 s late under the same load. With 3,000 callers the timers were on time. Nothing was lost, and the nodes recovered when the load ended.
+
+**Cause.** Admission shares out the time of the apply loop. But a refusal has to be read and answered too, and Go gives each caller's goroutine the same turn as a loop. In a profile, serving HTTP took 60% of a node's CPU time, and applying entries 10%.
+
+**Still open.** Two small rules were tried, in one run each, and neither was kept. With each start yielding to the other goroutines first, timers were still 7.4 s late. With each refusal held for a second, they were 4.0 s late.
+But that gives up prompt refusals, some answers still took 7 s, and it only slows callers that wait for their answer, so more of them would bring the bug back. A fix has to bound the CPU time of the gateways, before a request is read.
+
+**Test.** `TestTimersAreOnTimeWhileCallersTakeMostOfTheCPUTime` in `internal/testing/sim/storms_test.go` is expected to fail. The simulation charges nothing for serving HTTP, so nodes that slow down stand in for the callers.
+It shows the late timers, and not their cause.
