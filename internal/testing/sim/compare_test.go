@@ -25,7 +25,7 @@ func plantingPlan(seed uint64) plan {
 // plant stops a node and changes one of its stores, leaving every checksum right.
 func (w *world) plant(n *node, group uint64, change func(*store.Store)) (restart func()) {
 	restart = w.stop(record.Corrupt, n)
-	rows := w.openStore(n.disk, int(group))
+	rows := w.openStore(n, n.disk, int(group))
 	change(rows)
 	w.must(rows.Freeze(rows.Durable()).Write() == nil && rows.Close() == nil, "cannot plant a row")
 	return restart

@@ -245,7 +245,7 @@ func TestATrustedLogWithADamagedEndLosesNothing(t *testing.T) {
 					starts := []*record.Call{w.insist(w.identify(record.Request{Op: record.Start, Process: revised}))}
 					restartA := w.stop(record.Kill, w.nodes[0])
 					restartB := w.stop(record.Reboot, b)
-					b.disk.damageEndOfLog()
+					b.damageEndOfLog()
 					endDamage := w.logFault(record.Tear, "", []*node{b}, nil)
 					restartB()
 					restartC()

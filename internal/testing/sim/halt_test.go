@@ -29,7 +29,7 @@ func (w *world) plantBug(timer time.Duration) (instance, shard uint64) {
 	for _, n := range w.nodes {
 		restarts = append(restarts, w.stop(record.Kill, n))
 		const instanceTable = 12
-		rows := w.openStore(n.disk, int(shard))
+		rows := w.openStore(n, n.disk, int(shard))
 		key := keys.AppendByAge([]byte{instanceTable}, instance)
 		w.must(rows.Get(key) != nil, "%s has not checkpointed instance %d", n, instance)
 		rows.Put(key, []byte{0})

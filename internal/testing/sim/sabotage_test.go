@@ -54,7 +54,7 @@ func TestTheChecksCatchReplicasThatDiffer(t *testing.T) {
 			w.sleep(2 * w.sizes.CheckpointEvery)
 			n := w.nodes[2]
 			n.kill()
-			rows := w.openStore(n.disk, 1)
+			rows := w.openStore(n, n.disk, 1)
 			rows.Put([]byte("\x3Fstray"), []byte("row"))
 			w.must(rows.Freeze(rows.Durable()).Write() == nil && rows.Close() == nil, "cannot plant a row")
 			n.revive()

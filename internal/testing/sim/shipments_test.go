@@ -140,9 +140,9 @@ func (w *world) mustAnswer(shipments []shipment, status int) {
 	}
 }
 
-func (w *world) openStore(disk *inode, shard int) *store.Store {
+func (w *world) openStore(n *node, disk *inode, shard int) *store.Store {
 	files := &volume{root: disk, space: new(space), before: func(fileOp) {}}
-	rows, err := store.Open(fmt.Sprint(disk.nodeDir(), "/groups/", shard), store.Options{FS: files})
+	rows, err := store.Open(fmt.Sprint(n.ownDir(disk), "/groups/", shard), store.Options{FS: files})
 	w.must(err == nil, "cannot open a store: %v", err)
 	return rows
 }
@@ -156,7 +156,7 @@ func (w *world) spareRows() (spare [][]byte) {
 	w.sleep(2 * w.sizes.CheckpointEvery)
 	for _, g := range w.groups()[1:] {
 		for _, n := range g.nodes {
-			rows := w.openStore(n.process.files.root.clone(), int(g.id))
+			rows := w.openStore(n, n.process.files.root.clone(), int(g.id))
 			for table := byte(1); table < 0xFF; table++ {
 				rows.Scan([]byte{table}, append([]byte{table}, bytes.Repeat([]byte{0xFF}, 16)...), func(key, value []byte) bool {
 					if !slices.Contains(ownTables, table) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -134,13 +135,24 @@ func (w *world) loseDisk(n *node, kind record.Kind, older *inode) (sound *inode)
 	case record.Rollback:
 		n.disk.replace(dataDir, older)
 	default:
-		n.disk.damageEndOfLog()
+		n.damageEndOfLog()
 	}
 	w.keepDown(kind, "one of two", n, w.between(0, 500*time.Millisecond))
 	return sound
 }
 
-// nodeDir returns the folder that has the log and the stores.
+// ownDir returns the folder of a disk that has a node's log and stores. After swapFolders, the disk has those of other members too.
+func (n *node) ownDir(disk *inode) string {
+	m := n.world.catalog()
+	if member := m.MemberAt(n.address); member != nil {
+		if dir := fmt.Sprintf("%s/%016x-node-%d", dataDir, m.Cluster, member.Id); disk.find(dir) != nil {
+			return dir
+		}
+	}
+	return disk.nodeDir()
+}
+
+// nodeDir returns the folder that has the log and the stores, on a disk that only one member has used.
 func (n *inode) nodeDir() string {
 	for _, name := range slices.Sorted(maps.Keys(n.find(dataDir).entries)) {
 		if strings.Contains(name, "-node-") {
@@ -151,9 +163,9 @@ func (n *inode) nodeDir() string {
 }
 
 // damageEndOfLog flips a bit in the last record of the Raft log, which then looks like a torn write.
-func (n *inode) damageEndOfLog() {
+func (n *node) damageEndOfLog() {
 	const segmentHeader, recordHeader, recordMagic = 24, 48, "\xf7rec"
-	log := n.find(n.nodeDir() + "/log")
+	log := n.disk.find(n.ownDir(n.disk) + "/log")
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(log.entries)), func(name string) bool { return !strings.HasSuffix(name, ".log") })
 	if len(names) == 0 {
 		return // The node has joined, and has yet to be given a replica.

@@ -23,9 +23,9 @@ func (w *world) mustNotDeny(via *node, starts []*record.Call) {
 // C is stale, A is wiped, and B reboots on a disk that lacks the last writes and looks sound.
 func TestAWipedReplicaTakesNoTestimonyFromARebootedOne(t *testing.T) {
 	t.Parallel()
-	for name, harm := range map[string]func(disk, older *inode){
-		"older-copy":   func(disk, older *inode) { disk.replace(dataDir, older) },
-		"damaged-tail": func(disk, _ *inode) { disk.damageEndOfLog() },
+	for name, harm := range map[string]func(n *node, older *inode){
+		"older-copy":   func(n *node, older *inode) { n.disk.replace(dataDir, older) },
+		"damaged-tail": func(n *node, _ *inode) { n.damageEndOfLog() },
 	} {
 		eachSeed(t, name, func(t *testing.T, seed uint64) {
 			mustHold(t, reliablePlan(seed, 3), func(w *world) {
@@ -39,7 +39,7 @@ func TestAWipedReplicaTakesNoTestimonyFromARebootedOne(t *testing.T) {
 				restartB := w.stop(record.Reboot, b)
 				sound := a.backUp()
 				a.disk.replace(dataDir, nil)
-				harm(b.disk, older)
+				harm(b, older)
 				endWait := w.logWait("two bad disks", []*node{a, b})
 				restartA()
 				restartB()
@@ -601,6 +601,11 @@ func TestNodesOnEachOthersFoldersWait(t *testing.T) {
 			end()
 			w.awaitReady()
 			w.mustKeep(starts)
+			dirs := map[string]bool{}
+			for _, n := range w.nodes {
+				dirs[n.ownDir(n.process.files.root)] = true
+			}
+			w.must(len(dirs) == len(w.nodes), "the simulation takes another member's files for a node's own: %v", dirs)
 		})
 	})
 }
