@@ -425,6 +425,7 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		if !m.GetReject() && rn.awaits(m.GetType()) {
 			rn.election.onSupported(rn.ticksTo(from))
+			return !rn.holdsBackVote(m)
 		}
 	case raftpb.MsgTimeoutNow:
 		rn.election.onBallot()
@@ -432,4 +433,24 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 		return rn.mayLead()
 	}
 	return true
+}
+
+// holdsBackVote keeps a peer's vote from Raft until the candidate's own vote is durable, and with it all of its log.
+//
+// Raft would let it lead on the votes of the two others. After a crash it could then forget the term, and lead in it again with
+// other entries. A new leader also counts its whole log as stored; see updateReplicated. One vote and its own are a majority.
+func (rn *raftNode) holdsBackVote(m *raftpb.Message) bool {
+	isEarly := m.GetType() == raftpb.MsgVoteResp && m.GetTerm() == rn.term && rn.log.HardState().GetTerm() < rn.term
+	if isEarly {
+		rn.earlyVote = m
+	}
+	return isEarly
+}
+
+// countEarlyVote is called when the log has made something durable.
+func (rn *raftNode) countEarlyVote() {
+	if m := rn.earlyVote; m != nil && m.GetTerm() <= rn.log.HardState().GetTerm() {
+		rn.earlyVote = nil
+		_ = rn.raft.Step(m)
+	}
 }

@@ -61,6 +61,8 @@ type raftNode struct {
 
 	// held has the messages in which Raft has committed entries that are not in the backlog yet.
 	held []*raftpb.Message
+	// earlyVote is a peer's vote that has come before this candidate's own was durable, or nil.
+	earlyVote *raftpb.Message
 
 	election   election
 	leadership leadership
@@ -214,6 +216,7 @@ func (rn *raftNode) append(m *raftpb.Message) {
 			case rn.stopped:
 			case response.GetTo() == rn.host.Self:
 				_ = rn.raft.Step(response)
+				rn.countEarlyVote()
 			case response.GetType() == raftpb.MsgAppResp && len(m.Entries) == 0 && !response.GetReject():
 				rn.send(response, mesh.Piggyback)
 			default:

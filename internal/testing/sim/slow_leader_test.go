@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
 // underLoad runs a script on three nodes that get a start every 20 ms. The script is given the node that
@@ -104,6 +107,38 @@ func TestAnIdleNodeWhoseDiskWasSlowerTakesItsLeadBack(t *testing.T) {
 				w.meanwhile(0, func() { w.slowDisk(preferred, syncTime, 2*time.Second) })
 				w.startWaiters()
 				w.must(w.eventually(10*time.Second, func() bool { return preferred.leads(shard.id) }), "%s does not take the lead back", preferred)
+			})
+		})
+	}
+}
+
+// The votes of the two others are a majority. But a replica that led on them could forget its term, and lead in it a second time.
+// It would also report that all replicas have stored entries which its own disk lacks, and after a reboot count as an older copy.
+func TestACandidateLeadsOnlyOnceItsOwnVoteIsDurable(t *testing.T) {
+	t.Parallel()
+	for _, stop := range []record.Kind{record.Kill, record.Reboot} {
+		eachSeed(t, string(stop), func(t *testing.T, seed uint64) {
+			mustHold(t, reliablePlan(seed, 3), func(w *world) {
+				shard := w.groups()[1]
+				preferred := shard.nodes[0]
+				w.pause(preferred, 2*time.Second)
+				w.sleep(3500 * time.Millisecond)
+				w.must(!preferred.leads(shard.id), "%s has taken the lead back too soon for this test", preferred)
+				term := preferred.replica(shard.id).Term
+				elections := len(w.elections)
+				endWait := w.logWait("stalled", w.nodes)
+				preferred.slowSyncsFor(time.Hour, time.Hour, w.now)
+				w.must(w.eventually(5*time.Second, func() bool { return preferred.replica(shard.id).Term > term }), "%s does not campaign", preferred)
+				w.sleep(3 * time.Second)
+				id := int(w.catalog().MemberAt(preferred.address).Id)
+				hasLed := slices.ContainsFunc(w.elections[elections:], func(e election) bool { return e.node == id })
+				w.must(!hasLed, "%s leads in a term that its disk does not know of", preferred)
+				w.must(slices.ContainsFunc(w.others(preferred), func(n *node) bool { return n.leads(shard.id) }), "no other replica has taken the lead")
+				restart := w.stopAll(stop, w.nodes...)
+				preferred.slowSyncsFor(0, 0, w.now)
+				restart()
+				endWait()
+				w.awaitReady()
 			})
 		})
 	}
