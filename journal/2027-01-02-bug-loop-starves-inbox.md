@@ -5,10 +5,13 @@
 **Cause.** The inbox is drained when a task or a catch event is entered, or else when all paths have run. A loop that waits for nothing does neither.
 
 **Fix.** At a turn of a loop, each step takes one message from the inbox whose wait has been open for 30 s, if 50,000 events have been journalled since both were there (`internal/process/message.go`).
+If a path without a loop is still running, or a result is postponed, the message joins the backlog. That leaves 32 steps to the path of the message before it.
 
-**Test.** `TestAnEndlessLoopDoesNotKeepAMessageInTheInbox` in `internal/process/interruption_test.go` fails without the fix.
+**Test.** `TestAnEndlessLoopDoesNotKeepAMessageInTheInbox` in `internal/process/interruption_test.go` fails without the fix, and `TestAnOverdueMessageLeavesThePathOfTheOneBeforeItItsVariables` without the backlog.
 
 **Cost.** A loop that would have ended later [sees the message's variables](2027-01-02-bug-long-path-sees-later-variables.md) or [is interrupted](2027-01-02-bug-interruption-cuts-off-paths.md), as by any other message.
+So does the path of an earlier message that needs more than those 32 steps, which beside a condition that triggers itself are about 250 elements.
 A step of a looping instance with messages in its inbox looks through its waits once.
 
-**Review.** Nobody else has yet attacked the fix.
+**Review.** A second person saw the test fail without the fix, and ran seven kinds of endless loop, with and without an interrupting message and a suspension. A copy that was restored before each step took the same steps, with the same work.
+The fix had caused a new bug: it took a message in every step, so a path of eight elements could read the next message's variables. The second person added the backlog, which nobody else has yet attacked.

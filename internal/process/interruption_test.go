@@ -572,3 +572,26 @@ func TestAnEndlessLoopDoesNotKeepAMessageInTheInbox(t *testing.T) {
 }
 
 const scansOnTrip = "\nscan: boundaryEvent; on trip; message scan k; non-interrupting" + logDepot + "start -> gate -> trip\nscan -> log"
+
+func TestAnOverdueMessageLeavesThePathOfTheOneBeforeItItsVariables(t *testing.T) {
+	for inside, length := range map[string]int{
+		"spin: task\n  inner-start -> spin -> spin": 700,
+		"work: serviceTask; job work\n  met: boundaryEvent; on work; when =n >= 0; non-interrupting; output n =n + 1\n  inner-start -> work": 15,
+	} {
+		tasks := ""
+		path := "scan"
+		for i := range length {
+			tasks += fmt.Sprintf("\nt%d: task", i)
+			path += fmt.Sprintf(" -> t%d", i)
+		}
+		model := "gate: serviceTask; job gate\ntrip: subProcess\n  " + inside + tasks + strings.Replace(scansOnTrip, "scan -> log", path+" -> log", 1)
+		h, _ := started(t, model, `{"n":0,"route":[]}`)
+		h.scanThrice()
+		h.quickly(end(h.waitAt("gate"), nil))
+		for range 200 {
+			h.now += 500
+			h.runner.FireTimer(h.live, Cause{Time: h.now}, h.live.pause.ID)
+		}
+		require.Equal(t, `["Leeds","Hull","Kiel"]`, h.route())
+	}
+}

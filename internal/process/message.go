@@ -131,7 +131,11 @@ func (r *Runner) takeOverdueFromInbox() {
 	inst := r.inst
 	w, name, m := r.nextFromInbox()
 	if w != nil && inst.Version-max(w.ID, m.version) >= maxEventsBeforeInbox && r.now-max(w.OpenedAt, inst.resumedAt) >= patienceOfOtherEvents {
+		// The path of the message before it may still be running. The backlog leaves that some steps.
+		r.work += len(inst.arrivals) / tokensPerWork
+		r.behind = inst.HasBacklog() || slices.ContainsFunc(inst.arrivals, func(a arrival) bool { return !a.flow.Target.Recurs })
 		r.takeFromInbox(w, name, *m)
+		r.behind = false
 	}
 }
 
