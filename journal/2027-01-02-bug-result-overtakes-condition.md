@@ -31,6 +31,8 @@ A call activity can be terminated after its `CHILD_COMPLETED`.
 A third added the waiting and the refusals. With three times as many conditional events as usual, 7,000 new seeds each of `FuzzRandomModels` and `FuzzRandomRepairs` held.
 Of 60,000 comparisons with paused copies, five differed: two in the order of local variables, one in a second listener's job type, one in an ad-hoc subprocess as [described](2027-01-02-bug-interruption-cuts-off-paths.md), and one in a model that fills its instance.
 A fourth saw the third's tests fail without the fixes, and found that the refusal broke P1. A job's first result was refused whenever the model wrote a variable of the condition, even if the condition stayed false,
-so the worker dropped its result and the work was done twice. The fourth added the preview, and the rules for non-interrupting conditions, calls and later listeners. Nobody else has yet attacked those.
+so the worker dropped its result and the work was done twice. The fourth added the preview, and the rules for non-interrupting conditions, calls and later listeners.
 With half of all events conditional, 3,000 new seeds of `FuzzRandomRepairs` held, and 15,000 comparisons with paused copies differed only once, in that ad-hoc subprocess.
 Two of 3,000 seeds of `FuzzRandomModels` failed a check that did not yet allow a write to come too late for a wait that an interruption will end.
+A fifth saw the fourth's four tests fail without those rules, and ran 15,000 random sequences of results, writes, suspensions, terminations and migrations on models with calls, task listeners and conditions.
+They reached about 2,800 previews and 800 postponed listeners. The harness found no step that differed after a restore, and no instance was left with a backlog. The preview reads only the instance and the entry's time, and its work is metered.

@@ -90,3 +90,22 @@ Wholly new tests were only skimmed. The random runs of the simulation have no `-
 | `TestEveryStartIsAcknowledged`, an endless loop that may throw | **Restored** as an expected failure. The case that had replaced it loops through a decision, and failed before the change too. `TestAStartIsAcknowledgedAlthoughItsScriptsNeverReachTheirThrow` has the original model. |
 | `spareRows` | Sound. Only a rollout writes that table, so no instance or message can leave a row there. |
 | `TestMessagesAreTakenAlthoughTheirShardHasNotHeardOfTheDeployment` | Changed by this review, and **not checked by another person**. Its sender now repeats until it is answered, so that a fix can pass it. It has a second case, and demands that the new process is the taker. |
+
+## The last changes
+
+These are the verdicts on the changes from `8fdeb62` to `8792ded`. The reviewer wrote none of them, and read each line that they remove from a test, a checker or the Makefile.
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| The harness of `internal/process`, `checkTree` | A changing user task needs no job while its listener's result is postponed. | As strict for every state that existed before. |
+| The harness of `internal/process`, `checkConditions` | It passes over a wait that a postponed result or interruption will end. | **Looser,** and rightly: a later write must not trigger such a wait. It applies only while a backlog waits for the catalog, since paused instances were never checked. |
+| `compareWithPaused` | It fails if a job that the plain copy still has is refused. | Stricter. |
+| `makeLogOnly` in the simulation | Its starts go to the two live nodes, because backing off from the dead one let the snapshots finish first. | Sound. This **changes the workload** of a step that only prepares the case. The number of starts, the seeds and the assertions are the same, and it still demands that the case is reached. |
+| `verify`, `fence-blocks-majority` | A fenced replica does not count as live while the fence's holder is stopped, if a node gives that reason and the faults bear it out. | **Looser,** about answers and lateness only, and only with `--fence-after`. The violation is still reported under its known issue. One such reason excuses the whole stop, in every group on those three nodes. |
+| `verify` and the simulation, `logWait` | Scripted waits and joining no longer put the grace after a reboot off. | Stricter. |
+| `TestTheConnectionsThatWaitAreBounded` | Its oldest connection is silent, since one with a request now outlasts the silent ones. | The bound and the assertion are the same, and a new test has the bound for the others. |
+| `TestALoopIsStoppedBeforeItsDisksRefuseStarts` | It is an ordinary test now. | Stricter. |
+| `FuzzReadIsBounded`, the layers of the lint test | Parts moved into helpers, and a new package has its layer. | As strict. |
+
+The simulation itself had a flaw. After the folders have been swapped, a disk has the files of several members, and the simulation took the first for the node's own. So seed 7100401 of `TestRandomModels` found rows in a store that
+nobody used, and a fault could damage the end of a log that nobody read. It now looks for the member's own files, and `TestNodesOnEachOthersFoldersWait` checks that. No second person has checked this change.
