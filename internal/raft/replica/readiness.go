@@ -56,5 +56,10 @@ func (r *Replica) readinessProblem() string {
 	if r.verified() && !r.logOnly && !r.breaker.stopped() && r.readiness.excuses(r.host.Runtime.Now(), electing) {
 		return ""
 	}
-	return r.whyNotReady()
+	problem := r.whyNotReady()
+	if problem == "" {
+		// The replica has now been seen healthy, and its leader may die before the next tick.
+		r.readiness.electionUntil = r.host.Runtime.Now() + electionGrace
+	}
+	return problem
 }

@@ -344,3 +344,27 @@ func TestFollowersThatCampaignAtOnceDoNotSplitTheVote(t *testing.T) {
 		})
 	})
 }
+
+// The leader dies before its followers have had a tick in which they were healthy. Few timings meet that moment, so this tries many.
+func TestANodeThatHasJustBecomeReadyStaysReadyThroughAnElection(t *testing.T) {
+	t.Parallel()
+	for _, seed := range seeds(40) {
+		w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
+			for slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.ready() }) {
+				w.must(w.now < time.Minute, "the cluster is never ready")
+				w.sleep(time.Millisecond)
+			}
+			last := w.byAddress[w.catalog().Member(uint64(w.elections[len(w.elections)-1].node)).PeerAddress]
+			restart := w.stop(record.Kill, last)
+			w.sleep(10 * time.Millisecond)
+			restart()
+			for end := w.now + time.Second; w.now < end; w.sleep(10 * time.Millisecond) {
+				for _, n := range w.others(last) {
+					health, _ := n.health()
+					w.must(health.Trouble == "", "%s was ready, and now says: %s", n, health.Trouble)
+				}
+			}
+		})
+		require.Empty(t, w.failures, "seed %d", seed)
+	}
+}
