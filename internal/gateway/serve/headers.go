@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/millrace-io/millrace/internal/platform/memory"
 )
@@ -21,6 +23,8 @@ const (
 	readAheadBytes = 4096
 	// readAheadLines bounds the lines that it gets in one read. Those that belong to the next request are not counted for that.
 	readAheadLines = 40
+	// After firstWarnings failed handshakes, only one a second is logged, so that strangers cannot fill the log.
+	firstWarnings = 20
 )
 
 var errTooManyHeaders = fmt.Errorf("the request has more than %d header lines", maxHeaderLines)
@@ -34,7 +38,12 @@ var noPlace = fmt.Sprintf("HTTP/1.1 503 Service Unavailable\r\nConnection: close
 // A headerListener makes its connections pay for their headers. It adds TLS itself, because they can only be read above that.
 type headerListener struct {
 	net.Listener
-	rules Rules
+	rules    Rules
+	warnings *rate.Sometimes
+}
+
+func newHeaderListener(listener net.Listener, rules Rules) headerListener {
+	return headerListener{listener, rules, &rate.Sometimes{First: firstWarnings, Interval: time.Second}}
 }
 
 func (l headerListener) Accept() (net.Conn, error) {
@@ -48,20 +57,22 @@ func (l headerListener) Accept() (net.Conn, error) {
 		rationed := ration(c.halfCloser)
 		secured := tls.Server(rationed, l.rules.TLS)
 		c.halfCloser = plainTextConn{secured, rationed}
-		c.handshake = sync.OnceValue(func() error { return shakeHands(secured, l.rules.Logger) })
+		c.handshake = sync.OnceValue(func() error { return l.shakeHands(secured) })
 	}
 	c.account = l.rules.Strangers.Open(func() { go c.halfCloser.Close() })
 	return c, nil
 }
 
 // shakeHands does what net/http would do if it could see that a connection has TLS.
-func shakeHands(secured *tls.Conn, logger *slog.Logger) error {
+func (l headerListener) shakeHands(secured *tls.Conn) error {
 	err := secured.Handshake()
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		refuseUnparsed(plain.Conn, http.StatusBadRequest, "Client sent an HTTP request to an HTTPS server.")
 	}
 	if err != nil {
-		logger.Warn("a TLS handshake failed", "client", secured.RemoteAddr().String(), "error", err)
+		l.warnings.Do(func() {
+			l.rules.Logger.Warn("a TLS handshake failed", "client", secured.RemoteAddr().String(), "error", err)
+		})
 	}
 	return err
 }

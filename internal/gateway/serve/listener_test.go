@@ -5,10 +5,12 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -140,7 +142,7 @@ func TestAClientThatIsDisplacedBeforeItsRequestIsRefused(t *testing.T) {
 	t.Parallel()
 	listener := listenWith(t, Places{All: 2, Strangers: 1, Wait: time.Hour})
 	late := say(t, listener, "")
-	accepted, err := headerListener{listener, patient()}.Accept()
+	accepted, err := newHeaderListener(listener, patient()).Accept()
 	require.NoError(t, err)
 	accepted.(*headerConn).enter(http.StateNew)
 	say(t, listener, "")
@@ -162,4 +164,21 @@ func TestAHandshakeIsNotBufferedBeyondItsAllowance(t *testing.T) {
 	for _, listener := range []net.Listener{web, startTestServiceOn(t, listen(t, 1), rules, 1<<20).listener} {
 		requireClosed(t, say(t, listener, string(record)))
 	}
+}
+
+func TestFailedHandshakesDoNotFillTheLog(t *testing.T) {
+	var log strings.Builder
+	rules := patient()
+	rules.TLS = &tls.Config{}
+	rules.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	listener := newHeaderListener(nil, rules)
+	began := time.Now()
+	for range 1000 {
+		server, client := net.Pipe()
+		require.NoError(t, client.Close())
+		require.Error(t, listener.shakeHands(tls.Server(server, rules.TLS)))
+	}
+	lines := strings.Count(log.String(), "a TLS handshake failed")
+	require.GreaterOrEqual(t, lines, firstWarnings)
+	require.LessOrEqual(t, lines, firstWarnings+int(time.Since(began)/time.Second))
 }

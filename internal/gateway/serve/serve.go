@@ -106,5 +106,5 @@ func (r Rules) guard(handler http.Handler) http.HandlerFunc {
 // Serve takes a listener from Listen, and offers HTTP/1.1 only. With that, a limit on connections also limits requests, and a client
 // that does not read shows as a blocked write and not as HTTP/2 flow control.
 func (h HTTP) Serve(listener net.Listener) error {
-	return h.Server.Serve(headerListener{listener, h.rules})
+	return h.Server.Serve(newHeaderListener(listener, h.rules))
 }
