@@ -10,3 +10,7 @@ and all starts were still refused after the instance had been cancelled. The oth
 **Test.** `TestALoopIsStoppedBeforeItsDisksRefuseStarts` in `internal/testing/sim/runaways_test.go` fails without the fix. Five runs of the original reproduction ended 60 to 256 MB outside the reserve, and each accepted the next start.
 
 **Cost.** Such instances get their incident up to 512 MiB earlier, even if they would have ended by themselves. Two records have a new field. Ordinary instances can still use up the margin, and a loop on a leader whose disk is larger than its followers' is stopped too late for them.
+
+**Review.** A second person made the disks low one after another in the simulation, with six seeds, while each node lost power in turn. The replicas' rows stayed equal, starts were accepted, and every loop was stopped. Each went on once there was room
+and its incident was resolved. The incident does not resolve itself. On low disks, a variable of 500 KB, a timer that loops each second for five minutes, and a sequential multi-instance of 1,000 items got no incident.
+One of 3,000 items was accepted and then **did get one**, although it would have ended. That is the cost above, and loses nothing, so the fix stays. The test fails without the fix. This review used no real disks.

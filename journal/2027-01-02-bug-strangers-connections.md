@@ -23,3 +23,6 @@ and up to 5 in 60 were refused after 5 s. The node held 6,000 HTTP and 4,000 gRP
 A further check had 12,000 silent strangers connect again as soon as they were closed. They turned over the waiting connections within 0.3 s, and 54 of 121 new connections with a token were refused. The
 listener now looks for input on the sockets that wait, without reading it, and serves and keeps those that have some first (`peek_unix_test.go`). None of 123 was refused then. That costs ten system calls a second for each silent
 socket that waits. [Strangers who send something](2027-01-02-bug-strangers-crowd-out-callers.md) remain.
+Another person attacked that with 12,000 strangers on a real node, over HTTP and gRPC, with and without TLS. Beside silent ones, all 240 new callers with a token were served, the slowest in 1.0 s. When a third of the strangers sent a byte
+and a third reset their connections, up to 6 in 60 failed, the slowest after 5 s, which is the open bug. The node had as many descriptors after each flood as before, and never took more than 222 MB. The race detector found nothing in the package's tests,
+the two new tests fail if no input is seen, and the code builds for Windows and macOS, where it was not run. The floods also showed that [failed handshakes filled the log](2027-01-02-bug-handshakes-fill-log.md).

@@ -108,5 +108,7 @@ These are the verdicts on the changes from `8fdeb62` to `8478fee`. The reviewer 
 | `TestMessagesAreTakenAlthoughTheirShardHasNotHeardOfTheDeployment` | It is an expected failure. Its sender repeats until it is answered, and the partition lasts 10 s longer. | Sound. It no longer demands an acknowledgement during the partition, which no fix could give. It is stricter about the taker, and has a second case. |
 | `FuzzReadIsBounded`, `TestAFewTimersThatAnOutageHasMadeLateRefuseNoStarts`, the layers of the lint test | Parts moved into helpers, and a new package has its layer. | As strict. |
 
+A further reviewer reached the same verdicts on the tests of waiting connections, of the loop on low disks, of the outage and of the hidden deployment. Both cases of the last pass if the partition heals before the publications, so they fail for the reason given.
+
 The simulation itself had a flaw. After the folders have been swapped, a disk has the files of several members, and the simulation took the first for the node's own. So seed 7100401 of `TestRandomModels` found rows in a store that
 nobody used, and a fault could damage the end of a log that nobody read. It now looks for the member's own files, and `TestNodesOnEachOthersFoldersWait` checks that. No second person has checked this change.
