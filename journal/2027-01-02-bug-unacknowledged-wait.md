@@ -44,4 +44,4 @@ Deploying those 2,000 processes took 24 s instead of 10 s.
 Most of that was repeated while the cluster grew from three nodes to six and drained one, with one of three nodes killed or paused, after a restore, and after `millrace recover`.
 No publication got 503 or 504 while every shard had a quorum, and in over 30,000 runs of three messages none was doubled or out of order. The two tests fail if the node does not ask.
 Leaked rows and deleted definitions were only looked for in the code. A deleted process stays a catcher, so every message of its name asks every shard from then on.
-`verify` still excuses this bug in its first, wider form. With that excuse turned off, 932 runs of `TestSeeds` and `TestSeedsWithMoves` passed.
+`verify` no longer excuses this bug. Without that excuse, 932 runs of `TestSeeds` and `TestSeedsWithMoves` passed.

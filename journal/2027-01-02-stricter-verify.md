@@ -14,7 +14,7 @@ and of the simulation, with the contract, and added the stories and episodes tha
 | A slow link anywhere excused late signals, and any 504. | Narrowed to the links between the node that was asked and the quorums. The contract lets a fault cost a request time. |
 | A busy key could refuse at a backlog of 16. | Narrowed. P2 grants a refusal only if a message was acknowledged before it was taken, and P7 if the queue of 2,048 is full. |
 | `busy-key-loses-nothing` held only while connected. | Removed. |
-| A message wait counted as open only once a read had shown it. | Removed. It is open from the acknowledgement that led to it, or from its timestamp. One case is put down to `unacknowledged-wait`. |
+| A message wait counted as open only once a read had shown it. | Removed. It is open from the acknowledgement that led to it, or from its timestamp. |
 | Only a message's final status was judged. | Removed, by the rule `status-is-final`. |
 | A batch operation's total was not judged. | Removed. |
 | Only an empty disk came with a reboot. | Narrowed to the contract's one case, two older copies. |

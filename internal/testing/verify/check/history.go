@@ -103,7 +103,7 @@ func newHistory(r *record.Record, tolerated []string) *history {
 	for _, in := range h.instances {
 		in.bound()
 		in.trackWaits()
-		in.findOpeners(slices.Contains(tolerated, unacknowledgedWait))
+		in.findOpeners()
 	}
 	return h
 }

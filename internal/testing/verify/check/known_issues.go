@@ -15,12 +15,9 @@ const (
 	lossyLeaderStays = "lossy-leader-stays"
 	// fenceBlocksMajority lets a replica not count while another says that it cannot lift its fence against it; see fences.go.
 	fenceBlocksMajority = "fence-blocks-majority"
-	// unacknowledgedWait lets a publication be acknowledged before it is taken, if the request
-	// that opened its wait had not been acknowledged when it was sent.
-	unacknowledgedWait = "unacknowledged-wait"
 )
 
-var knownIssues = []string{slowPairLate, lossyLeaderStays, fenceBlocksMajority, unacknowledgedWait}
+var knownIssues = []string{slowPairLate, lossyLeaderStays, fenceBlocksMajority}
 
 // allowForKnownIssues judges a record again that has broken a rule, and finds out what each known issue explains.
 func allowForKnownIssues(r *record.Record, strict *Report) *Report {

@@ -5,7 +5,7 @@ import "github.com/millrace-io/millrace/internal/testing/verify/record"
 // findOpeners gives each wait the request that led straight to it, if its acknowledgement says that the
 // wait is open. That of a published message or a signal says so only of a wait for a message or a signal,
 // and only if it found the instance waiting.
-func (in *instance) findOpeners(tolerateUnacknowledged bool) {
+func (in *instance) findOpeners() {
 	opens := map[*step]*wait{}
 	triggers := map[*step]*wait{}
 	for _, w := range in.waits {
@@ -14,15 +14,9 @@ func (in *instance) findOpeners(tolerateUnacknowledged bool) {
 			triggers[s] = w
 		}
 	}
-	// prompts has the step that last moved the instance before each wait opened.
-	prompts := map[*wait]*step{}
 	foundWaiting := func(s *step) bool {
 		w := triggers[s]
-		if w == nil || w.openBy() >= s.cause.sent {
-			return false
-		}
-		earlier := prompts[w].cause
-		return !tolerateUnacknowledged || s.cause.Op != record.Publish || earlier == nil || earlier.acked < s.cause.sent
+		return w != nil && w.openBy() < s.cause.sent
 	}
 	prompt := in.at(1)
 	for _, s := range in.steps {
@@ -30,7 +24,6 @@ func (in *instance) findOpeners(tolerateUnacknowledged bool) {
 			prompt = s
 		}
 		if w := opens[s]; w != nil {
-			prompts[w] = prompt
 			listens := s.Type == record.SignalWaitOpened || s.Type == record.MessageWaitOpened
 			if prompt.cause != nil && (prompt.isAcknowledged() || listens && foundWaiting(prompt)) {
 				w.opener = prompt.cause

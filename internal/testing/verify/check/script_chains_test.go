@@ -86,6 +86,7 @@ func TestTheEdgesOfChainsRepairsAndSlowLinks(t *testing.T) {
 	}{
 		{"a second message expires", "taker-gets-message", breakChain, asItIs, false},
 		{"a second message expires, after a first that may have been buffered", "taker-gets-message", breakChain, func(s script) { s.readAt(45_050, 670).Done = at(45_105) }, true},
+		{"a second message expires, in a chain whose start had no answer yet", "taker-gets-message", breakChain, openChainUnacknowledged, false},
 		{"a first message is acknowledged before it is taken", "wait-open-when-acknowledged", func(s script) { s.read(45_115, 670, record.FromJournal, 4) }, asItIs, false},
 		{"a message expires for a wait that only its stamp shows in time", "taker-gets-message", func(s script) { s.truncate(670, 5) }, func(s script) {
 			s.readAt(45_050, 670).Version = 2
@@ -124,10 +125,8 @@ func TestAReportNamesTheKnownIssuesThatItHasMet(t *testing.T) {
 	s := clean()
 	fireLate(s)
 	slowPair(700 * time.Millisecond)(s)
-	breakChain(s)
-	openChainUnacknowledged(s)
 	report := Check(s.Record)
-	require.Equal(t, map[string]map[string]int{slowPairLate: {"timer-within-5s": 1}, unacknowledgedWait: {"taker-gets-message": 1}}, report.KnownIssues)
+	require.Equal(t, map[string]map[string]int{slowPairLate: {"timer-within-5s": 1}}, report.KnownIssues)
 	require.Contains(t, report.String(), "Put down to the known issue slow-pair-late: 1 of timer-within-5s")
 }
 
