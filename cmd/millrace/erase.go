@@ -14,7 +14,10 @@ func eraseCommand() *cobra.Command {
 	return remoteWriteCommand(&cobra.Command{
 		Use:   "erase INSTANCE",
 		Short: "Delete an ended instance with its journal and variables, for good",
-		Args:  cobra.ExactArgs(1),
+		Long: `Delete an ended instance with its journal and variables, for good.
+
+If its start awaited the result, that result is kept for repeats of the start until the dedup window ends.`,
+		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, r *remote, args []string) error {
 		key, err := instanceKeyArg(args[0])
 		if err != nil {

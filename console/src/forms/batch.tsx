@@ -44,7 +44,8 @@ export const actions: Record<BatchType, Action> = {
   DELETE_PROCESS_INSTANCE: {
     verb: "Erase ended instances",
     route: "deletion",
-    effect: "will be erased, with their journals and variables. This cannot be undone.",
+    effect:
+      "will be erased, with their journals and variables. A result that a start awaited stays for its repeats until the dedup window ends. This cannot be undone.",
   },
 };
 
