@@ -8,46 +8,49 @@ The README describes these as [known issues](../README.md#known-issues).
 
 | Entry | What went wrong |
 |---|---|
+| [callers-starve-timers](2027-01-02-bug-callers-starve-timers.md) | Timers are late while callers take most of a node's CPU time |
+| [early-message-needs-all-shards](2027-01-02-bug-early-message-needs-all-shards.md) | A message that a wait may yet take is unknown while any shard is down |
 | [endless-work-holds-reply](2027-01-02-bug-endless-work-holds-reply.md) | An instance that never comes to rest leaves its requests unknown |
-| [erased-result](2027-01-02-bug-erased-result.md) | The repeat of an awaited start does not get its first answer once the instance has been erased |
-| [expired-then-delivered](2027-01-02-bug-expired-then-delivered.md) | A message's status reads EXPIRED and later DELIVERED |
 | [fence-blocks-majority](2027-01-02-bug-fence-blocks-majority.md) | With the default flags, a fence kept two sound replicas from serving |
-| [former-machine-starts-older-version](2027-01-02-bug-former-machine-starts-older-version.md) | A node that returned to its former machine started an older version |
-| [interruption-cuts-off-paths](2027-01-02-bug-interruption-cuts-off-paths.md) | An interrupting event in a paused instance cuts off the paths of earlier events |
+| [interruption-cuts-off-paths](2027-01-02-bug-interruption-cuts-off-paths.md) | An interrupting event in a paused instance cut off the paths of earlier events |
 | [java-batch-refused](2027-01-02-bug-java-batch-refused.md) | Camunda's Java client could no longer begin any batch operation |
-| [late-cycles-unseen](2027-01-02-bug-late-cycles-unseen.md) | Cycles fell behind without end, and the metrics counted no late timer |
-| [live-refused-before-starts](2027-01-02-bug-live-refused-before-starts.md) | Under a mixed overload, publications to live instances are refused while starts are accepted |
+| [known-connections](2027-01-02-bug-known-connections.md) | The connections of callers with a token take memory that the budget does not bound |
+| [last-job-hides-worker](2027-01-02-bug-last-job-hides-worker.md) | A worker that took a shard's last job was not counted as a worker |
+| [lease-cap](2027-01-02-bug-lease-cap.md) | One worker's leases stopped all job types of a shard |
+| [live-refused-before-starts](2027-01-02-bug-live-refused-before-starts.md) | Under a mixed overload, publications to live instances were refused while starts were accepted |
 | [lone-clock-jump](2027-01-02-bug-lone-clock-jump.md) | One second of a wrong clock stopped a one-node cluster's timers for a year |
 | [lone-founder-goes-on](2027-01-02-bug-lone-founder-goes-on.md) | A founder that returned alone with an empty or old disk served, and what it acknowledged was lost |
-| [loop-falls-behind](2027-01-02-bug-loop-falls-behind.md) | A loop is minutes behind before its sender is refused |
-| [loopback-seeds-found-again](2027-01-02-bug-loopback-seeds-found-again.md) | On loopback, wiped seeds found a second cluster after a reboot |
+| [long-path-sees-later-variables](2027-01-02-bug-long-path-sees-later-variables.md) | A path with more than 32 decisions or steps ran with a later event's variables |
+| [loop-falls-behind](2027-01-02-bug-loop-falls-behind.md) | A loop was minutes behind before its sender was refused |
+| [loopback-seeds-found-again](2027-01-02-bug-loopback-seeds-found-again.md) | On loopback, wiped seeds founded a second cluster after a reboot |
+| [lossy-leader-stays](2027-01-02-bug-lossy-leader-stays.md) | A leader whose links lose or jumble many frames keeps the lead |
 | [machine-restored-with-mark](2027-01-02-bug-machine-restored-with-mark.md) | A machine that is set back together with its memory votes from its older disk |
-| [many-heavy-processes](2027-01-02-bug-many-heavy-processes.md) | Hundreds of processes with large writes made a bystander's timers late, and still take too much memory |
-| [models-outgrow-cache](2027-01-02-bug-models-outgrow-cache.md) | Instances of more large models than the cache holds get another process's starts refused |
+| [many-heavy-processes](2027-01-02-bug-many-heavy-processes.md) | Hundreds of processes with large writes made a bystander's timers late, and took too much memory |
+| [models-outgrow-cache](2027-01-02-bug-models-outgrow-cache.md) | Instances of more large models than the cache holds got another process's starts refused |
 | [night-misses-5s](2027-01-02-bug-night-misses-5s.md) | A storm that is too large for the remaining machines makes timers late |
-| [read-ahead-starves](2027-01-02-bug-read-ahead-starves.md) | Reading ahead takes half a core, and starts are refused 10 s before a storm |
 | [reboot-beside-dead](2027-01-02-bug-reboot-beside-dead.md) | A rebooted replica waits for a dead third one, although a majority is up |
-| [recover-strands-absent-nodes](2027-01-02-bug-recover-strands-absent-nodes.md) | Recovering the catalog out of reach of other nodes can cost their shards |
+| [result-overtakes-condition](2027-01-02-bug-result-overtakes-condition.md) | In a paused instance, a later result could overtake a conditional event |
+| [signal-id-reused](2027-01-02-bug-signal-id-reused.md) | A signal id that was reused during an outage got 504 for good |
 | [slow-pair-late](2027-01-02-bug-slow-pair-late.md) | Two replicas that are 700 ms apart fire timers late, and leave writes unknown |
-| [slow-refusals](2027-01-02-bug-slow-refusals.md) | Under overload, some refusals take seconds |
-| [slow-to-count-again](2027-01-02-bug-slow-to-count-again.md) | The second replica to need a snapshot does not count within 10 s |
-| [strangers-connections](2027-01-02-bug-strangers-connections.md) | Strangers' gRPC connections take memory that no budget bounds |
+| [slow-to-count-again](2027-01-02-bug-slow-to-count-again.md) | A restarted replica did not count within 10 s, as the second to need a snapshot or after a flood |
+| [steps-after-timers-late](2027-01-02-bug-steps-after-timers-late.md) | A timer is journalled in time, but its instance moves on much later |
+| [strangers-crowd-out-callers](2027-01-02-bug-strangers-crowd-out-callers.md) | Strangers who keep connecting get new connections with a token refused |
 | [taken-after-time-to-live](2027-01-02-bug-taken-after-time-to-live.md) | A loop takes messages at waits that opened after their time to live |
 | [thrown-signal-chain](2027-01-02-bug-thrown-signal-chain.md) | A request did not wait for all that its thrown signal led to |
-| [timer-message-signal](2027-01-02-bug-timer-message-signal.md) | Behind a wait that a timer opened, a signal overtakes an acknowledged message |
-| [timer-waits-for-decision](2027-01-02-bug-timer-waits-for-decision.md) | While a decision cannot be looked up, the other paths of its instance stand still |
-| [true-disk-after-older-copy](2027-01-02-bug-true-disk-after-older-copy.md) | A true disk that is put back after a reboot on an older copy is rejected |
-| [trusted-log-damaged-end](2027-01-02-bug-trusted-log-damaged-end.md) | Under `--trust-disks`, damage to the last batch of a log can lose an acknowledged write |
+| [timer-waits-for-decision](2027-01-02-bug-timer-waits-for-decision.md) | While a decision could not be looked up, the timers on the other paths of its instance stood still |
+| [two-bad-disks-forget](2027-01-02-bug-two-bad-disks-forget.md) | A wiped disk beside a damaged or restored one forgot writes after a reboot, instead of waiting |
 | [two-older-copies](2027-01-02-bug-two-older-copies.md) | Two replicas that reboot on older copies at once forget what only they had |
+| [two-restores-share-keys](2027-01-02-bug-two-restores-share-keys.md) | Two restores of one backup can hand out the same key |
+| [unacknowledged-wait](2027-01-02-bug-unacknowledged-wait.md) | A message for a wait whose request is not acknowledged yet can be overtaken |
 | [unbounded-wide-reads](2027-01-02-bug-unbounded-wide-reads.md) | Some requests read the whole of a wide instance, and the memory budget is no hard limit |
-| [unfit-signals-accepted](2027-01-02-bug-unfit-signals-accepted.md) | A signal is accepted although its deliveries cannot be made in 5 s |
-| [unfit-timers-accepted](2027-01-02-bug-unfit-timers-accepted.md) | Starts are accepted whose timers then fire far more than 5 s late |
-| [very-busy-name-waits](2027-01-02-bug-very-busy-name-waits.md) | While the shard of a very busy signal name is down, other shards do not deliver it |
+| [unfit-signals-accepted](2027-01-02-bug-unfit-signals-accepted.md) | A signal was accepted although its deliveries could not be made in 5 s |
+| [unfit-timers-accepted](2027-01-02-bug-unfit-timers-accepted.md) | Starts were accepted whose timers then fired far more than 5 s late |
 
 ## Fixed
 
 | Entry | What went wrong |
 |---|---|
+| [accepted-loss-grows](2027-01-02-bug-accepted-loss-grows.md) | An accepted loss also covered a disk that was lost afterwards |
 | [acknowledged-before-taken](2027-01-02-bug-acknowledged-before-taken.md) | A message was acknowledged before it was taken, so the sender's next one expired |
 | [adhoc-panic](2027-01-02-bug-adhoc-panic.md) | One start of a small, valid model halted its shard on all replicas |
 | [alarms-multiply](2027-01-02-bug-alarms-multiply.md) | A leader's alarms multiplied, until forty ordinary processes saturated the nodes |
@@ -63,14 +66,17 @@ The README describes these as [known issues](../README.md#known-issues).
 | [batch-total](2027-01-02-bug-batch-total.md) | A batch operation's total counted instances that had started after it |
 | [blank-replicas-forget](2027-01-02-bug-blank-replicas-forget.md) | A shard whose three disks were blank, or merely swapped, started again empty |
 | [blank-successor-forgets](2027-01-02-bug-blank-successor-forgets.md) | A shard that had just moved forgot its first writes when its three disks were wiped |
+| [busy-instance-acknowledges-early](2027-01-02-bug-busy-instance-acknowledges-early.md) | A busy instance acknowledged a request before its wait was open |
 | [busy-instance-barrier](2027-01-02-bug-busy-instance-barrier.md) | The requests to a busy instance waited for all the requests after them |
 | [call-takes-forgotten-child](2027-01-02-bug-call-takes-forgotten-child.md) | After `recover`, a new call took the result of a child that its parent had forgotten |
 | [campaign-reads-released-log](2027-01-02-bug-campaign-reads-released-log.md) | A follower crashed when it was handed the lead just after a checkpoint |
 | [cancel-preview](2027-01-02-bug-cancel-preview.md) | The preview of a cancellation was only a lower bound |
 | [cancel-user-tasks-halts](2027-01-02-bug-cancel-user-tasks-halts.md) | Cancelling an instance with many user tasks halted its shard |
+| [cancellation-overtakes-postponed-step](2027-01-02-bug-cancellation-overtakes-postponed-step.md) | A cancellation overtook the step after a signal or a timer |
 | [cancelled-child-takes-message](2027-01-02-bug-cancelled-child-takes-message.md) | The child of an interrupted call took a message that was sent after the interruption had been acknowledged |
 | [catalog-file-bit](2027-01-02-bug-catalog-file-bit.md) | One flipped bit in the catalog's cache made a founder forget everything |
 | [condition-misses-collection](2027-01-02-bug-condition-misses-collection.md) | A conditional event missed changes of an output collection |
+| [condition-starves-paths](2027-01-02-bug-condition-starves-paths.md) | A conditional event that triggered itself starved the rest of its instance |
 | [conditionals-fill-disk](2027-01-02-bug-conditionals-fill-disk.md) | One evaluation of conditions filled the disk and killed the node, again after a restart |
 | [console-double-click](2027-01-02-bug-console-double-click.md) | A double click on "Retry" retried the next incident too |
 | [console-editor-loses-text](2027-01-02-bug-console-editor-loses-text.md) | The variable editor lost what was typed when the instance got another variable |
@@ -82,6 +88,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [console-stale-retry](2027-01-02-bug-console-stale-retry.md) | "Retry" on a stale row reset the retries of a job |
 | [console-test-fails-by-chance](2027-01-02-bug-console-test-fails-by-chance.md) | A task's form could erase what had just been typed, which failed a browser test now and then |
 | [console-timer-year](2027-01-02-bug-console-timer-year.md) | A slip in the year fired the timer that was to be postponed |
+| [damage-before-receipt](2027-01-02-bug-damage-before-receipt.md) | Damage to the last 20 ms of two logs passed for a loss of power |
 | [dead-clock-votes](2027-01-02-bug-dead-clock-votes.md) | A dead node's last clock reading and one wrong clock made a majority |
 | [decision-sees-later-variables](2027-01-02-bug-decision-sees-later-variables.md) | A decision or a form on a message's path saw the variables of a later message |
 | [deep-buffer-walk](2027-01-02-bug-deep-buffer-walk.md) | One log entry walked a million expired messages |
@@ -94,20 +101,26 @@ The README describes these as [known issues](../README.md#known-issues).
 | [drained-dead-node-stays](2027-01-02-bug-drained-dead-node-stays.md) | Draining a dead node did not remove it from the list of members |
 | [empty-filter-selects-all](2027-01-02-bug-empty-filter-selects-all.md) | An empty list or an empty flag made a batch operation cancel or erase every instance of the process |
 | [ended-ago-repeat](2027-01-02-bug-ended-ago-repeat.md) | `batch create --ended-ago` could not be repeated under its request id |
+| [erased-result](2027-01-02-bug-erased-result.md) | The repeat of an awaited start did not get its first answer once the instance had been erased |
 | [erasure-forgets-start](2027-01-02-bug-erasure-forgets-start.md) | Erasing the latest run of a business id hid its earlier runs, and their starts took effect twice |
 | [event-variables-mixed](2027-01-02-bug-event-variables-mixed.md) | The path of a message or signal ran with a later one's variables |
 | [evicted-writes](2027-01-02-bug-evicted-writes.md) | A healthy node cut off gRPC calls that it had stored, with a code on which stock clients resend |
+| [expired-then-delivered](2027-01-02-bug-expired-then-delivered.md) | A message's status reads EXPIRED and later DELIVERED |
 | [export-across-restore](2027-01-02-bug-export-across-restore.md) | An exporter that ran through a restore left events out, and recorded no loss |
 | [extended-behind-others](2027-01-02-bug-extended-behind-others.md) | An extended message was not offered to its instance behind 128 others |
 | [false-incident](2027-01-02-bug-false-incident.md) | After a wide termination, the expression `=true` took "too long" |
+| [feed-across-loss](2027-01-02-bug-feed-across-loss.md) | A reader of the feed skipped events that were acknowledged after `recover` |
 | [feed-step-too-large](2027-01-02-bug-feed-step-too-large.md) | One wide step could stop the change feed for good |
 | [feel-silent-differences](2027-01-02-bug-feel-silent-differences.md) | A name with a keyword in it gave null, and some cases of the DMN TCK differed from Camunda's library |
 | [first-reading-confirms-jump](2027-01-02-bug-first-reading-confirms-jump.md) | A clock that was read for the first time confirmed a jump of all clocks |
+| [flapping-link-discards-replies](2027-01-02-bug-flapping-link-discards-replies.md) | Over a flapping link, a write ended only if a whole commit fitted between two losses |
+| [former-machine-starts-older-version](2027-01-02-bug-former-machine-starts-older-version.md) | A node that returned to its former machine started an older version |
 | [former-machine-votes](2027-01-02-bug-former-machine-votes.md) | A node that returned to its former machine voted from its old disk |
 | [from-ai-memory](2027-01-02-bug-from-ai-memory.md) | One deployment of 3 MiB killed a node |
 | [grpc-buffers-undercharged](2027-01-02-bug-grpc-buffers-undercharged.md) | gRPC's buffers took many times what a client was charged for them |
 | [half-claimed-incarnation](2027-01-02-bug-half-claimed-incarnation.md) | A rebooted replica waited for ever for a peer that was answering |
 | [handler-migration](2027-01-02-bug-handler-migration.md) | A compensation handler could be migrated to a task, whose successors then ran twice |
+| [handshakes-fill-log](2027-01-02-bug-handshakes-fill-log.md) | Strangers could fill a node's log with failed handshakes |
 | [has-more-missing-shard](2027-01-02-bug-has-more-missing-shard.md) | A page that lacked a shard said that there was no more |
 | [heap-resident-at-start](2027-01-02-bug-heap-resident-at-start.md) | Now and then a node made its whole heap limit resident as it started |
 | [idle-streams](2027-01-02-bug-idle-streams.md) | A reader killed a node with idle gRPC calls |
@@ -127,12 +140,14 @@ The README describes these as [known issues](../README.md#known-issues).
 | [keyless-starts-lost](2027-01-02-bug-keyless-starts-lost.md) | Acknowledged messages without a correlation key started nothing |
 | [large-awaited-result](2027-01-02-bug-large-awaited-result.md) | An awaited result of nearly 4 MiB gave a stock gRPC client a code on which it starts the instance again |
 | [large-writes](2027-01-02-bug-large-writes.md) | One process's large writes stopped other processes' timers and signals, and exhausted memory |
-| [last-job-hides-worker](2027-01-02-bug-last-job-hides-worker.md) | A worker that took a shard's last job was not counted as a worker |
+| [late-cycles-unseen](2027-01-02-bug-late-cycles-unseen.md) | Cycles fell behind without end, and the metrics counted no late timer |
 | [late-modification-doubles](2027-01-02-bug-late-modification-doubles.md) | A modification that came too late added a token where it was to move one |
-| [lease-cap](2027-01-02-bug-lease-cap.md) | One worker's leases stopped all job types of a shard |
+| [leader-without-durable-term](2027-01-02-bug-leader-without-durable-term.md) | A replica led before its own vote was durable, and a blackout then stopped its shard |
 | [leased-to-nobody](2027-01-02-bug-leased-to-nobody.md) | After a slow link, a pause or a partition, jobs were leased to nobody |
 | [listener-overtakes-result](2027-01-02-bug-listener-overtakes-result.md) | A start listener or an ad-hoc instruction overtook an earlier result |
 | [loop-loses-messages](2027-01-02-bug-loop-loses-messages.md) | Loops lost acknowledged messages through a child, through an operator's move, and while their worker was refused |
+| [loop-starves-inbox](2027-01-02-bug-loop-starves-inbox.md) | An endless loop kept an acknowledged message from its wait |
+| [loop-uses-up-disk](2027-01-02-bug-loop-uses-up-disk.md) | After a loop has filled the disks, other processes' starts could stay refused |
 | [lost-signal-twice](2027-01-02-bug-lost-signal-twice.md) | After `recover`, the repeat of a lost signal reached a catch twice |
 | [many-flows](2027-01-02-bug-many-flows.md) | The cost of due timers grew with the square of the number of processes |
 | [many-headers](2027-01-02-bug-many-headers.md) | A stranger without a token killed a node with HTTP headers |
@@ -154,26 +169,36 @@ The README describes these as [known issues](../README.md#known-issues).
 | [outbox-window-stalls](2027-01-02-bug-outbox-window-stalls.md) | Offers that waited at barriers blocked the envelopes that would have released them |
 | [overdue-timers-reordered](2027-01-02-bug-overdue-timers-reordered.md) | After an outage or a suspension, a later timer beat and cancelled earlier ones |
 | [oversized-reply](2027-01-02-bug-oversized-reply.md) | A wide instance could be read only through its leader's node |
+| [parses-wait-for-all-shards](2027-01-02-bug-parses-wait-for-all-shards.md) | A shard's timers waited for the parses of all the node's other shards |
 | [partial-answer-succeeds](2027-01-02-bug-partial-answer-succeeds.md) | Five commands gave a partial answer and exited with 0 |
 | [passing-read-error](2027-01-02-bug-passing-read-error.md) | A read error that passed made a node give up the only copy of a shard |
 | [phantom-bytes](2027-01-02-bug-phantom-bytes.md) | A stranger without a token had honest clients' connections closed |
 | [polled-types-unbounded](2027-01-02-bug-polled-types-unbounded.md) | Polls for ever new job types left any number of them on the control loop |
 | [position-understates](2027-01-02-bug-position-understates.md) | A search's items reflected more than its position said |
+| [postponed-lateness-unseen](2027-01-02-bug-postponed-lateness-unseen.md) | The metrics showed neither postponed steps nor the deadlines that waited behind them |
+| [previews-fill-control-loop](2027-01-02-bug-previews-fill-control-loop.md) | Previews of starts could fill a node's control loop, and refused starts that would have fitted |
+| [proposed-seal-vouches](2027-01-02-bug-proposed-seal-vouches.md) | A leader told a wiped replica that its shard was new while the seal was on its way, and the shard forgot its writes |
 | [queues-partial](2027-01-02-bug-queues-partial.md) | `millrace queues --json` gave a partial answer as a whole one |
+| [read-ahead-starves](2027-01-02-bug-read-ahead-starves.md) | Reading ahead took half a core, and starts were refused 10 s before a storm |
+| [ready-before-a-tick](2027-01-02-bug-ready-before-a-tick.md) | A node that had only just become ready failed its probe during an election |
 | [recover-forks-catalog](2027-01-02-bug-recover-forks-catalog.md) | After `recover` on the catalog, a new deployment was acknowledged and never took effect |
 | [recover-mutes-signals](2027-01-02-bug-recover-mutes-signals.md) | After `recover` on a shard, new signals and messages missed open waits |
 | [recover-never-ends](2027-01-02-bug-recover-never-ends.md) | `recover` reported success, but could not revive a shard that had moved and lost every copy |
+| [recover-reuses-definition-keys](2027-01-02-bug-recover-reuses-definition-keys.md) | A recovered catalog gave the key of a lost definition to another |
+| [recover-strands-absent-nodes](2027-01-02-bug-recover-strands-absent-nodes.md) | Recovering the catalog out of reach of other nodes could cost their shards |
 | [recover-without-catalog](2027-01-02-bug-recover-without-catalog.md) | A shard that was recovered while the catalog was down acknowledged signals that missed waits |
+| [refusals-after-outage](2027-01-02-bug-refusals-after-outage.md) | Starts were refused for 2 s after an outage had ended |
 | [repair-loses-message](2027-01-02-bug-repair-loses-message.md) | A migration or a modification that opened a wait again lost the message on its way to that wait |
+| [request-hides-missed-message](2027-01-02-bug-request-hides-missed-message.md) | A timer beat an acknowledged message, and the journal did not say so |
 | [restart-refuses](2027-01-02-bug-restart-refuses.md) | A restarted node refused calls for a moment, where a rolling restart is promised to show no error |
 | [restore-newest-first](2027-01-02-bug-restore-newest-first.md) | After a restore, a search for the newest instances never reached what the backup held |
 | [restore-reuses-keys](2027-01-02-bug-restore-reuses-keys.md) | A restored cluster handed out keys again that had been used after the backup |
+| [route-stuck-on-slow-node](2027-01-02-bug-route-stuck-on-slow-node.md) | A healthy node kept sending its calls to a former leader behind a slow and lossy link |
 | [search-by-spelling](2027-01-02-bug-search-by-spelling.md) | A filter on a variable compared how the JSON was spelled, so searches and batch operations missed equal values |
 | [search-walks-skipped-keys](2027-01-02-bug-search-walks-skipped-keys.md) | After `millrace recover`, every search went through a billion keys that did not exist |
 | [seeds-found-second-cluster](2027-01-02-bug-seeds-found-second-cluster.md) | Wiped seed nodes founded a second cluster beside their own |
 | [short-dedup-window](2027-01-02-bug-short-dedup-window.md) | With a short dedup window, a node's own retry made one call take effect twice |
 | [sign-in-starved](2027-01-02-bug-sign-in-starved.md) | A stranger kept everybody from signing in to the console |
-| [signal-id-reused](2027-01-02-bug-signal-id-reused.md) | A signal id that was reused during an outage got 504 for good |
 | [signal-overtaken](2027-01-02-bug-signal-overtaken.md) | Requests that were sent after a signal's acknowledgement overtook its deliveries |
 | [signal-reaches-own-start](2027-01-02-bug-signal-reaches-own-start.md) | A signal reached the wait of the instance that it had started |
 | [signal-start-split-off](2027-01-02-bug-signal-start-split-off.md) | After a split, a signal was acknowledged before the instance that it had started was waiting |
@@ -181,22 +206,29 @@ The README describes these as [known issues](../README.md#known-issues).
 | [slow-link-unknown-starts](2027-01-02-bug-slow-link-unknown-starts.md) | Starts through healthy nodes failed while a leader's links slowed down |
 | [slow-pair-no-leader](2027-01-02-bug-slow-pair-no-leader.md) | Two sound replicas that were 300 ms apart never elected a leader |
 | [slow-pair-no-time](2027-01-02-bug-slow-pair-no-time.md) | Two replicas that were 750 ms apart passed the lead to and fro, and fired no timer |
+| [slow-refusals](2027-01-02-bug-slow-refusals.md) | Under overload, some refusals took seconds |
 | [small-writes-fill-disk](2027-01-02-bug-small-writes-fill-disk.md) | Small signals filled the disks to the last byte, and erasing their instances gave no space back |
 | [sorted-pages-skip](2027-01-02-bug-sorted-pages-skip.md) | Sorted pages skipped and repeated items, and long values were not sorted |
 | [start-overtakes-buffered](2027-01-02-bug-start-overtakes-buffered.md) | An instance took a message that was older than the one which had started it |
 | [statistics-evict-themselves](2027-01-02-bug-statistics-evict-themselves.md) | The statistics of an instance with a very long journal closed the connection with no answer |
+| [strangers-connections](2027-01-02-bug-strangers-connections.md) | Strangers' connections took memory that no budget bounded |
 | [stream-flood](2027-01-02-bug-stream-flood.md) | A flood of searches or polls on the stream stopped the cluster |
 | [stuck-backup-blocks-stop](2027-01-02-bug-stuck-backup-blocks-stop.md) | Backup storage that hung kept a node from stopping |
 | [stuttering-far-leader](2027-01-02-bug-stuttering-far-leader.md) | A leader that stuttered behind slow links gave up the lead too late |
 | [termination-never-ends](2027-01-02-bug-termination-never-ends.md) | A termination never ended beside a canceling listener and a token at a join |
 | [thrown-id-taken](2027-01-02-bug-thrown-id-taken.md) | A client's signal id could suppress a signal that an instance throws |
 | [thrown-signals-reread](2027-01-02-bug-thrown-signals-reread.md) | A step that threw signals with large variables took twenty times an entry's budget |
+| [timer-message-signal](2027-01-02-bug-timer-message-signal.md) | Behind a wait that a timer opened, a signal overtakes an acknowledged message |
 | [timers-wrong-day](2027-01-02-bug-timers-wrong-day.md) | The cron weekday `0/1` matched only Sundays, and a moved cycle ignored the move |
-| [two-bad-disks-forget](2027-01-02-bug-two-bad-disks-forget.md) | A wiped disk beside a damaged or restored one forgot writes after a reboot, instead of waiting |
+| [true-disk-after-older-copy](2027-01-02-bug-true-disk-after-older-copy.md) | A true disk that was put back after a reboot on an older copy was rejected |
+| [trusted-log-damaged-end](2027-01-02-bug-trusted-log-damaged-end.md) | Under `--trust-disks`, damage to the last batch of a log lost an acknowledged write |
+| [twin-correlation-unknown](2027-01-02-bug-twin-correlation-unknown.md) | A correlation that was sent twice at once got 504 with every shard live |
+| [two-damaged-ends](2027-01-02-bug-two-damaged-ends.md) | Two logs whose ends were both damaged in a reboot forgot what only they had |
 | [unknown-subcommand-succeeds](2027-01-02-bug-unknown-subcommand-succeeds.md) | `millrace batch stop 5` did nothing and exited with 0 |
 | [unmetered-steps](2027-01-02-bug-unmetered-steps.md) | Fixed mappings, cron searches and FEEL literals were hardly charged, and made other processes' timers late |
 | [unreadable-small-file](2027-01-02-bug-unreadable-small-file.md) | A bad sector under one small file needed an operator |
 | [versions-share](2027-01-02-bug-versions-share.md) | A process got a share of its shard for each of its versions |
+| [very-busy-name-waits](2027-01-02-bug-very-busy-name-waits.md) | While the shard of a very busy signal name was down, other shards did not deliver it |
 | [wait-names-wrong-cause](2027-01-02-bug-wait-names-wrong-cause.md) | A replica said that it waited to hear from two nodes that were both answering |
 | [withdrawn-key](2027-01-02-bug-withdrawn-key.md) | A token of a withdrawn signing key stayed valid |
 | [writer-resumes-erasure](2027-01-02-bug-writer-resumes-erasure.md) | The role `write` could erase instances by resuming an admin's suspended erasure |
