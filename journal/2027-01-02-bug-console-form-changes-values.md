@@ -16,3 +16,4 @@ A number field still shows a long number rounded, though it stores it exactly.
 A checklist or tag list that the user did change still dropped the items that it does not offer. A third person mended that, and "a list of options that the user changes…" fails without the mend.
 A fourth tried checklists in a browser with duplicates, numbers, objects, nested keys, rows of a list and options that change. A stored item that was offered only later could not be removed. That is mended, and "a stored item that a list of options offers only later…" fails without the mend.
 Such an item still appears without a tick. It is kept, like any value that the user has not touched, until the user ticks it and clears it again.
+The missing tick is misleading but breaks no promise, since the form still stores only what the user changes, and [the console's page](../docs/console.md) warns of it.

@@ -8,7 +8,8 @@
 An acknowledgement in the second run lets the sender's next message or signal miss the wait that follows, against P2 and P3. Safety comes first, so there is none in the first run either.
 The message is stored meanwhile, and any wait on a live shard takes it.
 The same holds for a wait that a request has opened and that a worker or a reader has seen. Hiding such a wait from all of them until its mailbox has heard would only move the outage to jobs and reads.
+A deleted process counts too, because its instances go on. That proof does not cover one that has none left, but no shard knows this of the others, and a count across shards was not built.
 
-**Test.** `TestOnlyAMessageThatAWaitMayYetTakeNeedsEveryShard` in `internal/testing/sim/horizon_test.go` is expected to fail. It also checks that other publications are acknowledged.
+**Test.** `TestOnlyAMessageThatAWaitMayYetTakeNeedsEveryShard` in `internal/testing/sim/horizon_test.go` is expected to fail. It also checks that other publications are acknowledged. `TestAMessageForADeletedProcessNeedsNoOtherShard` is expected to fail too.
 
 **Cost.** None.

@@ -6,8 +6,11 @@
 
 **Fix.** A `writeThrottle` learns which flows write much. They take turns, with 16 MiB on the way between them, and share 4 MiB a second while the store is backed up. No other flow waits. All versions of a process are one flow.
 
+**Still open.** All deliveries of a shard are one flow, so they all wait for the disk once the subscribers of one signal write much (`heavy-signal-delays-others`). Beside ten other heavy processes, a signal then took 15 s to reach 2,000 light subscribers, against P3.
+A mend needs a flow for each signal name, which was not built. `TestASignalWhoseSubscribersWriteMuchDelaysNoOtherSignal` in `internal/shardhost/timer_scheduler_test.go` is expected to fail.
+
 **Test.** `TestOnlyTheProcessesThatWriteMuchWaitForTheDisk` in `internal/shardhost/timer_scheduler_test.go` fails without the fix. In the reproduction, the bystander's timers are now 0.5 s late, signals take 0.6 s, and memory peaks at 1.8 GB.
 
-**Cost.** All deliveries are still one flow, so a signal whose own subscribers write much slows other wide signals while the store is backed up.
+**Cost.** That remainder.
 
 **Review.** A second person saw the test fail without the throttle. Spread over 300 processes, the same load made a bystander 14 s late, which is many-heavy-processes.

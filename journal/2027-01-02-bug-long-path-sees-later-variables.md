@@ -12,11 +12,13 @@ Only a loop makes a result overdue, after 32 turns. Work without one, such as a 
 **Still open.** A loop that runs for 32 turns, 32 steps and 3 s, or for 1,024 steps, sees later variables. No engine can avoid that. Take a loop that spins until a message sets a variable. The message is acknowledged, so its variables
 must be written after some number of turns, or they are lost. Now take a loop that would have ended by itself one turn later. Whether a loop ends cannot be decided, so some such loop gets the same treatment, and sees the message's variables.
 Giving each path its own copy of the variables does not help, because the first loop would then never see the message.
+Beside such a loop, each overdue result leaves only 32 steps to the path before it. So a longer path sees later variables even if it has no loop of its own.
 
 A timer whose turn has come goes on after 3 s beside any path, and what its own path writes is seen. By the clock it has fallen due while that path was running, as it may beside a job.
 
 **Test.** `TestAPathOfManyStepsKeepsItsVariables`, `TestAPathOfManyDecisionsKeepsItsVariables` and `TestOverdueResultsDoNotOverwriteEachOther` in `internal/process/backlog_test.go` fail without the fix.
-So does `TestAPathThatTakesMinutesKeepsItsVariables`, and `TestNoKindOfEndlessWorkStarvesTheBacklog` has six ways to spin. `TestALoopThatTakesMinutesKeepsItsVariables` is expected to fail.
+So does `TestAPathThatTakesMinutesKeepsItsVariables`, and `TestNoKindOfEndlessWorkStarvesTheBacklog` has six ways to spin. `TestALoopThatTakesMinutesKeepsItsVariables` is expected to fail,
+and so are `TestALongPathBesideAnEndlessLoopKeepsItsVariables` and `TestAPathThatTakesMinutesDoesNotSeeWhatATimerWrites`.
 
 **Cost.** Beside an endless loop, a result goes on after 3 s instead of 32 steps, and the results behind it one in 32 steps instead of one in each. That delays a timer's path behind them too.
 Beside a long path without a loop, results and [the timers behind them](2027-01-02-bug-timer-waits-for-decision.md) wait for its end. Snapshots have three more numbers.

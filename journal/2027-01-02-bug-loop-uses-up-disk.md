@@ -7,9 +7,15 @@ and all starts were still refused after the instance had been cancelled. The oth
 
 **Fix.** The log has a second state of the disk, *low*, from when one and a half times the reserve is left. Instances that grow quickly are stopped from then on, and starts are still accepted.
 
+**Still open.** Work that would have ended is stopped too, although accepted work is promised to finish (`low-disk-stops-finite-work`). The rule goes by how fast a journal grows, which says nothing of how much is to come.
+To spare all work without a loop would not be safe, because nested multi-instance activities can have millions of items. `TestALowDiskLetsALongMultiInstanceActivityEnd` in `internal/shard/known_issues_test.go` is expected to fail.
+
+A leader knows only its own disk, so a loop can fill those of its followers, against P10 (`followers-disks-unwatched`). They would have to report their room to it, which was not built.
+`TestALoopIsStoppedWhenOnlyItsFollowersDisksAreNearlyFull` in `internal/testing/sim/runaways_test.go` is expected to fail.
+
 **Test.** `TestALoopIsStoppedBeforeItsDisksRefuseStarts` in `internal/testing/sim/runaways_test.go` fails without the fix. Five runs of the original reproduction ended 60 to 256 MB outside the reserve, and each accepted the next start.
 
-**Cost.** Such instances get their incident up to 512 MiB earlier, even if they would have ended by themselves. Two records have a new field. Ordinary instances can still use up the margin, and a loop on a leader whose disk is larger than its followers' is stopped too late for them.
+**Cost.** Such instances get their incident up to 512 MiB earlier, even if they would have ended by themselves. Two records have a new field. Ordinary instances can still use up the margin.
 
 **Review.** A second person made the disks low one after another in the simulation, with six seeds, while each node lost power in turn. The replicas' rows stayed equal, starts were accepted, and every loop was stopped. Each went on once there was room
 and its incident was resolved. The incident does not resolve itself. On low disks, a variable of 500 KB, a timer that loops each second for five minutes, and a sequential multi-instance of 1,000 items got no incident.

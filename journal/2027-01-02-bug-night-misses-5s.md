@@ -13,7 +13,8 @@ if it is due in over 30 s. Its limit is about 22,000 for each core. The factor i
 the timers were accepted, or lie on a slower disk. Refused starts that are repeated in the last 30 s are judged as warm, and so are the cold timers ahead of them. Fan-outs are not booked. The night on 400 nodes, with 5,000 timers for each, has not been run again, and its lateness does not show on one machine.
 
 **Test.** `TestAStormOfTimersIsOnTimeWhenAMachineIsLost` in `internal/testing/sim/storms_test.go` fails without the fix, where its 1,500 timers are 10 s late. `TestAColdNodeAcceptsFewerTimersUnlessTheyAreDueSoon` in `internal/shardhost`
-fails without the factor. `TestAStormOfTimersIsOnTimeOnNodesThatAreColdByThen` is expected to fail. [Performance](../docs/performance.md#storms-and-overload-after-the-fixes) has the runs on real nodes.
+fails without the factor. `TestAStormOfTimersIsOnTimeOnNodesThatAreColdByThen` is expected to fail, and stands for stores that are cold or slow for any of those reasons. `TestAColdNodeAddsNoTimersToAFullStormJustBeforeIt` is expected to fail too.
+[Performance](../docs/performance.md#storms-and-overload-after-the-fixes) has the runs on real nodes.
 
 **Cost.** Storms above the limit are refused, even if no machine would have been lost. The lower limit goes by the budget, so it also applies where the page cache holds the larger stores. A node with large stores also refuses starts that steadily set more than about 9,000 distant timers a second for each core.
 

@@ -15,5 +15,6 @@ The simulation's two-disk fault draws reboots and damaged tails, and keeps the m
 
 The first wait breaks P8's "without an operator", as the contract foresees. No design avoids it. Let A and B acknowledge a write that C has not received, wipe A, and reboot B from a copy made just before. Every disk and message is then as if there had been
 no write and B had merely rebooted. The first cluster must wait, so the second does too. `TestOneLostDiskBesideARebootNeedsNoOperator` is expected to fail, as `lost-disk-beside-reboot`.
+Putting the disk back ends the wait, unless [five wrong folders](2027-01-02-bug-true-disk-after-older-copy.md) came first.
 
 **Review.** A second person reran the four reproductions, saw the test fail without the witness rule, and ran over 1,500 random simulations. That showed [a false reason for a wait](2027-01-02-bug-wait-names-wrong-cause.md), now mended. [Two older copies](2027-01-02-bug-two-older-copies.md) still lose writes. [A damaged end under `--trust-disks`](2027-01-02-bug-trusted-log-damaged-end.md) did too, and has been mended since.

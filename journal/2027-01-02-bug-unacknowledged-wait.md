@@ -43,5 +43,5 @@ Deploying those 2,000 processes took 24 s instead of 10 s.
 **Review.** A second person ran real nodes with early messages, streams of waits and messages on one key, workers that publish to their own or each other's instances, and three messages in order around a start.
 Most of that was repeated while the cluster grew from three nodes to six and drained one, with one of three nodes killed or paused, after a restore, and after `millrace recover`.
 No publication got 503 or 504 while every shard had a quorum, and in over 30,000 runs of three messages none was doubled or out of order. The two tests fail if the node does not ask.
-Leaked rows and deleted definitions were only looked for in the code. A deleted process stays a catcher, so every message of its name asks every shard from then on.
+Leaked rows and deleted definitions were only looked for in the code. A deleted process stays a catcher, so every message of its name [asks every shard](2027-01-02-bug-early-message-needs-all-shards.md) from then on.
 `verify` no longer excuses this bug. Without that excuse, 932 runs of `TestSeeds` and `TestSeedsWithMoves` passed.

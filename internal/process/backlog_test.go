@@ -247,6 +247,44 @@ more -> log by default`, `{"route":[]}`)
 	knownissue.Expect(t, "long-path-sees-later-variables", func(t testing.TB) { require.Equal(t, `["Leeds","Hull","Kiel"]`, h.route()) })
 }
 
+// The messages' paths have no loop, but they share their instance with one.
+func TestALongPathBesideAnEndlessLoopKeepsItsVariables(t *testing.T) {
+	routeAfter := func(items int) string {
+		h, _ := started(t, scansBeside+fmt.Sprintf(`
+spin: scriptTask; script n =count(for i in 1..4000 return i)
+price: scriptTask; script m =count(for i in 1..4000 return i); each x =for i in 1..%d return i; sequential
+start -> spin -> spin
+scan -> price -> log`, items), `{"route":[]}`)
+		h.scanThrice()
+		for steps := 0; strings.Count(h.route(), ",") < 2; steps++ {
+			require.Less(t, steps, 1000, "the paths never end")
+			h.now += 1000
+			h.runner.FireTimer(h.live, Cause{Time: h.now}, h.live.pause.ID)
+		}
+		return h.route()
+	}
+	require.Equal(t, `["Leeds","Hull","Kiel"]`, routeAfter(4))
+	route := routeAfter(maxWaitedSteps + 8)
+	knownissue.Expect(t, "long-path-sees-later-variables", func(t testing.TB) { require.Equal(t, `["Leeds","Hull","Kiel"]`, route) })
+}
+
+func TestAPathThatTakesMinutesDoesNotSeeWhatATimerWrites(t *testing.T) {
+	h, _ := started(t, logDepot+`
+price: scriptTask; script m =count(for i in 1..4000 return i); each x =for i in 1..40 return i; sequential
+nap: intermediateCatchEvent; duration PT1S
+move: scriptTask; script depot ="Hull"
+start -> nap -> move
+start -> price -> log`, `{"route":[],"depot":"Leeds"}`)
+	h.now += 1000
+	h.quickly(end(h.waitAt("nap"), nil))
+	for h.live.paused() {
+		h.now += 1000
+		h.runner.FireTimer(h.live, Cause{Time: h.now}, h.live.pause.ID)
+	}
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+	knownissue.Expect(t, "long-path-sees-later-variables", func(t testing.TB) { require.Equal(t, `["Leeds"]`, h.route()) })
+}
+
 // Each model spins for ever in its own way.
 func TestNoKindOfEndlessWorkStarvesTheBacklog(t *testing.T) {
 	for name, spin := range map[string]string{

@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const (
@@ -62,6 +63,20 @@ func TestAColdNodeAcceptsFewerTimersUnlessTheyAreDueSoon(t *testing.T) {
 	definition := r.deploy("p", alarmClock)
 	require.InDelta(t, 22_000, len(r.offer(definition, 42_000, at(tomorrow))), 3000)
 	require.Len(t, r.offer(definition, 42_000, at(r.Now()+coldAfter.Milliseconds())), 42_000)
+}
+
+// The earlier timers are still cold when the refused starts are repeated.
+func TestAColdNodeAddsNoTimersToAFullStormJustBeforeIt(t *testing.T) {
+	r, _ := newSlowRig(t)
+	r.pace.Assured = coldSlowdown * slowAssured
+	r.pace.Cold = true
+	definition := r.deploy("p", alarmClock)
+	due := r.Now() + 2*coldAfter.Milliseconds()
+	require.NotEmpty(t, r.offer(definition, 3000, at(due)))
+	require.Empty(t, r.offer(definition, 1000, at(due)))
+	r.clock.Advance(coldAfter + 5*recheckEvery)
+	added := len(r.offer(definition, 1000, at(due)))
+	knownissue.Expect(t, "night-misses-5s", func(t testing.TB) { require.Zero(t, added) })
 }
 
 func TestTimersThatAreFarApartAreNotRefused(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/shard"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
@@ -143,6 +144,33 @@ func TestOnlyTheProcessesThatWriteMuchWaitForTheDisk(t *testing.T) {
 	r.backedUp = false
 	r.clock.Advance(3 * time.Second)
 	require.False(t, r.timersLeft())
+}
+
+func TestASignalWhoseSubscribersWriteMuchDelaysNoOtherSignal(t *testing.T) {
+	reachesListenersInTime := func(signals ...string) bool {
+		r := newRig(t)
+		afterTimer := fmt.Sprintf(largeWrites, strings.Repeat("x", 2048))
+		r.start(r.deploy("filler", strings.Replace(afterTimer, "duration PT2S", "signal fill", 1)), 300)
+		listeners := r.offer(r.deploy("listener", "wait: intermediateCatchEvent; signal go\nstart -> wait -> end"), 2000, at(0))
+		require.Len(t, listeners, 2000)
+		for n := range 10 {
+			r.start(r.deploy(fmt.Sprint("heavy", n), afterTimer), 30)
+		}
+		r.backedUp = true
+		r.clock.Advance(4 * time.Second)
+		for _, name := range signals {
+			broadcast := &api.Request{RequestId: "s", Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: name, Variables: []byte("{}")}}}
+			command, _ := (&record.Command{Request: broadcast, Fingerprint: 1}).MarshalVT()
+			r.Propose(flow.Ticket{}, command, func(reply *wire.Reply) {
+				require.Equal(t, api.Code_OK, reply.GetResponse().GetCode(), "it was refused")
+			})
+		}
+		r.clock.Advance(5 * time.Second)
+		return !slices.ContainsFunc(listeners, r.host.shard.Active)
+	}
+	require.True(t, reachesListenersInTime("go"))
+	inTime := reachesListenersInTime("fill", "go")
+	knownissue.Expect(t, "heavy-signal-delays-others", func(t testing.TB) { require.True(t, inTime) })
 }
 
 func TestProcessesOfWhichNothingIsKnownBeginAFewAtATime(t *testing.T) {

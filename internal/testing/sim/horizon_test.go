@@ -163,6 +163,22 @@ func TestOnlyAMessageThatAWaitMayYetTakeNeedsEveryShard(t *testing.T) {
 	})
 }
 
+// The process never had an instance, so no wait for its message can ever open.
+func TestAMessageForADeletedProcessNeedsNoOtherShard(t *testing.T) {
+	t.Parallel()
+	var code api.Code
+	withSleepers(t, 1, func(w *world) {
+		deployment := w.deploy(sketched("former", "wait: receiveTask; message former =box\nstart -> wait"))
+		w.command(&api.Request{Op: &api.Request_DeleteResource{DeleteResource: &api.DeleteResource{ResourceKey: deployment.Definitions[0].Key}}})
+		w.withOneShardDown(func(via *node, liveBox func() string) {
+			_, response := w.exchange(via, publication("former", liveBox(), time.Hour))
+			code = response.GetCode()
+		})
+	})
+	require.Contains(t, []api.Code{api.Code_OK, api.Code_UNKNOWN}, code, "the message is stored")
+	knownissue.Expect(t, "early-message-needs-all-shards", func(t testing.TB) { require.Equal(t, api.Code_OK, code) })
+}
+
 func TestAWorkersMessagesAreTakenAlthoughTheStartIsNotAcknowledged(t *testing.T) {
 	t.Parallel()
 	missed := 0

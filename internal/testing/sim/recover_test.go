@@ -12,6 +12,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -362,6 +363,28 @@ func TestARecoveredCatalogUsesNoKeyOfALostDeployment(t *testing.T) {
 			}
 		})
 	})
+}
+
+// The nodes are killed once the catalog has a leader again, and before it has had anything to write.
+func TestARecoveredCatalogUsesNoKeyAgainAlthoughAllNodesRestart(t *testing.T) {
+	t.Parallel()
+	var keys []uint64
+	mustRecover(t, reliablePlan(1, 3), func(w *world) {
+		deploy := func() {
+			w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: 1 + len(keys)}))
+			keys = append(keys, w.catalog().Process(revised, 0).Definition.Key)
+		}
+		w.loseWrites(w.nodes, deploy)
+		catalogID := w.groups()[0].id
+		w.orderRecovery(func(group uint64) bool { return group == catalogID })
+		w.sleep(5 * time.Second)
+		w.stopAll(record.Kill, w.nodes...)()
+		w.sleep(5 * time.Second)
+		w.spawn(func() { w.recoverGroups(anyGroup) })
+		deploy()
+		w.awaitReady()
+	})
+	knownissue.Expect(t, "recovered-catalog-forgets-skip", func(t testing.TB) { require.NotEqual(t, keys[0], keys[1]) })
 }
 
 // readFeeds follows some cursors until they have caught up, and returns the instances that they have met.

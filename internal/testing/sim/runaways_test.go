@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -116,6 +117,27 @@ func TestALoopIsStoppedBeforeItsDisksRefuseStarts(t *testing.T) {
 	require.Equal(t, "DISK_NEARLY_FULL", waits[0].Name)
 }
 
+// The two followers are the shard's quorum, which stops if their disks become full.
+func TestALoopIsStoppedWhenOnlyItsFollowersDisksAreNearlyFull(t *testing.T) {
+	t.Parallel()
+	var waits []*api.Wait
+	w := simulate(t, reliablePlan(1, 3), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("loop", "nap: intermediateCatchEvent; duration PT1S\ncopy: scriptTask; script copy =document\nstart -> nap -> copy -> nap"))
+		key := w.startWith("loop", fmt.Sprintf(`{"document":%q}`, strings.Repeat("x", 20_000)))
+		w.sleep(10 * time.Second)
+		// A shard's first node leads it.
+		for _, n := range w.shardOf(record.Key(key)).nodes[1:] {
+			n.space.scarce = true
+		}
+		w.sleep(10 * time.Second)
+		waits = w.describe(key).GetWaits()
+	})
+	require.Empty(t, w.failures)
+	require.Len(t, waits, 1)
+	knownissue.Expect(t, "followers-disks-unwatched", func(t testing.TB) { require.Equal(t, "DISK_NEARLY_FULL", waits[0].Name) })
+}
+
 func TestLargeWritesAreRefusedOnceHalfOfTheDisksReserveIsGone(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
@@ -178,4 +200,29 @@ func TestTheLastOfADiskIsKeptForGivingSpaceBack(t *testing.T) {
 		w.must(signal().Code == api.Code_OK, "a signal was refused although there is room")
 	})
 	require.Empty(t, w.failures)
+}
+
+func TestALiveInstanceGetsItsResultOnANearlyFullDisk(t *testing.T) {
+	t.Parallel()
+	var answer *api.Response
+	w := simulate(t, reliablePlan(1, 3), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("packer", "pack: serviceTask; job pack\nstart -> pack -> end"))
+		w.startWith("packer", "{}")
+		var jobs []*api.Job
+		w.must(w.eventually(time.Minute, func() bool {
+			jobs = w.activate("pack", 1)
+			return len(jobs) > 0
+		}), "the job was not handed out")
+		result := completionOf(jobs[0])
+		result.RequestId = w.fresh("id")
+		result.GetCompleteJob().Variables = fmt.Appendf(nil, `{"document":%q}`, strings.Repeat("x", 100_000))
+		giveRoom := w.refuseStarts()
+		_, answer = w.exchange(w.anyNode(), result)
+		giveRoom()
+		w.command(result)
+	})
+	require.Empty(t, w.failures)
+	require.True(t, answer.GetCode() == api.Code_OK || strings.Contains(answer.GetDetail(), "its disk is nearly full"), "the result got %v", answer)
+	knownissue.Expect(t, "full-disk-refuses-live", func(t testing.TB) { require.Equal(t, api.Code_OK, answer.Code) })
 }

@@ -555,6 +555,33 @@ func TestADiskThatIsPutBackAfterARebootOnAnOlderCopyIsAccepted(t *testing.T) {
 	require.True(t, ready, "the shards wait, although all three disks are complete")
 }
 
+func TestADiskThatIsPutBackAfterManyWrongFoldersIsAccepted(t *testing.T) {
+	t.Parallel()
+	isReadyAfter := func(wrongFolders int) (ready bool) {
+		w := simulate(t, plainPlan(1, 3), logs(), func(w *world) {
+			w.open()
+			w.awaitReady()
+			pair := w.nodes[:2]
+			w.startWaiters()
+			sound := w.exchangeDisks(record.Reboot, pair, []*inode{nil, nil})
+			for range wrongFolders - 1 {
+				w.sleep(3 * time.Second)
+				w.exchangeDisks(record.Kill, pair[1:], []*inode{nil})
+			}
+			for i, n := range pair {
+				w.sleep(3 * time.Second)
+				w.putBack(n, sound[i])
+			}
+			ready = w.eventually(30*time.Second, func() bool { return pair[0].ready() && pair[1].ready() })
+		})
+		require.Empty(t, w.failures)
+		return ready
+	}
+	require.True(t, isReadyAfter(4))
+	ready := isReadyAfter(5)
+	knownissue.Expect(t, "lost-disk-beside-reboot", func(t testing.TB) { require.True(t, ready, "the shards wait, although all three disks are complete") })
+}
+
 // The true disk has long since deleted the segments that the older copy has.
 func TestADiskThatIsPutBackAfterARebootOnAMuchOlderCopyKeepsEverything(t *testing.T) {
 	t.Parallel()
