@@ -10,4 +10,8 @@
 
 **Cost.** A node may count as ready for up to one tick longer after its shard has lost its leader.
 
-**Review.** Nobody else has yet attacked the fix.
+**Review.** Somebody who did not write the fix has attacked it, and found nothing.
+
+- A probe applies the same test of health as a tick, on the same loop. So the fix never causes a first answer of ready, and the 2 s always follow a moment of health.
+- A probe that is only excused does not renew the 2 s. In `TestProbesDoNotKeepANodeWithoutAMajorityReady`, a node that is probed every millisecond stops being ready within 4 s of losing both peers.
+- In `TestARollingRestartMayGoOnAtTheFirstAnswerOfReady`, each node is killed or rebooted in the millisecond in which the one before it first says that it is ready. That node was always verified and caught up, and every start succeeded.

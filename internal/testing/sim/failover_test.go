@@ -368,3 +368,41 @@ func TestANodeThatHasJustBecomeReadyStaysReadyThroughAnElection(t *testing.T) {
 		require.Empty(t, w.failures, "seed %d", seed)
 	}
 }
+
+// Each probe that finds a replica healthy renews the time for which an election is excused. No other probe may.
+func TestProbesDoNotKeepANodeWithoutAMajorityReady(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		underLoad(t, seed, func(w *world, _ *node) {
+			left := w.nodes[seed%3]
+			w.stopAll(record.Kill, w.others(left)...)
+			// A leader takes up to 1.6 s to notice, and the election is excused for 2 s.
+			for end := w.now + 4*time.Second; left.ready(); w.sleep(time.Millisecond) {
+				w.must(w.now < end, "%s is still ready", left)
+			}
+		})
+	})
+}
+
+// The next node is killed in the very millisecond in which the last one first says that it is ready.
+func TestARollingRestartMayGoOnAtTheFirstAnswerOfReady(t *testing.T) {
+	t.Parallel()
+	for _, stop := range []record.Kind{record.Kill, record.Reboot} {
+		eachSeed(t, string(stop), func(t *testing.T, seed uint64) {
+			mustHold(t, reliablePlan(seed, 3), func(w *world) {
+				for _, n := range slices.Concat(w.nodes, w.nodes) {
+					restart := w.stop(stop, n)
+					w.startThrough(w.others(n), 500*time.Millisecond)
+					shard := w.groups()[1].id
+					missed := w.others(n)[0].replica(shard).Applied
+					restart()
+					for end := w.now + time.Minute; !n.ready(); w.sleep(time.Millisecond) {
+						w.must(w.now < end, "%s is never ready", n)
+					}
+					r := n.replica(shard)
+					w.must(r.Verified && r.Applied >= missed, "%s is ready at entry %d of %d, verified: %t", n, r.Applied, missed, r.Verified)
+				}
+			})
+		})
+	}
+}
