@@ -12,4 +12,11 @@ Such a leader could also forget its term in a crash, and lead in it a second tim
 
 **Cost.** An election waits for the candidate's own sync even if both peers are quicker, as it always did with one of them down. If the candidate's disk has stalled, the shard has no leader until another replica campaigns.
 
-**Review.** Nobody else has yet attacked the fix.
+**Review.** Somebody who did not write the fix has attacked it, by reading the code unless a test is named. The fix held, but left a gap beside it.
+
+- `HardState` shows only batches that are durable. A candidate's term and vote are one change, batches are stored whole and in order, and a candidate appends nothing. So a durable term means a durable vote and log.
+- Each message is decoded into memory of its own, so the vote that is held back is no reused buffer.
+- A group has at most three voters, and its members never change. One vote that is held back is therefore enough, and an only replica receives none.
+- A transfer of the lead takes the same path, and is what the fix's test uses. Raft ignores a vote that has outlived its term or its candidacy. A candidate whose disk stalls does not keep the others from electing one of themselves.
+- Two replicas never elected a leader if one had a very slow disk. That was so before the fix too, and [is mended](2027-01-02-bug-slow-disk-no-leader.md).
+- The gap: a candidate could still [ask for votes with a log that was not durable](2027-01-02-bug-vote-for-a-lost-log.md). That is mended too.

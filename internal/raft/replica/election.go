@@ -26,7 +26,8 @@ import (
 // has been healthy for a while.
 //
 // Over a slow link, each step of an election is given the time of a round trip in addition. On a quick
-// network that is less than a tick, and changes nothing.
+// network that is less than a tick, and changes nothing. The same goes for the time that a slow disk takes
+// to store a vote.
 //
 // Ticks stop while the process does. So a node that wakes from a pause reads its messages before it
 // gives up on its leader.
@@ -35,6 +36,8 @@ const (
 	forgetTicks, campaignTicks = 9, 10
 	// ballotTicks is how long an election that is under way is left undisturbed.
 	ballotTicks = 3
+	// longestStoreTicks bounds the wait for a voter's disk, because one stall may have made it look far slower than it is.
+	longestStoreTicks = 100
 	// unfitAttempts is how many turns to campaign an unfit replica leaves to the others.
 	unfitAttempts = 3
 	// transferTicks spaces an unfit leader's attempts to transfer the lead.
@@ -56,6 +59,8 @@ type election struct {
 	attempts, attemptedAt int
 	// roundTrip is how many ticks the latest vote for this replica took to fetch, as the mesh has measured it.
 	roundTrip int
+	// voteTicks adds the time that the voter needs to store it. It is zero once another leader has been heard.
+	voteTicks int
 	// fit says that it was fit to lead at the last tick.
 	fit bool
 	// healthyTicks counts the ticks for which it has been a fit follower that keeps up.
@@ -76,6 +81,7 @@ func (e *election) preferred() bool { return e.place == 0 }
 func (e *election) onLeaderHeard() {
 	e.silence = 0
 	e.attempts = 0
+	e.voteTicks = 0
 	e.campaignAt = campaignTicks + e.place
 }
 
@@ -93,13 +99,18 @@ func (e *election) onDeposed(votedForOther bool) {
 // onBallot puts off a campaign that would disturb an election that is under way.
 func (e *election) onBallot() { e.campaignAt = max(e.campaignAt, e.silence+ballotTicks) }
 
-// onSupported gives a candidate the time to fetch the vote of a supporter that is so many ticks away, there and back.
-func (e *election) onSupported(roundTrip int) {
+// onSupported gives a candidate the time to fetch the vote of a supporter that is so many ticks away, there and back,
+// and needs so many to store it.
+func (e *election) onSupported(roundTrip, store int) {
 	e.roundTrip = roundTrip
-	if roundTrip > 0 {
-		e.campaignAt = max(e.campaignAt, e.silence+roundTrip+ballotTicks)
+	e.voteTicks = roundTrip + store
+	if e.voteTicks > 0 {
+		e.awaitVotes()
 	}
 }
+
+// awaitVotes puts off the next campaign until a vote that is asked for now can have come.
+func (e *election) awaitVotes() { e.campaignAt = max(e.campaignAt, e.silence+e.voteTicks+ballotTicks) }
 
 // onAttempt schedules the next turn to campaign, with a back-off and some ticks of jitter.
 func (e *election) onAttempt(jitter int) {
@@ -110,8 +121,8 @@ func (e *election) onAttempt(jitter int) {
 
 // goesBefore reports whether the replica has had its turn to campaign too lately for a rival's answer to have come,
 // and has an earlier place than that rival.
-func (e *election) goesBefore(rivalPlace, roundTrip int) bool {
-	return e.attempts > 0 && e.silence-e.attemptedAt <= 1+roundTrip && e.place < rivalPlace
+func (e *election) goesBefore(rivalPlace, answerTicks int) bool {
+	return e.attempts > 0 && e.silence-e.attemptedAt <= 1+answerTicks && e.place < rivalPlace
 }
 
 // ticksRaft reports whether a leader's Raft is to be ticked, so many ticks after its election.
@@ -206,6 +217,9 @@ func (rn *raftNode) campaign() {
 }
 
 func (rn *raftNode) tickFollower() {
+	if rn.leader == 0 && rn.log.HardState().GetTerm() < rn.term {
+		rn.election.awaitVotes() // Its own vote counts, for itself or for another, only once it is durable.
+	}
 	forgetLeader, campaign := rn.election.tickFollower()
 	if forgetLeader && rn.leader != 0 {
 		_ = rn.raft.ForgetLeader()
@@ -358,12 +372,15 @@ func (rn *raftNode) abdicate() {
 }
 
 // winsTieWith reports whether a pre-vote is to be withheld. Two replicas with equal logs that campaign at the
-// same moment would each grant the other's, and then each vote for itself.
+// same moment would each grant the other's, and then each vote for itself. Raft answers even a pre-vote only
+// after the next sync, so a slow disk on either side makes that moment longer.
 func (rn *raftNode) winsTieWith(preVote *raftpb.Message) bool {
 	last := rn.replica.last()
+	rival := preVote.GetFrom()
+	answerTicks := rn.ticksTo(rival) + ticksToStore(max(rn.host.reportedSyncTime(), rn.peerConditions[rival].syncTime))
 	return preVote.GetIndex() == last.Index && preVote.GetLogTerm() == last.Term &&
 		rn.raft.BasicStatus().RaftState == raft.StatePreCandidate &&
-		rn.election.goesBefore(slices.Index(rn.replica.Replicas, preVote.GetFrom()), rn.ticksTo(preVote.GetFrom()))
+		rn.election.goesBefore(slices.Index(rn.replica.Replicas, rival), answerTicks)
 }
 
 // awaits reports whether the replica is campaigning, and is at the step that an answer belongs to.
@@ -377,6 +394,10 @@ func (rn *raftNode) ticksTo(peer uint64) int {
 	roundTrip, _ := rn.host.Mesh.RoundTrip(peer)
 	return int(roundTrip / tick)
 }
+
+// ticksToStore returns how many whole ticks a replica may need to store a vote. That takes the write that is under way
+// and one more, and a third is allowed for because they vary.
+func ticksToStore(syncTime time.Duration) int { return min(int(3*syncTime/tick), longestStoreTicks) }
 
 // admitRaft records what a message says about its sender, and reports whether Raft should see it.
 func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
@@ -424,12 +445,12 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 		return rn.replica.recovery.MayVoteFor(recovery.Position{Index: m.GetIndex(), Term: m.GetLogTerm()})
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		if !m.GetReject() && rn.awaits(m.GetType()) {
-			rn.election.onSupported(rn.ticksTo(from))
+			rn.election.onSupported(rn.ticksTo(from), ticksToStore(rn.peerConditions[from].syncTime))
 			return !rn.holdsBackVote(m)
 		}
 	case raftpb.MsgTimeoutNow:
 		rn.election.onBallot()
-		rn.election.onSupported(rn.ticksTo(from))
+		rn.election.onSupported(rn.ticksTo(from), 0) // The leader's disk may have stalled, and its vote is seldom needed.
 		return rn.mayLead()
 	}
 	return true
@@ -453,4 +474,21 @@ func (rn *raftNode) countEarlyVote() {
 		rn.earlyVote = nil
 		_ = rn.raft.Step(m)
 	}
+}
+
+// requestVote sends a candidate's request once the log that it describes is durable. Otherwise the candidate could crash, lose that
+// log's end together with the term, campaign in the same term again, and count a vote that was given for entries which it lacks.
+func (rn *raftNode) requestVote(m *raftpb.Message) {
+	if last := rn.replica.last(); m.GetIndex() == last.Index && m.GetLogTerm() == last.Term {
+		rn.send(m, mesh.Immediate)
+		return
+	}
+	// The last entries may follow this message in Raft's output, and have yet to be given to the log.
+	rn.host.Loop.Post(func() {
+		rn.host.afterSync(func() {
+			if !rn.stopped {
+				rn.send(m, mesh.Immediate)
+			}
+		})
+	})
 }

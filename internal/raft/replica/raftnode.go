@@ -114,11 +114,13 @@ func (rn *raftNode) drain() {
 		}
 		rn.observe()
 		for _, m := range ready.Messages {
-			switch m.GetTo() {
-			case raft.LocalAppendThread:
+			switch {
+			case m.GetTo() == raft.LocalAppendThread:
 				rn.append(m)
-			case raft.LocalApplyThread:
+			case m.GetTo() == raft.LocalApplyThread:
 				rn.held = append(rn.held, m)
+			case m.GetType() == raftpb.MsgVote:
+				rn.requestVote(m)
 			default:
 				rn.send(m, priorityOf(m, len(ready.Entries) > 0))
 			}

@@ -143,3 +143,88 @@ func TestACandidateLeadsOnlyOnceItsOwnVoteIsDurable(t *testing.T) {
 		})
 	}
 }
+
+// With the leader dead, an election needs the slow replica's vote, which takes seconds to store. If one log is longer, only that
+// replica can win.
+func TestTwoReplicasElectALeaderAlthoughOneHasAVerySlowDisk(t *testing.T) {
+	t.Parallel()
+	for _, longerLog := range []string{"neither", "slow", "sound"} {
+		eachSeed(t, longerLog, func(t *testing.T, seed uint64) {
+			underLoad(t, seed, func(w *world, first *node) {
+				shard := w.groups()[1]
+				slow := shard.nodes[1+seed%2]
+				sound := shard.nodes[2-seed%2]
+				w.must(first.leads(shard.id), "%s does not lead", first)
+				if behind := map[string]*node{"slow": sound, "sound": slow}[longerLog]; behind != nil {
+					w.sever([]*node{first}, []*node{behind})
+					w.sleep(500 * time.Millisecond)
+				}
+				slow.slowSyncsFor(time.Second, time.Hour, w.now)
+				w.stop(record.Kill, first)
+				w.must(w.eventually(time.Minute, func() bool { return sound.leads(shard.id) }), "%s does not come to lead", sound)
+				term := sound.replica(shard.id).Term
+				w.sleep(10 * time.Second)
+				w.must(sound.leads(shard.id) && sound.replica(shard.id).Term == term, "%s does not keep the lead", sound)
+			})
+		})
+	}
+}
+
+// A slow replica's answers to pre-votes leave at the end of a sync, just when its own pre-vote counts. If it granted its rival's,
+// the two would become candidates at the same moment.
+func TestASlowDiskDoesNotSplitTheVote(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		underLoad(t, seed, func(w *world, first *node) {
+			shard := w.groups()[1]
+			slow := shard.nodes[1]
+			term := first.replica(shard.id).Term
+			// A leader that hears nobody steps down, and leaves its followers with equal logs.
+			w.cut(w.others(first), []*node{first})
+			w.must(w.eventually(5*time.Second, func() bool { return !first.leads(shard.id) }), "%s still leads", first)
+			slow.slowSyncsFor(2*time.Second, time.Hour, w.now)
+			w.sleep(100 * time.Millisecond)
+			w.stop(record.Kill, first)
+			elections := len(w.elections)
+			isOver := func() bool {
+				return slices.ContainsFunc(w.elections[elections:], func(e election) bool { return e.group == shard.id })
+			}
+			w.must(w.eventually(time.Minute, isOver), "nobody is elected")
+			// The winner may already have begun to pass the lead on.
+			w.must(slow.replica(shard.id).Term <= term+2, "the term has gone from %d to %d", term, slow.replica(shard.id).Term)
+		})
+	})
+}
+
+// A vote is given for the log that the request describes, so the candidate must not be able to lose that log's end.
+// Here the two others cannot reach each other, and both support a replica whose last entries are stuck on the way to its disk.
+func TestACandidateAsksForVotesOnlyOnceItsLogIsDurable(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		mustHold(t, reliablePlan(seed, 3), func(w *world) {
+			shard := w.groups()[1]
+			stalled := shard.nodes[0]
+			others := shard.nodes[1:]
+			w.pause(stalled, 2*time.Second)
+			w.sleep(3 * time.Second)
+			w.must(!stalled.leads(shard.id), "%s has taken the lead back too soon for this test", stalled)
+			term := stalled.replica(shard.id).Term
+			endWait := w.logWait("stalled", w.nodes)
+			stalled.slowSyncsFor(time.Hour, 15*time.Second, w.now)
+			w.startThrough(others, 500*time.Millisecond)
+			w.sleep(500 * time.Millisecond)
+			healOthers := w.sever(others[:1], others[1:])
+			healStalled := w.sever([]*node{stalled}, others)
+			w.sleep(2 * time.Second)
+			healStalled()
+			w.must(w.eventually(6*time.Second, func() bool { return stalled.replica(shard.id).Term > term }), "%s does not campaign", stalled)
+			w.sleep(2 * time.Second)
+			for _, n := range others {
+				w.must(n.replica(shard.id).Term == term, "%s was asked to vote for a log that is not durable", n)
+			}
+			w.must(w.eventually(time.Minute, func() bool { return stalled.leads(shard.id) }), "%s does not lead once its disk works", stalled)
+			healOthers()
+			endWait()
+		})
+	})
+}

@@ -1,0 +1,21 @@
+# With one replica dead, a slow disk kept the other two from electing a leader
+
+**How it showed.** In a review, a script killed a shard's leader and gave one follower a disk that took up to 2 s for an fsync. The shard had no leader for the minute that the script waited.
+If both disks were slow, fsyncs of up to 300 ms were enough. The code from before [the fix under review](2027-01-02-bug-leader-without-durable-term.md) did the same.
+
+**Cause.** A vote counts only once it is durable, but a replica began a new election after at most 1.1 s. So each vote came too late.
+A slow replica also answers pre-votes at the end of a sync, just when its own counts, so the two often became candidates together.
+
+**Fix.** There are three rules in `internal/raft/replica/election.go`. They only change when a replica campaigns or withholds a pre-vote, so they cannot break Raft's safety.
+
+- A replica does not campaign while its term is not durable.
+- A candidate waits for three of the sync times that its supporter has reported, but for at most 10 s.
+- The rule that breaks a tie between two replicas that campaign at once allows for the same time.
+
+**Test.** `TestTwoReplicasElectALeaderAlthoughOneHasAVerySlowDisk` in `internal/testing/sim/slow_leader_test.go` fails without either of the first two rules, and `TestASlowDiskDoesNotSplitTheVote` without the third.
+
+**Cost.** If a supporter's disk was slow and its vote is then lost, the candidate tries again up to 10 s later than before. The others may campaign meanwhile.
+An election on such a disk is still slow. In 84 runs each, the sound replica served after 3 to 6 s with fsyncs of up to 300 ms, after 7 to 30 s with up to 1 s, and after 16 to 60 s with up to 2 s.
+If every write to the log takes over 5 s, a vote can outlast the 10 s, and the election may still fail until the disk recovers or the third replica returns.
+
+**Review.** Nobody else has yet attacked the fix.

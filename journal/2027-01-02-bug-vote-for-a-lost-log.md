@@ -1,0 +1,15 @@
+# A candidate asked for votes with a log that it could still lose
+
+**How it showed.** It was found by reading, in the review of [another fix](2027-01-02-bug-leader-without-durable-term.md). A script shows the request, but no run has shown a loss.
+
+**Cause.** The pre-votes of the two others make a replica a candidate even while its last entries are on their way to its disk, and Raft sends its requests at once.
+After a crash it would have forgotten both those entries and the term. If a slow peer's answers to a pre-vote and to the request arrived only then, it could lead in that term without entries that were committed.
+
+**Fix.** A request for a vote leaves only once the log that it describes is durable (`requestVote` in `internal/raft/replica/election.go`).
+Holding back every request until the candidate's own vote is durable was tried too. It split many more votes on slow disks.
+
+**Test.** `TestACandidateAsksForVotesOnlyOnceItsLogIsDurable` in `internal/testing/sim/slow_leader_test.go` fails without the fix.
+
+**Cost.** Such an election waits for the candidate's sync and then for the voter's, where the two overlapped before. Other elections are unchanged.
+
+**Review.** Nobody else has yet attacked the fix.
