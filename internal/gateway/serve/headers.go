@@ -71,7 +71,8 @@ func (l headerListener) shakeHands(secured *tls.Conn) error {
 	}
 	if err != nil {
 		l.warnings.Do(func() {
-			l.rules.Logger.Warn("a TLS handshake failed", "client", secured.RemoteAddr().String(), "error", err)
+			// The error may quote kilobytes of what the client has sent.
+			l.rules.Logger.Warn("a TLS handshake failed", "client", secured.RemoteAddr().String(), "error", fmt.Sprintf("%.200v", err))
 		})
 	}
 	return err

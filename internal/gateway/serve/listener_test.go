@@ -182,3 +182,23 @@ func TestFailedHandshakesDoNotFillTheLog(t *testing.T) {
 	require.GreaterOrEqual(t, lines, firstWarnings)
 	require.LessOrEqual(t, lines, firstWarnings+int(time.Since(began)/time.Second))
 }
+
+// Go's error lists all the cipher suites that a client has offered.
+func TestAFailedHandshakeIsLoggedInAShortLine(t *testing.T) {
+	withCertificate := httptest.NewTLSServer(nil)
+	withCertificate.Close()
+	var log strings.Builder
+	rules := patient()
+	rules.TLS = &tls.Config{Certificates: withCertificate.TLS.Certificates}
+	rules.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	sized := func(text string) string { return string([]byte{byte(len(text) >> 8), byte(len(text))}) + text }
+	// A greeting in TLS 1.2 has a random number, no session, 4,000 unknown suites and no compression.
+	greeting := "\x03\x03" + strings.Repeat("r", 32) + "\x00" + sized(strings.Repeat("\xab\xcd", 4000)) + "\x01\x00"
+	server, client := net.Pipe()
+	defer client.Close()
+	go io.WriteString(client, "\x16\x03\x01"+sized("\x01\x00"+sized(greeting)))
+	go io.Copy(io.Discard, client)
+	require.Error(t, newHeaderListener(nil, rules).shakeHands(tls.Server(server, rules.TLS)))
+	require.True(t, strings.Contains(log.String(), "no cipher suite"))
+	require.Less(t, log.Len(), 500)
+}
