@@ -1,5 +1,5 @@
 // This is the one module that knows form-js. It is loaded with the first form.
-import { Form } from "@bpmn-io/form-js-viewer";
+import { Checklist, Form, Taglist } from "@bpmn-io/form-js-viewer";
 import { Draft, forFormJS, isSame, valueAt, type Path } from "./draft";
 import type { Variables } from "./replies";
 
@@ -21,6 +21,12 @@ interface Field {
 interface ListChange {
   dataPath: Path;
   index: number;
+}
+
+// If a list's options are computed, form-js gives it any value, and then fails on one that is no list, such as null.
+for (const { config } of [Checklist, Taglist]) {
+  const sanitize = config.sanitizeValue;
+  config.sanitizeValue = (field) => (Array.isArray(field.value) ? sanitize(field) : []);
 }
 
 /** exactNumber returns a typed number with all its digits, if it has more than a float is sure to hold. */

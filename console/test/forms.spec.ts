@@ -249,3 +249,15 @@ test("a stored item that a list of options offers only later can be removed", as
   await page.getByLabel("visa", { exact: true }).uncheck();
   expect(await complete(page, programs, key)).toEqual({ abroad: "true", papers: '["note","permit"]' });
 });
+
+test("a list with computed options can be filled in although its variable is no list", async ({ page, programs }) => {
+  const fields = [
+    { type: "checklist", key: "papers", label: "Papers", valuesExpression: '=["visa"]' },
+    { type: "checklist", key: "seals", label: "Seals", valuesExpression: '=["wax"]' },
+    { type: "taglist", key: "ports", label: "Ports", valuesExpression: '=["Oslo"]' },
+    { type: "taglist", key: "berths", label: "Berths", valuesExpression: '=["north"]' },
+  ];
+  const key = await openTask(page, programs, "nolist", fields, '{"papers": null, "seals": "tape", "ports": null, "berths": 7}');
+  await page.getByLabel("visa", { exact: true }).check();
+  expect(await complete(page, programs, key)).toEqual({ papers: '["visa"]', seals: '"tape"', ports: "null", berths: "7" });
+});
