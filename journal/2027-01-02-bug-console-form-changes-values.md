@@ -17,3 +17,5 @@ A checklist or tag list that the user did change still dropped the items that it
 A fourth tried checklists in a browser with duplicates, numbers, objects, nested keys, rows of a list and options that change. A stored item that was offered only later could not be removed. That is mended, and "a stored item that a list of options offers only later…" fails without the mend.
 Such an item still appears without a tick. It is kept, like any value that the user has not touched, until the user ticks it and clears it again.
 The missing tick is misleading but breaks no promise, since the form still stores only what the user changes, and [the console's page](../docs/console.md) warns of it.
+A fifth saw the last test fail without its mend, and tried 18 cases of such items in a browser: long numbers, duplicates, nested keys, rows, hidden fields, tag lists and options that are withdrawn again. All held, but for another fault.
+If a list's options were computed and its variable was no list, such as null, it could not be ticked or the form was not drawn. It now starts empty, and "a list with computed options can be filled in…" fails without that. Nobody else has yet attacked that mend.

@@ -4,10 +4,11 @@
 
 **Cause.** Each failed handshake was logged.
 
-**Fix.** After the first twenty, a node logs at most one a second.
+**Fix.** After the first twenty, a node logs at most one a second, with the first 200 characters of the error.
 
 **Test.** `TestFailedHandshakesDoNotFillTheLog` in `internal/gateway/serve/listener_test.go` fails without the limit. The same floods now leave 39 warnings.
 
 **Cost.** During a flood, the log may not name a client whose certificates are wrong.
 
-**Review.** Nobody else has attacked this fix.
+**Review.** A second person saw the test fail without the limit, and read the gateways and the peers' port for other lines that a stranger can cause. There is none above the debug level that is not limited.
+But a greeting with 4,000 cipher suites made a line of 20 KB, which is 1.7 GB a day. The error is now cut short, and `TestAFailedHandshakeIsLoggedInAShortLine` fails without that.

@@ -20,3 +20,6 @@ Such a leader could also forget its term in a crash, and lead in it a second tim
 - A transfer of the lead takes the same path, and is what the fix's test uses. Raft ignores a vote that has outlived its term or its candidacy. A candidate whose disk stalls does not keep the others from electing one of themselves.
 - Two replicas never elected a leader if one had a very slow disk. That was so before the fix too, and [is mended](2027-01-02-bug-slow-disk-no-leader.md).
 - The gap: a candidate could still [ask for votes with a log that was not durable](2027-01-02-bug-vote-for-a-lost-log.md). That is mended too.
+
+A further reviewer saw the test fail without the fix, on the code from before those two mends. In 80 simulated runs the slow candidate, or all nodes, lost power up to 2.25 s after it had campaigned. No start was lost, and no operator was needed.
+With one slow or stalled disk of three, a shard had no leader for at most 1.4 s after a transfer, a pause or a restart of all, and for 2.4 s without the fix.

@@ -15,3 +15,5 @@
 - A probe applies the same test of health as a tick, on the same loop. So the fix never causes a first answer of ready, and the 2 s always follow a moment of health.
 - A probe that is only excused does not renew the 2 s. In `TestProbesDoNotKeepANodeWithoutAMajorityReady`, a node that is probed every millisecond stops being ready within 4 s of losing both peers.
 - In `TestARollingRestartMayGoOnAtTheFirstAnswerOfReady`, each node is killed or rebooted in the millisecond in which the one before it first says that it is ready. That node was always verified and caught up, and every start succeeded.
+
+A further reviewer saw the test fail without the fix, and probed a node every 2 ms while its two peers were dead or cut off. In 60 simulated runs it stayed ready for at most 2.9 s, as it did without the fix.

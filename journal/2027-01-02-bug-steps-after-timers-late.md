@@ -14,3 +14,5 @@ A deadline around postponed steps fires only after them. To cut them off would c
 **Test.** `TestTheCostlyStepsAfterAStormOfTimersRunInTime` and `TestADeadlineAroundPostponedStepsFiresInTime` in `internal/shard/known_issues_test.go` are expected to fail.
 
 **Cost.** None.
+
+**Review.** The gauge has [its own review](2027-01-02-bug-postponed-lateness-unseen.md). No attack on the refusal of starts is recorded here.

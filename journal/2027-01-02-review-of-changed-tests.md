@@ -111,4 +111,15 @@ These are the verdicts on the changes from `8fdeb62` to `8478fee`. The reviewer 
 A further reviewer reached the same verdicts on the tests of waiting connections, of the loop on low disks, of the outage and of the hidden deployment. Both cases of the last pass if the partition heals before the publications, so they fail for the reason given.
 
 The simulation itself had a flaw. After the folders have been swapped, a disk has the files of several members, and the simulation took the first for the node's own. So seed 7100401 of `TestRandomModels` found rows in a store that
-nobody used, and a fault could damage the end of a log that nobody read. It now looks for the member's own files, and `TestNodesOnEachOthersFoldersWait` checks that. No second person has checked this change.
+nobody used, and a fault could damage the end of a log that nobody read. It now looks for the member's own files, and `TestNodesOnEachOthersFoldersWait` checks that.
+
+## After the last changes
+
+These are the verdicts on the changes from `b01bd91` to `f3e1d67`. The reviewer wrote none of them, and read each line that they remove from a test or a checker.
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| The simulation's `openStore` and `damageEndOfLog`, and their callers | They take the folder of the node's own member, and the first folder only if the running nodes' catalog names none that the disk has. | Stricter. With one folder nothing changes, and with several the check and the damage now reach the files in use. No assertion, limit or seed changed, and no random number is drawn. While all nodes are down, the first folder is still taken. |
+| `verify`, `unacknowledged-wait` | The excuse has gone. | Stricter. What remains is exactly the first judgement of before, and a new case demands the violation. |
+| `TestAReportNamesTheKnownIssuesThatItHasMet` | It lost that issue, and was left with one. | **Looser,** since it no longer showed that each violation is put down to its own issue. **Restored** with `lossy-leader-stays` as the second. |
+| `TestAClientThatIsDisplacedBeforeItsRequestIsRefused` | It calls the listener's new constructor. | As strict. |

@@ -125,8 +125,10 @@ func TestAReportNamesTheKnownIssuesThatItHasMet(t *testing.T) {
 	s := clean()
 	fireLate(s)
 	slowPair(700 * time.Millisecond)(s)
+	s.call("too late").Status = 504
+	slowLink(29_000, 31_000, 0, "b")(s)
 	report := Check(s.Record)
-	require.Equal(t, map[string]map[string]int{slowPairLate: {"timer-within-5s": 1}}, report.KnownIssues)
+	require.Equal(t, map[string]map[string]int{slowPairLate: {"timer-within-5s": 1}, lossyLeaderStays: {"failover-ridden-out": 1}}, report.KnownIssues)
 	require.Contains(t, report.String(), "Put down to the known issue slow-pair-late: 1 of timer-within-5s")
 }
 
