@@ -5,7 +5,7 @@
 **Cause.** The inbox is drained when a task or a catch event is entered, or else when all paths have run. A loop that waits for nothing does neither.
 
 **Fix.** At a turn of a loop, each step takes one message from the inbox whose wait has been open for 30 s, if 50,000 events have been journalled since both were there (`internal/process/message.go`).
-If a path without a loop is still running, or a result is postponed, the message joins the backlog. That leaves 32 steps to the path of the message before it.
+If anything besides that loop may be running, or a result is postponed, the message joins the backlog. That leaves 32 steps to the path of the message before it.
 
 **Test.** `TestAnEndlessLoopDoesNotKeepAMessageInTheInbox` in `internal/process/interruption_test.go` fails without the fix, and `TestAnOverdueMessageLeavesThePathOfTheOneBeforeItItsVariables` without the backlog.
 
@@ -14,4 +14,7 @@ So does the path of an earlier message that needs more than those 32 steps, whic
 A step of a looping instance with messages in its inbox looks through its waits once.
 
 **Review.** A second person saw the test fail without the fix, and ran seven kinds of endless loop, with and without an interrupting message and a suspension. A copy that was restored before each step took the same steps, with the same work.
-The fix had caused a new bug: it took a message in every step, so a path of eight elements could read the next message's variables. The second person added the backlog, which nobody else has yet attacked.
+The fix had caused a new bug: it took a message in every step, so a path of eight elements could read the next message's variables. The second person added the backlog.
+A third saw its test fail without it, and put loops, multi-instance activities and an interrupting message on the messages' paths, beside four kinds of endless loop and with a restore before each step.
+A short loop on a message's path passed for the endless one, and read the next message's variables after one step. That is mended, and `TestAnOverdueMessageDoesNotTakeAShortLoopForTheEndlessOne` fails without the mend, which nobody else has yet attacked.
+By the code, a short loop still passes for the long one if that ends in just that step. A scope also [took a message that came after its interruption](2027-01-02-bug-interrupted-scope-takes-later-message.md).

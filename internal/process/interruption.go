@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -152,7 +153,7 @@ func (r *Runner) closeIfDoomed(w *Wait, happened bool) {
 	}
 }
 
-// doomedSince returns the version of the first interruption that will end t's wait for an element, or zero.
+// doomedSince returns the version at which the first interruption came that will end t's wait for an element, or zero.
 // With t's own element, it asks about t's work.
 func (inst *Instance) doomedSince(t *token, element *bpmn.Element) (version uint64) {
 	// Canceling listeners outlast a termination, and the root's own wait is the pause.
@@ -162,12 +163,27 @@ func (inst *Instance) doomedSince(t *token, element *bpmn.Element) (version uint
 	for scope := t; scope != nil; scope = scope.parent {
 		for _, p := range inst.backlog.interruptions[scope.id] {
 			spared := scope == t && p.element.Kind == bpmn.StartEvent && element.Kind == bpmn.BoundaryEvent
-			if !spared && (version == 0 || p.version < version) && inst.mayBeInterrupted(scope, p.element) {
-				version = p.version
+			if came := inst.cameAt(p); !spared && (version == 0 || came < version) && inst.mayBeInterrupted(scope, p.element) {
+				version = came
 			}
 		}
 	}
 	return version
+}
+
+// cameAt returns the version at which an interruption reached the instance. A message may have been in the inbox
+// before its scope began, and the messages behind it there come after the interruption.
+func (inst *Instance) cameAt(p postponed) uint64 {
+	if !p.isMessage() {
+		return p.version
+	}
+	messages := inst.inbox[p.interruption.inboxName()]
+	// A published message that is postponed as it arrives need not be the first of its name.
+	_, arrivedThen := slices.BinarySearchFunc(messages, p.version-1, func(m inboxMessage, version uint64) int { return cmp.Compare(m.version, version) })
+	if len(messages) == 0 || p.interruption.published && arrivedThen {
+		return p.version
+	}
+	return min(p.version, messages[0].version)
 }
 
 func (inst *Instance) isDoomed(t *token) bool { return inst.doomedSince(t, t.element) != 0 }

@@ -595,3 +595,126 @@ func TestAnOverdueMessageLeavesThePathOfTheOneBeforeItItsVariables(t *testing.T)
 		require.Equal(t, `["Leeds","Hull","Kiel"]`, h.route())
 	}
 }
+
+func TestAnOverdueMessageDoesNotTakeAShortLoopForTheEndlessOne(t *testing.T) {
+	const spin = "gate: serviceTask; job gate\ntrip: subProcess\n  spin: task\n  again: task\n  more: task\n  inner-start -> spin -> again -> more -> spin"
+	h, _ := started(t, spin+strings.Replace(scansOnTrip, "scan -> log", `
+zero: scriptTask; script n =0
+add: scriptTask; script n =n + 1
+enough: exclusiveGateway
+scan -> zero -> add -> enough
+enough -> add if =n < 300
+enough -> log by default`, 1), `{"route":[]}`)
+	h.scanThrice()
+	h.quickly(end(h.waitAt("gate"), nil))
+	h.spinFor(200)
+	require.Equal(t, `["Leeds","Hull","Kiel"]`, h.route())
+}
+
+// spinFor lets a paused instance take at most so many steps, two a second.
+func (h *harness) spinFor(steps int) {
+	for ; steps > 0 && h.live.paused(); steps-- {
+		h.now += 500
+		h.runner.FireTimer(h.live, Cause{Time: h.now}, h.live.pause.ID)
+	}
+}
+
+// All three messages are in the inbox before the scope begins. The last is for the wait that follows the interruption.
+func TestAScopeTakesNoMessageFromTheInboxThatCameAfterItsInterruption(t *testing.T) {
+	const work = "work: serviceTask; job work\n  inner-start -> work"
+	for name, c := range map[string]struct{ inside, price string }{
+		"without a pause":        {work, "task"},
+		"behind a decision":      {work, decideDepot},
+		"beside an endless loop": {"spin: task\n  inner-start -> spin -> spin", "task; each x =for i in 1..2000 return i; sequential"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, _ := started(t, "gate: serviceTask; job gate\ntrip: subProcess\n  "+c.inside+"\nprice: "+c.price+logDepot+`
+scan: boundaryEvent; on trip; message scan k; non-interrupting
+stop: boundaryEvent; on trip; message stop k
+later: receiveTask; message scan k
+found: scriptTask; script route =append(route, "found in " + depot)
+start -> gate -> trip
+scan -> price -> log
+stop -> later -> found`, `{"route":[]}`)
+			h.must(send("scan", `{"depot":"Leeds"}`))
+			h.must(send("stop", ""))
+			h.must(send("scan", `{"depot":"Hull"}`))
+			h.quickly(end(h.waitAt("gate"), nil))
+			h.spinFor(400)
+			h.answerAll()
+			require.Equal(t, `["Leeds","found in Hull"]`, h.route())
+			require.Equal(t, api.State_COMPLETED, h.live.State)
+		})
+	}
+}
+
+// While the first reply's path waits for its decision, the scan is postponed. That path then takes the second reply at once.
+func TestADecisionDoesNotChangeTheOrderOfMessagesInTheInbox(t *testing.T) {
+	route := func(price string) string {
+		h, _ := started(t, `
+gate: serviceTask; job gate
+trip: subProcess
+  reply: receiveTask; message reply k
+  price: `+price+`
+  note: scriptTask; script route =append(route, depot)
+  inner-start -> reply -> price -> note -> reply`+scansOnTrip, `{"route":[]}`)
+		h.must(send("reply", `{"depot":"Leeds"}`))
+		h.must(send("scan", `{"depot":"Hull"}`))
+		h.must(send("reply", `{"depot":"Kiel"}`))
+		h.must(end(h.waitAt("gate"), nil))
+		h.answerAll()
+		return h.route()
+	}
+	require.Equal(t, `["Leeds","Hull","Kiel"]`, route("task"))
+	decided := route(decideDepot)
+	knownissue.Expect(t, "decision-reorders-inbox", func(t testing.TB) { require.Equal(t, `["Leeds","Hull","Kiel"]`, decided) })
+}
+
+func TestAMessageInTheInboxBeatsItsTimerWhileAnotherPathWaitsForADecision(t *testing.T) {
+	h, _ := started(t, "gate: serviceTask; job gate\nprice: "+decideDepot+`
+reply: receiveTask; message reply k
+late: boundaryEvent; on reply; duration PT1S
+log: scriptTask; script route =["replied"]
+fork: parallelGateway
+start -> gate -> fork -> price
+fork -> reply -> log`, `{"route":[]}`)
+	h.must(send("reply", ""))
+	h.must(end(h.waitAt("gate"), nil))
+	if at := slices.IndexFunc(h.live.waits, func(w *Wait) bool { return w.element.ID == "late" }); at >= 0 {
+		h.now += 2000
+		h.must(end(h.live.waits[at], nil))
+	}
+	h.answerAll()
+	require.Equal(t, `["replied"]`, h.route())
+}
+
+// The published message comes too late for the first scope, and waits in the inbox for the second.
+func TestAScopeTakesNoMessageFromTheInboxThatCameAfterAPublishedInterruption(t *testing.T) {
+	for _, price := range []string{"task", decideDepot} {
+		h, _ := started(t, `
+first: subProcess
+  pack: serviceTask; job pack
+  pack-start: startEvent
+  packed: task
+  pack-start -> pack -> packed
+early: boundaryEvent; on first; message stop k
+trip: subProcess
+  work: serviceTask; job work
+  trip-start: startEvent
+  trip-start -> work
+price: `+price+logDepot+`
+scan: boundaryEvent; on trip; message scan k; non-interrupting
+stop: boundaryEvent; on trip; message stop k
+start -> first -> trip
+scan -> price -> log`, `{"route":[]}`)
+		h.must(suspend(false))
+		h.must(end(h.waitAt("pack"), nil))
+		h.must(send("scan", `{"depot":"Leeds"}`))
+		h.must(end(h.waitAt("early"), nil))
+		h.must(send("scan", `{"depot":"Hull"}`))
+		h.must(suspend(true))
+		h.answerAll()
+		require.Equal(t, `["Leeds"]`, h.route(), price)
+		require.Equal(t, api.State_COMPLETED, h.live.State)
+	}
+}

@@ -126,14 +126,19 @@ func (r *Runner) isAtTurnOfLoop() bool {
 	return len(r.inst.arrivals) > 0 && r.inst.arrivals[0].flow.Target.Recurs || r.areConditionsSpinning()
 }
 
+// hasWorkBesideLoop reports, at a turn of a loop, whether anything else may be running. A second loop may be a short one.
+func (r *Runner) hasWorkBesideLoop() bool {
+	paths := len(r.inst.arrivals)
+	return paths > 1 || paths == 1 && (r.areConditionsSpinning() || r.conditions.outstanding())
+}
+
 func (r *Runner) takeOverdueFromInbox() {
 	r.inboxMayBeOverdue = false
 	inst := r.inst
 	w, name, m := r.nextFromInbox()
 	if w != nil && inst.Version-max(w.ID, m.version) >= maxEventsBeforeInbox && r.now-max(w.OpenedAt, inst.resumedAt) >= patienceOfOtherEvents {
 		// The path of the message before it may still be running. The backlog leaves that some steps.
-		r.work += len(inst.arrivals) / tokensPerWork
-		r.behind = inst.HasBacklog() || slices.ContainsFunc(inst.arrivals, func(a arrival) bool { return !a.flow.Target.Recurs })
+		r.behind = inst.HasBacklog() || r.hasWorkBesideLoop()
 		r.takeFromInbox(w, name, *m)
 		r.behind = false
 	}
