@@ -2,8 +2,6 @@
 
 **How it showed.** Seed 259 of `TestSeeds` broke `failover-ridden-out` once a slow replica no longer [excused its whole shard](2027-01-02-stricter-verify.md). For 10 s, one node lost 40% of its frames, and half of the rest took up to a second.
 It kept the lead, and writes through healthy nodes got 504. With such links at a leader for 20 s, 30 of 40 scripted runs had a 504, and none broke another rule.
-Links that are down for half the time, in spells of up to 200 ms, do the same more rarely. At `f3e1d67`, `TestALeaderThatFlapsFastStillAnswers` failed at one of 48 new seeds, 8100000, where one publication got 504.
-That had to [ask every shard](2027-01-02-bug-early-message-needs-all-shards.md), and its three exchanges took 5.2, 0.8 and over 1 s. In the other runs the slowest such publications took 6 to 6.9 s, so the margin is thin.
 
 **Cause.** Enough heartbeats get through that nobody campaigns. A leader [gives up the lead](2027-01-01-slow-links.md) when its shortest round trips are long, and some of these are still short.
 

@@ -104,7 +104,8 @@ func (f *horizonFinder) ask(slots keys.Range, q *record.HorizonQuery, done func(
 	slots.Last = min(slots.Last, f.catalog.Map().Owner(slots.First).LastSlot)
 	f.router.Send(&router.Request{
 		To: router.Slot(slots.First), Body: marshal(&record.Command{HorizonQuery: q}), Deadline: f.runtime.Now() + gatherTimeout,
-		Done: func(reply *wire.Reply) { done(slots, reply.GetReceipt().GetHorizon()) },
+		InDoubt: true, // A query may be answered any number of times.
+		Done:    func(reply *wire.Reply) { done(slots, reply.GetReceipt().GetHorizon()) },
 	})
 	return slots
 }

@@ -26,7 +26,8 @@ func (n *shardNode) Deliver(slot uint32, binding *record.Binding, command []byte
 		n.loop.Post((&boundEnvelope{n, slot, binding, command, done}).lookUp)
 		return
 	}
-	req := &router.Request{To: router.Slot(slot), Body: command, Done: func(reply *wire.Reply) {
+	// An envelope is sent until it is confirmed, so doubt costs it nothing.
+	req := &router.Request{To: router.Slot(slot), Body: command, InDoubt: true, Done: func(reply *wire.Reply) {
 		if reply != nil && reply.Status == wire.Reply_DONE {
 			done(reply.Receipt, shardhost.Logged)
 		} else {

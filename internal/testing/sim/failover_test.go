@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -74,6 +76,55 @@ func TestALeaderThatFlapsFastStillAnswers(t *testing.T) {
 			w.flapWithin(200*time.Millisecond, w.byAddress[w.layout().Address(w.layout().Shards[0].Leader)], p.length)
 		})
 	})
+}
+
+// No request itself crosses the link that fails. The router leaves a write alone for half a second if a copy could
+// turn its refusal into a doubt, but nobody is told of the refusal of an envelope or of a query for horizons.
+func TestALostEnvelopeOrQueryIsSentAgainAtOnce(t *testing.T) {
+	t.Parallel()
+	lose := func(w *world, a, b *node, request func() *api.Request) {
+		heal := w.sever([]*node{a}, []*node{b})
+		w.meanwhile(0, func() {
+			w.sleep(100 * time.Millisecond)
+			heal()
+		})
+		all(w, make([]int, 30), func(int) {
+			began := w.now
+			_, response := w.exchange(w.nodes[0], request())
+			w.must(response.GetCode() == api.Code_OK && w.now-began < 500*time.Millisecond, "a request got %v after %s", response, w.now-began)
+		})
+	}
+	for name, script := range map[string]func(*world){
+		"envelope": func(w *world) {
+			lose(w, w.nodes[1], w.nodes[2], func() *api.Request {
+				variables := fmt.Appendf(nil, `{"box":%q}`, w.fresh("box"))
+				return &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "payee", Variables: variables}}}
+			})
+		},
+		"query": func(w *world) {
+			lose(w, w.nodes[0], w.nodes[1], func() *api.Request {
+				for {
+					if box := w.fresh("box"); w.nodes[0].leads(w.shardOfBox(box).id) {
+						return publication("paid", box, time.Hour)
+					}
+				}
+			})
+		},
+	} {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			w := simulate(t, reliablePlan(seed, 3), logs(), func(w *world) {
+				w.open()
+				w.awaitReady()
+				w.deploy(sketched("payee", "wait: receiveTask; message paid =box\nstart -> wait"))
+				for range 30 {
+					w.startWith("payee", fmt.Sprintf(`{"box":%q}`, w.fresh("box")))
+				}
+				w.sleep(15 * time.Second)
+				script(w)
+			})
+			require.Empty(t, w.failures)
+		})
+	}
 }
 
 func TestAHandOverIsNotUndone(t *testing.T) {

@@ -49,7 +49,8 @@ type Request struct {
 	Body []byte
 	// Done runs on the router's loop. The reply is nil if none came in time.
 	Done func(*wire.Reply)
-	// InDoubt says that an attempt other than the one answered may take effect.
+	// InDoubt says that an attempt other than the one answered may take effect. A caller that has no use for a certain
+	// refusal sets it from the start, so that a lost frame is sent again at once; see copies.go.
 	InDoubt bool
 	// WasInDoubt says that the reply has settled such a doubt, so that it may be the answer to a repeat.
 	WasInDoubt bool
