@@ -6,11 +6,13 @@
 
 **Fix.** Every node hears of the order [before it takes effect](2027-01-02-bug-recover-strands-absent-nodes.md), and so begins its next term as the catalog's leader with that news. The catalog then skips between 32,768 and 65,535 keys of definitions, decisions and forms, before it makes any other change. See `cluster/catalog/lost_changes.go`.
 
-**Still open.** The news is kept in memory and repeated by gossip, and a leader logs the start of its term only together with its first command. So no keys are skipped if all nodes restart at once before the catalog has had anything to write (`recovered-catalog-forgets-skip`).
-That is soon if a shard is recovered too, and can be long otherwise. A mend would keep the news on disk, which changes a format and was not built. `TestARecoveredCatalogUsesNoKeyAgainAlthoughAllNodesRestart` in `internal/testing/sim/recover_test.go` is expected to fail.
+At first the news was kept only in memory, and a leader logs the start of its term only together with its first command. So no keys were skipped if all nodes restarted before the catalog had had anything to write.
+Now each node saves the news as an empty file, `catalog/lost-after-VERSION`, and reads it when it starts. The order takes effect only once every node that answers, and the one that was given the order, has synced that file.
+A node that the order gives up may not have the file. It has to be wiped, and then gets the news together with its copy of the catalog.
 
 **Test.** `TestARecoveredCatalogUsesNoKeyOfALostDeployment` in `internal/testing/sim/recover_test.go` fails without the fix.
+`TestARecoveredCatalogUsesNoKeyAgainAlthoughAllNodesRestart` kills or reboots all nodes at 14 times from 0 to 5 s after the order, and fails without the file. `TestTheCatalogAcceptsNoLossUntilEveryNodeHasSavedTheNews` fails if the order does not wait for it.
 
-**Cost.** New fields in gossip and in the catalog. If a second loss takes the skip too, the two ranges are [apart only by chance](2027-01-02-bug-two-restores-share-keys.md).
+**Cost.** New fields in gossip and in the catalog, and a new file. The order takes one more round of 200 ms. It is refused, and must be repeated, while a node that answers cannot sync the file within 2 s. If a second loss takes the skip too, the two ranges are [apart only by chance](2027-01-02-bug-two-restores-share-keys.md).
 
-**Review.** A second person saw the test fail without the fix. With 24 timings, they restarted each pair of the three nodes between 0 and 600 ms after the order. No key was used again.
+**Review.** A second person saw the test fail without the fix. With 24 timings, they restarted each pair of the three nodes between 0 and 600 ms after the order. No key was used again. That was before the news was kept on disk.

@@ -79,7 +79,7 @@ func (l *losses) acceptForCatalog(group *record.Placement, wait replica.Wait, go
 			done(nil, fmt.Errorf("nodes %v do not answer, and may have changes that the catalog has lost: "+
 				"bring them back, or name them with --gone to give up all that they hold", unnamed))
 		case len(differing) > 0:
-			done(nil, fmt.Errorf("nodes %v are still exchanging changes of the catalog with this one: try again", differing))
+			done(nil, fmt.Errorf("nodes %v are still exchanging changes of the catalog, or have not saved this order yet: try again", differing))
 		case now.Reason != wait.Reason:
 			done(nil, fmt.Errorf("the wait has changed, and this replica now %s", now.Reason))
 		default:

@@ -67,8 +67,6 @@ type Gossip struct {
 	awaitedBy map[uint64]uint64
 	waits     []*versionWait
 	canvasses []*canvass
-	// lostAfter is the version of the latest canvass that the node has heard of, or zero.
-	lostAfter uint64
 
 	// refreshing says that a query to the catalog is in flight. next has the callers of Refresh
 	// that came after it was sent, and so need another.
@@ -96,15 +94,13 @@ func NewGossip(config GossipConfig) *Gossip {
 	g := &Gossip{GossipConfig: config, versions: map[uint64]uint64{}, unrecognized: map[uint64]uint64{}, awaitedBy: map[uint64]uint64{}}
 	mesh.Handle(g.Mesh, mesh.Gossip, g.receive)
 	g.Cache.Watch(g.saved)
+	g.Cache.loss.changed = g.TermStartChanged
 	loop.Every(g.Loop, gossipEvery, g.tick)
 	return g
 }
 
 func (g *Gossip) send(node uint64, priority mesh.Priority, gossip *wire.Gossip) {
 	gossip.Unrecognized = !g.recognized()
-	if g.lostAfter >= g.Cache.Map().lastSkip {
-		gossip.LostAfter = g.lostAfter
-	}
 	g.Mesh.Send(node, mesh.Gossip, priority, gossip)
 }
 
@@ -149,7 +145,7 @@ func (g *Gossip) receive(from uint64, gossip *wire.Gossip) {
 	}
 	g.versions[from] = gossip.Version
 	g.noteRecognition(from, gossip.Version, !gossip.Unrecognized)
-	g.expectLoss(gossip.LostAfter)
+	g.Cache.expectLoss(gossip.LostAfter)
 	g.handleNonce(from, gossip)
 	switch mine := g.Cache.Map().Version(); {
 	case gossip.Confirms:

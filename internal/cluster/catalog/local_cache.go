@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -47,6 +48,7 @@ type LocalCache struct {
 	accepted summary
 	watchers []func()
 	marks    marks
+	loss     lossNews
 
 	recent       fileCache
 	pagesWaiting int
@@ -85,19 +87,25 @@ func OpenLocalCache(fs vfs.FS, dir string, fileBytes int, control loop.Loop, run
 		c.spared = foundingLength(changes[0])
 	}
 	c.restoreSpared()
-	var err error
-	c.lastFile, err = c.findLastFile()
-	return c, err
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	c.lastFile = lastVersionNamed(names, "")
+	// This saves the news again, since the node may have stopped before it had synced the file.
+	c.expectLoss(lastVersionNamed(names, lossFilePrefix))
+	return c, nil
 }
 
-func (c *LocalCache) findLastFile() (last uint64, err error) {
-	names, err := c.fs.List(c.dir)
+// lastVersionNamed returns the highest version that follows the prefix in one of the names, or zero.
+func lastVersionNamed(names []string, prefix string) (last uint64) {
 	for _, name := range names {
-		if version, err := strconv.ParseUint(name, 10, 64); err == nil {
+		digits, found := strings.CutPrefix(name, prefix)
+		if version, err := strconv.ParseUint(digits, 10, 64); found && err == nil {
 			last = max(last, version)
 		}
 	}
-	return last, err
+	return last
 }
 
 // restoreSpared replaces each missing or damaged file of a founding change from its twin.
@@ -204,7 +212,11 @@ func (c *LocalCache) publish(after uint64, changes []*record.Change) {
 // versionMessage returns gossip that states the cache's version and has no changes.
 func (c *LocalCache) versionMessage() *wire.Gossip {
 	m := c.Map()
-	return &wire.Gossip{Version: m.Version(), Catalog: m.Catalog.GetId(), ChangeId: m.changeID(m.Version())}
+	gossip := &wire.Gossip{Version: m.Version(), Catalog: m.Catalog.GetId(), ChangeId: m.changeID(m.Version())}
+	if c.loss.after >= m.lastSkip {
+		gossip.LostAfter = c.loss.after
+	}
+	return gossip
 }
 
 // pageAfter passes send gossip with the cache's version and one page of the changes that follow a

@@ -2,13 +2,18 @@ package catalog
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/storage/folder"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
@@ -27,24 +32,55 @@ import (
 //  4. A change that only the nodes given up had is lost, and its version is used again. Each change has an
 //     id and names the one before it, so no cache ever joins the two histories.
 //  5. Nodes whose ids differ each ask the catalog, and the one that is wrong stops.
-//  6. Clients and shards may still have the keys that such a change handed out. Every node hears of the loss in
-//     step 1, so the leader's term begins with that too, and the catalog skips keys once it has all the changes.
+//  6. Clients and shards may still have the keys that such a change handed out. Step 1 also waits until those
+//     members have the news of the loss on disk. So each term begins with that too, whoever restarts, until the
+//     catalog has skipped keys. It does so once it has all the changes.
 
 // keysPerLoss is more definitions, or other resources, than the lost changes are likely to have had.
 const keysPerLoss = 1 << 15
 
 // TermStart returns the first command of a term that this node leads.
 func (g *Gossip) TermStart() *record.CatalogCommand {
-	return &record.CatalogCommand{TermStart: &record.TermStart{CachedVersion: g.Cache.Map().Version(), LostAfter: g.lostAfter}}
+	return &record.CatalogCommand{TermStart: &record.TermStart{CachedVersion: g.Cache.Map().Version(), LostAfter: g.Cache.loss.after}}
 }
 
-// expectLoss notes that an operator accepts the loss of what follows a version. Gossip passes that on, also to
-// nodes that restart before the next term.
-func (g *Gossip) expectLoss(version uint64) {
-	if version > g.lostAfter {
-		g.lostAfter = version
-		g.TermStartChanged()
+// lossFilePrefix and a version make the name of an empty file in the cache's directory. Such a file cannot be torn,
+// and is never removed.
+const lossFilePrefix = "lost-after-"
+
+// lossNews is what a node knows of the losses that operators have accepted in the catalog.
+type lossNews struct {
+	// after is the highest version of a canvass that the node has heard of, or zero. saved is the highest that is durable.
+	after, saved uint64
+	// changed, if set, is called when after rises.
+	changed func()
+}
+
+// expectLoss notes that an operator accepts the loss of what follows a version, and begins to save that.
+// Gossip passes it on, also to nodes that have lost their disks.
+func (c *LocalCache) expectLoss(version uint64) {
+	if version <= c.loss.after {
+		return
 	}
+	c.loss.after = version
+	c.disk.Post(func() { c.saveLoss(version) })
+	if c.loss.changed != nil {
+		c.loss.changed()
+	}
+}
+
+// saveLoss retries until it succeeds. It runs on the disk loop.
+func (c *LocalCache) saveLoss(version uint64) {
+	file, err := c.fs.Create(c.fs.PathJoin(c.dir, fmt.Sprint(lossFilePrefix, version)), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(file.Sync(), file.Close(), folder.Sync(c.fs, c.dir))
+	}
+	if err != nil {
+		c.logger.Error("cannot save that the catalog is being recovered; trying again", "error", err)
+		c.disk.After(time.Second, func() { c.saveLoss(version) })
+		return
+	}
+	c.control.Post(func() { c.loss.saved = max(c.loss.saved, version) })
 }
 
 // skipKeys applies a change that does so. Its id keeps the keys apart from those of an earlier skip that is lost too.

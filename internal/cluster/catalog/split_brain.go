@@ -95,6 +95,7 @@ func (m *Map) everListed(loneRun uint64) bool {
 // Any changes of such a sender that are new here come from a split brain.
 func (c *LocalCache) addGossip(gossip *wire.Gossip) {
 	if gossip.GetCatalog() >= c.Map().Catalog.GetId() {
+		c.expectLoss(gossip.GetLostAfter())
 		c.Add(gossip.GetAfter(), gossip.GetChanges())
 	}
 }

@@ -148,6 +148,7 @@ func (g *Gossip) handleNonce(from uint64, gossip *wire.Gossip) {
 	if gossip.Nonce != 0 {
 		answer := g.Cache.versionMessage()
 		answer.Echo = gossip.Nonce
+		answer.SavedLostAfter = g.Cache.loss.saved
 		g.send(from, mesh.Immediate, answer)
 	}
 	if s := &g.verification; s.done != nil && gossip.Echo == s.nonce {
@@ -155,7 +156,7 @@ func (g *Gossip) handleNonce(from uint64, gossip *wire.Gossip) {
 	}
 	for _, c := range g.canvasses {
 		if gossip.Echo == c.nonce {
-			c.versions[from] = gossip.Version
+			c.answers[from] = canvassAnswer{version: gossip.Version, savedLoss: gossip.SavedLostAfter}
 		}
 	}
 }

@@ -1404,9 +1404,11 @@ type Gossip struct {
 	// The sender cannot be sure that its peers would notice if it went back to a former machine; see catalog/verification.go.
 	Unrecognized bool `protobuf:"varint,95,opt,name=unrecognized,proto3" json:"unrecognized,omitempty"`
 	// The version at which an operator last accepted a loss in the catalog, until the catalog has skipped keys for that.
-	LostAfter     uint64 `protobuf:"varint,96,opt,name=lost_after,json=lostAfter,proto3" json:"lost_after,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostAfter uint64 `protobuf:"varint,96,opt,name=lost_after,json=lostAfter,proto3" json:"lost_after,omitempty"`
+	// Only with an echo: the highest lost_after that the sender has on disk.
+	SavedLostAfter uint64 `protobuf:"varint,97,opt,name=saved_lost_after,json=savedLostAfter,proto3" json:"saved_lost_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
@@ -1554,6 +1556,13 @@ func (x *Gossip) GetUnrecognized() bool {
 func (x *Gossip) GetLostAfter() uint64 {
 	if x != nil {
 		return x.LostAfter
+	}
+	return 0
+}
+
+func (x *Gossip) GetSavedLostAfter() uint64 {
+	if x != nil {
+		return x.SavedLostAfter
 	}
 	return 0
 }
@@ -2101,7 +2110,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\fR\x02to\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xfd\x03\n" +
+	"\x06digest\x18\x06 \x01(\x06R\x06digest\"\xa7\x04\n" +
 	"\x06Gossip\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2123,7 +2132,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\adiffers\x18^ \x01(\bR\adiffers\x12\"\n" +
 	"\funrecognized\x18_ \x01(\bR\funrecognized\x12\x1d\n" +
 	"\n" +
-	"lost_after\x18` \x01(\x04R\tlostAfter\"\xa2\x02\n" +
+	"lost_after\x18` \x01(\x04R\tlostAfter\x12(\n" +
+	"\x10saved_lost_after\x18a \x01(\x04R\x0esavedLostAfter\"\xa2\x02\n" +
 	"\bGreeting\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.millrace.wire.v1.Greeting.KindR\x04kind\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.millrace.record.v1.MemberR\x04from\x12\x16\n" +

@@ -938,6 +938,13 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SavedLostAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedLostAfter))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.LostAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAfter))
 		i--
@@ -1881,6 +1888,9 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.LostAfter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostAfter))
+	}
+	if m.SavedLostAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedLostAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4636,6 +4646,25 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 97:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedLostAfter", wireType)
+			}
+			m.SavedLostAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedLostAfter |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

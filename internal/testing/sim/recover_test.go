@@ -12,7 +12,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -343,18 +342,23 @@ func TestTheCatalogGetsBackFromTheCachesWhatItHasLost(t *testing.T) {
 	})
 }
 
+// freshKeyDeployer returns a function that deploys a new revision, whose key no earlier call must have had.
+func (w *world) freshKeyDeployer() func() {
+	used := map[uint64]bool{}
+	return func() {
+		w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: 1 + len(used)}))
+		key := w.catalog().Process(revised, 0).Definition.Key
+		w.must(!used[key], "the definition key %d is used again", key)
+		used[key] = true
+	}
+}
+
 // No cache has the lost deployments, and a new one is already waiting when the catalog gets a leader. That happens twice.
 func TestARecoveredCatalogUsesNoKeyOfALostDeployment(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
 		mustRecover(t, reliablePlan(seed, 3), func(w *world) {
-			used := map[uint64]bool{}
-			deploy := func() {
-				w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: 1 + len(used)}))
-				key := w.catalog().Process(revised, 0).Definition.Key
-				w.must(!used[key], "the definition key %d is used again", key)
-				used[key] = true
-			}
+			deploy := w.freshKeyDeployer()
 			for range 2 {
 				w.loseWrites(w.nodes, deploy)
 				w.spawn(func() { w.recoverGroups(anyGroup) })
@@ -365,26 +369,50 @@ func TestARecoveredCatalogUsesNoKeyOfALostDeployment(t *testing.T) {
 	})
 }
 
-// The nodes are killed once the catalog has a leader again, and before it has had anything to write.
+// All nodes stop at some time after the order, and before the catalog has had anything to write.
 func TestARecoveredCatalogUsesNoKeyAgainAlthoughAllNodesRestart(t *testing.T) {
 	t.Parallel()
-	var keys []uint64
-	mustRecover(t, reliablePlan(1, 3), func(w *world) {
-		deploy := func() {
-			w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: 1 + len(keys)}))
-			keys = append(keys, w.catalog().Process(revised, 0).Definition.Key)
+	for _, kind := range []record.Kind{record.Kill, record.Reboot} {
+		for i, millis := range []time.Duration{0, 1, 3, 10, 30, 100, 200, 400, 700, 1000, 1500, 2000, 3000, 5000} {
+			delay := millis * time.Millisecond
+			t.Run(fmt.Sprint(kind, "-after-", delay), func(t *testing.T) {
+				t.Parallel()
+				mustRecover(t, reliablePlan(uint64(1+i), 3), func(w *world) {
+					deploy := w.freshKeyDeployer()
+					w.loseWrites(w.nodes, deploy)
+					for _, err := range w.orderRecovery(firstCatalog) {
+						w.must(err == nil, "the order fails: %v", err)
+					}
+					w.sleep(delay)
+					w.stopAll(kind, w.nodes...)()
+					w.sleep(5 * time.Second)
+					w.spawn(func() { w.recoverGroups(anyGroup) })
+					deploy()
+					w.awaitReady()
+				})
+			})
 		}
-		w.loseWrites(w.nodes, deploy)
-		catalogID := w.groups()[0].id
-		w.orderRecovery(func(group uint64) bool { return group == catalogID })
-		w.sleep(5 * time.Second)
-		w.stopAll(record.Kill, w.nodes...)()
-		w.sleep(5 * time.Second)
-		w.spawn(func() { w.recoverGroups(anyGroup) })
-		deploy()
-		w.awaitReady()
-	})
-	knownissue.Expect(t, "recovered-catalog-forgets-skip", func(t testing.TB) { require.NotEqual(t, keys[0], keys[1]) })
+	}
+}
+
+// The order is given while one node's disk is too slow to save the news of it in time.
+func TestTheCatalogAcceptsNoLossUntilEveryNodeHasSavedTheNews(t *testing.T) {
+	t.Parallel()
+	for slow := range 3 {
+		eachSeed(t, fmt.Sprint("slow-", slow), func(t *testing.T, seed uint64) {
+			mustRecover(t, reliablePlan(seed, 3), func(w *world) {
+				deploy := w.freshKeyDeployer()
+				w.loseWrites(w.nodes, deploy)
+				w.nodes[slow].slowSync = 10 * time.Second
+				w.nodes[slow].slowUntil = w.now + 10*time.Second
+				outcomes := w.orderRecovery(firstCatalog)
+				w.must(len(outcomes) > 0 && !slices.Contains(outcomes, nil), "the outcomes of the orders are %v", outcomes)
+				w.recoverGroups(anyGroup)
+				deploy()
+				w.awaitReady()
+			})
+		})
+	}
 }
 
 // readFeeds follows some cursors until they have caught up, and returns the instances that they have met.
