@@ -11,4 +11,11 @@ It leaves any other write alone for half a second, to keep the chance of a certa
 
 **Cost.** After a loss, an envelope can cross its link more often. It shares the limit of 16 early copies in a tick with clients' writes. Worse links [still cost answers](2027-01-02-bug-lossy-leader-stays.md).
 
-**Review.** Nobody else has yet attacked the fix.
+**Review.** Somebody who did not write the fix saw its test fail without it in all 12 runs. The tests of slow links, a flapping leader and overload pass, at new seeds where they take any.
+A copy cannot bring a stale answer: a remembered reply belongs to one attempt, which began after its round did, and the log takes no attempt twice. A refused copy leads to a new attempt, which may be logged as a repeat, as before.
+
+Scripts that were not kept compared 186 simulated runs with and without the fix. They sent messages of up to 500 KB over links that were narrow, full, slow, lossy or flapping, beside small starts and reads. Of up to 100 acknowledged messages checked in each run, none was lost or taken twice.
+Neither the bytes sent nor the failed requests rose by more than chance explains. In 80 runs with a full queue, the failures in 300 requests went from 23.0 to 24.7, with a standard error of 3.2.
+
+Envelopes do take early copies from clients. With 1,300 publications a second beside a flapping node, the 95th percentile of its reads rose from 0.8 to 1.2 s, and that of its starts from 1.5 to 1.8 s. None failed.
+One weakness is older than the fix, and remains. With 60 KB messages over links of 1 MiB/s that were nearly full, no request failed. When those also lost 2% of their frames, about three times the bytes were sent, and 36% of the requests failed without the fix and 25% with it (six runs each).
