@@ -18,4 +18,10 @@ A slow replica also answers pre-votes at the end of a sync, just when its own co
 An election on such a disk is still slow. In 84 runs each, the sound replica served after 3 to 6 s with fsyncs of up to 300 ms, after 7 to 30 s with up to 1 s, and after 16 to 60 s with up to 2 s.
 If every write to the log takes over 5 s, a vote can outlast the 10 s, and the election may still fail until the disk recovers or the third replica returns.
 
-**Review.** Nobody else has yet attacked the fix.
+**Review.** Somebody who did not write the fix has attacked it, and found one case that it made worse. That case is the cost above, and is not mended.
+
+- The slow supporter died before it voted, and a majority with sound disks was back at once. If only the candidate's log could win, the shard had no leader for 10 s, where it took at most 1 s before. A timer can then be more than 5 s late.
+- Scripts compared the time to a new leader before and after the fix, in 20 runs each. They killed the leader with sound disks, during a stall of one, two or all disks, and after disks had been slow. Others delayed the request for a vote, or killed the supporter after a stall. The longest time of each script differed by at most 0.1 s, and a plain failover took 1.1 s in every run.
+- Both tests fail on the code from before the fix.
+- By reading: a reported sync time, however wrong, costs at most 10 s for each attempt. A replica whose term never becomes durable could not have won, and does not keep the others from campaigning. A fenced replica's messages are dropped before they can change a wait.
+- On three real nodes, six aimed episodes of `millrace verify` with frozen disks, slow links, pauses and kills held with the fix.

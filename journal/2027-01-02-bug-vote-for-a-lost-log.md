@@ -12,4 +12,8 @@ Holding back every request until the candidate's own vote is durable was tried t
 
 **Cost.** Such an election waits for the candidate's sync and then for the voter's, where the two overlapped before. Other elections are unchanged.
 
-**Review.** Nobody else has yet attacked the fix.
+**Review.** Somebody who did not write the fix has attacked it, and it held. Its test fails on the code from before it. The scripts and the run on real nodes are in [the review of the fix that came with it](2027-01-02-bug-slow-disk-no-leader.md). The rest is by reading.
+
+- A request that is held leaves with the next sync, unless the replica has stopped. If that sync never ends, the candidate could not have won, and the others have not heard of its term.
+- A request that leaves after its candidacy has ended is only a late message, which Raft tolerates.
+- An ordinary transfer of the lead is not delayed, because its target has confirmed the whole log.
