@@ -6,22 +6,25 @@ If both disks were slow, fsyncs of up to 300 ms were enough. The code from befor
 **Cause.** A vote counts only once it is durable, but a replica began a new election after at most 1.1 s. So each vote came too late.
 A slow replica also answers pre-votes at the end of a sync, just when its own counts, so the two often became candidates together.
 
-**Fix.** There are three rules in `internal/raft/replica/election.go`. They only change when a replica campaigns or withholds a pre-vote, so they cannot break Raft's safety.
+**Fix.** There are four rules in `internal/raft/replica/election.go`. They only change when a replica campaigns or withholds a pre-vote, so they cannot break Raft's safety.
 
 - A replica does not campaign while its term is not durable.
 - A candidate waits for three of the sync times that its supporter has reported, but for at most 10 s.
 - The rule that breaks a tie between two replicas that campaign at once allows for the same time.
+- A pre-vote from a peer that reports a quicker disk shortens the candidate's wait to what that peer needs.
 
 **Test.** `TestTwoReplicasElectALeaderAlthoughOneHasAVerySlowDisk` in `internal/testing/sim/slow_leader_test.go` fails without either of the first two rules, and `TestASlowDiskDoesNotSplitTheVote` without the third.
+`TestACandidateDoesNotWaitForASlowVoteOnceAQuickPeerIsBack` fails without the fourth.
 
-**Cost.** If a supporter's disk was slow and its vote is then lost, the candidate tries again up to 10 s later than before. The others may campaign meanwhile.
+**Cost.** If a supporter's disk was slow and its vote is then lost, the candidate tries again up to 10 s later than before, unless a peer with a quicker disk campaigns meanwhile.
+A replica that is still catching up after the loss of its disk does not campaign, and so does not end that wait.
 An election on such a disk is still slow. In 84 runs each, the sound replica served after 3 to 6 s with fsyncs of up to 300 ms, after 7 to 30 s with up to 1 s, and after 16 to 60 s with up to 2 s.
 If every write to the log takes over 5 s, a vote can outlast the 10 s, and the election may still fail until the disk recovers or the third replica returns.
 
-**Review.** Somebody who did not write the fix has attacked it, and found one case that it made worse. That case is the cost above, and is not mended.
+**Review.** Somebody who did not write the first three rules has attacked them, and found one case that they made worse. Nobody else has attacked the fourth rule, which mends it.
 
-- The slow supporter died before it voted, and a majority with sound disks was back at once. If only the candidate's log could win, the shard had no leader for 10 s, where it took at most 1 s before. A timer can then be more than 5 s late.
-- Scripts compared the time to a new leader before and after the fix, in 20 runs each. They killed the leader with sound disks, during a stall of one, two or all disks, and after disks had been slow. Others delayed the request for a vote, or killed the supporter after a stall. The longest time of each script differed by at most 0.1 s, and a plain failover took 1.1 s in every run.
-- Both tests fail on the code from before the fix.
+- The slow supporter died before it voted, and a majority with sound disks was back at once. If only the candidate's log could win, the shard had no leader for 10 s, where it took at most 1 s before. With the fourth rule it takes 1.6 s at most in 12 runs.
+- Scripts compared the time to a new leader before and after the first three rules, in 20 runs each. They killed the leader with sound disks, during a stall of one, two or all disks, and after disks had been slow. Others delayed the request for a vote, or killed the supporter after a stall. The longest time of each script differed by at most 0.1 s, and a plain failover took 1.1 s in every run.
+- The two tests of the first three rules fail on the code from before them.
 - By reading: a reported sync time, however wrong, costs at most 10 s for each attempt. A replica whose term never becomes durable could not have won, and does not keep the others from campaigning. A fenced replica's messages are dropped before they can change a wait.
-- On three real nodes, six aimed episodes of `millrace verify` with frozen disks, slow links, pauses and kills held with the fix.
+- On three real nodes, six aimed episodes of `millrace verify` with frozen disks, slow links, pauses and kills held with the first three rules.

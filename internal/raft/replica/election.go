@@ -109,6 +109,15 @@ func (e *election) onSupported(roundTrip, store int) {
 	}
 }
 
+// onPreVote shortens the wait for a slow supporter's vote if a peer that needs fewer ticks to store one is looking for a leader too.
+// That peer may be the supporter itself, which has restarted or missed the request.
+func (e *election) onPreVote(store int) {
+	if quicker := e.roundTrip + store; quicker < e.voteTicks {
+		e.voteTicks = quicker
+		e.campaignAt = min(e.campaignAt, e.silence+quicker+ballotTicks)
+	}
+}
+
 // awaitVotes puts off the next campaign until a vote that is asked for now can have come.
 func (e *election) awaitVotes() { e.campaignAt = max(e.campaignAt, e.silence+e.voteTicks+ballotTicks) }
 
@@ -439,8 +448,11 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 		}
 		if m.GetType() == raftpb.MsgVote {
 			rn.election.onBallot()
-		} else if rn.winsTieWith(m) {
-			return false
+		} else {
+			rn.election.onPreVote(ticksToStore(rn.peerConditions[from].syncTime))
+			if rn.winsTieWith(m) {
+				return false
+			}
 		}
 		return rn.replica.recovery.MayVoteFor(recovery.Position{Index: m.GetIndex(), Term: m.GetLogTerm()})
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:

@@ -196,6 +196,32 @@ func TestASlowDiskDoesNotSplitTheVote(t *testing.T) {
 	})
 }
 
+// Only one replica can win, and it expects a vote from a slow disk. The voter dies first, and a majority with sound disks is back at once.
+func TestACandidateDoesNotWaitForASlowVoteOnceAQuickPeerIsBack(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		underLoad(t, seed, func(w *world, first *node) {
+			shard := w.groups()[1]
+			candidate := shard.nodes[1]
+			voter := shard.nodes[2]
+			voter.slowSyncsFor(2*time.Second, time.Hour, w.now)
+			w.sleep(16 * time.Second)
+			w.sever([]*node{first}, []*node{voter})
+			w.sleep(200 * time.Millisecond)
+			w.must(first.leads(shard.id), "%s does not lead", first)
+			term := candidate.replica(shard.id).Term
+			w.stop(record.Kill, first)
+			w.must(w.eventually(30*time.Second, func() bool { return candidate.replica(shard.id).Term > term }), "%s does not campaign", candidate)
+			w.sleep(100 * time.Millisecond)
+			w.must(!candidate.leads(shard.id), "%s has won too soon for this test", candidate)
+			restart := w.stop(record.Kill, voter)
+			voter.slowSyncsFor(0, 0, w.now)
+			restart()
+			w.must(w.eventually(3*time.Second, func() bool { return candidate.leads(shard.id) }), "%s still waits for the vote", candidate)
+		})
+	})
+}
+
 // A vote is given for the log that the request describes, so the candidate must not be able to lose that log's end.
 // Here the two others cannot reach each other, and both support a replica whose last entries are stuck on the way to its disk.
 func TestACandidateAsksForVotesOnlyOnceItsLogIsDurable(t *testing.T) {
