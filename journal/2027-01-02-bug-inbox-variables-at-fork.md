@@ -6,12 +6,17 @@ The same happened in an instance that a loop had paused. No fault was needed.
 **Cause.** The messages a and b had no wait yet, so they went to the inbox and not to the [backlog](2027-01-02-bug-event-variables-mixed.md). An element took a message from the inbox as soon as it was entered, and wrote its variables, whatever other paths had yet to run.
 For the same reason the path of c could see the variables of a, and the messages went on in the order of the fork's flows and not in that of their arrival.
 
-**Still open.** A fix was written. A message stays in the inbox until the paths have come to rest and the results that arrived before it have had their turn. Its wait must not stay open beyond the step, because a timer could then end it first.
-So a step that has to pause takes the messages that it has left, and puts them into the backlog at the place that they have by their arrival. That mended the first case, and the tests of the interpreter and of the shard passed.
-It was not adopted, because the simulation had not been run on it to the end. Its first version had also let a message pass an earlier one that interrupts a scope, which none of those tests noticed.
+**Fix.** A message stays in the inbox until the paths have come to rest and the results that arrived before it have had their turn (`offerInbox` in `internal/process/message.go`). Then the oldest one is taken.
+Its wait must not stay open beyond the step, because a timer or a job's result could then end it first. So a step that has to pause takes the messages that it has left, and puts them into the backlog at the place that they have by their arrival.
+The backlog keeps them from starving, and replies wait for it as before. The rule is the same for messages that were in the inbox before any pause.
 
-**Test.** `TestMessagesFromTheInboxKeepTheirVariablesAtAFork` in `internal/process/inbox_test.go` is expected to fail.
+**Still open.** A message that interrupts a scope, or ends an element that has a conditional event, is still taken at once unless an earlier result is postponed. In a backlog of over 4 MiB a message goes to the end, so it keeps its variables but not its place. So does one [behind an interrupting message](2027-01-02-bug-decision-reorders-inbox.md).
+A message can also [go to a wait that an earlier event will end](2027-01-02-bug-message-goes-to-ending-wait.md).
 
-**Cost.** None.
+**Test.** `TestMessagesFromTheInboxKeepTheirVariablesAndOrderAtAFork` in `internal/process/inbox_test.go` has seven orders of arrival, with short and long paths and two kinds of pause. It fails without the fix, and so do the four other tests of that file that are not expected to fail.
 
-**Review.** None yet.
+**Cost.** Beside an endless loop, a message that is in the inbox when its wait opens goes on after 3 s, like any postponed result, where it went on at once. Beside other long work it waits for the end of that.
+A path beside the wait no longer sees the message's variables before it comes to rest. A message that is left in the inbox is looked up twice.
+No encoding has changed, but a journal in which a message went from the inbox to the backlog may replay in another order, so older ones are not supported.
+
+**Review.** The author sent five messages to each of 2,325 random models, with and without a suspension. The outcomes differed in 20 models before the fix, and in 9 of the same after it. No second person has yet tried to break the fix.

@@ -7,7 +7,7 @@ func (r *Runner) enterCatch(t *token) *failure {
 		return f
 	}
 	r.emitStaged()
-	r.drainInbox()
+	r.offerInbox(t)
 	return nil
 }
 
