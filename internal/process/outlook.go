@@ -1,6 +1,12 @@
 package process
 
-import "github.com/millrace-io/millrace/internal/model/bpmn"
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+)
 
 // An outlook tells where an instance may get to without further input from a client. The shard's
 // acknowledgement barrier asks this in order to hold a reply back until the waits that a
@@ -78,5 +84,22 @@ func (inst *Instance) HeadsFor(goals bpmn.Goals) bool {
 	if inst.paused() && inst.Awaits(ConditionWait) && inst.Model.Leads&goals != 0 {
 		return true // The check of a condition may have been deferred.
 	}
-	return inst.paused() && len(inst.inbox) > 0 && inst.outlook.possible.goals()&goals != 0
+	return inst.paused() && inst.outlook.possible.goals()&goals != 0 && inst.mayTakeFromInbox()
+}
+
+// maxInboxNamesSearched bounds what mayTakeFromInbox looks at.
+const maxInboxNamesSearched = 16
+
+// mayTakeFromInbox reports whether an open wait may take a message that is in the inbox. It errs only towards true.
+// Any other message stays there until a wait opens, and the work that opens one heads for bpmn.ToMessage itself.
+func (inst *Instance) mayTakeFromInbox() bool {
+	if len(inst.inbox) > maxInboxNamesSearched {
+		return true
+	}
+	for _, under := range slices.Sorted(maps.Keys(inst.inbox)) {
+		if name, _, _ := strings.Cut(under, "\xff"); inst.oldestMessageWait(name) != nil {
+			return true
+		}
+	}
+	return false
 }
