@@ -161,7 +161,8 @@ func (r *Runner) lookIntoInbox() (receiver *Wait, name string, oldest *inboxMess
 	r.inboxDue = false
 	r.inboxNeedsRoom = false
 	r.expirePublications()
-	if receiver, name, oldest = r.nextFromInbox(); receiver == nil {
+	receiver, name, oldest = r.nextFromInbox()
+	if receiver == nil {
 		r.leftInInbox = 0
 	}
 	return receiver, name, oldest
