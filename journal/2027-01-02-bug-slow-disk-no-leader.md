@@ -28,3 +28,6 @@ If every write to the log takes over 5 s, a vote can outlast the 10 s, and the e
 - The two tests of the first three rules fail on the code from before them.
 - By reading: a reported sync time, however wrong, costs at most 10 s for each attempt. A replica whose term never becomes durable could not have won, and does not keep the others from campaigning. A fenced replica's messages are dropped before they can change a wait.
 - On three real nodes, six aimed episodes of `millrace verify` with frozen disks, slow links, pauses and kills held with the first three rules.
+
+A further reviewer also saw those two tests fail without the first three rules, and looked for an election that the new waits delay on sound disks. One, two or all disks were slow or stalled, recovered, and then the leader was killed, with load and without.
+In some runs the voter was also restarted, or cut off for 200 ms, as the election began. In over 1,500 simulated runs a leader came within 2.4 s, and within 1.3 s without those rules. With one slow or stalled disk of three, a shard had no leader for at most 1.9 s.

@@ -17,3 +17,6 @@ Holding back every request until the candidate's own vote is durable was tried t
 - A request that is held leaves with the next sync, unless the replica has stopped. If that sync never ends, the candidate could not have won, and the others have not heard of its term.
 - A request that leaves after its candidacy has ended is only a late message, which Raft tolerates.
 - An ordinary transfer of the lead is not delayed, because its target has confirmed the whole log.
+
+A further reviewer saw the test fail without the fix, and read it. A request that was held back leaves only once its term is durable too, so it is no worse than one that the network delays.
+In 80 simulated runs a slow candidate, or all nodes, lost power up to 2.25 s after it had campaigned. No start was lost. Those runs were not aimed at a log whose end was still on its way.

@@ -123,3 +123,6 @@ These are the verdicts on the changes from `b01bd91` to `f3e1d67`. The reviewer 
 | `verify`, `unacknowledged-wait` | The excuse has gone. | Stricter. What remains is exactly the first judgement of before, and a new case demands the violation. |
 | `TestAReportNamesTheKnownIssuesThatItHasMet` | It lost that issue, and was left with one. | **Looser,** since it no longer showed that each violation is put down to its own issue. **Restored** with `lossy-leader-stays` as the second. |
 | `TestAClientThatIsDisplacedBeforeItsRequestIsRefused` | It calls the listener's new constructor. | As strict. |
+
+One later commit, `99f480a`, removes lines from tests. `TestARecoveredCatalogUsesNoKeyAgainAlthoughAllNodesRestart` was an expected failure, and is stricter now: it has 28 cases, and demands that the order succeeds.
+Its original case, a kill after 5 s, has another seed, and passes with the original seed too. `TestARecoveredCatalogUsesNoKeyOfALostDeployment` only moved its check into a helper.
