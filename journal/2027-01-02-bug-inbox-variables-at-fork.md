@@ -19,4 +19,7 @@ A message can also [go to a wait that an earlier event will end](2027-01-02-bug-
 A path beside the wait no longer sees the message's variables before it comes to rest. A message that is left in the inbox is looked up twice.
 No encoding has changed, but a journal in which a message went from the inbox to the backlog may replay in another order, so older ones are not supported.
 
-**Review.** The author sent five messages to each of 2,325 random models, with and without a suspension. The outcomes differed in 20 models before the fix, and in 9 of the same after it. No second person has yet tried to break the fix.
+**Review.** The author sent five messages to each of 2,325 random models, with and without a suspension. The outcomes differed in 20 models before the fix, and in 9 of the same after it.
+A reviewer saw six tests fail without the fix, and sent all 1,364 sequences of up to five messages to one model with nested scopes and two interrupting messages. Without a decision, a suspension or a pause changed no outcome.
+With decisions, 82 outcomes are wrong where 180 were, and no right one has become wrong. But ten have become worse: an inner interruption that used to happen out of order is now overtaken by the outer one, and its message stays in the inbox.
+That is [the open case](2027-01-02-bug-decision-reorders-inbox.md), which 24 sequences now meet instead of 14. Forks, conditions, published messages and a full backlog were not attacked.

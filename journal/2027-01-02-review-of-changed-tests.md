@@ -124,5 +124,6 @@ These are the verdicts on the changes from `b01bd91` to `f3e1d67`. The reviewer 
 | `TestAReportNamesTheKnownIssuesThatItHasMet` | It lost that issue, and was left with one. | **Looser,** since it no longer showed that each violation is put down to its own issue. **Restored** with `lossy-leader-stays` as the second. |
 | `TestAClientThatIsDisplacedBeforeItsRequestIsRefused` | It calls the listener's new constructor. | As strict. |
 
-One later commit, `99f480a`, removes lines from tests. `TestARecoveredCatalogUsesNoKeyAgainAlthoughAllNodesRestart` was an expected failure, and is stricter now: it has 28 cases, and demands that the order succeeds.
+Two later commits remove lines from tests. In `99f480a`, `TestARecoveredCatalogUsesNoKeyAgainAlthoughAllNodesRestart` was an expected failure, and is stricter now: it has 28 cases, and demands that the order succeeds.
 Its original case, a kill after 5 s, has another seed, and passes with the original seed too. `TestARecoveredCatalogUsesNoKeyOfALostDeployment` only moved its check into a helper.
+In `bb9ace8`, the expected failures for the inbox at a fork and behind a decision became ordinary tests. They are stricter, and both fail without the fix. A narrower case is expected to fail instead.
