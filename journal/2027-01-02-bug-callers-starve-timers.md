@@ -2,6 +2,7 @@
 
 **How it showed.** Three nodes shared one core, and 9,000 callers repeated their refused starts within 0.2 s. Sampled timers were 5 to 15 s late, and one instance moved on after 22 s. Answers to starts took up to 10 s, and thousands were 504.
 `2224b8c` had timers 12 s late under the same load. With 3,000 callers the timers were on time. Nothing was lost, and the nodes recovered when the load ended.
+On `f3e1d67`, with the machine busy, the latest timer of one run was 17.4 s late. In three such runs, instances moved on after up to 8.0, 16.5 and 18.9 s.
 
 **Cause.** Admission shares out the time of the apply loop. But a refusal has to be read and answered too, and Go gives each caller's goroutine the same turn as a loop. In a profile, serving HTTP took 60% of a node's CPU time, and applying entries 10%.
 

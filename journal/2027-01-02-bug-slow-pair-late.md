@@ -1,4 +1,4 @@
-# Two replicas that are 700 ms apart fire timers late, and leave writes unknown
+# Two replicas that are far apart fire timers late, and leave writes unknown
 
 **How it showed.** With the third replica dead, the simulation's latest timer is 4.7 s late at 600 ms each way, 5.3 s at 700 ms, 7.1 s at 860 ms and 10.2 s at 1,300 ms. Of twenty starts, over half got 504 at 700 ms, and all at 860 ms.
 
@@ -10,7 +10,29 @@
 We built and ran the other change that had been weighed, in which older and sharper readings of the clocks narrow a slow one. The latest timer was then 6.3 s late at 860 ms and 8.9 s at 1,300 ms, and no sooner at 700 ms.
 But when the peer's clock fell back by 400 ms, the agreed time was that much ahead of it, which would fire timers early. So the change was dropped.
 
+The limit is also much lower than the 700 ms that we first gave, which came from one way of losing the third replica. On real nodes, a leader lost one direction to each follower, and timers were 5.5 s late with the followers 357 ms apart.
+Such a leader goes on sending heartbeats until it misses its quorum, which takes up to 2 s, and the election follows only then. We measured the latest timer in the simulation, with one node's links slow or all of them, and the fault at different moments:
+
+| each way | the leader dies | it loses one direction to each follower |
+|---|---|---|
+| 100 ms | 1.8 s | 3.7 s |
+| 200 ms | 2.8 s | 4.6 s |
+| 225 ms | 2.6 s | 4.8 s |
+| 250 ms | 2.8 s | 5.7 s |
+| 357 ms | 3.8 s | 6.4 s |
+| 400 ms | 4.2 s | until the cut heals |
+| 500 ms | 4.6 s | until the cut heals |
+| 550 ms | 5.4 s | until the cut heals |
+
+Each figure on the left is the worst of 6 runs. Each on the right is the worst of at least 24, and of 144 at 200 and 225 ms. So the advice is now 200 ms, which assumes quick disks and spare CPU time.
+Starts that were sent just after a leader's death were all acknowledged at 400 ms, within 5.8 s, and some got 504 at 500 ms. On real nodes, one got 504 at 400 ms.
+
+The standstill has a cause of its own. A node that can send but not receive keeps echoing the last frame that it heard, with the time for which it has held it. `mesh` takes each such echo for a fresh round trip.
+So its peer reports that it is near another replica, and the distant leader [gives up the lead](2027-01-01-slow-links.md) to that peer. The peer does not win, the distant replica is elected again, and that repeats every 3 to 4 s.
+In one trial, taking no round trip from an echo that was held for a second or more ended the standstill at 450 ms, and left timers 7.4 s late. That changes who leads, and has not been tested further or kept.
+
 **Test.** `TestTwoReplicasAnswerWritesOverAVerySlowLink` in `internal/testing/sim/late_test.go` fails without the fix. `TestTwoReplicasFireTimersInTimeOverAVerySlowLink` and `TestTwoReplicasAnswerWritesOverAnEvenSlowerLink` are expected to fail.
+So are three tests in `internal/testing/sim/far_election_test.go`, for the late timers, the standstill and the writes. A fourth there checks the advised distance.
 
 **Cost.** If a frame is lost and the mesh does not notice, its call is repeated four round trips later than before. On a quick network that is a few milliseconds.
 

@@ -20,7 +20,7 @@ const (
 	// quickLag is the most at which a request is expected to be answered in time. A request may need
 	// many round trips between several shards, and the contract lets a fault cost it time.
 	quickLag = 100 * time.Millisecond
-	// slowPairLag is the most at which two replicas are free of the known issue slowPairLate.
+	// slowPairLag is the most at which the known issue slowPairLate excuses nothing.
 	slowPairLag = 600 * time.Millisecond
 	// endlessLag stands for a link that may hold a frame for any time, or lose it. That is a partition which comes and goes.
 	endlessLag = time.Hour
