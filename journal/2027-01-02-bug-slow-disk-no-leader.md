@@ -11,17 +11,18 @@ A slow replica also answers pre-votes at the end of a sync, just when its own co
 - A replica does not campaign while its term is not durable.
 - A candidate waits for three of the sync times that its supporter has reported, but for at most 10 s.
 - The rule that breaks a tie between two replicas that campaign at once allows for the same time.
-- A pre-vote from a peer that reports a quicker disk shortens the candidate's wait to what that peer needs.
+- A pre-vote from that supporter shortens the candidate's wait, if it now reports a quicker disk.
 
 **Test.** `TestTwoReplicasElectALeaderAlthoughOneHasAVerySlowDisk` in `internal/testing/sim/slow_leader_test.go` fails without either of the first two rules, and `TestASlowDiskDoesNotSplitTheVote` without the third.
-`TestACandidateDoesNotWaitForASlowVoteOnceAQuickPeerIsBack` fails without the fourth.
+`TestACandidateDoesNotWaitForASlowVoteOnceAQuickPeerIsBack` fails without the fourth, and `TestAPeerThatHearsNobodyDoesNotEndTheWaitForASlowVote` if any peer's pre-vote counts.
 
-**Cost.** If a supporter's disk was slow and its vote is then lost, the candidate tries again up to 10 s later than before, unless a peer with a quicker disk campaigns meanwhile.
+**Cost.** If a supporter's disk was slow and its vote is then lost, the candidate tries again up to 10 s later than before, unless that supporter campaigns meanwhile with a quicker disk.
 A replica that is still catching up after the loss of its disk does not campaign, and so does not end that wait.
 An election on such a disk is still slow. In 84 runs each, the sound replica served after 3 to 6 s with fsyncs of up to 300 ms, after 7 to 30 s with up to 1 s, and after 16 to 60 s with up to 2 s.
 If every write to the log takes over 5 s, a vote can outlast the 10 s, and the election may still fail until the disk recovers or the third replica returns.
 
-**Review.** Somebody who did not write the first three rules has attacked them, and found one case that they made worse. Nobody else has attacked the fourth rule, which mends it.
+**Review.** Somebody who did not write the first three rules has attacked them, and found one case that they made worse. The fourth rule mends it.
+A third person broke that rule's first form, in which any peer's pre-vote counted: beside a replica that hears nobody, 6 of 9 runs had no leader for a minute. With the present form, all 36 of their runs take the same time as without the rule.
 
 - The slow supporter died before it voted, and a majority with sound disks was back at once. If only the candidate's log could win, the shard had no leader for 10 s, where it took at most 1 s before. With the fourth rule it takes 1.6 s at most in 12 runs.
 - Scripts compared the time to a new leader before and after the first three rules, in 20 runs each. They killed the leader with sound disks, during a stall of one, two or all disks, and after disks had been slow. Others delayed the request for a vote, or killed the supporter after a stall. The longest time of each script differed by at most 0.1 s, and a plain failover took 1.1 s in every run.

@@ -61,6 +61,8 @@ type election struct {
 	roundTrip int
 	// voteTicks adds the time that the voter needs to store it. It is zero once another leader has been heard.
 	voteTicks int
+	// supporter is that voter.
+	supporter uint64
 	// fit says that it was fit to lead at the last tick.
 	fit bool
 	// healthyTicks counts the ticks for which it has been a fit follower that keeps up.
@@ -101,7 +103,8 @@ func (e *election) onBallot() { e.campaignAt = max(e.campaignAt, e.silence+ballo
 
 // onSupported gives a candidate the time to fetch the vote of a supporter that is so many ticks away, there and back,
 // and needs so many to store it.
-func (e *election) onSupported(roundTrip, store int) {
+func (e *election) onSupported(supporter uint64, roundTrip, store int) {
+	e.supporter = supporter
 	e.roundTrip = roundTrip
 	e.voteTicks = roundTrip + store
 	if e.voteTicks > 0 {
@@ -109,10 +112,10 @@ func (e *election) onSupported(roundTrip, store int) {
 	}
 }
 
-// onPreVote shortens the wait for a slow supporter's vote if a peer that needs fewer ticks to store one is looking for a leader too.
-// That peer may be the supporter itself, which has restarted or missed the request.
-func (e *election) onPreVote(store int) {
-	if quicker := e.roundTrip + store; quicker < e.voteTicks {
+// onPreVote shortens the wait for a slow supporter's vote if that supporter is looking for a leader too, and now needs fewer
+// ticks to store one. It has restarted or missed the request. Another peer's pre-vote says nothing, because that peer may hear nobody.
+func (e *election) onPreVote(from uint64, store int) {
+	if quicker := e.roundTrip + store; from == e.supporter && quicker < e.voteTicks {
 		e.voteTicks = quicker
 		e.campaignAt = min(e.campaignAt, e.silence+quicker+ballotTicks)
 	}
@@ -449,7 +452,7 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 		if m.GetType() == raftpb.MsgVote {
 			rn.election.onBallot()
 		} else {
-			rn.election.onPreVote(ticksToStore(rn.peerConditions[from].syncTime))
+			rn.election.onPreVote(from, ticksToStore(rn.peerConditions[from].syncTime))
 			if rn.winsTieWith(m) {
 				return false
 			}
@@ -457,12 +460,12 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 		return rn.replica.recovery.MayVoteFor(recovery.Position{Index: m.GetIndex(), Term: m.GetLogTerm()})
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		if !m.GetReject() && rn.awaits(m.GetType()) {
-			rn.election.onSupported(rn.ticksTo(from), ticksToStore(rn.peerConditions[from].syncTime))
+			rn.election.onSupported(from, rn.ticksTo(from), ticksToStore(rn.peerConditions[from].syncTime))
 			return !rn.holdsBackVote(m)
 		}
 	case raftpb.MsgTimeoutNow:
 		rn.election.onBallot()
-		rn.election.onSupported(rn.ticksTo(from), 0) // The leader's disk may have stalled, and its vote is seldom needed.
+		rn.election.onSupported(from, rn.ticksTo(from), 0) // The leader's disk may have stalled, and its vote is seldom needed.
 		return rn.mayLead()
 	}
 	return true

@@ -222,6 +222,24 @@ func TestACandidateDoesNotWaitForASlowVoteOnceAQuickPeerIsBack(t *testing.T) {
 	})
 }
 
+// A replica that hears nobody asks for pre-votes for ever, and its disk is quick. But it can give no vote, so the slow one is needed.
+func TestAPeerThatHearsNobodyDoesNotEndTheWaitForASlowVote(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "3-nodes", func(t *testing.T, seed uint64) {
+		underLoad(t, seed, func(w *world, first *node) {
+			shard := w.groups()[1]
+			slow := shard.nodes[1+seed%2]
+			sound := shard.nodes[2-seed%2]
+			w.must(first.leads(shard.id), "%s does not lead", first)
+			w.sever([]*node{first}, []*node{slow})
+			w.sleep(500 * time.Millisecond)
+			slow.slowSyncsFor(time.Second, time.Hour, w.now)
+			w.cut(w.others(first), []*node{first})
+			w.must(w.eventually(time.Minute, func() bool { return sound.leads(shard.id) }), "%s does not come to lead", sound)
+		})
+	})
+}
+
 // A vote is given for the log that the request describes, so the candidate must not be able to lose that log's end.
 // Here the two others cannot reach each other, and both support a replica whose last entries are stuck on the way to its disk.
 func TestACandidateAsksForVotesOnlyOnceItsLogIsDurable(t *testing.T) {
