@@ -18,4 +18,4 @@ Scripts that were not kept compared 186 simulated runs with and without the fix.
 Neither the bytes sent nor the failed requests rose by more than chance explains. In 80 runs with a full queue, the failures in 300 requests went from 23.0 to 24.7, with a standard error of 3.2.
 
 Envelopes do take early copies from clients. With 1,300 publications a second beside a flapping node, the 95th percentile of its reads rose from 0.8 to 1.2 s, and that of its starts from 1.5 to 1.8 s. None failed.
-One weakness is older than the fix, and remains. With 60 KB messages over links of 1 MiB/s that were nearly full, no request failed. When those also lost 2% of their frames, about three times the bytes were sent, and 36% of the requests failed without the fix and 25% with it (six runs each).
+One weakness is older than the fix, and [remains](2027-01-02-bug-copies-fill-link.md). With 60 KB messages over links of 1 MiB/s that were nearly full, no request failed. When those also lost 2% of their frames, about three times the bytes were sent, and 36% of the requests failed without the fix and 25% with it (six runs each).

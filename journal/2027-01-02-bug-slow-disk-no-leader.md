@@ -13,8 +13,13 @@ A slow replica also answers pre-votes at the end of a sync, just when its own co
 - The rule that breaks a tie between two replicas that campaign at once allows for the same time.
 - A pre-vote from that supporter shortens the candidate's wait, if it now reports a quicker disk.
 
+**Still open.** The wait goes on if the slow supporter dies before it votes and stays dead. If the third replica then comes back from a partition with a shorter log, a majority is live, but only the candidate can win.
+Timers were 9.8 to 10.2 s late in six runs, which breaks P5. The fix has caused this: without the wait, they were at most 2.1 s late. It is kept because the old bug left a shard without a leader for as long as a disk was slow.
+A replica that comes back by a restart counts as live only 10 s later (P8), and one with a crawling disk does not count at all. So P5 does not cover that case, or the slow elections under "Cost".
+
 **Test.** `TestTwoReplicasElectALeaderAlthoughOneHasAVerySlowDisk` in `internal/testing/sim/slow_leader_test.go` fails without either of the first two rules, and `TestASlowDiskDoesNotSplitTheVote` without the third.
 `TestACandidateDoesNotWaitForASlowVoteOnceAQuickPeerIsBack` fails without the fourth, and `TestAPeerThatHearsNobodyDoesNotEndTheWaitForASlowVote` if any peer's pre-vote counts.
+`TestTimersAreOnTimeWhenASlowVoterDiesAndTheThirdReplicaIsBack` is expected to fail, as the known issue `dead-voter-awaited`.
 
 **Cost.** If a supporter's disk was slow and its vote is then lost, the candidate tries again up to 10 s later than before, unless that supporter campaigns meanwhile with a quicker disk.
 A replica that is still catching up after the loss of its disk does not campaign, and so does not end that wait.
@@ -32,3 +37,6 @@ A third person broke that rule's first form, in which any peer's pre-vote counte
 
 A further reviewer also saw those two tests fail without the first three rules, and looked for an election that the new waits delay on sound disks. One, two or all disks were slow or stalled, recovered, and then the leader was killed, with load and without.
 In some runs the voter was also restarted, or cut off for 200 ms, as the election began. In over 1,500 simulated runs a leader came within 2.4 s, and within 1.3 s without those rules. With one slow or stalled disk of three, a shard had no leader for at most 1.9 s.
+
+Somebody who did not write the fourth rule's present form saw its two tests fail as described, and compared 72 runs with and without the rule. The third replica was dead, could not hear or could not send.
+The slow voter stayed as it was, recovered, restarted with a slow or a quick disk, was cut off for 1.5 s, or had a disk whose speed kept changing. No run was slower with the rule. That reviewer wrote the test of the case that is still open.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -238,6 +239,48 @@ func TestAPeerThatHearsNobodyDoesNotEndTheWaitForASlowVote(t *testing.T) {
 			w.must(w.eventually(time.Minute, func() bool { return sound.leads(shard.id) }), "%s does not come to lead", sound)
 		})
 	})
+}
+
+// latestAfterASlowVoterDies kills a slow replica whose vote a candidate expects, just as the third comes back from a partition with
+// a shorter log. From then on a majority is live. It returns how late the latest timer was, of those that fell due since.
+func latestAfterASlowVoterDies(t *testing.T, seed uint64) (latest time.Duration) {
+	underLoad(t, seed, func(w *world, candidate *node) {
+		shard := w.groups()[1]
+		voter := shard.nodes[1]
+		third := shard.nodes[2]
+		w.deploy(sketched("nap", "doze: intermediateCatchEvent; duration PT15S\nstart -> doze -> end"))
+		voter.slowSyncsFor(2*time.Second, time.Hour, w.now)
+		var naps []uint64
+		var dueFrom []time.Duration
+		for end := w.now + 16*time.Second; w.now < end; w.sleep(100 * time.Millisecond) {
+			dueFrom = append(dueFrom, w.now+15*time.Second)
+			naps = append(naps, w.command(startNap()).Key)
+		}
+		bringBack := w.sever([]*node{third}, w.others(third))
+		w.sleep(200 * time.Millisecond)
+		w.must(candidate.leads(shard.id), "%s does not lead", candidate)
+		term := candidate.replica(shard.id).Term
+		heal := w.sever([]*node{candidate}, []*node{voter})
+		w.must(w.eventually(5*time.Second, func() bool { return !candidate.leads(shard.id) }), "%s still leads", candidate)
+		heal()
+		w.must(w.eventually(10*time.Second, func() bool { return candidate.replica(shard.id).Term > term }), "%s does not campaign", candidate)
+		w.stop(record.Kill, voter)
+		bringBack()
+		next, _ := slices.BinarySearch(dueFrom, w.now)
+		w.must(next < len(naps), "all timers are due already")
+		w.sleep(30 * time.Second)
+		latest = w.latestTimerOf(naps[next:])
+	})
+	return latest
+}
+
+func TestTimersAreOnTimeWhenASlowVoterDiesAndTheThirdReplicaIsBack(t *testing.T) {
+	t.Parallel()
+	var latest time.Duration
+	for seed := range uint64(3) {
+		latest = max(latest, latestAfterASlowVoterDies(t, 1+seed))
+	}
+	knownissue.Expect(t, "dead-voter-awaited", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }
 
 // A vote is given for the log that the request describes, so the candidate must not be able to lose that log's end.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func (r *rig) loseFrame(node uint64) {
@@ -36,6 +37,31 @@ func TestAnAttemptOutlivesTheLossOfFrames(t *testing.T) {
 		r.answer(attempt, wire.Reply_DONE)
 		require.NotNil(t, req.reply)
 	}
+}
+
+// Large calls wait for a second in the queue of a nearly full link, which loses two frames meanwhile. Copies of them all would
+// only make that queue longer.
+func TestAFewLostFramesDoNotMultiplyTheBytesOnALink(t *testing.T) {
+	const calls, bodyBytes = 16, 60_000
+	r := newRig(t)
+	_, first := r.sendToLeader(wire.Call_WRITE)
+	r.answer(first, wire.Reply_DONE)
+	for range calls {
+		// Envelopes between shards are in doubt from the start.
+		r.router.Send(&Request{To: Slot(0), Kind: wire.Call_WRITE, Body: make([]byte, bodyBytes), InDoubt: true, Done: func(*wire.Reply) {}})
+	}
+	require.Len(t, r.sent, calls)
+	for range 2 {
+		r.loseFrame(2)
+		r.clock.Advance(10 * tick)
+	}
+	sentBytes := 0
+	for _, m := range r.sent {
+		sentBytes += len(m.call.Body)
+	}
+	knownissue.Expect(t, "copies-fill-link", func(t testing.TB) {
+		require.Less(t, sentBytes, 2*calls*bodyBytes, "two lost frames have doubled the traffic, or worse")
+	})
 }
 
 // receiveWrite has node 2 send a write.
