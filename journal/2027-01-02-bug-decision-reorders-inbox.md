@@ -5,11 +5,9 @@ Every sequence of up to five messages of four names was then tried on one model,
 
 **Cause.** The inbox is drained while a path waits for the catalog. A message whose wait is open then joins the backlog. If the path goes on to a wait, that takes its message at once although it is a later one, or joins the backlog behind a later one.
 
-**Fix.** A message now [takes its place in the backlog by its arrival](2027-01-02-bug-inbox-variables-at-fork.md). On a second model, 25 of 1,364 sequences still differ, all among the 77 that did before.
-
-**Still open.** A message that interrupts a scope still joins the backlog at its end, and so do those behind it. One rule was tried, and undone: no message leaves the inbox while another path waits for the catalog. All 1,364 sequences then agreed. But a message stayed in the inbox beside its open wait, and a timer on that wait won against it.
+**Still open.** One rule was tried, and undone: no message leaves the inbox while another path waits for the catalog. All 1,364 sequences then agreed. But a message stayed in the inbox beside its open wait, and a timer on that wait won against it.
 Any other input could do the same. A fix needs a way to reserve a wait for a message without fixing that message's turn.
 
-**Test.** `TestADecisionDoesNotChangeTheOrderOfMessagesInTheInbox` in `internal/process/interruption_test.go` fails without the fix, and `TestADecisionDoesNotChangeTheOrderOfMessagesBehindOneThatInterrupts` is expected to fail. `TestAMessageInTheInboxBeatsItsTimerWhileAnotherPathWaitsForADecision` has the case that the rule broke.
+**Test.** `TestADecisionDoesNotChangeTheOrderOfMessagesInTheInbox` in `internal/process/interruption_test.go` is expected to fail. `TestAMessageInTheInboxBeatsItsTimerWhileAnotherPathWaitsForADecision` has the case that the rule broke.
 
 **Cost.** None.

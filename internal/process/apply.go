@@ -324,8 +324,9 @@ func (inst *Instance) applyCatch(t *token, catch *bpmn.Element, to destination, 
 
 func (inst *Instance) applyMessage(e *event) bool {
 	switch {
-	case e.takesFromInbox():
-		return inst.applyConsumption(e)
+	case e.kind != messageReceived:
+		doc, ok := inst.takeFromInbox(inboxName(e))
+		return ok && inst.applyTrigger(e, doc)
 	case e.element.Kind == bpmn.Root || e.number == toInbox:
 		inst.addToInbox(inboxName(e), inboxMessage{inst.Version, e.variables, e.dueAt})
 	case inst.startedBy(e):
@@ -336,21 +337,6 @@ func (inst *Instance) applyMessage(e *event) bool {
 		return inst.applyTrigger(e, e.variables)
 	}
 	return true
-}
-
-func (inst *Instance) applyConsumption(e *event) bool {
-	name := inboxName(e)
-	if len(inst.inbox[name]) == 0 {
-		return false
-	}
-	m := inst.inbox[name][0]
-	results := len(inst.backlog.results)
-	inst.takeFromInbox(name)
-	ok := inst.applyTrigger(e, m.variables)
-	if ok && len(inst.backlog.results) > results {
-		inst.backdateLastResult(m.version)
-	}
-	return ok
 }
 
 func (inst *Instance) applyToJob(t *token, e *event, now int64) bool {

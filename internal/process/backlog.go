@@ -28,7 +28,6 @@ import (
 //     joins the backlog too, and is made again in its turn.
 //  4. An event that would terminate a scope waits for its turn too; see interruption.
 //  5. A termination writes the results of the postponed tokens that it ends.
-//  6. A message from the inbox takes the place that it has by its arrival, and not by its consumption; see offerInbox.
 //
 // An instance with an endless loop always has something else to do. So once it has not caught up for patienceOfTimers, the first
 // result is overdue: it is resumed before anything else. Each result still leaves maxWaitedSteps to the path of the one before it.
@@ -216,7 +215,7 @@ func (r *Runner) postponeIfBehind(e *event, doc []byte) {
 
 func (r *Runner) postpone(e *event, doc []byte) {
 	switch b := &r.inst.backlog; {
-	case len(doc) > 0 && !e.takesFromInbox() && bytes.Equal(doc, b.last()):
+	case len(doc) > 0 && bytes.Equal(doc, b.last()):
 		r.earlierWork += len(doc) / bytesPerWork
 		e.destination = toBacklogAgain
 		if r.repeat && len(doc) >= minOmitted {
@@ -235,41 +234,6 @@ func (inst *Instance) applyPostponement(t *token, to destination, doc []byte) {
 	inst.backlog.add(postponed{inst.Version, t.id, t.element, doc, to, nil})
 }
 
-func (e *event) takesFromInbox() bool {
-	return e.kind == messageConsumed || e.kind == publicationConsumed
-}
-
-// backdateLastResult moves a message that has just come from the inbox to where it belongs by the version of its arrival.
-// In a full backlog it stays at the end: variables on disk are kept by version, and those that are repeated would be copied.
-// It stays there too if it would pass an earlier message that interrupts, which has the place of its postponement.
-func (inst *Instance) backdateLastResult(version uint64) {
-	b := &inst.backlog
-	last := len(b.results) - 1
-	p := b.results[last]
-	i := b.indexOf(version)
-	passesEarlier := slices.ContainsFunc(b.results[i:], func(other postponed) bool { return inst.cameAt(other) < version })
-	if p.destination != toBacklog || b.bytes > maxBacklogBytes || passesEarlier {
-		inst.postponedFromInbox = true
-		return
-	}
-	if b.repeats(i) {
-		b.bytes += len(b.results[i].doc)
-	}
-	if b.results[i].destination == toBacklogAgain {
-		b.results[i].destination = toBacklog
-	}
-	p.version = version
-	inst.token(p.token).postponedAt = version
-	copy(b.results[i+1:], b.results[i:last])
-	b.results[i] = p
-}
-
-// indexOf returns the index of the first result whose version is not below the given one.
-func (b *backlog) indexOf(version uint64) int {
-	i, _ := slices.BinarySearchFunc(b.results, version, func(p postponed, version uint64) int { return cmp.Compare(p.version, version) })
-	return i
-}
-
 // variablesOf returns the variables of a result. It may be called only once for each.
 func (r *Runner) variablesOf(p postponed) []byte {
 	if p.destination == toBacklogOnDisk {
@@ -282,7 +246,7 @@ func (r *Runner) variablesOf(p postponed) []byte {
 // later results were postponed. It returns zero if the step has found no such version.
 func (inst *Instance) CaughtUpThrough() uint64 { return inst.caughtUpThrough }
 
-// HasPostponedFromInbox reports whether the latest step may have moved a message from the inbox to the end of the backlog. The
+// HasPostponedFromInbox reports whether the latest step has moved a message from the inbox to the end of the backlog. The
 // path that took it is an earlier event's, and yet goes on only when the instance has caught up to that step.
 func (inst *Instance) HasPostponedFromInbox() bool { return inst.postponedFromInbox }
 
@@ -445,7 +409,7 @@ func (r *Runner) salvage(t, except *token) {
 	work := r.work
 	previous := len(results)
 	for _, version := range versions {
-		i := r.inst.backlog.indexOf(version)
+		i, _ := slices.BinarySearchFunc(results, version, func(p postponed, version uint64) int { return cmp.Compare(p.version, version) })
 		redundant := i == previous+1 && r.inst.backlog.repeats(i) && results[previous].element == results[i].element
 		previous = i
 		if !redundant && r.work-work < maxWork {

@@ -79,7 +79,7 @@ func (r *Runner) enterCall(t *token) *failure {
 	variables := t.passedDown()
 	r.passedDown[r.inst.Version] = variables
 	r.work += len(variables) / bytesPerWork
-	r.offerInbox(t)
+	r.drainInbox()
 	return nil
 }
 

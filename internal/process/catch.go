@@ -7,7 +7,7 @@ func (r *Runner) enterCatch(t *token) *failure {
 		return f
 	}
 	r.emitStaged()
-	r.offerInbox(t)
+	r.drainInbox()
 	return nil
 }
 

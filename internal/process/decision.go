@@ -17,7 +17,7 @@ func (r *Runner) enterDecision(t *token) *failure {
 	}
 	r.emitStaged()
 	r.emitAbout(t, &event{kind: decisionRequested, name: id})
-	r.offerInbox(t)
+	r.drainInbox()
 	return nil
 }
 

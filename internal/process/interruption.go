@@ -301,7 +301,7 @@ func (inst *Instance) applyInterruption(e *event) bool {
 		return false
 	}
 	inst.takeFirstResult()
-	if !e.takesFromInbox() {
+	if e.kind != messageConsumed && e.kind != publicationConsumed {
 		return inst.applyCatch(t, e.element, e.destination, e.variables)
 	}
 	doc, ok := inst.takeFromInbox(inboxName(e))

@@ -31,7 +31,7 @@ func (r *Runner) enterJobTask(t *token) *failure {
 	}
 	r.emitStaged()
 	r.emitAbout(t, r.withKeys(t, &created))
-	r.offerInbox(t)
+	r.drainInbox()
 	return nil
 }
 

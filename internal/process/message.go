@@ -107,65 +107,15 @@ func (inst *Instance) waitForSent(name string) *Wait {
 	return nil
 }
 
-// offerInbox is called when a token has opened its waits. A message in the inbox would overwrite the variables of earlier
-// work, so it is left there until that work is done. But no later input may end the wait first. So a step that has to pause
-// takes the messages that it has left, and they wait for their turn in the backlog.
-func (r *Runner) offerInbox(t *token) {
-	w, name, m := r.lookIntoInbox()
-	if w == nil {
-		return
-	}
-	r.inboxDue = true
-	r.leftInInbox++
-	switch {
-	case r.behind || t.waitFor(ConditionWait) != nil:
-		// Nor may a condition of t, which is checked next, come before a message that is there already.
-		r.takeInOrder(w, name, *m)
-		for r.hasLeftInInbox() {
-			r.drainInbox()
-		}
-	case !r.hasWorkBefore(m.version):
-		r.takeInOrder(w, name, *m)
-	}
-}
-
-func (r *Runner) hasLeftInInbox() bool { return r.leftInInbox > 0 && r.work < maxWork }
-
-// hasWorkBefore reports whether any work has to be done before a message that arrived at some version writes its variables.
-func (r *Runner) hasWorkBefore(version uint64) bool {
-	return len(r.inst.arrivals) > 0 || r.resuming != 0 || r.inst.backlog.hasResultBefore(version)
-}
-
 // drainInbox delivers the oldest message in the inbox that has a wait. It delivers only one, so
 // that each message's path runs before the next message overwrites its variables.
 func (r *Runner) drainInbox() {
-	if w, name, m := r.lookIntoInbox(); w != nil {
-		r.takeInOrder(w, name, *m)
-	}
-}
-
-// takeOldestInput is drainInbox for an instance whose paths have run. A postponed result that came before the message goes first.
-func (r *Runner) takeOldestInput() {
-	switch w, name, m := r.lookIntoInbox(); {
-	case w == nil:
-	case r.inst.backlog.hasResultBefore(m.version) && r.mayResumeResult() && !w.token.waitsForTurn(w.element):
-		r.resumeResult()
-		r.inboxDue = true
-	default:
-		r.takeInOrder(w, name, *m)
-	}
-}
-
-// lookIntoInbox is nextFromInbox for a caller that acts on the answer, so that the inbox is no longer due.
-func (r *Runner) lookIntoInbox() (receiver *Wait, name string, oldest *inboxMessage) {
 	r.inboxDue = false
 	r.inboxNeedsRoom = false
 	r.expirePublications()
-	receiver, name, oldest = r.nextFromInbox()
-	if receiver == nil {
-		r.leftInInbox = 0
+	if w, name, m := r.nextFromInbox(); w != nil {
+		r.takeFromInbox(w, name, *m)
 	}
-	return receiver, name, oldest
 }
 
 // The inbox is drained when the paths have run, which an endless loop never has. So a message and its wait give a
@@ -189,7 +139,7 @@ func (r *Runner) takeOverdueFromInbox() {
 	if w != nil && inst.Version-max(w.ID, m.version) >= maxEventsBeforeInbox && r.now-max(w.OpenedAt, inst.resumedAt) >= patienceOfOtherEvents {
 		// The path of the message before it may still be running. The backlog leaves that some steps.
 		r.behind = inst.HasBacklog() || r.hasWorkBesideLoop()
-		r.takeFromInbox(w, name, *m, false)
+		r.takeFromInbox(w, name, *m)
 		r.behind = false
 	}
 }
@@ -270,23 +220,12 @@ func (inst *Instance) oldestWaitsForInbox() (waits []*Wait, ok bool) {
 	return waits, true
 }
 
-// takeInOrder is takeFromInbox for a message that must not overwrite the variables of earlier work.
-func (r *Runner) takeInOrder(w *Wait, name string, m inboxMessage) {
-	r.takeFromInbox(w, name, m, !w.token.waitsForTurn(w.element) && r.hasWorkBefore(m.version))
-}
-
-// takeFromInbox gives w a message, which is the first under some name in the inbox. postpones says that its result has to
-// join the backlog, even if the instance is not behind.
-func (r *Runner) takeFromInbox(w *Wait, name string, m inboxMessage, postpones bool) {
+// takeFromInbox gives w a message, which is the first under some name in the inbox.
+func (r *Runner) takeFromInbox(w *Wait, name string, m inboxMessage) {
 	r.noteServedFromInbox(w)
 	behind := r.behind
 	r.behind = behind || r.inst.awaitsCatalog() || w.token.waitsForTurn(w.element) && r.inst.backlog.hasResultBefore(m.version)
 	r.inst.postponedFromInbox = r.inst.postponedFromInbox || r.behind
-	r.behind = r.behind || postpones
-	if r.behind {
-		r.work += len(r.inst.backlog.results) / tokensPerWork
-	}
-	r.leftInInbox = max(r.leftInInbox-1, 0)
 	e := consumption(w.Name, w.CorrelationKey, name != w.Name, m.variables)
 	r.trigger(w, &e, m.variables, inboxSize(name, m.variables))
 	r.behind = behind

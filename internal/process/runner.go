@@ -115,8 +115,6 @@ type Runner struct {
 	// inboxNeedsRoom is set while such a wait may exist, but the instance is too full to start its
 	// path.
 	inboxNeedsRoom bool
-	// leftInInbox counts the elements that the step has entered without taking a message for them yet; see offerInbox.
-	leftInInbox int
 	// inboxMayBeOverdue is set until the step has looked for a message that a loop has kept from its wait.
 	inboxMayBeOverdue bool
 	brief             bool
@@ -166,7 +164,6 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.evaluated = 0
 	r.scope.work = 0
 	r.inboxDue = inst.paused()
-	r.leftInInbox = 0
 	r.inboxMayBeOverdue = inst.paused() && len(inst.inbox) > 0 && inst.Version >= maxEventsBeforeInbox
 	r.wasOverfull = inst.overfull()
 	r.inboxNeedsRoom = r.wasOverfull
@@ -267,10 +264,6 @@ func (r *Runner) run() {
 		case len(r.conditions.changes) > 0:
 			r.findAffectedConditions()
 		case r.work >= stepWork || r.earlierWork >= maxEarlierWork || r.brief || r.throttled || inst.Suspended():
-			if r.hasLeftInInbox() {
-				r.drainInbox()
-				continue
-			}
 			r.stopResuming()
 			r.deferConditions()
 			r.timeOutIndirectly(false)
@@ -293,7 +286,7 @@ func (r *Runner) run() {
 		case r.resuming != 0:
 			r.resumePath()
 		case r.mayDrainInbox():
-			r.takeOldestInput()
+			r.drainInbox()
 		default:
 			r.resumeResult()
 		}

@@ -110,7 +110,7 @@ func (r *Runner) enterUserTask(t *token) *failure {
 	} else {
 		r.createTask(t, task)
 	}
-	r.offerInbox(t)
+	r.drainInbox()
 	return nil
 }
 
