@@ -88,7 +88,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 
 // startedBy reports whether e, which is being folded, is what started the instance.
 func (inst *Instance) startedBy(e *event) bool {
-	return inst.Version == 2 && e.element.Kind == bpmn.StartEvent
+	return inst.Version == 2 && e.element.Kind == bpmn.StartEvent && len(inst.tokens) > 0
 }
 
 func (inst *Instance) applyToWait(w *Wait, e *event) bool {
