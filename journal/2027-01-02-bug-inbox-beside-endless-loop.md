@@ -12,7 +12,7 @@ and the work that opens a wait holds the barrier by itself, as it does when the 
 The search is bounded. An inbox with more than 16 different names counts as before, which is part of [endless-work-holds-reply](2027-01-02-bug-endless-work-holds-reply.md).
 
 **Test.** `TestAMessageThatNoWaitCanTakeIsAcknowledgedBesideAnEndlessLoop` in `internal/shard/barrier_inbox_test.go` fails without the fix.
-`TestARequestBesideAnEndlessLoopWaitsForTheMessageThatItFreesFromTheInbox` checks that a message which can be taken still holds the reply. Since [a step that pauses takes such messages](2027-01-02-bug-inbox-variables-at-fork.md), the backlog holds it in that test, so no test shows that the inbox must count at all.
+`TestARequestBesideAnEndlessLoopWaitsForTheMessageThatItFreesFromTheInbox` fails if the inbox never counts.
 
 **Cost.** Each step of a paused instance looks up the waits for at most 16 names, if its inbox has messages. No format changes.
 
