@@ -12,6 +12,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -413,6 +414,72 @@ func TestTheCatalogAcceptsNoLossUntilEveryNodeHasSavedTheNews(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The order waits for a node whose disk is full, whether or not it holds the catalog.
+func TestTheCatalogAcceptsALossOnceAFullDiskHasRoomForTheNews(t *testing.T) {
+	t.Parallel()
+	for full := range 6 {
+		t.Run(fmt.Sprint("full-", full), func(t *testing.T) {
+			t.Parallel()
+			mustRecover(t, reliablePlan(1, 6), func(w *world) {
+				deploy := w.freshKeyDeployer()
+				w.loseWrites(w.groups()[0].nodes, deploy)
+				w.nodes[full].space = space{scarce: true, filling: true}
+				outcomes := w.orderRecovery(firstCatalog)
+				w.must(len(outcomes) > 0 && !slices.Contains(outcomes, nil), "the outcomes of the orders are %v", outcomes)
+				w.nodes[full].space = space{}
+				w.recoverGroups(firstCatalog)
+				deploy()
+			})
+		})
+	}
+}
+
+// One replica is cut off during the order, and so lacks the news. It is back just as another fails, and is needed for a quorum.
+func TestARecoveredCatalogUsesNoKeyAgainWithAReplicaThatMissedTheOrder(t *testing.T) {
+	t.Parallel()
+	for i := range 3 {
+		eachSeed(t, fmt.Sprint("away-", i), func(t *testing.T, seed uint64) {
+			mustRecover(t, reliablePlan(seed, 3), func(w *world) {
+				deploy := w.freshKeyDeployer()
+				rest := w.others(w.nodes[i])
+				older := []*inode{rest[0].backUp(), rest[1].backUp()}
+				heal := w.sever([]*node{w.nodes[i]}, rest)
+				deploy()
+				w.exchangeDisks(record.Reboot, rest, older)
+				w.sleep(5 * time.Second)
+				outcomes := w.orderRecovery(firstCatalog)
+				w.must(slices.Equal(outcomes, []error{nil, nil}), "the outcomes of the orders are %v", outcomes)
+				w.stop(record.Kill, rest[1])
+				heal()
+				deploy()
+			})
+		})
+	}
+}
+
+// Two wiped nodes have heard from the third, which then dies with the last copy of each log.
+func TestAnOperatorCanReviveGroupsWhoseLastCopyIsLostDuringTheWait(t *testing.T) {
+	t.Parallel()
+	var ready bool
+	mustRecover(t, reliablePlan(1, 3), func(w *world) {
+		revive := func() bool {
+			for range 5 {
+				w.orderRecovery(anyGroup, w.nodes[2])
+				w.sleep(5 * time.Second)
+			}
+			return w.eventually(time.Minute, w.nodes[0].ready)
+		}
+		w.loseWrites(w.nodes, func() {})
+		w.stop(record.Kill, w.nodes[2])
+		w.sleep(5 * time.Second)
+		ready = revive()
+		w.stopAll(record.Kill, w.nodes[:2]...)()
+		w.sleep(5 * time.Second)
+		w.must(revive(), "a restart and another order do not help")
+	})
+	knownissue.Expect(t, "recover-leaves-no-leader", func(t testing.TB) { require.True(t, ready, "the orders leave the catalog without a leader") })
 }
 
 // readFeeds follows some cursors until they have caught up, and returns the instances that they have met.
