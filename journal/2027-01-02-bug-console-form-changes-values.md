@@ -17,7 +17,7 @@ A checklist or tag list that the user did change still dropped the items that it
 A fourth tried checklists in a browser with duplicates, numbers, objects, nested keys, rows of a list and options that change. A stored item that was offered only later could not be removed. That is mended, and "a stored item that a list of options offers only later…" fails without the mend.
 Such an item still appears without a tick. It is kept, like any value that the user has not touched, until the user ticks it and clears it again.
 The missing tick is misleading but breaks no promise, since the form still stores only what the user changes, and [the console's page](../docs/console.md) warns of it.
-A fifth saw the last test fail without its mend, and tried 18 cases of such items in a browser: long numbers, duplicates, nested keys, rows, hidden fields, tag lists and options that are withdrawn again. All held, but for another fault.
+A fifth tried 18 cases of such items in a browser: long numbers, duplicates, nested keys, rows, hidden fields, tag lists and options that are withdrawn again. All held, but for another fault.
 If a list's options were computed and its variable was no list, such as null, it could not be ticked or the form was not drawn. It now starts empty, and "a list with computed options can be filled in…" fails without that.
 A sixth saw that test fail without the mend, and gave checklists and tag lists nine values that are no list: at the top, under nested keys, in rows, and in fields that are hidden or revealed. Each could be filled in, and each untouched value was kept.
 A required list still asks for a choice. In a variable that the user changes, the browser puts an object's members with numeric names first, which alters no value.

@@ -11,19 +11,15 @@ A slow replica also answers pre-votes at the end of a sync, just when its own co
 - A replica does not campaign while its term is not durable.
 - A candidate waits for three of the sync times that its supporter has reported, but for at most 10 s.
 - The rule that breaks a tie between two replicas that campaign at once allows for the same time.
-- A pre-vote from that supporter shortens the candidate's wait, if it now reports a quicker disk.
-
-**Still open.** The wait goes on if the slow supporter dies before it votes and stays dead. If the third replica then comes back from a partition with a shorter log, a majority is live, but only the candidate can win.
-Timers were 9.8 to 10.2 s late in six runs, which breaks P5. The fix has caused this: without the wait, they were at most 2.1 s late. It is kept because the old bug left a shard without a leader for as long as a disk was slow.
-A replica that comes back by a restart counts as live only 10 s later (P8), and one with a crawling disk does not count at all. So P5 does not cover that case, or the slow elections under "Cost".
+- A pre-vote from that supporter shortens the candidate's wait, if it now reports a quicker disk. So does one from the third replica, once the supporter is silent.
 
 **Test.** `TestTwoReplicasElectALeaderAlthoughOneHasAVerySlowDisk` in `internal/testing/sim/slow_leader_test.go` fails without either of the first two rules, and `TestASlowDiskDoesNotSplitTheVote` without the third.
 `TestACandidateDoesNotWaitForASlowVoteOnceAQuickPeerIsBack` fails without the fourth, and `TestAPeerThatHearsNobodyDoesNotEndTheWaitForASlowVote` if any peer's pre-vote counts.
-`TestTimersAreOnTimeWhenASlowVoterDiesAndTheThirdReplicaIsBack` is expected to fail, as the known issue `dead-voter-awaited`.
+`TestTimersAreOnTimeWhenASlowVoterDiesAndTheThirdReplicaIsBack` has timers 10 s late if only the supporter's counts.
 
-**Cost.** If a supporter's disk was slow and its vote is then lost, the candidate tries again up to 10 s later than before, unless that supporter campaigns meanwhile with a quicker disk.
+**Cost.** If a supporter's disk was slow and its vote is then lost, the candidate tries again up to 10 s later than before, unless the fourth rule ends the wait.
 A replica that is still catching up after the loss of its disk does not campaign, and so does not end that wait.
-An election on such a disk is still slow. In 84 runs each, the sound replica served after 3 to 6 s with fsyncs of up to 300 ms, after 7 to 30 s with up to 1 s, and after 16 to 60 s with up to 2 s.
+An election on such a disk, which P5 does not count as live, is still slow. In 84 runs each, the sound replica served after 3 to 6 s with fsyncs of up to 300 ms, after 7 to 30 s with up to 1 s, and after 16 to 60 s with up to 2 s.
 If every write to the log takes over 5 s, a vote can outlast the 10 s, and the election may still fail until the disk recovers or the third replica returns.
 
 **Review.** Somebody who did not write the first three rules has attacked them, and found one case that they made worse. The fourth rule mends it.

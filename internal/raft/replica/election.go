@@ -112,10 +112,9 @@ func (e *election) onSupported(supporter uint64, roundTrip, store int) {
 	}
 }
 
-// onPreVote shortens the wait for a slow supporter's vote if that supporter is looking for a leader too, and now needs fewer
-// ticks to store one. It has restarted or missed the request. Another peer's pre-vote says nothing, because that peer may hear nobody.
-func (e *election) onPreVote(from uint64, store int) {
-	if quicker := e.roundTrip + store; from == e.supporter && quicker < e.voteTicks {
+// onVoteLost shortens the wait for a slow supporter's vote to what a peer needs that can store one in so many ticks.
+func (e *election) onVoteLost(store int) {
+	if quicker := e.roundTrip + store; quicker < e.voteTicks {
 		e.voteTicks = quicker
 		e.campaignAt = min(e.campaignAt, e.silence+quicker+ballotTicks)
 	}
@@ -395,6 +394,13 @@ func (rn *raftNode) winsTieWith(preVote *raftpb.Message) bool {
 		rn.election.goesBefore(slices.Index(rn.replica.Replicas, rival), answerTicks)
 }
 
+// showsVoteLost reports whether a peer's pre-vote means that the supporter's vote will not come. The supporter's own does, for it has
+// restarted or missed the request. Another peer may just hear nobody, so its pre-vote counts only if the supporter is silent.
+func (rn *raftNode) showsVoteLost(sender uint64) bool {
+	supporter := rn.election.supporter
+	return sender == supporter || supporter != 0 && rn.host.Mesh.Suspect(supporter)
+}
+
 // awaits reports whether the replica is campaigning, and is at the step that an answer belongs to.
 func (rn *raftNode) awaits(answer raftpb.MessageType) bool {
 	state := rn.raft.BasicStatus().RaftState
@@ -452,7 +458,9 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 		if m.GetType() == raftpb.MsgVote {
 			rn.election.onBallot()
 		} else {
-			rn.election.onPreVote(from, ticksToStore(rn.peerConditions[from].syncTime))
+			if rn.showsVoteLost(from) {
+				rn.election.onVoteLost(ticksToStore(rn.peerConditions[from].syncTime))
+			}
 			if rn.winsTieWith(m) {
 				return false
 			}

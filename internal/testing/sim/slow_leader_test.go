@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -280,7 +279,7 @@ func TestTimersAreOnTimeWhenASlowVoterDiesAndTheThirdReplicaIsBack(t *testing.T)
 	for seed := range uint64(3) {
 		latest = max(latest, latestAfterASlowVoterDies(t, 1+seed))
 	}
-	knownissue.Expect(t, "dead-voter-awaited", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
+	require.LessOrEqual(t, latest, promisedDelay)
 }
 
 // A vote is given for the log that the request describes, so the candidate must not be able to lose that log's end.
