@@ -17,3 +17,5 @@ A deadline that beats an acknowledged message breaks P2, and a model cannot guar
 **Test.** `TestMessagesFromTheInboxKeepTheirVariablesAtAFork` in `internal/process/inbox_test.go` is expected to fail. The two tests there whose names begin with `TestATimerDoesNotBeat` have the cases that the fix broke.
 
 **Cost.** None.
+
+**Review.** A second person compared the code with that from before the fix, and found the undoing complete. The two tests of what the fix broke pass.

@@ -16,5 +16,7 @@ A step of a looping instance with messages in its inbox looks through its waits 
 **Review.** A second person saw the test fail without the fix, and ran seven kinds of endless loop, with and without an interrupting message and a suspension. A copy that was restored before each step took the same steps, with the same work.
 The fix had caused a new bug: it took a message in every step, so a path of eight elements could read the next message's variables. The second person added the backlog.
 A third saw its test fail without it, and put loops, multi-instance activities and an interrupting message on the messages' paths, beside four kinds of endless loop and with a restore before each step.
-A short loop on a message's path passed for the endless one, and read the next message's variables after one step. That is mended, and `TestAnOverdueMessageDoesNotTakeAShortLoopForTheEndlessOne` fails without the mend, which nobody else has yet attacked.
+A short loop on a message's path passed for the endless one, and read the next message's variables after one step. That is mended, and `TestAnOverdueMessageDoesNotTakeAShortLoopForTheEndlessOne` fails without the mend.
+A fourth saw that test fail so, and put a loop, a sequential or a parallel multi-instance activity of 3, 40 or 300 turns on the messages' path, beside seven kinds of endless loop.
+In 60 of the 63 cases each message kept its variables. The others had 300 turns beside a condition that triggers itself, which is over the limit under "Cost".
 By the code, a short loop still passes for the long one if that ends in just that step. A scope also [took a message that came after its interruption](2027-01-02-bug-interrupted-scope-takes-later-message.md).

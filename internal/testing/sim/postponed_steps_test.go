@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+)
+
+const startsBehindSteps = 40
+
+// refusedBehindSteps lets a storm of timers lead to scripts over so many items, which take the shards over 30 s. While those are behind,
+// it sends startsBehindSteps starts to that process and to a light one, and counts the refusals. Their own timers are an hour away.
+func refusedBehindSteps(t *testing.T, instances, items int) (own, others int) {
+	refused := map[string]int{}
+	w := simulate(t, withSeed(slowPlan(), 1), logs(), func(w *world) {
+		w.awaitReady()
+		script := fmt.Sprintf("work: scriptTask; script n =count(for i in 1..%d return i)\n", items)
+		w.deploy(sketched("nap", dozeSketch+script+"start -> doze -> work -> end"), sketched("light", dozeSketch+"start -> doze -> end"))
+		due := w.now + 11*time.Second
+		for range instances {
+			w.meanwhile(10*time.Second, func() { w.startDozer("nap", due) })
+		}
+		w.sleep(due + promisedDelay - w.now)
+		answered := 0
+		for range startsBehindSteps {
+			for _, processID := range []string{"nap", "light"} {
+				w.spawn(func() {
+					start := startOf(processID)
+					start.GetStart().Variables = w.spanUntil(w.now + time.Hour)
+					if _, response := w.exchange(w.anyNode(), start); response.GetCode() != api.Code_OK {
+						w.must(response.GetCode() == api.Code_RESOURCE_EXHAUSTED, "a start got %v", response)
+						refused[processID]++
+					}
+					answered++
+				})
+			}
+			w.sleep(250 * time.Millisecond)
+		}
+		w.must(w.eventually(time.Minute, func() bool { return answered == 2*startsBehindSteps }), "a start has no answer")
+	})
+	require.Empty(t, w.failures)
+	t.Logf("refused: %v", refused)
+	return refused["nap"], refused["light"]
+}
+
+func TestPostponedStepsGetTheStartsOfTheirProcessRefused(t *testing.T) {
+	t.Parallel()
+	own, others := refusedBehindSteps(t, 600, 15_000)
+	require.Equal(t, startsBehindSteps, own)
+	require.Zero(t, others)
+}
+
+func TestVeryCostlyPostponedStepsGetNoStartOfAnotherProcessRefused(t *testing.T) {
+	t.Parallel()
+	_, others := refusedBehindSteps(t, 300, 30_000)
+	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.Zero(t, others) })
+}
