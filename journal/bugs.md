@@ -9,12 +9,16 @@ The README describes these as [known issues](../README.md#known-issues).
 | Entry | What went wrong |
 |---|---|
 | [callers-starve-timers](2027-01-02-bug-callers-starve-timers.md) | Timers are late while callers take most of a node's CPU time |
+| [copies-fill-link](2027-01-02-bug-copies-fill-link.md) | A few lost frames multiply the traffic on a nearly full link |
+| [decision-reorders-inbox](2027-01-02-bug-decision-reorders-inbox.md) | A decision changes the order of messages of different names in the inbox |
 | [early-message-needs-all-shards](2027-01-02-bug-early-message-needs-all-shards.md) | A message that a wait may yet take is unknown while any shard is down |
 | [endless-work-holds-reply](2027-01-02-bug-endless-work-holds-reply.md) | An instance that never comes to rest leaves its requests unknown |
 | [fence-blocks-majority](2027-01-02-bug-fence-blocks-majority.md) | With the default flags, a fence kept two sound replicas from serving |
+| [inbox-variables-at-fork](2027-01-02-bug-inbox-variables-at-fork.md) | Messages from the inbox mixed their variables at a fork |
 | [interruption-cuts-off-paths](2027-01-02-bug-interruption-cuts-off-paths.md) | An interrupting event in a paused instance cut off the paths of earlier events |
 | [java-batch-refused](2027-01-02-bug-java-batch-refused.md) | Camunda's Java client could no longer begin any batch operation |
 | [known-connections](2027-01-02-bug-known-connections.md) | The connections of callers with a token take memory that the budget does not bound |
+| [large-writes](2027-01-02-bug-large-writes.md) | One process's large writes stopped other processes' timers and signals, and exhausted memory |
 | [last-job-hides-worker](2027-01-02-bug-last-job-hides-worker.md) | A worker that took a shard's last job was not counted as a worker |
 | [lease-cap](2027-01-02-bug-lease-cap.md) | One worker's leases stopped all job types of a shard |
 | [live-refused-before-starts](2027-01-02-bug-live-refused-before-starts.md) | Under a mixed overload, publications to live instances were refused while starts were accepted |
@@ -22,17 +26,21 @@ The README describes these as [known issues](../README.md#known-issues).
 | [lone-founder-goes-on](2027-01-02-bug-lone-founder-goes-on.md) | A founder that returned alone with an empty or old disk served, and what it acknowledged was lost |
 | [long-path-sees-later-variables](2027-01-02-bug-long-path-sees-later-variables.md) | A path with more than 32 decisions or steps ran with a later event's variables |
 | [loop-falls-behind](2027-01-02-bug-loop-falls-behind.md) | A loop was minutes behind before its sender was refused |
+| [loop-uses-up-disk](2027-01-02-bug-loop-uses-up-disk.md) | After a loop has filled the disks, other processes' starts could stay refused |
 | [loopback-seeds-found-again](2027-01-02-bug-loopback-seeds-found-again.md) | On loopback, wiped seeds founded a second cluster after a reboot |
 | [lossy-leader-stays](2027-01-02-bug-lossy-leader-stays.md) | A leader whose links lose or jumble many frames keeps the lead |
 | [machine-restored-with-mark](2027-01-02-bug-machine-restored-with-mark.md) | A machine that is set back together with its memory votes from its older disk |
 | [many-heavy-processes](2027-01-02-bug-many-heavy-processes.md) | Hundreds of processes with large writes made a bystander's timers late, and took too much memory |
+| [message-goes-to-ending-wait](2027-01-02-bug-message-goes-to-ending-wait.md) | In a pause, a message goes to a wait that an earlier event will end |
 | [models-outgrow-cache](2027-01-02-bug-models-outgrow-cache.md) | Instances of more large models than the cache holds got another process's starts refused |
 | [night-misses-5s](2027-01-02-bug-night-misses-5s.md) | A storm that is too large for the remaining machines makes timers late |
 | [reboot-beside-dead](2027-01-02-bug-reboot-beside-dead.md) | A rebooted replica waits for a dead third one, although a majority is up |
+| [recover-leaves-no-leader](2027-01-02-bug-recover-leaves-no-leader.md) | An accepted order can leave the catalog without a leader |
 | [result-overtakes-condition](2027-01-02-bug-result-overtakes-condition.md) | In a paused instance, a later result could overtake a conditional event |
 | [signal-id-reused](2027-01-02-bug-signal-id-reused.md) | A signal id that was reused during an outage got 504 for good |
 | [slow-pair-late](2027-01-02-bug-slow-pair-late.md) | Two replicas that are far apart fire timers late, and leave writes unknown |
 | [slow-to-count-again](2027-01-02-bug-slow-to-count-again.md) | A restarted replica did not count within 10 s, as the second to need a snapshot or after a flood |
+| [small-writes-fill-disk](2027-01-02-bug-small-writes-fill-disk.md) | Small signals filled the disks to the last byte, and erasing their instances gave no space back |
 | [steps-after-timers-late](2027-01-02-bug-steps-after-timers-late.md) | A timer is journalled in time, but its instance moves on much later |
 | [strangers-crowd-out-callers](2027-01-02-bug-strangers-crowd-out-callers.md) | Strangers who keep connecting get new connections with a token refused |
 | [taken-after-time-to-live](2027-01-02-bug-taken-after-time-to-live.md) | A loop takes messages at waits that opened after their time to live |
@@ -127,10 +135,12 @@ The README describes these as [known issues](../README.md#known-issues).
 | [ids-forgotten](2027-01-02-bug-ids-forgotten.md) | The ids of messages, signals and conditional starts were forgotten while their instances were active |
 | [ignored-attributes](2027-01-02-bug-ignored-attributes.md) | Attributes that change a model's meaning were silently skipped |
 | [ignored-members](2027-01-02-bug-ignored-members.md) | Members that ask for uniqueness or for fencing were accepted and ignored |
+| [inbox-beside-endless-loop](2027-01-02-bug-inbox-beside-endless-loop.md) | A message that went to the inbox beside an endless loop was never acknowledged |
 | [inclusive-join-deadlock](2027-01-02-bug-inclusive-join-deadlock.md) | An inclusive join inside a loop deadlocked an ordinary model, with no incident |
 | [inclusive-join-late](2027-01-02-bug-inclusive-join-late.md) | An inclusive join opened late behind an interrupting event with a listener |
 | [input-mapped-twice](2027-01-02-bug-input-mapped-twice.md) | Resolving an incident applied input mappings twice, so 5 euros became 50,000 cents |
 | [instruction-beats-message](2027-01-02-bug-instruction-beats-message.md) | A timer that ended an instance by a runtime instruction beat an acknowledged message |
+| [interrupted-scope-takes-later-message](2027-01-02-bug-interrupted-scope-takes-later-message.md) | A scope took a message from the inbox that had come after its interruption |
 | [job-search-long-journal](2027-01-02-bug-job-search-long-journal.md) | A search for open jobs was wrong, and said that it was exact, once a journal had passed 4 MiB |
 | [job-stream-stalls](2027-01-02-bug-job-stream-stalls.md) | A job stream stopped although its worker held no job |
 | [jobs-stop-after-zone-loss](2027-01-02-bug-jobs-stop-after-zone-loss.md) | Jobs stopped reaching workers after a zone was lost |
@@ -139,7 +149,6 @@ The README describes these as [known issues](../README.md#known-issues).
 | [key-freed-late](2027-01-02-bug-key-freed-late.md) | A message started nothing, because the instance that the last one had started was still about to end |
 | [keyless-starts-lost](2027-01-02-bug-keyless-starts-lost.md) | Acknowledged messages without a correlation key started nothing |
 | [large-awaited-result](2027-01-02-bug-large-awaited-result.md) | An awaited result of nearly 4 MiB gave a stock gRPC client a code on which it starts the instance again |
-| [large-writes](2027-01-02-bug-large-writes.md) | One process's large writes stopped other processes' timers and signals, and exhausted memory |
 | [late-cycles-unseen](2027-01-02-bug-late-cycles-unseen.md) | Cycles fell behind without end, and the metrics counted no late timer |
 | [late-modification-doubles](2027-01-02-bug-late-modification-doubles.md) | A modification that came too late added a token where it was to move one |
 | [leader-without-durable-term](2027-01-02-bug-leader-without-durable-term.md) | A replica led before its own vote was durable, and a blackout then stopped its shard |
@@ -147,7 +156,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [listener-overtakes-result](2027-01-02-bug-listener-overtakes-result.md) | A start listener or an ad-hoc instruction overtook an earlier result |
 | [loop-loses-messages](2027-01-02-bug-loop-loses-messages.md) | Loops lost acknowledged messages through a child, through an operator's move, and while their worker was refused |
 | [loop-starves-inbox](2027-01-02-bug-loop-starves-inbox.md) | An endless loop kept an acknowledged message from its wait |
-| [loop-uses-up-disk](2027-01-02-bug-loop-uses-up-disk.md) | After a loop has filled the disks, other processes' starts could stay refused |
+| [lost-envelope-waits](2027-01-02-bug-lost-envelope-waits.md) | Each lost envelope cost half a second, so a publication beside a flapping leader got 504 |
 | [lost-signal-twice](2027-01-02-bug-lost-signal-twice.md) | After `recover`, the repeat of a lost signal reached a catch twice |
 | [many-flows](2027-01-02-bug-many-flows.md) | The cost of due timers grew with the square of the number of processes |
 | [many-headers](2027-01-02-bug-many-headers.md) | A stranger without a token killed a node with HTTP headers |
@@ -189,6 +198,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [recover-without-catalog](2027-01-02-bug-recover-without-catalog.md) | A shard that was recovered while the catalog was down acknowledged signals that missed waits |
 | [refusals-after-outage](2027-01-02-bug-refusals-after-outage.md) | Starts were refused for 2 s after an outage had ended |
 | [repair-loses-message](2027-01-02-bug-repair-loses-message.md) | A migration or a modification that opened a wait again lost the message on its way to that wait |
+| [replay-panics-on-damage](2027-01-02-bug-replay-panics-on-damage.md) | Replaying a damaged journal could panic |
 | [request-hides-missed-message](2027-01-02-bug-request-hides-missed-message.md) | A timer beat an acknowledged message, and the journal did not say so |
 | [restart-refuses](2027-01-02-bug-restart-refuses.md) | A restarted node refused calls for a moment, where a rolling restart is promised to show no error |
 | [restore-newest-first](2027-01-02-bug-restore-newest-first.md) | After a restore, a search for the newest instances never reached what the backup held |
@@ -203,11 +213,11 @@ The README describes these as [known issues](../README.md#known-issues).
 | [signal-reaches-own-start](2027-01-02-bug-signal-reaches-own-start.md) | A signal reached the wait of the instance that it had started |
 | [signal-start-split-off](2027-01-02-bug-signal-start-split-off.md) | After a split, a signal was acknowledged before the instance that it had started was waiting |
 | [signal-twice-after-split](2027-01-02-bug-signal-twice-after-split.md) | After a split, a signal reached the instance that it had just started |
+| [slow-disk-no-leader](2027-01-02-bug-slow-disk-no-leader.md) | With one replica dead, a slow disk kept the other two from electing a leader |
 | [slow-link-unknown-starts](2027-01-02-bug-slow-link-unknown-starts.md) | Starts through healthy nodes failed while a leader's links slowed down |
 | [slow-pair-no-leader](2027-01-02-bug-slow-pair-no-leader.md) | Two sound replicas that were 300 ms apart never elected a leader |
 | [slow-pair-no-time](2027-01-02-bug-slow-pair-no-time.md) | Two replicas that were 750 ms apart passed the lead to and fro, and fired no timer |
 | [slow-refusals](2027-01-02-bug-slow-refusals.md) | Under overload, some refusals took seconds |
-| [small-writes-fill-disk](2027-01-02-bug-small-writes-fill-disk.md) | Small signals filled the disks to the last byte, and erasing their instances gave no space back |
 | [sorted-pages-skip](2027-01-02-bug-sorted-pages-skip.md) | Sorted pages skipped and repeated items, and long values were not sorted |
 | [start-overtakes-buffered](2027-01-02-bug-start-overtakes-buffered.md) | An instance took a message that was older than the one which had started it |
 | [statistics-evict-themselves](2027-01-02-bug-statistics-evict-themselves.md) | The statistics of an instance with a very long journal closed the connection with no answer |
@@ -229,6 +239,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [unreadable-small-file](2027-01-02-bug-unreadable-small-file.md) | A bad sector under one small file needed an operator |
 | [versions-share](2027-01-02-bug-versions-share.md) | A process got a share of its shard for each of its versions |
 | [very-busy-name-waits](2027-01-02-bug-very-busy-name-waits.md) | While the shard of a very busy signal name was down, other shards did not deliver it |
+| [vote-for-a-lost-log](2027-01-02-bug-vote-for-a-lost-log.md) | A candidate asked for votes with a log that it could still lose |
 | [wait-names-wrong-cause](2027-01-02-bug-wait-names-wrong-cause.md) | A replica said that it waited to hear from two nodes that were both answering |
 | [withdrawn-key](2027-01-02-bug-withdrawn-key.md) | A token of a withdrawn signing key stayed valid |
 | [writer-resumes-erasure](2027-01-02-bug-writer-resumes-erasure.md) | The role `write` could erase instances by resuming an admin's suspended erasure |
