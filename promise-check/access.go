@@ -97,9 +97,9 @@ func (m *nemesis) tryRoles() {
 	say("%d routes were called %d times with too weak a role, and 5 tokens were revoked", routes, refused)
 }
 
-// besiege keeps so many silent connections without a token open to a node's HTTP port, and replaces each that is closed.
+// besiege keeps so many silent or talking connections without a token open to a node's HTTP port, and replaces each that is closed.
 // Meanwhile a caller with a token opens a new connection every 200 ms, and must be served within its patience.
-func (m *nemesis) besiege(n *node, strangers int) {
+func (m *nemesis) besiege(n *node, strangers int, talking bool) {
 	end := time.Now().Add(*duration)
 	var opened atomic.Int64
 	var wg sync.WaitGroup
@@ -113,6 +113,9 @@ func (m *nemesis) besiege(n *node, strangers int) {
 				}
 				opened.Add(1)
 				conn.SetDeadline(end)
+				if talking {
+					io.WriteString(conn, "GET /api/v1/cluster HTTP/1.1\r\n")
+				}
 				io.Copy(io.Discard, conn)
 				conn.Close()
 			}

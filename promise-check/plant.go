@@ -173,6 +173,17 @@ func planted(rec *Record, clean *verdict) bool {
 					}
 				}
 			}},
+			{"a path saw another message's variable", "variables-mixed", func(r *Record) {
+				r.Stories = slices.Clone(r.Stories)
+				for i, s := range r.Stories {
+					if s.Kind == "paths" && s.Ended != 0 {
+						spoiled, state := *s, *s.one("state")
+						state.Attempts = []Attempt{{Status: 200, Reply: `{"variables":{"xa":"xb","xb":"xb"}}`}}
+						spoiled.Calls = append([]*Call{&state}, s.Calls...)
+						r.Stories[i] = &spoiled
+					}
+				}
+			}},
 			{"a correlation is gone", "lost", vanish("correlate", "message")},
 			{"a conditional start is gone", "conditional-wrong", vanish("conditional", "evaluate")},
 			{"nobody won a claim", "task-wrong", func(r *Record) {

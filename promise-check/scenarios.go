@@ -291,6 +291,22 @@ func (m *nemesis) play(script string) {
 		hold()
 		m.net.change(func() { clear(m.net.delay) })
 		m.start(a, "restart")
+	case "far-election": // a follower's links slow to so many ms, as its leader stops reaching it and stops hearing the other; five times over
+		for range 5 {
+			t = m.trio()
+			m.net.change(func() {
+				for _, way := range ways(t[1:2], m.nodes, true) {
+					m.net.delay[way] = time.Duration(number(1, 357)) * time.Millisecond
+				}
+			})
+			heal := m.cut([][2]int{{t[0].i, t[1].i}, {t[2].i, t[0].i}})
+			time.Sleep(*duration)
+			heal("reset")
+			m.net.change(func() { clear(m.net.delay) })
+			m.recover(e)
+			time.Sleep(5 * time.Second)
+			e = m.episode(script)
+		}
 	case "clocks": // one node after another has a wrong clock, without a pause between them
 		for end := time.Now().Add(*duration); time.Now().Before(end); {
 			what, heal := m.wrongClock("clock", pick(t))
@@ -376,8 +392,18 @@ func (m *nemesis) play(script string) {
 		m.outliveWindow()
 	case "roles": // needs -tokens
 		m.tryRoles()
-	case "strangers": // needs -tokens: so many connections without a token crowd one node
-		m.besiege(a, number(1, 3000))
+	case "strangers": // needs -tokens: so many connections without a token crowd one node; if the second number is 1, each sends the beginning of a request
+		m.besiege(a, number(1, 3000), number(2, 0) == 1)
+	case "elections": // needs -power: blackouts just after elections on stalling disks
+		e.Healed = now()
+		m.electInBlackout(time.Now().Add(*duration))
+		return
+	case "ready": // an election begins as soon as a restarted node is ready
+		e.Healed = now()
+		m.electWhenReady(time.Now().Add(*duration))
+		return
+	case "overdue": // needs -rate 0: so many instances have a message in the inbox beside an endless loop; a second number of 1 makes its sender patient, and a third adds a fork
+		m.overdue(number(1, 8), number(2, 0) == 1, number(3, 0) == 1)
 	case "runaway": // needs -rate 0: one instance loops until it has so many thousand events, and is then erased
 		m.runaway(1000 * int64(number(1, 3000)))
 	case "storm": // so many timers fall due as a leader is frozen

@@ -138,7 +138,7 @@ func storyModels() []string {
 		process("xthrower", row(none, a, tag("endEvent", "xthrow", "", onSignal))),
 		process("xfarewell", row(none, tag("userTask", "xtask", "", ext(`<zeebe:userTask/><zeebe:taskListeners><zeebe:taskListener eventType="canceling" type="xjob"/></zeebe:taskListeners>`)))),
 	}
-	parts = slices.Concat(parts, consequenceModels(), belatedModels())
+	parts = slices.Concat(parts, consequenceModels(), belatedModels(), []string{pathsModel()})
 	names := []string{`<signal id="s-own" name="=sig"/><message id="m-begun" name="xbegun"/><message id="m-opens" name="xopens"/><message id="m-vacancy" name="xvacancy"/><message id="m-held" name="xheld"/>`,
 		`<message id="m-fixed" name="xa">` + ext(`<zeebe:subscription correlationKey="=sig"/>`) + `</message>`}
 	older := []string{process("xsame", mover...), process("xtimed", mover...), process("xdead-migrated", row(none, a)), process("xopens-migrated", row(none, a))}
@@ -1073,6 +1073,7 @@ func init() {
 	}
 	maps.Copy(storyKinds, consequenceKinds)
 	maps.Copy(storyKinds, belatedKinds)
+	maps.Copy(storyKinds, variableKinds)
 }
 
 // alone wants no two instances that the story's messages started to be active at once.
