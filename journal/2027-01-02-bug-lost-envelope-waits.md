@@ -7,7 +7,7 @@ It leaves any other write alone for half a second, to keep the chance of a certa
 
 **Fix.** Both are in doubt from the start (`Deliver` in `internal/engine/shard_node.go`, and `ask` in `internal/engine/horizon.go`). Allowing more copies in a tick was tried first, and changed little.
 
-**Test.** `TestALostEnvelopeOrQueryIsSentAgainAtOnce` in `internal/testing/sim/failover_test.go` fails at all of 40 seeds without the fix. In 16 runs of the flapping leader, the median of the longest waits fell from 5.6 to 4.3 s.
+**Test.** `TestALostEnvelopeOrQueryIsSentAgainAtOnce` in `internal/testing/sim/failover_test.go` fails at all of 40 seeds without the fix. The first case passes at its three seeds, and at all of 120. In 16 runs of the flapping leader, the median of the longest waits fell from 5.6 to 4.3 s.
 
 **Cost.** After a loss, an envelope can cross its link more often. It shares the limit of 16 early copies in a tick with clients' writes. Worse links [still cost answers](2027-01-02-bug-lossy-leader-stays.md).
 
