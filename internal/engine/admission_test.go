@@ -59,7 +59,7 @@ func TestAFloodIsRefusedBeforeItReachesTheControlLoop(t *testing.T) {
 			f, l := stalledFrontend(t)
 			refused := 0
 			for range flood {
-				f.submit(context.Background(), req, func(response *api.Response) {
+				f.submit(context.Background(), req, 0, func(response *api.Response) {
 					require.Equal(t, api.Code_RESOURCE_EXHAUSTED, response.Code)
 					refused++
 				})
@@ -67,7 +67,7 @@ func TestAFloodIsRefusedBeforeItReachesTheControlLoop(t *testing.T) {
 			require.Less(t, l.posted, maxReadLoad)
 			require.Equal(t, flood-l.posted, refused)
 
-			f.submit(context.Background(), &api.Request{Op: &api.Request_GetView{GetView: new(api.GetView)}}, func(response *api.Response) {
+			f.submit(context.Background(), &api.Request{Op: &api.Request_GetView{GetView: new(api.GetView)}}, 0, func(response *api.Response) {
 				t.Errorf("an ordinary read got %s", response.Code)
 			})
 		})
@@ -77,7 +77,7 @@ func TestAFloodIsRefusedBeforeItReachesTheControlLoop(t *testing.T) {
 func TestAWaitThatFindsNoRoomIsTriedEverMoreSlowly(t *testing.T) {
 	f, l := stalledFrontend(t)
 	f.calls.readLoad.Store(maxReadLoad)
-	f.submit(context.Background(), awaitRequest(), func(*api.Response) { t.Error("the wait was given up") })
+	f.submit(context.Background(), awaitRequest(), 0, func(*api.Response) { t.Error("the wait was given up") })
 	l.Advance(time.Minute)
 	require.Less(t, l.timers, 30)
 }
@@ -86,10 +86,10 @@ func TestReadersLeaveRoomForStartsThatAwaitTheirResult(t *testing.T) {
 	f, _ := stalledFrontend(t)
 	f.parking = &parking{core: f.core, load: &f.calls.load}
 	for range maxAwaitLoad {
-		f.submit(context.Background(), awaitRequest(), func(*api.Response) {})
+		f.submit(context.Background(), awaitRequest(), 0, func(*api.Response) {})
 	}
 	start := &api.Start{ProcessId: "order", Await: &api.Await{Timeout: time.Hour.Milliseconds()}}
-	f.submit(context.Background(), &api.Request{Op: &api.Request_Start{Start: start}}, func(response *api.Response) {
+	f.submit(context.Background(), &api.Request{Op: &api.Request_Start{Start: start}}, 0, func(response *api.Response) {
 		t.Errorf("the start got %s", response.Code)
 	})
 }

@@ -274,11 +274,16 @@ func (e *Engine) catalogMarks() []catalog.MarkFile {
 
 // Submit implements api.Backend. It does what it can on the caller's goroutine.
 func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+	e.SubmitHeld(ctx, req, 0, done)
+}
+
+// SubmitHeld is Submit for a request that the node has kept waiting. A write is tried for that much less time.
+func (e *Engine) SubmitHeld(ctx context.Context, req *api.Request, held time.Duration, done func(*api.Response)) {
 	if !e.member.Load() {
 		done(refuseForNow(req.Role() != api.RoleRead, api.Code_UNAVAILABLE, "this node has not joined a cluster yet (try another; its /readyz says what it waits for)"))
 		return
 	}
-	e.frontend.submit(ctx, req, done)
+	e.frontend.submit(ctx, req, held, done)
 }
 
 // Joined reports whether the node has joined a cluster. From then on its control loop never uses the

@@ -51,10 +51,10 @@ type frontend struct {
 	awaits, queuedPolls load
 }
 
-// submit answers any request. It calls done once, on any goroutine.
-func (f *frontend) submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+// submit answers any request, which has waited in this node for some time already. It calls done once, on any goroutine.
+func (f *frontend) submit(ctx context.Context, req *api.Request, held time.Duration, done func(*api.Response)) {
 	m := f.catalog.Map()
-	deadline := f.runtime.Now() + router.Timeout
+	deadline := f.runtime.Now() + router.Timeout - held
 	done = f.logIfUnrecorded(req, done)
 	switch {
 	case req.GetStart().GetAwait() != nil:

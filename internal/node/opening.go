@@ -21,13 +21,19 @@ func holdWhileOpening(e *engine.Engine) api.Backend {
 }
 
 type openingEngine struct {
-	*engine.Engine
+	engine interface {
+		Joined() bool
+		SubmitHeld(ctx context.Context, req *api.Request, held time.Duration, done func(*api.Response))
+	}
 	opening context.Context
 }
 
 func (e openingEngine) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
-	if !e.Joined() {
+	var held time.Duration
+	if !e.engine.Joined() {
+		began := time.Now()
 		<-e.opening.Done()
+		held = time.Since(began)
 	}
-	e.Engine.Submit(ctx, req, done)
+	e.engine.SubmitHeld(ctx, req, held, done)
 }

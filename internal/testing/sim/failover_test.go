@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -125,6 +126,23 @@ func TestALostEnvelopeOrQueryIsSentAgainAtOnce(t *testing.T) {
 			require.Empty(t, w.failures)
 		})
 	}
+}
+
+func TestAWriteThatWasHeldIsGivenUpWithinSevenSecondsInAll(t *testing.T) {
+	t.Parallel()
+	const held = 4 * time.Second
+	w := simulate(t, reliablePlan(1, 3), logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		defer w.stopAll(record.Kill, w.nodes[1:]...)()
+		var response *api.Response
+		w.nodes[0].process.engine.SubmitHeld(context.Background(), publication("paid", "box", time.Hour), held, func(r *api.Response) { response = r })
+		w.sleep(7*time.Second - held - 200*time.Millisecond)
+		w.must(response == nil, "the write was given up too soon: %v", response)
+		w.sleep(400 * time.Millisecond)
+		w.must(response != nil, "the write is still being tried")
+	})
+	require.Empty(t, w.failures)
 }
 
 func TestAHandOverIsNotUndone(t *testing.T) {

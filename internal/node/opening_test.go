@@ -1,0 +1,31 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+type heldEngine struct{ held time.Duration }
+
+func (*heldEngine) Joined() bool { return false }
+
+func (e *heldEngine) SubmitHeld(_ context.Context, _ *api.Request, held time.Duration, _ func(*api.Response)) {
+	e.held = held
+}
+
+func TestTheEngineLearnsHowLongARequestWasHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opening, opened := context.WithTimeout(t.Context(), 3*time.Second)
+		defer opened()
+		time.Sleep(time.Second)
+		e := new(heldEngine)
+		openingEngine{e, opening}.Submit(t.Context(), new(api.Request), nil)
+		require.Equal(t, 2*time.Second, e.held)
+	})
+}
