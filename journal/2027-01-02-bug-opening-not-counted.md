@@ -8,4 +8,10 @@
 
 **Test.** `TestAWriteThatWasHeldIsGivenUpWithinSevenSecondsInAll` in `internal/testing/sim/failover_test.go` fails if the engine ignores that time, and `TestTheEngineLearnsHowLongARequestWasHeld` if the node does not pass it on. The hour has not been repeated.
 
-**Cost.** Such a write is tried for as little as 2 s. Most reads still get their whole 7 s, and the moment between binding the port and serving it is not counted.
+**Still open.** A held request blocks its caller, so the time of those behind it on one gRPC stream, or of a second deployment, is not counted. Nor is that of most reads, or the moment between binding the port and serving it.
+`TestTheEngineLearnsHowLongARequestWaitedBehindAHeldOne` is expected to fail.
+
+**Cost.** A held write is tried for as little as 2 s. A deployment keeps 2 s for its announcement, so one that was held for nearly 5 s has almost no time left.
+
+**Review.** A second person restarted one of three real nodes alone, and stretched its opening to 0.5, 1, 3 and 4.7 s. A publication got its 503 after 7.6 to 11.8 s without the fix, and after 7.0 to 7.1 s with it.
+With the other nodes up, publications and deployments that were held for up to 4.95 s succeeded. They found what is still open by reading.

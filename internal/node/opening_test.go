@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 type heldEngine struct{ held time.Duration }
@@ -28,4 +29,17 @@ func TestTheEngineLearnsHowLongARequestWasHeld(t *testing.T) {
 		openingEngine{e, opening}.Submit(t.Context(), new(api.Request), nil)
 		require.Equal(t, 2*time.Second, e.held)
 	})
+}
+
+// A stream submits the requests of one batch in turn.
+func TestTheEngineLearnsHowLongARequestWaitedBehindAHeldOne(t *testing.T) {
+	e := new(heldEngine)
+	synctest.Test(t, func(t *testing.T) {
+		opening, opened := context.WithTimeout(t.Context(), 3*time.Second)
+		defer opened()
+		for range 2 {
+			openingEngine{e, opening}.Submit(t.Context(), new(api.Request), nil)
+		}
+	})
+	knownissue.Expect(t, "opening-not-counted", func(t testing.TB) { require.Equal(t, 3*time.Second, e.held) })
 }
