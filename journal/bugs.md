@@ -19,7 +19,6 @@ The README describes these as [known issues](../README.md#known-issues).
 | [java-batch-refused](2027-01-02-bug-java-batch-refused.md) | Camunda's Java client could no longer begin any batch operation |
 | [known-connections](2027-01-02-bug-known-connections.md) | The connections of callers with a token take memory that the budget does not bound |
 | [large-writes](2027-01-02-bug-large-writes.md) | One process's large writes stopped other processes' timers and signals, and exhausted memory |
-| [last-job-hides-worker](2027-01-02-bug-last-job-hides-worker.md) | A worker that took a shard's last job was not counted as a worker |
 | [lease-cap](2027-01-02-bug-lease-cap.md) | One worker's leases stopped all job types of a shard |
 | [live-refused-before-starts](2027-01-02-bug-live-refused-before-starts.md) | Under a mixed overload, publications to live instances were refused while starts were accepted |
 | [lone-clock-jump](2027-01-02-bug-lone-clock-jump.md) | One second of a wrong clock stopped a one-node cluster's timers for a year |
@@ -150,6 +149,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [key-freed-late](2027-01-02-bug-key-freed-late.md) | A message started nothing, because the instance that the last one had started was still about to end |
 | [keyless-starts-lost](2027-01-02-bug-keyless-starts-lost.md) | Acknowledged messages without a correlation key started nothing |
 | [large-awaited-result](2027-01-02-bug-large-awaited-result.md) | An awaited result of nearly 4 MiB gave a stock gRPC client a code on which it starts the instance again |
+| [last-job-hides-worker](2027-01-02-bug-last-job-hides-worker.md) | A worker that took a shard's last job was not counted as a worker |
 | [late-cycles-unseen](2027-01-02-bug-late-cycles-unseen.md) | Cycles fell behind without end, and the metrics counted no late timer |
 | [late-modification-doubles](2027-01-02-bug-late-modification-doubles.md) | A modification that came too late added a token where it was to move one |
 | [leader-without-durable-term](2027-01-02-bug-leader-without-durable-term.md) | A replica led before its own vote was durable, and a blackout then stopped its shard |

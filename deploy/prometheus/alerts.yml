@@ -82,9 +82,11 @@ groups:
           summary: Timers are more than 5 s late.
 
       # Workers that are merely slow still ask some shard for jobs, so this takes the least idle time of all nodes.
-      # New jobs are no sign of a worker, so it takes the longest wait.
+      # New jobs are no sign of a worker, so it takes the longest wait. A worker whose type a node could not remember counts for all types.
       - alert: MillraceJobsUnserved
-        expr: min by (job, job_type) (millrace_jobs_idle_seconds) > 120 and max by (job, job_type) (millrace_jobs_unserved_seconds) > 120
+        expr: |
+          min by (job, job_type) (millrace_jobs_idle_seconds) > 120 and max by (job, job_type) (millrace_jobs_unserved_seconds) > 120
+          unless on (job) millrace_jobs_unlisted_idle_seconds <= 120
         labels: {severity: page}
         annotations:
           summary: "Jobs of type {{ $labels.job_type }} are waiting, and no worker has asked for them in two minutes."

@@ -211,6 +211,10 @@ tests:
       - {series: 'millrace_jobs_unserved_seconds{job="millrace", instance="b", job_type="dead"}', values: "1x30"}
       - {series: 'millrace_jobs_unserved_seconds{job="millrace", instance="a", job_type="slow"}', values: "0+60x30"}
       - {series: 'millrace_jobs_unserved_seconds{job="millrace", instance="a", job_type="fresh"}', values: "1x30"}
+      - {series: 'millrace_jobs_unlisted_idle_seconds{job="millrace", instance="b"}', values: "Inf Inf Inf Inf Inf"}
+      - {series: 'millrace_jobs_idle_seconds{job="crowded", instance="a", job_type="hidden"}', values: "0+60x30"}
+      - {series: 'millrace_jobs_unserved_seconds{job="crowded", instance="a", job_type="hidden"}', values: "0+60x30"}
+      - {series: 'millrace_jobs_unlisted_idle_seconds{job="crowded", instance="b"}', values: "1x30"}
       - {series: 'millrace_jobs_oldest_seconds{job="millrace", instance="a", job_type="slow"}', values: "0+60x30"}
     alert_rule_test:
       - {eval_time: 1m, alertname: MillraceJobsUnserved}

@@ -40,7 +40,7 @@ func addActivity(cluster *api.Cluster, reports map[uint64]*wire.Report) {
 		node.Activity = reports[node.Id].GetActivity()
 		cluster.Queues = append(cluster.Queues, reports[node.Id].GetQueues()...)
 	}
-	cluster.Queues = api.MergeQueues(cluster.Queues)
+	cluster.Queues, _ = api.CreditUnlisted(api.MergeQueues(cluster.Queues))
 	for _, shard := range cluster.Shards {
 		for _, lead := range reports[shard.Leader].GetLeads() {
 			if lead.Group == shard.Id {

@@ -168,9 +168,16 @@ const maxLabelledQueues = 20
 // queues names the types with the oldest jobs. The others are added up under the empty name. One that a worker has
 // asked this node for keeps its idle time, because another node may name its jobs, and an alert takes the least of all.
 func (s scrape) queues(all []*api.JobQueue) {
+	listed, unlisted := api.CreditUnlisted(all)
+	unlistedIdle := math.Inf(1)
+	if unlisted != nil {
+		unlistedIdle = float64(unlisted.Unasked) / 1000
+	}
+	s.gauge("jobs_unlisted_idle_seconds", "How long ago a worker fetched jobs of a type that this node had no room to remember.", unlistedIdle)
+
 	others := new(api.JobQueue)
-	for n, q := range all {
-		fitsLabel := utf8.ValidString(q.Type) && q.Type != ""
+	for n, q := range listed {
+		fitsLabel := utf8.ValidString(q.Type)
 		if fitsLabel && n < maxLabelledQueues {
 			s.with("job_type", q.Type).queue(q)
 			continue

@@ -251,6 +251,7 @@ func (d *Dispatcher) fetch(t *typeState, s *source, p *poll) {
 	id := d.FirstFetch + d.fetches
 	slots := d.slotsOf(s.shard)
 	sentAt := d.Runtime.Now()
+	d.workers.noteFetch(p.ask, sentAt)
 	d.call(s.shard, &wire.Lease{Activate: p.ask, Fetch: id}, max(fetchTimeout, d.timeouts[s.shard]), func(reply *wire.Reply, inDoubt bool) {
 		s.fetches--
 		d.adaptTimeout(s.shard, d.Runtime.Now()-sentAt, inDoubt)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/platform/loop/looptest"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func (d *Dispatcher) notePoll(jobType, worker string) {
@@ -35,18 +34,26 @@ func TestTheLatestPollOfATypeIsRememberedAmongAnyNumberOfWorkers(t *testing.T) {
 	require.Len(t, d.Workers(RememberedFor), maxWorkers+1)
 }
 
-func TestAPollIsRememberedAmongAnyNumberOfTypes(t *testing.T) {
+func TestAPollThatFetchesJobsIsRememberedAmongAnyNumberOfTypes(t *testing.T) {
 	l := new(looptest.Manual)
 	d := newLoneDispatcher(l)
+	fetch := func(jobType string) { d.workers.noteFetch(&api.ActivateJobs{Type: jobType, Worker: "ada"}, l.Now()) }
 	for n := range 10 * maxPolledTypes {
 		d.notePoll(fmt.Sprint(n/3), fmt.Sprint(n))
 	}
 	require.LessOrEqual(t, len(d.Workers(RememberedFor)), maxWorkers+maxPolledTypes)
-	d.notePoll("book", "ada")
-	remembered := d.wasJustPolledFor("book")
+	fetch("book")
+	require.True(t, d.wasJustPolledFor("book"))
+	require.False(t, d.wasJustPolledFor(api.UnlistedTypes))
+
+	for n := range 10 * maxListedTypes {
+		fetch(fmt.Sprint("real-", n))
+	}
+	require.LessOrEqual(t, len(d.Workers(RememberedFor)), maxWorkers+maxListedTypes+1)
+	require.True(t, d.wasJustPolledFor("book"))
+	require.True(t, d.wasJustPolledFor(api.UnlistedTypes))
 
 	l.Advance(RememberedFor + time.Second)
 	d.notePoll("book", "ada")
 	require.Len(t, d.Workers(RememberedFor), 1)
-	knownissue.Expect(t, "many-types-hide-worker", func(t testing.TB) { require.True(t, remembered) })
 }

@@ -11,6 +11,8 @@ const (
 	unservedAfter = 60_000
 	// maxNamedWorkers bounds the workers that a queue names.
 	maxNamedWorkers = 20
+	// UnlistedTypes stands for the job types whose workers a node has had no room to remember. No job or poll has it.
+	UnlistedTypes = ""
 )
 
 // Unserved reports whether jobs have been waiting for a while, and no worker has asked for them meanwhile.
@@ -49,4 +51,19 @@ func MergeQueues(parts []*JobQueue) []*JobQueue {
 		q.Workers = q.Workers[:min(len(q.Workers), maxNamedWorkers)]
 	}
 	return merged
+}
+
+// CreditUnlisted takes the queue of UnlistedTypes out of some merged queues, and returns it too, or else nil.
+// Its latest poll may have been for any of the others, so it counts for them all.
+func CreditUnlisted(merged []*JobQueue) (listed []*JobQueue, unlisted *JobQueue) {
+	at := slices.IndexFunc(merged, func(q *JobQueue) bool { return q.Type == UnlistedTypes })
+	if at < 0 {
+		return merged, nil
+	}
+	unlisted = merged[at]
+	listed = slices.Delete(merged, at, at+1)
+	for _, q := range listed {
+		q.Idle = min(q.Idle, unlisted.Unasked)
+	}
+	return listed, unlisted
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -80,4 +81,46 @@ func TestAWorkerThatTakesTheLastJobOfAShardCountsAsAWorker(t *testing.T) {
 		q := w.queue("engrave")
 		w.must(q.Waiting > 0 && !q.Unserved(), "after the jobs of one shard were taken it is %v", q)
 	})
+}
+
+// One node is first polled for more types than it lists. They are made up in one case, and have jobs in the other.
+func TestAWorkerCountsAmongAnyNumberOfTypes(t *testing.T) {
+	t.Parallel()
+	const types = 2100
+	for _, haveJobs := range []bool{false, true} {
+		t.Run(fmt.Sprint("jobs-", haveJobs), func(t *testing.T) {
+			t.Parallel()
+			mustRecover(t, reliablePlan(1, 3), func(w *world) {
+				poll := func(jobType string) {
+					ask := &api.ActivateJobs{Type: jobType, Worker: "ada", Timeout: 3_600_000, MaxJobs: 20, RequestTimeout: 2000}
+					w.sendUntilAnswered(&api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: ask}}, w.nodes[0])
+				}
+				w.deploy(sketched("narrow", "pack: serviceTask; job engrave\nstart -> pack -> end"))
+				w.deploy(sketched("forgotten", "pack: serviceTask; job polish\nstart -> pack -> end"))
+				w.deploy(sketched("varied", "pack: serviceTask; job =kind\nstart -> pack -> end"))
+				w.startMany("narrow", 20)
+				w.startMany("forgotten", 1)
+				var kinds []string
+				for n := range types {
+					kinds = append(kinds, fmt.Sprint("kind-", n))
+					if haveJobs {
+						start := &api.Start{ProcessId: "varied", Variables: fmt.Appendf(nil, `{"kind":%q}`, kinds[n])}
+						w.sendUntilAnswered(&api.Request{RequestId: kinds[n], Op: &api.Request_Start{Start: start}}, w.nodes...)
+					}
+				}
+				w.sleep(65 * time.Second)
+				for some := range slices.Chunk(kinds, 300) {
+					all(w, some, poll)
+				}
+				w.sleep(65 * time.Second)
+				w.must(w.queue("engrave").Unserved(), "old jobs are served")
+
+				poll("engrave")
+				w.sleep(6 * time.Second)
+				q := w.queue("engrave")
+				w.must(q.Waiting > 0 && !q.Unserved(), "after the jobs of one shard were taken it is %v", q)
+				w.must(haveJobs || w.queue("polish").Unserved(), "made-up types hide that another has no worker")
+			})
+		})
+	}
 }
