@@ -28,10 +28,9 @@ is not waited for. That is plain reachability, and it errs only towards waiting.
 
 ## Where the barrier still ends
 
-- Nobody asks for the waits of a deployment that has reached neither the receiving node nor the key's shard. See [that bug](2027-01-02-bug-unacknowledged-wait.md).
 - A chain of thrown signals is followed for six links, and a paused instance for 64 steps that throw, because both can go on for ever. See [that bug](2027-01-02-bug-thrown-signal-chain.md).
 
-Both are listed among the README's known issues.
+That is listed among the README's known issues.
 
 ## Cost
 

@@ -49,7 +49,6 @@ The README describes these as [known issues](../README.md#known-issues).
 | [two-bad-disks-forget](2027-01-02-bug-two-bad-disks-forget.md) | A wiped disk beside a damaged or restored one forgot writes after a reboot, instead of waiting |
 | [two-older-copies](2027-01-02-bug-two-older-copies.md) | Two replicas that reboot on older copies at once forget what only they had |
 | [two-restores-share-keys](2027-01-02-bug-two-restores-share-keys.md) | Two restores of one backup can hand out the same key |
-| [unacknowledged-wait](2027-01-02-bug-unacknowledged-wait.md) | A message for a wait whose request is not acknowledged yet can be overtaken |
 | [unbounded-wide-reads](2027-01-02-bug-unbounded-wide-reads.md) | Some requests read the whole of a wide instance, and the memory budget is no hard limit |
 | [unfit-signals-accepted](2027-01-02-bug-unfit-signals-accepted.md) | A signal was accepted although its deliveries could not be made in 5 s |
 | [unfit-timers-accepted](2027-01-02-bug-unfit-timers-accepted.md) | Starts were accepted whose timers then fired far more than 5 s late |
@@ -235,6 +234,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [trusted-log-damaged-end](2027-01-02-bug-trusted-log-damaged-end.md) | Under `--trust-disks`, damage to the last batch of a log lost an acknowledged write |
 | [twin-correlation-unknown](2027-01-02-bug-twin-correlation-unknown.md) | A correlation that was sent twice at once got 504 with every shard live |
 | [two-damaged-ends](2027-01-02-bug-two-damaged-ends.md) | Two logs whose ends were both damaged in a reboot forgot what only they had |
+| [unacknowledged-wait](2027-01-02-bug-unacknowledged-wait.md) | A message for a wait whose request is not acknowledged yet can be overtaken |
 | [unknown-subcommand-succeeds](2027-01-02-bug-unknown-subcommand-succeeds.md) | `millrace batch stop 5` did nothing and exited with 0 |
 | [unmetered-steps](2027-01-02-bug-unmetered-steps.md) | Fixed mappings, cron searches and FEEL literals were hardly charged, and made other processes' timers late |
 | [unreadable-small-file](2027-01-02-bug-unreadable-small-file.md) | A bad sector under one small file needed an operator |

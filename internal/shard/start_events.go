@@ -55,8 +55,8 @@ func (se *startEventTable) row(signal bool, name string) *record.StartEvent {
 	return rows.Load[record.StartEvent](se.rows, startEventKey(signal, name))
 }
 
-// catchers returns the ids of the processes that can wait for a message name. No deployment waits
-// for these to be logged, so the receiving node goes by its own cache as well.
+// catchers returns the ids of the processes that can wait for a message name. They are logged before their
+// deployment is stored. A shard that was recovered after a loss may lack some, so the receiving node goes by its own cache as well.
 func (se *startEventTable) catchers(name string) []string {
 	return slices.Concat(se.row(false, name).GetCatchers(), se.row(false, "").GetCatchers())
 }

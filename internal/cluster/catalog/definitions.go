@@ -93,9 +93,6 @@ func (m *Map) binds(b *record.Binding, deployment *record.Change, tag string) bo
 type starts struct {
 	byMessage, bySignal map[string][]uint64
 	byConditions        []uint64
-	// catchers has, for each message name, the ids of the processes of which any version can wait for it. The empty
-	// name stands for an expression.
-	catchers map[string][]string
 	// timed has the ids of the processes of which any version has a timer start event.
 	timed        []string
 	barrierPaths uint32
@@ -103,7 +100,6 @@ type starts struct {
 
 func (m *Map) indexStarts() {
 	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses(), barrierPaths: m.findBarrierPaths()}
-	m.catchers = m.findCatchers()
 	for _, d := range m.definitions {
 		if m.latest(d.Definition.GetProcessId()) != d {
 			continue

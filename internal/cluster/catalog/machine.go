@@ -79,6 +79,8 @@ func changeKey(version uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{tableChange}, version)
 }
 
+func answerKey(requestID string) []byte { return append([]byte{tableAnswer}, requestID...) }
+
 func decode(value []byte, into interface{ UnmarshalVT([]byte) error }) {
 	if err := into.UnmarshalVT(value); err != nil {
 		panic(fmt.Sprint("catalog: unreadable row: ", err))
@@ -91,6 +93,7 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 	for i, command := range commands {
 		var cmd record.CatalogCommand
 		var response *api.Response
+		var rollout *record.Rollout
 		switch err := cmd.UnmarshalVT(command); {
 		case err != nil:
 			response = api.Failure(api.Code_INVALID_ARGUMENT, "unreadable command: %v", err)
@@ -116,6 +119,8 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 			response = m.confirmBackup(cmd.WholeBackup)
 		case cmd.Outcome != nil:
 			response = m.endMove(cmd.Outcome)
+		case len(cmd.Catchers) > 0:
+			response, rollout = m.announceCatchers(&cmd)
 		default:
 			response = m.changeResources(&cmd, at.Latest)
 		}
@@ -125,6 +130,8 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 				reply.Status = wire.Reply_NOT_YET
 			} else if response.GetDeployment() != nil {
 				reply.Receipt = &record.Receipt{Rollout: m.current.rolloutOf(&cmd)}
+			} else if rollout != nil {
+				reply.Receipt = &record.Receipt{Rollout: rollout}
 			}
 			replies[i](reply)
 		}
@@ -166,9 +173,8 @@ func (m *StateMachine) add(change *record.Change) {
 
 // changeResources serves a client's request, such as a deployment. It is idempotent by request id.
 func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *api.Response {
-	answerKey := append([]byte{tableAnswer}, cmd.RequestId...)
 	answer := new(record.DeployAnswer)
-	if row := m.rows.Get(answerKey); row != nil {
+	if row := m.rows.Get(answerKey(cmd.RequestId)); row != nil {
 		decode(row, answer)
 		if answer.Fingerprint != cmd.Fingerprint {
 			return api.Failure(api.Code_REQUEST_ID_REUSED, "request id %q was used before for another deployment, deletion, suspension, index or backup: give this one a new id", cmd.RequestId)
@@ -181,7 +187,7 @@ func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *a
 		}
 		answer.Fingerprint = cmd.Fingerprint
 		row, _ = answer.MarshalVT()
-		m.rows.Insert(answerKey, row)
+		m.rows.Insert(answerKey(cmd.RequestId), row)
 	}
 	// The node that announces the change may have a cache too old to list all members.
 	for _, member := range m.current.Members {
@@ -248,6 +254,8 @@ func (m *StateMachine) addVersions(sources []*record.Source, change *record.Chan
 	m.current.addResources(deployment, sources, changed)
 	if changed {
 		change.Sources = sources
+		// An announcement can be missing only if the catalog has lost changes since.
+		change.Catchers = m.current.withoutListed(catchersIn(sources))
 		m.commit(change)
 	}
 	deployment.Key = m.current.Version()

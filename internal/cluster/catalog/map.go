@@ -57,6 +57,9 @@ type Map struct {
 	deleted map[uint64]bool
 	starts
 	startEventsVersion uint64
+	// catchers has, for each message name, the sorted ids of the processes that can wait for it, or are about to be
+	// deployed and then can. The empty name stands for an expression.
+	catchers map[string][]string
 	// everStarting has the names of the messages that start any version of any process.
 	everStarting map[string]bool
 	// addedBarrierPath has the ids of the processes in each deployment that added a barrier path.
@@ -93,18 +96,23 @@ func (m *Map) With(changes ...*record.Change) *Map {
 	maps.Copy(next.versions, m.versions)
 	next.everStarting = map[string]bool{}
 	maps.Copy(next.everStarting, m.everStarting)
+	if slices.ContainsFunc(changes, func(c *record.Change) bool { return len(c.Catchers) > 0 }) {
+		next.catchers = map[string][]string{}
+		maps.Copy(next.catchers, m.catchers)
+	}
 	if slices.ContainsFunc(changes, movesGroups) {
 		next.unshare()
 	}
 	for i, c := range changes {
 		version := m.Version() + uint64(i) + 1
 		next.apply(c, version)
+		next.addCatchers(c.Catchers)
 		next.addMessageStarts(c.Sources)
 		next.addBarrierPaths(c.Sources)
 		if c.Backup {
 			next.LastBackup = version
 		}
-		if next.mayAddCatcher(c.Sources) || next.rolloutFor(next.processesIn(c.Sources, c.Deleted)) != nil {
+		if len(c.Catchers) > 0 || next.rolloutFor(next.processesIn(c.Sources, c.Deleted)) != nil {
 			next.startEventsVersion = version
 		}
 	}

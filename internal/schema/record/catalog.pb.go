@@ -66,7 +66,9 @@ type Change struct {
 	// All shards have registered in the signals' directories again since the loss that made this version.
 	Repaired uint64 `protobuf:"varint,87,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	// The catalog may have lost changes, so the keys that those may have used are not handed out.
-	SkipsKeys     bool `protobuf:"varint,88,opt,name=skips_keys,json=skipsKeys,proto3" json:"skips_keys,omitempty"`
+	SkipsKeys bool `protobuf:"varint,88,opt,name=skips_keys,json=skipsKeys,proto3" json:"skips_keys,omitempty"`
+	// The processes that may from now on wait for further message names. See catalog/catchers.go.
+	Catchers      []*Catcher `protobuf:"bytes,89,rep,name=catchers,proto3" json:"catchers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +271,66 @@ func (x *Change) GetSkipsKeys() bool {
 	return false
 }
 
+func (x *Change) GetCatchers() []*Catcher {
+	if x != nil {
+		return x.Catchers
+	}
+	return nil
+}
+
+// Catcher says that a process may wait for messages of some names. The empty name stands for an expression.
+type Catcher struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId     string                 `protobuf:"bytes,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Catcher) Reset() {
+	*x = Catcher{}
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Catcher) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Catcher) ProtoMessage() {}
+
+func (x *Catcher) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Catcher.ProtoReflect.Descriptor instead.
+func (*Catcher) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Catcher) GetProcessId() string {
+	if x != nil {
+		return x.ProcessId
+	}
+	return ""
+}
+
+func (x *Catcher) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // Restoration says that a cluster began from a backup.
 type Restoration struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -284,7 +346,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +358,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[1]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +371,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{1}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Restoration) GetBackup() string {
@@ -372,7 +434,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +446,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[2]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +459,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{2}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetId() uint64 {
@@ -511,7 +573,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +585,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[3]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +598,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{3}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Placement) GetId() uint64 {
@@ -579,7 +641,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +653,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[4]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +666,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Move) GetFrom() uint64 {
@@ -639,7 +701,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +713,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[5]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +726,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Source) GetXml() []byte {
@@ -743,7 +805,7 @@ type Deployed struct {
 
 func (x *Deployed) Reset() {
 	*x = Deployed{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +817,7 @@ func (x *Deployed) String() string {
 func (*Deployed) ProtoMessage() {}
 
 func (x *Deployed) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[6]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +830,7 @@ func (x *Deployed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployed.ProtoReflect.Descriptor instead.
 func (*Deployed) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Deployed) GetDefinition() *api.Definition {
@@ -876,9 +938,11 @@ type CatalogCommand struct {
 	Index       *api.IndexVariable     `protobuf:"bytes,171,opt,name=index,proto3" json:"index,omitempty"`
 	Actor       string                 `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
 	// The id of a backup that has been written whole.
-	WholeBackup uint64       `protobuf:"varint,173,opt,name=whole_backup,json=wholeBackup,proto3" json:"whole_backup,omitempty"`
-	Arrange     *Arrangement `protobuf:"bytes,70,opt,name=arrange,proto3" json:"arrange,omitempty"`
-	Outcome     *MoveOutcome `protobuf:"bytes,71,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	WholeBackup uint64 `protobuf:"varint,173,opt,name=whole_backup,json=wholeBackup,proto3" json:"whole_backup,omitempty"`
+	// Those of the deployment with this request id, which will follow once every shard has them.
+	Catchers []*Catcher   `protobuf:"bytes,174,rep,name=catchers,proto3" json:"catchers,omitempty"`
+	Arrange  *Arrangement `protobuf:"bytes,70,opt,name=arrange,proto3" json:"arrange,omitempty"`
+	Outcome  *MoveOutcome `protobuf:"bytes,71,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The id of a node that has been silent for the whole grace period.
 	Gone  uint64     `protobuf:"varint,72,opt,name=gone,proto3" json:"gone,omitempty"`
 	Drain *api.Drain `protobuf:"bytes,73,opt,name=drain,proto3" json:"drain,omitempty"`
@@ -895,7 +959,7 @@ type CatalogCommand struct {
 
 func (x *CatalogCommand) Reset() {
 	*x = CatalogCommand{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +971,7 @@ func (x *CatalogCommand) String() string {
 func (*CatalogCommand) ProtoMessage() {}
 
 func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[7]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +984,7 @@ func (x *CatalogCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogCommand.ProtoReflect.Descriptor instead.
 func (*CatalogCommand) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CatalogCommand) GetJoin() *Member {
@@ -993,6 +1057,13 @@ func (x *CatalogCommand) GetWholeBackup() uint64 {
 	return 0
 }
 
+func (x *CatalogCommand) GetCatchers() []*Catcher {
+	if x != nil {
+		return x.Catchers
+	}
+	return nil
+}
+
 func (x *CatalogCommand) GetArrange() *Arrangement {
 	if x != nil {
 		return x.Arrange
@@ -1061,7 +1132,7 @@ type Arrangement struct {
 
 func (x *Arrangement) Reset() {
 	*x = Arrangement{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1144,7 @@ func (x *Arrangement) String() string {
 func (*Arrangement) ProtoMessage() {}
 
 func (x *Arrangement) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[8]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1157,7 @@ func (x *Arrangement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrangement.ProtoReflect.Descriptor instead.
 func (*Arrangement) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Arrangement) GetAfter() uint64 {
@@ -1115,7 +1186,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1198,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[9]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1211,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TermStart) GetCachedVersion() uint64 {
@@ -1167,7 +1238,7 @@ type MoveOutcome struct {
 
 func (x *MoveOutcome) Reset() {
 	*x = MoveOutcome{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1250,7 @@ func (x *MoveOutcome) String() string {
 func (*MoveOutcome) ProtoMessage() {}
 
 func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[10]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1263,7 @@ func (x *MoveOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveOutcome.ProtoReflect.Descriptor instead.
 func (*MoveOutcome) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveOutcome) GetMove() uint64 {
@@ -1220,7 +1291,7 @@ type DeployAnswer struct {
 
 func (x *DeployAnswer) Reset() {
 	*x = DeployAnswer{}
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1303,7 @@ func (x *DeployAnswer) String() string {
 func (*DeployAnswer) ProtoMessage() {}
 
 func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_catalog_proto_msgTypes[11]
+	mi := &file_millrace_record_v1_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1316,7 @@ func (x *DeployAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployAnswer.ProtoReflect.Descriptor instead.
 func (*DeployAnswer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{11}
+	return file_millrace_record_v1_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeployAnswer) GetFingerprint() uint64 {
@@ -1266,7 +1337,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xf7\x06\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xb0\a\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1293,7 +1364,12 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x04loss\x18V \x01(\v2\x18.millrace.record.v1.LossR\x04loss\x12\x1a\n" +
 	"\brepaired\x18W \x01(\x04R\brepaired\x12\x1d\n" +
 	"\n" +
-	"skips_keys\x18X \x01(\bR\tskipsKeys\"s\n" +
+	"skips_keys\x18X \x01(\bR\tskipsKeys\x127\n" +
+	"\bcatchers\x18Y \x03(\v2\x1b.millrace.record.v1.CatcherR\bcatchers\">\n" +
+	"\aCatcher\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"s\n" +
 	"\vRestoration\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\tR\x06backup\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\x06R\x04salt\x12\x18\n" +
@@ -1354,7 +1430,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\x12\x19\n" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\"\xfe\x05\n" +
+	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\"\xb8\x06\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1366,7 +1442,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\asuspend\x18\xaa\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessR\asuspend\x121\n" +
 	"\x05index\x18\xab\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x12\x15\n" +
 	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\x12\"\n" +
-	"\fwhole_backup\x18\xad\x01 \x01(\x04R\vwholeBackup\x129\n" +
+	"\fwhole_backup\x18\xad\x01 \x01(\x04R\vwholeBackup\x128\n" +
+	"\bcatchers\x18\xae\x01 \x03(\v2\x1b.millrace.record.v1.CatcherR\bcatchers\x129\n" +
 	"\aarrange\x18F \x01(\v2\x1f.millrace.record.v1.ArrangementR\aarrange\x129\n" +
 	"\aoutcome\x18G \x01(\v2\x1f.millrace.record.v1.MoveOutcomeR\aoutcome\x12\x12\n" +
 	"\x04gone\x18H \x01(\x04R\x04gone\x12(\n" +
@@ -1404,62 +1481,65 @@ func file_millrace_record_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_millrace_record_v1_catalog_proto_rawDescData
 }
 
-var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_millrace_record_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_millrace_record_v1_catalog_proto_goTypes = []any{
 	(*Change)(nil),             // 0: millrace.record.v1.Change
-	(*Restoration)(nil),        // 1: millrace.record.v1.Restoration
-	(*Member)(nil),             // 2: millrace.record.v1.Member
-	(*Placement)(nil),          // 3: millrace.record.v1.Placement
-	(*Move)(nil),               // 4: millrace.record.v1.Move
-	(*Source)(nil),             // 5: millrace.record.v1.Source
-	(*Deployed)(nil),           // 6: millrace.record.v1.Deployed
-	(*CatalogCommand)(nil),     // 7: millrace.record.v1.CatalogCommand
-	(*Arrangement)(nil),        // 8: millrace.record.v1.Arrangement
-	(*TermStart)(nil),          // 9: millrace.record.v1.TermStart
-	(*MoveOutcome)(nil),        // 10: millrace.record.v1.MoveOutcome
-	(*DeployAnswer)(nil),       // 11: millrace.record.v1.DeployAnswer
-	(*api.IndexVariable)(nil),  // 12: millrace.v1.IndexVariable
-	(*Loss)(nil),               // 13: millrace.record.v1.Loss
-	(*api.Requirements)(nil),   // 14: millrace.v1.Requirements
-	(*api.Decision)(nil),       // 15: millrace.v1.Decision
-	(*api.Form)(nil),           // 16: millrace.v1.Form
-	(*api.Definition)(nil),     // 17: millrace.v1.Definition
-	(*api.SuspendProcess)(nil), // 18: millrace.v1.SuspendProcess
-	(*api.Drain)(nil),          // 19: millrace.v1.Drain
-	(*api.Deployment)(nil),     // 20: millrace.v1.Deployment
+	(*Catcher)(nil),            // 1: millrace.record.v1.Catcher
+	(*Restoration)(nil),        // 2: millrace.record.v1.Restoration
+	(*Member)(nil),             // 3: millrace.record.v1.Member
+	(*Placement)(nil),          // 4: millrace.record.v1.Placement
+	(*Move)(nil),               // 5: millrace.record.v1.Move
+	(*Source)(nil),             // 6: millrace.record.v1.Source
+	(*Deployed)(nil),           // 7: millrace.record.v1.Deployed
+	(*CatalogCommand)(nil),     // 8: millrace.record.v1.CatalogCommand
+	(*Arrangement)(nil),        // 9: millrace.record.v1.Arrangement
+	(*TermStart)(nil),          // 10: millrace.record.v1.TermStart
+	(*MoveOutcome)(nil),        // 11: millrace.record.v1.MoveOutcome
+	(*DeployAnswer)(nil),       // 12: millrace.record.v1.DeployAnswer
+	(*api.IndexVariable)(nil),  // 13: millrace.v1.IndexVariable
+	(*Loss)(nil),               // 14: millrace.record.v1.Loss
+	(*api.Requirements)(nil),   // 15: millrace.v1.Requirements
+	(*api.Decision)(nil),       // 16: millrace.v1.Decision
+	(*api.Form)(nil),           // 17: millrace.v1.Form
+	(*api.Definition)(nil),     // 18: millrace.v1.Definition
+	(*api.SuspendProcess)(nil), // 19: millrace.v1.SuspendProcess
+	(*api.Drain)(nil),          // 20: millrace.v1.Drain
+	(*api.Deployment)(nil),     // 21: millrace.v1.Deployment
 }
 var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
-	2,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
-	3,  // 1: millrace.record.v1.Change.shards:type_name -> millrace.record.v1.Placement
-	3,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
-	5,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
-	4,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
-	12, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
-	1,  // 6: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
-	13, // 7: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
-	3,  // 8: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
-	6,  // 9: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
-	14, // 10: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
-	15, // 11: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
-	16, // 12: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
-	17, // 13: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
-	2,  // 14: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
-	5,  // 15: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
-	18, // 16: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
-	12, // 17: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	8,  // 18: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	10, // 19: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	19, // 20: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	9,  // 21: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	8,  // 22: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	13, // 23: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	0,  // 24: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	20, // 25: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	3,  // 0: millrace.record.v1.Change.members:type_name -> millrace.record.v1.Member
+	4,  // 1: millrace.record.v1.Change.shards:type_name -> millrace.record.v1.Placement
+	4,  // 2: millrace.record.v1.Change.catalog:type_name -> millrace.record.v1.Placement
+	6,  // 3: millrace.record.v1.Change.sources:type_name -> millrace.record.v1.Source
+	5,  // 4: millrace.record.v1.Change.moves:type_name -> millrace.record.v1.Move
+	13, // 5: millrace.record.v1.Change.index:type_name -> millrace.v1.IndexVariable
+	2,  // 6: millrace.record.v1.Change.restored:type_name -> millrace.record.v1.Restoration
+	14, // 7: millrace.record.v1.Change.loss:type_name -> millrace.record.v1.Loss
+	1,  // 8: millrace.record.v1.Change.catchers:type_name -> millrace.record.v1.Catcher
+	4,  // 9: millrace.record.v1.Move.to:type_name -> millrace.record.v1.Placement
+	7,  // 10: millrace.record.v1.Source.processes:type_name -> millrace.record.v1.Deployed
+	15, // 11: millrace.record.v1.Source.requirements:type_name -> millrace.v1.Requirements
+	16, // 12: millrace.record.v1.Source.decisions:type_name -> millrace.v1.Decision
+	17, // 13: millrace.record.v1.Source.form:type_name -> millrace.v1.Form
+	18, // 14: millrace.record.v1.Deployed.definition:type_name -> millrace.v1.Definition
+	3,  // 15: millrace.record.v1.CatalogCommand.join:type_name -> millrace.record.v1.Member
+	6,  // 16: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
+	19, // 17: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
+	13, // 18: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
+	1,  // 19: millrace.record.v1.CatalogCommand.catchers:type_name -> millrace.record.v1.Catcher
+	9,  // 20: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	11, // 21: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	20, // 22: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	10, // 23: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	9,  // 24: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	14, // 25: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	0,  // 26: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	21, // 27: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }
@@ -1474,7 +1554,7 @@ func file_millrace_record_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_catalog_proto_rawDesc), len(file_millrace_record_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -241,20 +242,32 @@ func TestAReadersMessagesAreTakenAlthoughTheResultIsNotAcknowledged(t *testing.T
 	require.Zero(t, missed)
 }
 
-// The key's shard and the sender's node are cut off from the catalog, and so do not know that the reader can wait for the message.
+// The key's shard and the sender's node are cut off from the catalog during a deployment. If the reader has begun to wait
+// before the first message is sent, it must get the second too. Otherwise its deployment must not have been acknowledged.
 func TestMessagesAreTakenAlthoughTheirShardHasNotHeardOfTheDeployment(t *testing.T) {
 	t.Parallel()
-	for name, hasOlderTaker := range map[string]bool{"a new name": false, "a name that an older process takes": true} {
+	for name, h := range map[string]hiddenDeployment{
+		"a new name":                          {},
+		"a name that an older process takes":  {earlier: "older"},
+		"a name that an older version has":    {earlier: "reader"},
+		"a name that a failed deployment had": {attempts: 2},
+	} {
 		t.Run(name, func(t *testing.T) {
-			var takers []string
-			withSleepers(t, 1, func(w *world) { takers = w.publishBehindHiddenDeployment(hasOlderTaker) })
-			knownissue.Expect(t, "unacknowledged-wait", func(t testing.TB) { require.Contains(t, takers, "reader") })
+			t.Parallel()
+			eachSeed(t, "5-nodes", func(t *testing.T, seed uint64) { withSleepers(t, seed, h.run) })
 		})
 	}
 }
 
-// publishBehindHiddenDeployment sends two messages, each once the last is acknowledged, and returns the processes that have taken the second in the end.
-func (w *world) publishBehindHiddenDeployment(hasOlderTaker bool) []string {
+type hiddenDeployment struct {
+	// earlier is the id of a process with the same waits that is deployed before the partition.
+	earlier string
+	// attempts counts the deployments during the partition, if there are several.
+	attempts int
+}
+
+// run sends two messages, each once the last is acknowledged.
+func (h hiddenDeployment) run(w *world) {
 	const model = "first: receiveTask; message first =box\nsecond: receiveTask; message second =box\nstart -> first -> second"
 	isOutsideCatalog := func(n *node) bool { return !slices.Contains(w.groups()[0].nodes, n) }
 	var box string
@@ -266,16 +279,23 @@ func (w *world) publishBehindHiddenDeployment(hasOlderTaker bool) []string {
 	start := func(processID, businessID string) *api.Request {
 		return &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: processID, BusinessId: businessID, Variables: fmt.Appendf(nil, `{"box":%q}`, box)}}}
 	}
-	if hasOlderTaker {
-		w.deploy(sketched("older", model))
+	if h.earlier != "" {
+		w.deploy(sketched(h.earlier, model+" -> end"))
+	}
+	if h.earlier == "older" {
 		w.command(start("older", box))
 	}
 	rest := w.others(pair...)
 	heal := w.sever(pair, rest)
 	w.sleep(10 * time.Second)
-	_, deployed := w.exchange(rest[0], &api.Request{Op: deployment(sketched("reader", model).Content)})
-	w.must(deployed.GetCode() == api.Code_OK, "the deployment got %v", deployed)
-	w.exchange(rest[0], start("reader", w.boxOutside(pair)))
+	var deploy *api.Request
+	var deployed *api.Response
+	for range max(1, h.attempts) {
+		deploy = &api.Request{RequestId: w.fresh("id"), Op: deployment(sketched("reader", model).Content)}
+		_, deployed = w.exchange(rest[0], proto.CloneOf(deploy))
+	}
+	w.must(deployed.GetCode() == api.Code_OK || h.earlier != "reader", "a deployment with no new name got %v", deployed)
+	_, started := w.exchange(rest[0], start("reader", w.boxOutside(pair)))
 	sender := taskGroup{scheduler: &w.scheduler}
 	var messages []uint64
 	sender.spawn(func() {
@@ -288,8 +308,16 @@ func (w *world) publishBehindHiddenDeployment(hasOlderTaker bool) []string {
 	heal()
 	w.must(w.eventually(time.Minute, sender.idle), "a publication was never answered")
 	w.sleep(15 * time.Second)
-	w.must(slices.Contains(w.takersOf(messages[0]), "reader"), "the first message is not taken")
-	return w.takersOf(messages[1])
+	if started.GetCode() == api.Code_NOT_FOUND {
+		w.must(deployed.GetCode() == api.Code_UNKNOWN, "the process is unknown, but its deployment got %v", deployed)
+		version := w.sendUntilAnswered(deploy, rest[0]).GetDeployment().Definitions[0].Version
+		w.must(version == 1, "the repeat has made version %d", version)
+		w.command(start("reader", w.boxOutside(pair)))
+		messages[1] = w.command(publication("second", box, 0)).Key
+	}
+	for _, message := range messages {
+		w.must(slices.Contains(w.takersOf(message), "reader"), "the reader has not taken message %d", message)
+	}
 }
 
 func (w *world) takersOf(message uint64) (processIDs []string) {
