@@ -35,7 +35,6 @@ The README describes these as [known issues](../README.md#known-issues).
 | [night-misses-5s](2027-01-02-bug-night-misses-5s.md) | A storm that is too large for the remaining machines makes timers late |
 | [opening-not-counted](2027-01-02-bug-opening-not-counted.md) | A node that had just started took more than 7 s to give up a write |
 | [reboot-beside-dead](2027-01-02-bug-reboot-beside-dead.md) | A rebooted replica waits for a dead third one, although a majority is up |
-| [recover-leaves-no-leader](2027-01-02-bug-recover-leaves-no-leader.md) | An accepted order can leave the catalog without a leader |
 | [result-overtakes-condition](2027-01-02-bug-result-overtakes-condition.md) | In a paused instance, a later result could overtake a conditional event |
 | [signal-id-reused](2027-01-02-bug-signal-id-reused.md) | A signal id that was reused during an outage got 504 for good |
 | [slow-pair-late](2027-01-02-bug-slow-pair-late.md) | Two replicas that are far apart fire timers late, and leave writes unknown |
@@ -191,6 +190,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [read-ahead-starves](2027-01-02-bug-read-ahead-starves.md) | Reading ahead took half a core, and starts were refused 10 s before a storm |
 | [ready-before-a-tick](2027-01-02-bug-ready-before-a-tick.md) | A node that had only just become ready failed its probe during an election |
 | [recover-forks-catalog](2027-01-02-bug-recover-forks-catalog.md) | After `recover` on the catalog, a new deployment was acknowledged and never took effect |
+| [recover-leaves-no-leader](2027-01-02-bug-recover-leaves-no-leader.md) | An accepted order can leave the catalog without a leader |
 | [recover-mutes-signals](2027-01-02-bug-recover-mutes-signals.md) | After `recover` on a shard, new signals and messages missed open waits |
 | [recover-never-ends](2027-01-02-bug-recover-never-ends.md) | `recover` reported success, but could not revive a shard that had moved and lost every copy |
 | [recover-reuses-definition-keys](2027-01-02-bug-recover-reuses-definition-keys.md) | A recovered catalog gave the key of a lost definition to another |

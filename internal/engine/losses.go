@@ -38,8 +38,13 @@ type losses struct {
 func (l *losses) accept(group uint64, gone []uint64, done func(silent []uint64, err error)) {
 	m := l.catalog.Map()
 	wait := l.waitOf(group)
+	if slices.ContainsFunc(wait.Holders, func(node uint64) bool { return !slices.Contains(gone, node) }) {
+		done(nil, fmt.Errorf("nodes %v have entries that no replica at hand has, and no longer answer: "+
+			"bring them back, or name them with --gone to give up all that they hold", wait.Holders))
+		return
+	}
 	if wait.Reason == "" || m.Placement(group) == nil {
-		done(l.host.AcceptLoss(group))
+		done(l.host.AcceptLoss(group, gone))
 		return
 	}
 	if m.HoldsCatalog(group) {
@@ -83,7 +88,7 @@ func (l *losses) acceptForCatalog(group *record.Placement, wait replica.Wait, go
 		case now.Reason != wait.Reason:
 			done(nil, fmt.Errorf("the wait has changed, and this replica now %s", now.Reason))
 		default:
-			_, err := l.host.AcceptLoss(group.Id)
+			_, err := l.host.AcceptLoss(group.Id, gone)
 			done(toWipe, err)
 		}
 	})

@@ -1,5 +1,7 @@
 package recovery
 
+import "slices"
+
 // A Cause is a reason for which a replica cannot go on by itself.
 type Cause uint8
 
@@ -85,6 +87,27 @@ func (m *Machine) noteAnswer(from *peer, report Report, formerFloor Position) {
 
 // PeerLog returns the end of a peer's log, according to its latest answer in this recovery.
 func (m *Machine) PeerLog(id uint64) Position { return m.peer(id).last }
+
+// AbsentHolders returns the peers that have answered with entries which the replica would wait for, and that have since
+// gone out of reach. It returns none if those entries are also at hand. log is the replica's own.
+//
+// An order to accept a loss keeps what such a peer has reported, so the group could elect no leader until it is back.
+func (m *Machine) AbsentHolders(log Log, absent func(peer uint64) bool) []uint64 {
+	atHand := log.Last
+	holders := m.peersWhere(func(p peer) bool { return log.Last.Before(p.last) && absent(p.id) })
+	for _, p := range m.allPeers() {
+		if !slices.Contains(holders, p.id) {
+			atHand = later(atHand, p.last)
+		}
+	}
+	if m.MayRun() && !atHand.Before(m.Floor()) {
+		return nil
+	}
+	return slices.DeleteFunc(holders, func(id uint64) bool { return !atHand.Before(m.PeerLog(id)) })
+}
+
+// GiveUpLog is an operator's word that a peer's log is gone, whatever it has reported. The caller then calls AcceptLoss.
+func (m *Machine) GiveUpLog(id uint64) { m.peer(id).last = Position{} }
 
 // AcceptLoss is an operator's order to stop waiting. The replica makes do with the logs
 // that its peers have now, and writes that are in none of them are lost.

@@ -342,6 +342,9 @@ type Wait struct {
 	// Reason completes a sentence about the replica. It is empty if the replica does not wait.
 	Reason string
 	Nodes  []uint64
+	// Holders are those of the nodes that answered with entries which no replica at hand has, and then went out of reach.
+	// An order gives those entries up only if it names their nodes as gone.
+	Holders []uint64
 	// AtHand says that those nodes have answered, and that their disks may well be sound.
 	AtHand bool
 	// Lost says that the replica knows that it has lost writes, and Answered that all the others have answered it.
@@ -364,6 +367,7 @@ func (r *Replica) wait() Wait {
 	}
 	state := r.recovery.Wait()
 	w := Wait{Nodes: state.Peers, Lost: r.recovery.Durable().Disk == recovery.Lost, Last: r.last(), Needed: store.Position(r.recovery.Floor())}
+	holders := r.recovery.AbsentHolders(r.recoveryLog(), r.host.Mesh.Suspect)
 	w.AtHand = state.Cause == recovery.NoWitness
 	w.Answered = w.AtHand || state.Cause == recovery.TooManyLost || state.Cause == recovery.EntriesMissing
 	switch {
@@ -374,6 +378,12 @@ func (r *Replica) wait() Wait {
 		w.Nodes = r.others()
 		w.Lost = true
 		w.Reason = fmt.Sprintf("has none of the shard's data, and no replica at hand has any; it waits for the disks of nodes %v or for millrace recover", w.Nodes)
+	case len(holders) > 0:
+		w = Wait{Nodes: holders, Holders: holders, Lost: w.Lost, Last: w.Last, Needed: w.Needed}
+		if state.Cause == recovery.AwaitsAnswers {
+			w.Nodes = slices.Compact(slices.Sorted(slices.Values(append(state.Peers, holders...))))
+		}
+		w.Reason = fmt.Sprintf("lacks log entries that only nodes %v are known to have, and those no longer answer; it waits for them, or for millrace recover to name them with --gone", holders)
 	case r.mayHaveEnded():
 		w.Reason = "is empty, and this node's copy of the catalog is damaged; it waits for another member to tell it whether the shard has moved"
 	case r.outgrown():
@@ -422,8 +432,8 @@ func (h *Host) RecognizedBy(id uint64) []uint64 {
 
 // AcceptLoss lets a replica that waits go on with what the replicas at hand hold. Writes that
 // only the others hold are then lost. It returns those others. Any of them that is down must
-// be wiped before it comes back.
-func (h *Host) AcceptLoss(id uint64) ([]uint64, error) {
+// be wiped before it comes back. gone has the nodes that the operator has named; see Wait.Holders.
+func (h *Host) AcceptLoss(id uint64, gone []uint64) ([]uint64, error) {
 	r := h.byID[id]
 	if r == nil || r.openWait().Reason == "" {
 		return nil, errors.New("this node has no replica of that shard that waits for others")
@@ -441,6 +451,11 @@ func (h *Host) AcceptLoss(id uint64) ([]uint64, error) {
 		return awaited, nil
 	}
 	r.logger.Warn("an operator accepted the loss of writes that only these nodes hold", "nodes", awaited)
+	for _, holder := range r.wait().Holders {
+		if slices.Contains(gone, holder) {
+			r.recovery.GiveUpLog(holder)
+		}
+	}
 	r.recovery.AcceptLoss(r.recoveryLog())
 	r.saveRecovery()
 	return awaited, nil
@@ -449,15 +464,17 @@ func (h *Host) AcceptLoss(id uint64) ([]uint64, error) {
 // A deferredOrder is an operator's order to accept a loss, which is to take effect once due returns true.
 type deferredOrder struct {
 	due func() bool
+	// holders are the Wait.Holders that the operator has given up.
+	holders []uint64
 	// keptLogs has the ends of the logs of the peers that the operator did not mean to give up.
 	keptLogs map[uint64]recovery.Position
 }
 
 // AcceptLossWhen is AcceptLoss for a replica that waits, as soon as due returns true. The order lapses if the wait ends
-// first, and is suspended while it would give up more than it does now.
+// first, and is suspended while it would give up more than it does now. The operator must have named the wait's Holders.
 func (h *Host) AcceptLossWhen(id uint64, due func() bool) {
 	r := h.byID[id]
-	order := &deferredOrder{due: due, keptLogs: map[uint64]recovery.Position{}}
+	order := &deferredOrder{due: due, holders: r.wait().Holders, keptLogs: map[uint64]recovery.Position{}}
 	for _, peer := range r.others() {
 		if last := r.recovery.PeerLog(peer); last.Index > 0 && !slices.Contains(r.wait().GivenUp(), peer) {
 			order.keptLogs[peer] = last
@@ -474,8 +491,9 @@ func (r *Replica) obeyDeferredOrder() {
 	case r.wait().Reason == "":
 		r.deferredOrder = nil
 	case r.orderStands() && r.deferredOrder.due():
+		holders := r.deferredOrder.holders
 		r.deferredOrder = nil
-		_, _ = r.host.AcceptLoss(r.ID) // It fails only if the wait has ended.
+		_, _ = r.host.AcceptLoss(r.ID, holders) // It fails only if the wait has ended.
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -462,24 +461,55 @@ func TestARecoveredCatalogUsesNoKeyAgainWithAReplicaThatMissedTheOrder(t *testin
 // Two wiped nodes have heard from the third, which then dies with the last copy of each log.
 func TestAnOperatorCanReviveGroupsWhoseLastCopyIsLostDuringTheWait(t *testing.T) {
 	t.Parallel()
-	var ready bool
-	mustRecover(t, reliablePlan(1, 3), func(w *world) {
-		revive := func() bool {
+	eachSeed(t, "gone", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 3), func(w *world) {
+			w.loseWrites(w.nodes, func() {})
+			w.stop(record.Kill, w.nodes[2])
+			w.sleep(5 * time.Second)
 			for range 5 {
 				w.orderRecovery(anyGroup, w.nodes[2])
 				w.sleep(5 * time.Second)
 			}
-			return w.eventually(time.Minute, w.nodes[0].ready)
-		}
-		w.loseWrites(w.nodes, func() {})
-		w.stop(record.Kill, w.nodes[2])
-		w.sleep(5 * time.Second)
-		ready = revive()
-		w.stopAll(record.Kill, w.nodes[:2]...)()
-		w.sleep(5 * time.Second)
-		w.must(revive(), "a restart and another order do not help")
+			w.must(w.eventually(time.Minute, w.nodes[0].ready), "the orders leave the catalog without a leader")
+			w.mustStart(record.Request{Process: lookout, Name: "storm", Box: "after"})
+		})
 	})
-	knownissue.Expect(t, "recover-leaves-no-leader", func(t testing.TB) { require.True(t, ready, "the orders leave the catalog without a leader") })
+}
+
+// A first order meant to keep the third node's log, which is lost before the others have fetched it.
+func TestAnOperatorCanReviveGroupsWhoseLastCopyIsLostAfterAnOrder(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "gone", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 3), func(w *world) {
+			w.loseWrites(w.nodes, func() {})
+			w.orderRecovery(firstCatalog)
+			w.stop(record.Kill, w.nodes[2])
+			for range 5 {
+				w.sleep(5 * time.Second)
+				w.orderRecovery(anyGroup, w.nodes[2])
+			}
+			w.must(w.eventually(time.Minute, w.nodes[0].ready), "the orders leave a group without a leader")
+		})
+	})
+}
+
+func TestTheLastCopyOfALogIsKeptUnlessItsNodeIsNamedAsGone(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "back", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 3), func(w *world) {
+			key := w.mustStart(record.Request{Process: lookout, Name: "storm", Box: "before"})
+			w.sleep(time.Second)
+			w.loseWrites(w.nodes, func() {})
+			restart := w.stop(record.Kill, w.nodes[2])
+			w.sleep(5 * time.Second)
+			outcomes := w.orderRecovery(anyGroup)
+			w.must(len(outcomes) > 0 && !slices.Contains(outcomes, nil), "the outcomes of the orders are %v", outcomes)
+			restart()
+			w.sleep(5 * time.Second)
+			w.recoverGroups(anyGroup)
+			w.mustHaveEvent(key, "INSTANCE_STARTED")
+		})
+	})
 }
 
 // readFeeds follows some cursors until they have caught up, and returns the instances that they have met.
