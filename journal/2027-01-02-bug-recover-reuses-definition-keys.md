@@ -21,11 +21,12 @@ Another reviewer saw 8 of the test's 28 cases fail if the file is not read. In 6
 A further review looked for harm. With the whole change undone, every case of the slow disk fails too. The tests of `millrace recover` with real processes pass with the change.
 
 - Only the cache lists that folder, and it tells the file from its changes by name. Backups, restores and the cleaning of groups' folders do not touch it.
-- A full disk on any node that answers makes the order fail, even if `--gone` names that node. The order works once the disk has room or the node is stopped, unless that node had the last copy of the log (see below). `TestTheCatalogAcceptsALossOnceAFullDiskHasRoomForTheNews` covers the first.
+- A full disk on any node that answers makes the order fail, even if `--gone` names that node. The order works once the disk has room or the node is stopped. If that node had the last copy of the log, `--gone` must name it (see below). `TestTheCatalogAcceptsALossOnceAFullDiskHasRoomForTheNews` covers the first.
 - A replica that was down or cut off during the order came back unwiped in 372 simulated runs, from 0 to 3 s after it. It had a longer log in some, was needed for a quorum in some, and had seen an earlier recovery in some.
   No key was used again. In nine runs that node stopped itself, since it had a change that the catalog had replaced. `TestARecoveredCatalogUsesNoKeyAgainWithAReplicaThatMissedTheOrder` keeps one such case.
 - In 24 more runs, one replica rebooted on a copy of its disk from before the order. No key was used again.
 - That is no proof: nothing makes such a replica wait for the news before it leads. Wipe the nodes that the command names.
-- A node writes the file again at each start, and on a real disk that removes the old one first. A node that is killed between those two calls lacks the news until gossip brings it back. This was read in the code, and not reproduced.
+- A node created the file again at each start, and on a real disk that removes the old one first. A node that was killed between those two calls lacked the news until gossip brought it back.
+  It now opens the file that is there and syncs it, at no cost. `TestTheNewsOfALossSurvivesACrashDuringAStart` in `internal/cluster/catalog` fails without that. Nobody else has reviewed it yet.
 
 The review also met [an older bug](2027-01-02-bug-recover-leaves-no-leader.md), which does not depend on the file.

@@ -180,3 +180,21 @@ func TestMalformedChangesNeverReachTheDisk(t *testing.T) {
 		require.EqualValues(t, 4, c.Map().Version(), name)
 	}
 }
+
+// A diesInCreate is a disk whose process is killed after Create has removed the old file, which on a real disk it does first.
+type diesInCreate struct{ vfs.FS }
+
+func (fs diesInCreate) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	_ = fs.Remove(name)
+	return nil, errorfs.ErrInjected
+}
+
+func TestTheNewsOfALossSurvivesACrashDuringAStart(t *testing.T) {
+	fs := vfs.NewMem()
+	loops := new(looptest.Manual)
+	openCopy(t, fs, loops).expectLoss(7)
+	loops.Advance(0)
+	openCopy(t, diesInCreate{fs}, loops)
+	loops.Advance(0)
+	require.EqualValues(t, 7, openCopy(t, fs, loops).loss.after)
+}

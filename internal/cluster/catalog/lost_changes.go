@@ -71,7 +71,8 @@ func (c *LocalCache) expectLoss(version uint64) {
 
 // saveLoss retries until it succeeds. It runs on the disk loop.
 func (c *LocalCache) saveLoss(version uint64) {
-	file, err := c.fs.Create(c.fs.PathJoin(c.dir, fmt.Sprint(lossFilePrefix, version)), vfs.WriteCategoryUnspecified)
+	// Create would first remove the file of an earlier run, and a crash just then would lose the news.
+	file, err := c.fs.OpenReadWrite(c.fs.PathJoin(c.dir, fmt.Sprint(lossFilePrefix, version)), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = errors.Join(file.Sync(), file.Close(), folder.Sync(c.fs, c.dir))
 	}
