@@ -203,6 +203,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [restart-refuses](2027-01-02-bug-restart-refuses.md) | A restarted node refused calls for a moment, where a rolling restart is promised to show no error |
 | [restore-newest-first](2027-01-02-bug-restore-newest-first.md) | After a restore, a search for the newest instances never reached what the backup held |
 | [restore-reuses-keys](2027-01-02-bug-restore-reuses-keys.md) | A restored cluster handed out keys again that had been used after the backup |
+| [reused-wait-halts](2027-01-02-bug-reused-wait-halts.md) | After `recover`, the closing of a message wait could halt the shard of its key |
 | [route-stuck-on-slow-node](2027-01-02-bug-route-stuck-on-slow-node.md) | A healthy node kept sending its calls to a former leader behind a slow and lossy link |
 | [search-by-spelling](2027-01-02-bug-search-by-spelling.md) | A filter on a variable compared how the JSON was spelled, so searches and batch operations missed equal values |
 | [search-walks-skipped-keys](2027-01-02-bug-search-walks-skipped-keys.md) | After `millrace recover`, every search went through a billion keys that did not exist |

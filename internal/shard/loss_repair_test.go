@@ -416,3 +416,20 @@ func TestTheRepeatOfASignalThatIsLostAgainReachesNoCatchTwice(t *testing.T) {
 		})
 	}
 }
+
+// The instance opens its wait again, later than the first time and under the same id.
+func TestAWaitThatHasTheIDOfAForgottenOneLeavesItsMailbox(t *testing.T) {
+	c := newLosingCluster(t, "pack: serviceTask; job pack\nwait: receiveTask; message item k2\nstart -> pack -> wait -> end")
+	key := c.begin("back")
+	other := c.begin("other")
+	c.lose(1, func() { c.finishJob(key) })
+	c.now += second
+	c.finishJob(other)
+	c.now += second
+	c.finishJob(key)
+	c.must("cancel", "", cancel(key))
+	c.settle()
+	message := c.post("first")
+	require.Equal(t, []uint64{message}, c.messagesTakenBy(other))
+	c.mustLeaveNothing()
+}
