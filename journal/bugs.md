@@ -207,6 +207,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [route-stuck-on-slow-node](2027-01-02-bug-route-stuck-on-slow-node.md) | A healthy node kept sending its calls to a former leader behind a slow and lossy link |
 | [search-by-spelling](2027-01-02-bug-search-by-spelling.md) | A filter on a variable compared how the JSON was spelled, so searches and batch operations missed equal values |
 | [search-walks-skipped-keys](2027-01-02-bug-search-walks-skipped-keys.md) | After `millrace recover`, every search went through a billion keys that did not exist |
+| [second-child-ignored](2027-01-02-bug-second-child-ignored.md) | After `recover`, a parent could wait for ever for a child that had been replaced |
 | [seeds-found-second-cluster](2027-01-02-bug-seeds-found-second-cluster.md) | Wiped seed nodes founded a second cluster beside their own |
 | [short-dedup-window](2027-01-02-bug-short-dedup-window.md) | With a short dedup window, a node's own retry made one call take effect twice |
 | [sign-in-starved](2027-01-02-bug-sign-in-starved.md) | A stranger kept everybody from signing in to the console |

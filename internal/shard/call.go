@@ -246,7 +246,11 @@ func (ct *callTable) pendingCall(c *record.Caller) *record.Envelope {
 // because the child's shard will forget it, so it is removed from the outbox.
 func (ct *callTable) openCaller(c *record.Caller, child uint64, last bool) *instance {
 	parent := ct.instances.activeAndCaughtUp(c.Instance)
-	if parent == nil || !awaitsChild(parent.Wait(c.Wait), child) || ct.timeOutIfDue(parent, c) {
+	if parent == nil {
+		return nil
+	}
+	replaces := replacesLostChild(parent.Wait(c.Wait), c, child)
+	if !replaces && !awaitsChild(parent.Wait(c.Wait), child) || ct.timeOutIfDue(parent, c) {
 		return nil
 	}
 	m := ct.pendingCall(c)
@@ -255,7 +259,7 @@ func (ct *callTable) openCaller(c *record.Caller, child uint64, last bool) *inst
 		ct.rows.Delete(OutboxKey(m))
 		ct.barriers.countEnvelope(m, false)
 	}
-	if child != 0 && parent.Wait(c.Wait).Child == 0 {
+	if replaces || child != 0 && parent.Wait(c.Wait).Child == 0 {
 		ct.instances.record(parent, ct.runner.ChildStarted(parent.Instance, process.Cause{Time: ct.meta.Now}, c.Wait, child))
 		return ct.openCaller(c, 0, last) // A paused parent has moved on in that step.
 	}

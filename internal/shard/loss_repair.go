@@ -253,6 +253,12 @@ func awaitsChild(w *process.Wait, child uint64) bool {
 	return w != nil && w.Kind == process.ChildWait && (w.Child == 0 || child == 0 || w.Child == child)
 }
 
+// replacesLostChild reports whether a child is a later one of the call that a wait, which may be nil, has made. A call
+// that is still unconfirmed when its child is lost starts another.
+func replacesLostChild(w *process.Wait, c *record.Caller, child uint64) bool {
+	return awaitsChild(w, 0) && w.Child != 0 && w.OpenedAt == c.OpenedAt && keys.Block(child) > keys.Block(w.Child)
+}
+
 // askAfterLoss asks the child's shard about an open call, if its slot is among the lost.
 func (ct *callTable) askAfterLoss(inst *process.Instance, w *process.Wait, lost keys.Range) {
 	caller := callerRecord(process.Caller{Instance: inst.Key, Wait: w.ID, HasDeadline: w.CallHasDeadline, Top: inst.Caller.TopCall()})

@@ -433,3 +433,20 @@ func TestAWaitThatHasTheIDOfAForgottenOneLeavesItsMailbox(t *testing.T) {
 	require.Equal(t, []uint64{message}, c.messagesTakenBy(other))
 	c.mustLeaveNothing()
 }
+
+// The parent has heard of the first child, but its call is still unconfirmed and so is sent again.
+func TestACallFollowsTheChildThatReplacesALostOne(t *testing.T) {
+	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+	c.barrierPaths = record.ByCall
+	parent, childShard := c.beginCall()
+	c.lose(childShard, func() {
+		c.must("pack", "", complete(c.latestJob(parent), nil))
+		c.deliver(c.shards[0].outbox()[0])
+		c.deliver(c.shards[childShard-1].outbox()[0])
+		require.Equal(t, "CHILD_STARTED", c.lastEvent(parent).Type)
+	})
+	c.settle()
+	c.finishJob(c.shards[childShard-1].listAll()[0])
+	require.Equal(t, "INSTANCE_COMPLETED", c.lastEvent(parent).Type)
+	c.mustLeaveNothing()
+}
