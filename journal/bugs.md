@@ -172,6 +172,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [moved-timer-id](2027-01-02-bug-moved-timer-id.md) | No event of a moved timer showed its request's id |
 | [multi-instance-skips-items](2027-01-02-bug-multi-instance-skips-items.md) | A multi-instance activity completed with eight of ten items never run |
 | [new-flow-floods-log](2027-01-02-bug-new-flow-floods-log.md) | The first costly starts of a process delayed a bystander, and sometimes had it refused |
+| [old-offer-silences-wait](2027-01-02-bug-old-offer-silences-wait.md) | After `recover`, a non-interrupting event could miss all later messages |
 | [older-message-hidden](2027-01-02-bug-older-message-hidden.md) | The deletion of a message hid an older one that was still alive |
 | [one-timer-a-batch](2027-01-02-bug-one-timer-a-batch.md) | On a slow or cold node, each batch fired one timer |
 | [outbox-window-stalls](2027-01-02-bug-outbox-window-stalls.md) | Offers that waited at barriers blocked the envelopes that would have released them |

@@ -450,3 +450,20 @@ func TestACallFollowsTheChildThatReplacesALostOne(t *testing.T) {
 	require.Equal(t, "INSTANCE_COMPLETED", c.lastEvent(parent).Type)
 	c.mustLeaveNothing()
 }
+
+// The mailbox has dropped the wait, and its last offer arrives while the wait's announcement is in the outbox.
+func TestAnOfferFromBeforeALossDoesNotSilenceAWaitThatStaysOpen(t *testing.T) {
+	c := newLosingCluster(t, takesNotes)
+	key := c.begin("notes")
+	taken := []uint64{c.must("first", "", publish("item", "k2", hour, nil))}
+	c.lose(1, func() {
+		c.must("cancel", "", cancel(key))
+		c.deliver(c.shards[0].outbox()[0])
+	})
+	c.workOff()
+	c.deliver(c.shards[1].outbox()[0])
+	c.settle()
+	taken = append(taken, c.post("second"))
+	require.Equal(t, taken, c.messagesTakenBy(key))
+	c.mustLeaveNothing()
+}

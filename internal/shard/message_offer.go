@@ -141,6 +141,10 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 		if !o.NothingOwed {
 			answer.BarrierInstance = i.Key // The answer replaces the opening, and more messages may be owed.
 		}
+		if o.AfterLoss < mw.latestLoss() {
+			// The mailbox may have dropped the wait since it made the offer, and this answer replaces the wait's announcement.
+			answer.Before = []*record.SubscriptionUpdate{mw.updateForOpen(i.Instance, w).Wait}
+		}
 		a.took.NothingOwed = o.NothingOwed
 		a.took.AfterLoss = o.AfterLoss
 		mw.rows.Put(tookKey(i.Key, w.ID), mw.encode(&a.took))
