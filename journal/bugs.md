@@ -175,6 +175,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [old-offer-silences-wait](2027-01-02-bug-old-offer-silences-wait.md) | After `recover`, a non-interrupting event could miss all later messages |
 | [older-message-hidden](2027-01-02-bug-older-message-hidden.md) | The deletion of a message hid an older one that was still alive |
 | [one-timer-a-batch](2027-01-02-bug-one-timer-a-batch.md) | On a slow or cold node, each batch fired one timer |
+| [orphan-cannot-be-cancelled](2027-01-02-bug-orphan-cannot-be-cancelled.md) | After `recover`, nobody could stop a child whose call was lost |
 | [outbox-window-stalls](2027-01-02-bug-outbox-window-stalls.md) | Offers that waited at barriers blocked the envelopes that would have released them |
 | [overdue-timers-reordered](2027-01-02-bug-overdue-timers-reordered.md) | After an outage or a suspension, a later timer beat and cancelled earlier ones |
 | [oversized-reply](2027-01-02-bug-oversized-reply.md) | A wide instance could be read only through its leader's node |

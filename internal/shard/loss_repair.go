@@ -83,6 +83,7 @@ func (lr *lossRepair) note(loss *record.Loss) {
 	repair := cmp.Or(lr.meta.Losses, new(record.LossRepair))
 	lr.meta.Losses = repair
 	repair.Latest = loss.Version
+	repair.HeardAt = lr.meta.Now
 	concerned := &record.Span{First: loss.FirstSlot, Last: loss.LastSlot}
 	if loss.FirstSlot <= lr.Slots.Last && loss.LastSlot >= lr.Slots.First {
 		lr.meta.Block += lossBlockGap
@@ -271,6 +272,12 @@ func (ct *callTable) askAfterLoss(inst *process.Instance, w *process.Wait, lost 
 	}
 	m.Call.AfterLoss = true
 	ct.outbox.persist(m)
+}
+
+// mayBeOrphan reports whether an instance is a running child whose parent may have lost the call, and so would never end it.
+func (s *state) mayBeOrphan(inst *process.Instance) bool {
+	isRunningChild := inst.Caller.Instance != 0 && inst.State == api.State_ACTIVE && !inst.Terminating()
+	return isRunningChild && inst.StartedAt <= s.meta.Losses.GetHeardAt()
 }
 
 // willAnswer reports whether a call's child, which may be zero, has yet to end or to have that confirmed by its parent.

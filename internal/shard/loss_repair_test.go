@@ -467,3 +467,33 @@ func TestAnOfferFromBeforeALossDoesNotSilenceAWaitThatStaysOpen(t *testing.T) {
 	require.Equal(t, taken, c.messagesTakenBy(key))
 	c.mustLeaveNothing()
 }
+
+func TestAChildWhoseCallMayBeLostCanBeCancelled(t *testing.T) {
+	for lost, parentsLastEvent := range map[string]string{"call": "JOB_CREATED", "nothing": "INCIDENT_RAISED"} {
+		t.Run(lost, func(t *testing.T) {
+			c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+			parent, childShard := c.beginCall()
+			if lost == "call" {
+				c.lose(1, func() { c.finishJob(parent) })
+			} else {
+				c.finishJob(parent)
+				c.lose(1, func() {})
+			}
+			child := c.shards[childShard-1].listAll()[0]
+			c.must("stop", "", cancel(child))
+			c.settle()
+			require.Equal(t, "INSTANCE_TERMINATED", c.lastEvent(child).Type)
+			require.Equal(t, parentsLastEvent, c.lastEvent(parent).Type)
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+func TestAChildThatIsCalledAfterALossRefusesACancellation(t *testing.T) {
+	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+	parent, childShard := c.beginCall()
+	c.lose(1, func() {})
+	c.now += second
+	c.finishJob(parent)
+	require.Equal(t, api.Code_INVALID_STATE, c.submit(c.command("stop", "", cancel(c.shards[childShard-1].listAll()[0]))).Code)
+}
