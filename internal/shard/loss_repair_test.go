@@ -9,6 +9,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const (
@@ -496,4 +497,20 @@ func TestAChildThatIsCalledAfterALossRefusesACancellation(t *testing.T) {
 	c.now += second
 	c.finishJob(parent)
 	require.Equal(t, api.Code_INVALID_STATE, c.submit(c.command("stop", "", cancel(c.shards[childShard-1].listAll()[0]))).Code)
+}
+
+// The parent does not catch the escalation, and the child's shard loses that answer.
+func TestAThrowWhoseAnswerIsLostGoesOn(t *testing.T) {
+	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+	parent, childShard := c.beginCall()
+	c.deploy("child", "work: serviceTask; job work\nwarn: intermediateThrowEvent; escalation E\nlast: serviceTask; job last\nstart -> work -> warn -> last -> end")
+	c.finishJob(parent)
+	child := c.shards[childShard-1].listAll()[0]
+	c.must("work", "", complete(c.latestJob(child), nil))
+	c.lose(childShard, func() {
+		c.settle()
+		require.Equal(t, "JOB_CREATED", c.lastEvent(child).Type)
+	})
+	c.settle()
+	knownissue.Expect(t, "loss-strands-throw", func(t testing.TB) { require.Equal(t, "JOB_CREATED", c.lastEvent(child).Type) })
 }
