@@ -15,3 +15,4 @@
 
 **Review.** A second person restarted one of three real nodes alone, and stretched its opening to 0.5, 1, 3 and 4.7 s. A publication got its 503 after 7.6 to 11.8 s without the fix, and after 7.0 to 7.1 s with it.
 With the other nodes up, publications and deployments that were held for up to 4.95 s succeeded. They found what is still open by reading.
+A third person checked the change to `internal/engine/admission_test.go`: its calls pass a held time of zero, which gives the same deadline as before, and no assertion has changed, so the tests are as strict as they were.

@@ -39,3 +39,4 @@ So are three tests in `internal/testing/sim/far_election_test.go`, for the late 
 **Review.** A second person sent the starts through a node without a replica that is near the leader, and they still got 504 at 700 ms. A leader's answer to a ping now says how far its nearest follower is, and
 `TestTwoReplicasAnswerAnotherNodesWritesOverAVerySlowLink` fails without that. A route through a silent neighbour was never given up once an attempt could last as long as its request, which `TestASilentNeighbourIsGivenUpHoweverSlowTheLeaderWas` now rules out.
 A third person healed the link and then killed either replica, in case the old distance held up the next write. That write was acknowledged within 4 s each time.
+A fourth person checked the last change to `internal/testing/verify/check/liveness.go`: it rewords the comment on `slowPairLag`, whose 600 ms and whose use are unchanged, so the checker is as strict as it was.
