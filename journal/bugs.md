@@ -194,6 +194,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [ready-before-a-tick](2027-01-02-bug-ready-before-a-tick.md) | A node that had only just become ready failed its probe during an election |
 | [recover-forks-catalog](2027-01-02-bug-recover-forks-catalog.md) | After `recover` on the catalog, a new deployment was acknowledged and never took effect |
 | [recover-leaves-no-leader](2027-01-02-bug-recover-leaves-no-leader.md) | An accepted order can leave the catalog without a leader |
+| [recover-leaves-shards-ahead](2027-01-02-bug-recover-leaves-shards-ahead.md) | After the catalog had lost changes, a shard that had logged them ignored later ones |
 | [recover-mutes-signals](2027-01-02-bug-recover-mutes-signals.md) | After `recover` on a shard, new signals and messages missed open waits |
 | [recover-never-ends](2027-01-02-bug-recover-never-ends.md) | `recover` reported success, but could not revive a shard that had moved and lost every copy |
 | [recover-reuses-definition-keys](2027-01-02-bug-recover-reuses-definition-keys.md) | A recovered catalog gave the key of a lost definition to another |

@@ -34,12 +34,12 @@ func (b *backups) backupFolder(id uint64) backup.Folder {
 }
 
 // createPart returns what a replica calls to write some slots. That is safe on any loop.
-func (b *backups) createPart(slots keys.Range) func(id uint64) (*backup.Writer, error) {
-	return func(id uint64) (*backup.Writer, error) {
+func (b *backups) createPart(slots keys.Range) func(stamp uint64) (*backup.Writer, error) {
+	return func(stamp uint64) (*backup.Writer, error) {
 		if b.place == nil {
 			return nil, errors.New(noBackupDir)
 		}
-		return b.backupFolder(id).CreatePart(slots, b.self)
+		return b.backupFolder(catalog.VersionOf(stamp)).CreatePart(slots, b.self)
 	}
 }
 
@@ -110,6 +110,7 @@ func (e *Engine) ConfirmBackup(id uint64, done func(*api.Response)) {
 type backupStatus struct {
 	core     *core
 	backup   *api.Backup
+	stamp    uint64
 	awaited  int
 	deadline time.Duration
 	done     func(*api.Response)
@@ -136,7 +137,7 @@ func (b *backups) status(id uint64, done func(*api.Response)) {
 	case id < m.LastBackup:
 		done(api.Failure(api.Code_INVALID_STATE, "backup %d has taken the place of backup %d: `millrace backup verify` says whether its folder is whole", m.LastBackup, id))
 	default:
-		q := &backupStatus{core: b.core, backup: &api.Backup{Id: id, Name: b.backupFolder(id).Name}, deadline: b.runtime.Now() + backupStatusTimeout, done: done}
+		q := &backupStatus{core: b.core, stamp: m.LastBackupStamp, backup: &api.Backup{Id: id, Name: b.backupFolder(id).Name}, deadline: b.runtime.Now() + backupStatusTimeout, done: done}
 		q.awaited++
 		for _, p := range m.Shards {
 			q.ask(catalog.Slots(p))
@@ -157,7 +158,7 @@ func (q *backupStatus) ask(slots keys.Range) {
 		defer q.answered()
 		state := reply.GetControlState()
 		shard := q.core.catalog.Map().Placement(req.Group())
-		if shard == nil || state.GetBackup() != q.backup.Id || !state.Ended {
+		if shard == nil || state.GetBackup() != q.stamp || !state.Ended {
 			return
 		}
 		if state.Failure == "" {

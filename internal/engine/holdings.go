@@ -64,7 +64,7 @@ func (h *holdings) arrange() {
 	for _, p := range h.held {
 		wanted.Groups = append(wanted.Groups, h.describeGroup(m, p, h.config.Sizes.InstanceCache/shards))
 	}
-	h.mesh.HearOfBackup(m.LastBackup)
+	h.mesh.HearOfBackup(m.LastBackupStamp)
 	h.host.Arrange(wanted)
 	h.router.ForgetEnded()
 }

@@ -117,10 +117,10 @@ func (m *boundEnvelope) send(kind wire.Call_Kind, more *record.Command, done fun
 
 func (n *shardNode) Schedules(slots keys.Range, known uint64) ([]*record.Schedule, uint64) {
 	m := n.catalog.Map()
-	if m.Version() == known {
+	if m.Stamp() == known {
 		return nil, known
 	}
-	return m.Schedules(slots), m.Version()
+	return m.Schedules(slots), m.Stamp()
 }
 
 func (n *shardNode) StartEvents(slots keys.Range, since uint64) *record.StartEvents {

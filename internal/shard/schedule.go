@@ -54,6 +54,24 @@ func (sc *scheduleTable) outdates(order *record.Schedule) bool {
 	return order.CatalogVersion > known.GetCatalogVersion() && order.Definition != known.GetDefinition()
 }
 
+// EndUnlistedSchedules returns an empty schedule for each of the shard's that a version of the catalog does not list.
+// That version is either too old to outdate the schedule, or the catalog has lost the schedule's deployment.
+func (s *Shard) EndUnlistedSchedules(listed []*record.Schedule, version uint64) (orders []*record.Schedule) {
+	isListed := map[string]bool{}
+	for _, schedule := range listed {
+		isListed[schedule.ProcessId] = true
+	}
+	table := rows.In(tableSchedule)
+	s.rows.Scan(table, table.End(), func(_, value []byte) bool {
+		id := rows.Parse[record.Schedule](value).ProcessId
+		if !isListed[id] && s.Slots.Contains(keys.SlotOf(s.Salt, id)) {
+			orders = append(orders, &record.Schedule{ProcessId: id, CatalogVersion: version})
+		}
+		return true
+	})
+	return orders
+}
+
 // reschedule replaces a process's schedule with that of its latest definition, unless the order is
 // out of date.
 func (sc *scheduleTable) reschedule(order *record.Schedule) {

@@ -48,6 +48,7 @@ func (s *scheduleSync) refresh() {
 		return
 	}
 	s.version = version
+	all = append(all, s.leader.shard.EndUnlistedSchedules(all, version)...)
 	s.queue = slices.DeleteFunc(all, func(schedule *record.Schedule) bool { return !s.leader.shard.Outdates(schedule) })
 	s.outdated = map[string]*record.Schedule{}
 	for _, schedule := range s.queue {

@@ -18,7 +18,7 @@ func (m *Map) HasLoss(id uint64) bool {
 	return slices.ContainsFunc(m.losses.GetAccepted(), func(loss *record.Loss) bool { return loss.Id == id })
 }
 
-// UnrepairedLoss returns the version of the latest loss, or zero if all are repaired.
+// UnrepairedLoss returns the stamp of the latest loss, or zero if all are repaired.
 func (m *Map) UnrepairedLoss() uint64 {
 	if accepted := m.losses.GetAccepted(); len(accepted) > 0 && accepted[len(accepted)-1].Version > m.losses.Repaired {
 		return accepted[len(accepted)-1].Version
@@ -39,7 +39,7 @@ func (m *Map) applyLosses(c *record.Change) {
 // recordLoss is idempotent by the loss's id.
 func (m *StateMachine) recordLoss(loss *record.Loss) *api.Response {
 	if !m.current.HasLoss(loss.Id) {
-		loss.Version = m.current.Version() + 1
+		loss.Version = m.current.Stamp() + 1
 		m.commit(&record.Change{Loss: loss})
 	}
 	return &api.Response{Key: m.current.Version()}

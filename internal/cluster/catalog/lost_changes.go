@@ -34,7 +34,7 @@ import (
 //  5. Nodes whose ids differ each ask the catalog, and the one that is wrong stops.
 //  6. Clients and shards may still have the keys that such a change handed out. Step 1 also waits until those
 //     members have the news of the loss on disk. So each term begins with that too, whoever restarts, until the
-//     catalog has skipped keys. It does so once it has all the changes.
+//     catalog has skipped keys. It does so once it has all the changes, and begins an era (eras.go).
 
 // keysPerLoss is more definitions, or other resources, than the lost changes are likely to have had.
 const keysPerLoss = 1 << 15
@@ -95,7 +95,7 @@ func (m *Map) skipKeys(c *record.Change, version uint64) {
 func (m *StateMachine) skipKeysIfDue() {
 	if m.rows.Get([]byte{tableSkipDue}) != nil && !m.lacksChanges() {
 		m.rows.Delete([]byte{tableSkipDue})
-		m.commit(&record.Change{SkipsKeys: true})
+		m.commit(&record.Change{SkipsKeys: true, Era: m.nextEra()})
 	}
 }
 

@@ -39,6 +39,8 @@ type Map struct {
 	ClusterVersion  uint32
 	LastBackup      uint64
 	LastWholeBackup uint64
+	// LastBackupStamp is what the shards know LastBackup by; see eras.go.
+	LastBackupStamp uint64
 	// Members are in order of id, from 1, and Shards in order of slot.
 	Members []*record.Member
 	Shards  []*record.Placement
@@ -70,6 +72,8 @@ type Map struct {
 	losses          *record.Losses
 	// keyFloor is how many keys a loss in the catalog may have used, and lastSkip the version that said so.
 	keyFloor, lastSkip uint64
+	// era is zero until such a loss; see eras.go.
+	era uint32
 }
 
 // A Definition is one version of a process.
@@ -111,9 +115,10 @@ func (m *Map) With(changes ...*record.Change) *Map {
 		next.addBarrierPaths(c.Sources)
 		if c.Backup {
 			next.LastBackup = version
+			next.LastBackupStamp = next.stamp(version)
 		}
 		if len(c.Catchers) > 0 || next.rolloutFor(next.processesIn(c.Sources, c.Deleted)) != nil {
-			next.startEventsVersion = version
+			next.startEventsVersion = next.stamp(version)
 		}
 	}
 	if changesMembers {
@@ -134,6 +139,9 @@ func (m *Map) apply(c *record.Change, version uint64) {
 	if c.SkipsKeys {
 		m.skipKeys(c, version)
 	}
+	if c.Era != 0 {
+		m.beginEra(c.Era, version)
+	}
 	m.ClusterVersion = max(m.ClusterVersion, c.ClusterVersion)
 	m.LastWholeBackup = max(m.LastWholeBackup, c.WholeBackup)
 	for _, member := range c.Members {
@@ -145,7 +153,7 @@ func (m *Map) apply(c *record.Change, version uint64) {
 	}
 	m.resources = m.resources.with(c, version)
 	if changesProcessSettings(c) {
-		m.applyProcessSettings(c, version)
+		m.applyProcessSettings(c, m.stamp(version))
 	}
 	if c.Deleted != 0 {
 		deleted := map[uint64]bool{c.Deleted: true}

@@ -21,7 +21,7 @@ func changesProcessSettings(c *record.Change) bool {
 }
 
 // applyProcessSettings replaces the settings, which earlier maps share.
-func (m *Map) applyProcessSettings(c *record.Change, version uint64) {
+func (m *Map) applyProcessSettings(c *record.Change, stamp uint64) {
 	suspended := slices.Concat(m.processSettings.GetSuspended(), c.Suspended)
 	suspended = slices.DeleteFunc(suspended, func(key uint64) bool { return slices.Contains(c.Resumed, key) })
 	slices.Sort(suspended)
@@ -29,10 +29,10 @@ func (m *Map) applyProcessSettings(c *record.Change, version uint64) {
 	if c.Index.GetDrop() {
 		indexes = slices.DeleteFunc(indexes, isIndex(c.Index))
 	} else if c.Index != nil {
-		indexes = append(indexes, &record.VariableIndex{ProcessId: c.Index.ProcessId, Variable: c.Index.Variable, Since: version})
+		indexes = append(indexes, &record.VariableIndex{ProcessId: c.Index.ProcessId, Variable: c.Index.Variable, Since: stamp})
 	}
-	m.processSettings = &record.ProcessSettings{Version: version, Suspended: suspended, Indexes: indexes}
-	m.startEventsVersion = version
+	m.processSettings = &record.ProcessSettings{Version: stamp, Suspended: suspended, Indexes: indexes}
+	m.startEventsVersion = stamp
 }
 
 func isIndex(op *api.IndexVariable) func(*record.VariableIndex) bool {

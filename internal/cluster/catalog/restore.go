@@ -27,7 +27,7 @@ func Refound(first *record.Change, name string, old *Map, parts []keys.Range) {
 }
 
 // ResourceChanges returns the changes that follow the first in a cluster restored from m. They are m's
-// changes, with everything removed except what they did to resources, and the accepted losses, which the
+// changes, with everything removed except what they did to resources, and the accepted losses and the eras, which the
 // shards' rows refer to.
 func (m *Map) ResourceChanges() (changes []*record.Change) {
 	for _, c := range m.Changes[1:] {

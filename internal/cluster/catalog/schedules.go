@@ -19,7 +19,7 @@ func (m *Map) Schedules(slots keys.Range) (schedules []*record.Schedule) {
 		if !slots.Contains(keys.SlotOf(m.Salt, id)) {
 			continue
 		}
-		schedule := &record.Schedule{ProcessId: id, CatalogVersion: m.Version(), LatestSince: since[id]}
+		schedule := &record.Schedule{ProcessId: id, CatalogVersion: m.Stamp(), LatestSince: since[id]}
 		if d := m.latest(id); d != nil && d.HasTimerStarts {
 			schedule.Definition = d.Definition.Key
 		}

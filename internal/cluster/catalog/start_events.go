@@ -11,7 +11,7 @@ import (
 // This file is the catalog's side of message and signal start events. The shards that need a
 // deployment's start events must log them before it is acknowledged. That is called a rollout.
 
-// StartEventsVersion returns the version of the last change that may have altered what some
+// StartEventsVersion returns the stamp of the last change that may have altered what some
 // message or signal starts, the catchers of a message, or the process settings. It is zero if there was none.
 func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
 

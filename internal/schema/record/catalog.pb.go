@@ -68,7 +68,9 @@ type Change struct {
 	// The catalog may have lost changes, so the keys that those may have used are not handed out.
 	SkipsKeys bool `protobuf:"varint,88,opt,name=skips_keys,json=skipsKeys,proto3" json:"skips_keys,omitempty"`
 	// The processes that may from now on wait for further message names. See catalog/catchers.go.
-	Catchers      []*Catcher `protobuf:"bytes,89,rep,name=catchers,proto3" json:"catchers,omitempty"`
+	Catchers []*Catcher `protobuf:"bytes,89,rep,name=catchers,proto3" json:"catchers,omitempty"`
+	// An era begins, because the catalog may have lost changes. See catalog/eras.go.
+	Era           uint32 `protobuf:"varint,91,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *Change) GetCatchers() []*Catcher {
 		return x.Catchers
 	}
 	return nil
+}
+
+func (x *Change) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 // Catcher says that a process may wait for messages of some names. The empty name stands for an expression.
@@ -1337,7 +1346,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xb0\a\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xc2\a\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1365,7 +1374,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\brepaired\x18W \x01(\x04R\brepaired\x12\x1d\n" +
 	"\n" +
 	"skips_keys\x18X \x01(\bR\tskipsKeys\x127\n" +
-	"\bcatchers\x18Y \x03(\v2\x1b.millrace.record.v1.CatcherR\bcatchers\">\n" +
+	"\bcatchers\x18Y \x03(\v2\x1b.millrace.record.v1.CatcherR\bcatchers\x12\x10\n" +
+	"\x03era\x18[ \x01(\rR\x03era\">\n" +
 	"\aCatcher\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x14\n" +

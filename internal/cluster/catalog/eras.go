@@ -1,0 +1,44 @@
+package catalog
+
+import (
+	"math"
+
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// The problem: shards log what the catalog says together with its version, and ignore whatever has an earlier one. A shard's
+// log can outlive a change that the catalog and all caches have lost (lost_changes.go). That version is then used again.
+//
+// The invariant: whatever the catalog says after a loss counts on every shard as later than all that it said before.
+//
+// So each loss begins an era, and the versions that shards get are stamps, which have the era in their upper half.
+// The change that begins an era also counts as a change of the start events and the process settings, so every
+// shard replaces those that it has.
+
+// maxEraByClock leaves room for more eras after one that began under a wrong clock.
+const maxEraByClock = math.MaxUint32 - 1<<20
+
+// stamp returns what shards are told in place of a version of the present era. Until a loss, that is the version itself.
+func (m *Map) stamp(version uint64) uint64 { return uint64(m.era)<<32 | version }
+
+// Stamp returns the stamp of m's version.
+func (m *Map) Stamp() uint64 { return m.stamp(m.Version()) }
+
+// VersionOf returns the version in a stamp.
+func VersionOf(stamp uint64) uint64 { return stamp & math.MaxUint32 }
+
+// nextEra goes by the time in seconds, since the changes that are lost may have begun an era too.
+func (m *StateMachine) nextEra() uint32 {
+	return max(m.current.era+1, uint32(min(max(0, m.now/1000), maxEraByClock)))
+}
+
+// beginEra declares each index anew, because a lost change may have had the shards drop it.
+func (m *Map) beginEra(era uint32, version uint64) {
+	m.era = era
+	settings := &record.ProcessSettings{Version: m.stamp(version), Suspended: m.processSettings.GetSuspended()}
+	for _, index := range m.processSettings.GetIndexes() {
+		settings.Indexes = append(settings.Indexes, &record.VariableIndex{ProcessId: index.ProcessId, Variable: index.Variable, Since: settings.Version})
+	}
+	m.processSettings = settings
+	m.startEventsVersion = settings.Version
+}

@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/storage/backup"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// loseChangesThatShardsKeep has the catalog of four nodes lose the change that f returns, and many before it. The node
+// outside the catalog logs the shards' entries, but loses power before it has saved those changes in its cache.
+//
+// f and the caller get a name whose shard keeps those entries.
+func (w *world) loseChangesThatShardsKeep(f func(name string) *api.Request) (name string) {
+	keepers := w.groups()[0].nodes
+	outsider := w.others(keepers...)[0]
+	var restart func()
+	w.loseWrites(keepers, func() {
+		outsider.process.loopsOf(loop.Sync)[0].stall(time.Hour)
+		w.sleep(5 * time.Second)
+		all(w, make([]int, 40), func(int) { w.commandVia(keepers[0], deploying(w.fresh("filler"), "start -> end")) })
+		w.commandVia(keepers[0], deploying("lost", "start -> end"))
+		name = w.nameOnShardFollowedBy(outsider)
+		w.exchange(keepers[0], f(name))
+		w.sleep(time.Second)
+		restart = w.stop(record.Reboot, outsider)
+	})
+	restart()
+	w.sleep(5 * time.Second)
+	w.recoverGroups(anyGroup)
+	w.awaitReady()
+	w.must(w.catalog().Process("lost", 0) == nil, "the catalog has lost nothing")
+	return name
+}
+
+func deploying(processID, sketch string) *api.Request {
+	return &api.Request{Op: deployment(sketched(processID, sketch).Content)}
+}
+
+func (w *world) commandVia(via *node, req *api.Request) *api.Response {
+	req.RequestId = w.fresh("id")
+	return w.sendUntilAnswered(req, via)
+}
+
+func (w *world) nameOnShardFollowedBy(n *node) string {
+	for range 1000 {
+		name := w.fresh("name")
+		if g := w.shardOfBox(name); slices.Contains(g.nodes, n) && !n.replica(g.id).Leading {
+			return name
+		}
+	}
+	panic("the node follows no shard")
+}
+
+func suspending(processID string) *api.Request {
+	return &api.Request{Op: &api.Request_SuspendProcess{SuspendProcess: &api.SuspendProcess{ProcessId: processID}}}
+}
+
+var lostVersionScripts = map[string]func(w *world){
+	"message start events": func(w *world) {
+		const model = "start: startEvent; message order\nstart -> end"
+		name := w.loseChangesThatShardsKeep(func(string) *api.Request { return deploying("before", model) })
+		w.sleep(2 * time.Second)
+		takers := w.takersOf(w.command(publication("order", name, 0)).Key)
+		w.must(len(takers) == 0, "with nothing deployed, the message has started %v", takers)
+		w.deploy(sketched("after", model))
+		takers = w.takersOf(w.command(publication("order", name, 0)).Key)
+		w.must(slices.Equal(takers, []string{"after"}), "the message has started %v", takers)
+	},
+	"suspensions": func(w *world) {
+		w.deploy(sketched("before", "start -> end"), sketched("after", "start -> end"))
+		mustAnswerStarts := func(processID string, want api.Code) {
+			for range 20 {
+				code := w.codeOf(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: processID}}})
+				w.must(code == want, "a start of %q gets %v", processID, code)
+			}
+		}
+		w.loseChangesThatShardsKeep(func(string) *api.Request { return suspending("before") })
+		w.sleep(2 * time.Second)
+		mustAnswerStarts("before", api.Code_OK)
+		w.command(suspending("after"))
+		mustAnswerStarts("after", api.Code_INVALID_STATE)
+	},
+	"backups": func(w *world) {
+		w.loseChangesThatShardsKeep(func(string) *api.Request {
+			return &api.Request{Op: &api.Request_BeginBackup{BeginBackup: new(api.BeginBackup)}}
+		})
+		taken := w.awaitBackup(w.beginBackup())
+		_, err := backup.Open(backup.OnDisk(w.archive, backupDir+"/"+taken.Name))
+		w.must(err == nil, "the backup %v is not whole: %v", taken, err)
+	},
+	"a timer start event that is replaced": func(w *world) {
+		name := w.loseChangesThatShardsKeep(func(name string) *api.Request { return deploying(name, tickerModel) })
+		key := w.deployTicker(name)
+		w.sleep(5 * time.Second)
+		w.must(w.completedInstances()[key] > 0, "the new version never starts")
+	},
+	"a timer start event that is dropped": func(w *world) {
+		name := w.loseChangesThatShardsKeep(func(name string) *api.Request { return deploying(name, tickerModel) })
+		w.deploy(sketched(name, "start -> end"))
+		w.sleep(5 * time.Second)
+		_, before := w.countsAndPosition()
+		w.sleep(5 * time.Second)
+		_, after := w.countsAndPosition()
+		w.must(after == before, "the journals have grown in %d commits", after-before)
+	},
+}
+
+const tickerModel = "start: startEvent; cycle R/PT1S\nstart -> end"
+
+func (w *world) countsAndPosition() (counts *api.Counts, changes uint64) {
+	counts = w.command(&api.Request{Op: &api.Request_Count{Count: new(api.Count)}}).GetCounts()
+	w.must(len(counts.Coverage.MissingShards) == 0, "the shards %v do not answer", counts.Coverage.MissingShards)
+	for _, progress := range counts.Coverage.Position {
+		changes += progress.Change
+	}
+	return counts, changes
+}
+
+func (w *world) completedInstances() map[uint64]uint64 {
+	counts, _ := w.countsAndPosition()
+	byDefinition := map[uint64]uint64{}
+	for _, count := range counts.Definitions {
+		byDefinition[count.Definition.GetKey()] = count.Completed
+	}
+	return byDefinition
+}
+
+func TestShardsThatHaveLostVersionsOfTheCatalogFollowItsNewOnes(t *testing.T) {
+	t.Parallel()
+	for name, script := range lostVersionScripts {
+		eachSeed(t, name, func(t *testing.T, seed uint64) {
+			mustRecover(t, reliablePlan(seed, 4), script)
+		})
+	}
+}
