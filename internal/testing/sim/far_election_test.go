@@ -44,11 +44,10 @@ func TestTimersAreOnTimeThroughOneWayCutsBesideADistantPair(t *testing.T) {
 	knownissue.Expect(t, "slow-pair-late", func(t testing.TB) { require.LessOrEqual(t, latest, promisedDelay) })
 }
 
-// The replica that A no longer hears still takes A for near, so the leader keeps trying to hand over to it.
+// If the replica that A no longer hears still took A for near, the leader would keep trying to hand over to it.
 func TestADistantPairKeepsALeaderThroughOneWayCuts(t *testing.T) {
 	t.Parallel()
-	latest := latestThroughOneWayCuts(t, 450*time.Millisecond)
-	knownissue.Expect(t, "slow-pair-late", func(t testing.TB) { require.Less(t, latest, oneWayFaultLasts/2) })
+	require.Less(t, latestThroughOneWayCuts(t, 450*time.Millisecond), oneWayFaultLasts/2)
 }
 
 func TestADistantPairAnswersWritesThroughAnElection(t *testing.T) {

@@ -28,6 +28,9 @@ const (
 	// staleAfter is how late a frame that was overtaken may be and still be delivered. A trickle of
 	// old heartbeats would keep followers from replacing a dead leader.
 	staleAfter = 500 * time.Millisecond
+	// echoCountsFor is how long the repeats of an echo count as round trips. A peer that has stopped
+	// hearing us repeats its last one for good, and would go on seeming near.
+	echoCountsFor = time.Second
 )
 
 // A peer is what the mesh knows of one other node. Its times are on our monotonic clock, except for
@@ -135,7 +138,9 @@ func (m *Mesh) acceptHeader(p *peer, h *header, first *preamble) bool {
 	if h.echoBoot == m.Boot && h.echo <= p.lastSent {
 		if first != nil {
 			m.samplePeerClock(p, first.wall, h.echo+h.held, now)
-			p.roundTrips.add(max(0, now-h.echo-h.held))
+			if h.echo > p.echoed || h.held < echoCountsFor {
+				p.roundTrips.add(max(0, now-h.echo-h.held))
+			}
 		}
 		if h.echo > p.echoed {
 			p.echoed = h.echo
