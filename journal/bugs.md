@@ -34,7 +34,6 @@ The README describes these as [known issues](../README.md#known-issues).
 | [message-goes-to-ending-wait](2027-01-02-bug-message-goes-to-ending-wait.md) | In a pause, a message goes to a wait that an earlier event will end |
 | [models-outgrow-cache](2027-01-02-bug-models-outgrow-cache.md) | Instances of more large models than the cache holds got another process's starts refused |
 | [night-misses-5s](2027-01-02-bug-night-misses-5s.md) | A storm that is too large for the remaining machines makes timers late |
-| [opening-not-counted](2027-01-02-bug-opening-not-counted.md) | A node that had just started took more than 7 s to give up a write |
 | [reboot-beside-dead](2027-01-02-bug-reboot-beside-dead.md) | A rebooted replica waits for a dead third one, although a majority is up |
 | [result-overtakes-condition](2027-01-02-bug-result-overtakes-condition.md) | In a paused instance, a later result could overtake a conditional event |
 | [signal-id-reused](2027-01-02-bug-signal-id-reused.md) | A signal id that was reused during an outage got 504 for good |
@@ -176,6 +175,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [old-offer-silences-wait](2027-01-02-bug-old-offer-silences-wait.md) | After `recover`, a non-interrupting event could miss all later messages |
 | [older-message-hidden](2027-01-02-bug-older-message-hidden.md) | The deletion of a message hid an older one that was still alive |
 | [one-timer-a-batch](2027-01-02-bug-one-timer-a-batch.md) | On a slow or cold node, each batch fired one timer |
+| [opening-not-counted](2027-01-02-bug-opening-not-counted.md) | A node that had just started took more than 7 s to give up a write |
 | [orphan-cannot-be-cancelled](2027-01-02-bug-orphan-cannot-be-cancelled.md) | After `recover`, nobody could stop a child whose call was lost |
 | [outbox-window-stalls](2027-01-02-bug-outbox-window-stalls.md) | Offers that waited at barriers blocked the envelopes that would have released them |
 | [overdue-timers-reordered](2027-01-02-bug-overdue-timers-reordered.md) | After an outage or a suspension, a later timer beat and cancelled earlier ones |

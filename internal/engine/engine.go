@@ -277,7 +277,7 @@ func (e *Engine) Submit(ctx context.Context, req *api.Request, done func(*api.Re
 	e.SubmitHeld(ctx, req, 0, done)
 }
 
-// SubmitHeld is Submit for a request that the node has kept waiting. A write is tried for that much less time.
+// SubmitHeld is Submit for a request that the node has kept waiting. It is tried for that much less time.
 func (e *Engine) SubmitHeld(ctx context.Context, req *api.Request, held time.Duration, done func(*api.Response)) {
 	if !e.member.Load() {
 		done(refuseForNow(req.Role() != api.RoleRead, api.Code_UNAVAILABLE, "this node has not joined a cluster yet (try another; its /readyz says what it waits for)"))

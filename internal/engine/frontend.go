@@ -56,6 +56,9 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, held time.Durat
 	m := f.catalog.Map()
 	deadline := f.runtime.Now() + router.Timeout - held
 	done = f.logIfUnrecorded(req, done)
+	if held > 0 && req.Role() == api.RoleRead && !req.Awaits() {
+		done = f.giveUpReadAt(deadline, done)
+	}
 	switch {
 	case req.GetStart().GetAwait() != nil:
 		done = f.awaits.admitUntilDone(req, maxAwaitLoad, done)
@@ -119,6 +122,22 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, held time.Durat
 		}
 		f.write(req, false, deadline, done)
 	}
+}
+
+// giveUpReadAt wraps the callback of a read, whose own time limits take no account of how long it was held.
+func (f *frontend) giveUpReadAt(deadline time.Duration, done func(*api.Response)) func(*api.Response) {
+	var answered atomic.Bool
+	answer := func(response *api.Response) {
+		if !answered.Swap(true) {
+			done(response)
+		}
+	}
+	f.loop.Post(func() {
+		f.loop.After(max(0, deadline-f.runtime.Now()), func() {
+			answer(refuseForNow(false, api.Code_UNAVAILABLE, "this node has only just started, and has had no answer in time"))
+		})
+	})
+	return answer
 }
 
 // poll hands a request for jobs to the dispatcher.

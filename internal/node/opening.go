@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/engine"
@@ -17,23 +18,62 @@ func holdWhileOpening(e *engine.Engine) api.Backend {
 	opening, opened := context.WithTimeout(context.Background(), maxOpeningWait)
 	// The engine opens them in the first task of its control loop, which answers this afterwards.
 	e.Health(func(engine.Health) { opened() })
-	return openingEngine{e, opening}
+	return holdUntil(opening, e.SubmitHeld)
 }
 
+type submitHeld func(ctx context.Context, req *api.Request, held time.Duration, done func(*api.Response))
+
+// An openingEngine queues requests instead of blocking their callers. A blocked stream would leave its next requests
+// unread, and nobody would know how long those had waited. The gateways' memory budget bounds the queue.
 type openingEngine struct {
-	engine interface {
-		Joined() bool
-		SubmitHeld(ctx context.Context, req *api.Request, held time.Duration, done func(*api.Response))
-	}
-	opening context.Context
+	submit submitHeld
+	// released is closed once the whole queue has been submitted.
+	released chan struct{}
+
+	mu     sync.Mutex
+	queue  []func()
+	opened bool
 }
 
-func (e openingEngine) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
-	var held time.Duration
-	if !e.engine.Joined() {
-		began := time.Now()
-		<-e.opening.Done()
-		held = time.Since(began)
+func holdUntil(opening context.Context, submit submitHeld) *openingEngine {
+	e := &openingEngine{submit: submit, released: make(chan struct{})}
+	context.AfterFunc(opening, e.release)
+	return e
+}
+
+func (e *openingEngine) Submit(ctx context.Context, req *api.Request, done func(*api.Response)) {
+	select {
+	case <-e.released:
+		e.submit(ctx, req, 0, done)
+		return
+	default:
 	}
-	e.engine.SubmitHeld(ctx, req, held, done)
+	began := time.Now()
+	submit := func() { e.submit(ctx, req, time.Since(began), done) }
+	if !e.enqueue(submit) {
+		// This keeps a stream's requests in order, and deployments from being parsed side by side.
+		<-e.released
+		submit()
+	}
+}
+
+func (e *openingEngine) enqueue(submit func()) (queued bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.opened {
+		e.queue = append(e.queue, submit)
+	}
+	return !e.opened
+}
+
+func (e *openingEngine) release() {
+	e.mu.Lock()
+	e.opened = true
+	queue := e.queue
+	e.queue = nil
+	e.mu.Unlock()
+	for _, submit := range queue {
+		submit()
+	}
+	close(e.released)
 }

@@ -9,37 +9,37 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
-type heldEngine struct{ held time.Duration }
-
-func (*heldEngine) Joined() bool { return false }
-
-func (e *heldEngine) SubmitHeld(_ context.Context, _ *api.Request, held time.Duration, _ func(*api.Response)) {
-	e.held = held
+// heldTimes opens an engine after 3 s, and returns how long it is told that each request of a caller was held.
+func heldTimes(t *testing.T, caller func(submit func())) (times []time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		opening, opened := context.WithTimeout(t.Context(), 3*time.Second)
+		defer opened()
+		e := holdUntil(opening, func(_ context.Context, _ *api.Request, held time.Duration, _ func(*api.Response)) {
+			times = append(times, held)
+		})
+		caller(func() { e.Submit(t.Context(), new(api.Request), nil) })
+		<-e.released
+	})
+	return times
 }
 
 func TestTheEngineLearnsHowLongARequestWasHeld(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		opening, opened := context.WithTimeout(t.Context(), 3*time.Second)
-		defer opened()
+	require.Equal(t, []time.Duration{2 * time.Second, 0}, heldTimes(t, func(submit func()) {
 		time.Sleep(time.Second)
-		e := new(heldEngine)
-		openingEngine{e, opening}.Submit(t.Context(), new(api.Request), nil)
-		require.Equal(t, 2*time.Second, e.held)
-	})
+		submit()
+		time.Sleep(time.Minute)
+		submit()
+	}))
 }
 
-// A stream submits the requests of one batch in turn.
+// A stream submits the requests of one batch in turn, and then reads the next batch.
 func TestTheEngineLearnsHowLongARequestWaitedBehindAHeldOne(t *testing.T) {
-	e := new(heldEngine)
-	synctest.Test(t, func(t *testing.T) {
-		opening, opened := context.WithTimeout(t.Context(), 3*time.Second)
-		defer opened()
-		for range 2 {
-			openingEngine{e, opening}.Submit(t.Context(), new(api.Request), nil)
-		}
-	})
-	knownissue.Expect(t, "opening-not-counted", func(t testing.TB) { require.Equal(t, 3*time.Second, e.held) })
+	require.Equal(t, []time.Duration{3 * time.Second, 3 * time.Second, 2 * time.Second}, heldTimes(t, func(submit func()) {
+		submit()
+		submit()
+		time.Sleep(time.Second)
+		submit()
+	}))
 }

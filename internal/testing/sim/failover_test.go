@@ -145,6 +145,33 @@ func TestAWriteThatWasHeldIsGivenUpWithinSevenSecondsInAll(t *testing.T) {
 	require.Empty(t, w.failures)
 }
 
+func TestAReadThatWasHeldIsGivenUpWithinSevenSecondsInAll(t *testing.T) {
+	t.Parallel()
+	const held = 4 * time.Second
+	w := simulate(t, reliablePlan(1, 3), logs(), func(w *world) {
+		w.open()
+		w.awaitReady()
+		key := uint64(w.mustStart(record.Request{Process: lookout, Name: "storm", Box: "box"}))
+		defer w.stopAll(record.Kill, w.nodes[1:]...)()
+		w.sleep(5 * time.Second)
+		for _, read := range []*api.Request{
+			{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}},
+			{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: key}}},
+			{Op: &api.Request_GetBatches{GetBatches: new(api.GetBatches)}},
+		} {
+			var codes []api.Code
+			w.nodes[0].process.engine.SubmitHeld(context.Background(), read, held, func(r *api.Response) { codes = append(codes, r.Code) })
+			w.sleep(7*time.Second - held - 200*time.Millisecond)
+			w.must(len(codes) == 0, "%v was given up too soon: %v", read, codes)
+			w.sleep(400 * time.Millisecond)
+			w.must(len(codes) == 1, "%v is still being tried", read)
+			w.sleep(10 * time.Second)
+			w.must(len(codes) == 1 && codes[0] == api.Code_UNAVAILABLE, "%v got %v", read, codes)
+		}
+	})
+	require.Empty(t, w.failures)
+}
+
 func TestAHandOverIsNotUndone(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "slow-syncs", func(t *testing.T, seed uint64) {
