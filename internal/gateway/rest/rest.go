@@ -50,6 +50,10 @@ func (route route) serve(backend api.Backend, w http.ResponseWriter, r *http.Req
 		return
 	}
 	req := route.request.parse(c)
+	// The token may have lapsed while the body was arriving.
+	if refusal := api.Forbids(r.Context(), route.role); refusal != nil {
+		c.problem = problemOf(refusal)
+	}
 	if c.problem != nil {
 		refuse(w, r, c.problem)
 		return

@@ -87,7 +87,8 @@ func WithCaller(ctx context.Context, caller Caller) context.Context {
 	return context.WithValue(ctx, callerKey{}, &caller)
 }
 
-// Forbids returns the refusal of a call that lacks the needed role, or nil.
+// Forbids returns the refusal of a call that lacks the needed role, or whose credential has lapsed since it began.
+// It returns nil for any other.
 func Forbids(ctx context.Context, needed Role) *Response {
 	caller, guarded := ctx.Value(callerKey{}).(*Caller)
 	switch {
@@ -95,6 +96,8 @@ func Forbids(ctx context.Context, needed Role) *Response {
 		return nil
 	case caller.Doubt != nil:
 		return caller.Doubt
+	case ctx.Err() != nil && errors.Is(context.Cause(ctx), ErrCredentialLapsed):
+		return Failure(Code_UNAUTHENTICATED, "%v: repeat it with a valid token", ErrCredentialLapsed)
 	case needed == 0:
 		return Failure(Code_PERMISSION_DENIED, "this node knows of no role that allows this: check the call, or upgrade the node")
 	case caller.Role < needed:
