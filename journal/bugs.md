@@ -189,6 +189,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [postponed-lateness-unseen](2027-01-02-bug-postponed-lateness-unseen.md) | The metrics showed neither postponed steps nor the deadlines that waited behind them |
 | [previews-fill-control-loop](2027-01-02-bug-previews-fill-control-loop.md) | Previews of starts could fill a node's control loop, and refused starts that would have fitted |
 | [proposed-seal-vouches](2027-01-02-bug-proposed-seal-vouches.md) | A leader told a wiped replica that its shard was new while the seal was on its way, and the shard forgot its writes |
+| [provider-outage-misjudged](2027-01-02-bug-provider-outage-misjudged.md) | An outage of the OIDC provider gave the wrong status |
 | [queues-partial](2027-01-02-bug-queues-partial.md) | `millrace queues --json` gave a partial answer as a whole one |
 | [read-ahead-starves](2027-01-02-bug-read-ahead-starves.md) | Reading ahead took half a core, and starts were refused 10 s before a storm |
 | [ready-before-a-tick](2027-01-02-bug-ready-before-a-tick.md) | A node that had only just become ready failed its probe during an election |

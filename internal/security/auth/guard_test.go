@@ -143,3 +143,23 @@ func TestAWithdrawnKeyIsNoticedWithoutANewToken(t *testing.T) {
 	provider.ReplaceKey(t)
 	require.Eventually(t, func() bool { return judge(stolen) == "UNAUTHENTICATED" }, 20*time.Second, 20*time.Millisecond)
 }
+
+func TestOnlyATokenWhoseKeyCannotBeFetchedGetsNoVerdict(t *testing.T) {
+	for name, outage := range map[string]func(*authtest.Provider){
+		"an error":               func(p *authtest.Provider) { p.Down.Store(true) },
+		"a page with status 200": func(p *authtest.Provider) { p.InMaintenance.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			provider := authtest.Start(t, time.Hour)
+			judge := newGuard(t, Config{Issuer: provider.URL, Audience: authtest.Audience, RolesClaim: "roles"})
+			require.Equal(t, "read", judge("Bearer "+provider.Sign(claims{"roles": "millrace:read"})))
+			forAnother := provider.Sign(claims{"roles": "millrace:read", "aud": "billing"})
+
+			provider.ReplaceKey(t)
+			outage(provider)
+			require.Equal(t, "UNAVAILABLE", judge("Bearer "+provider.Sign(claims{"roles": "millrace:read"})))
+			require.Equal(t, "UNAUTHENTICATED", judge("Bearer "+forAnother))
+			require.Equal(t, "UNAUTHENTICATED", judge("Bearer nonsense"))
+		})
+	}
+}

@@ -93,8 +93,8 @@ func (p *provider) VerifySignature(ctx context.Context, token string) ([]byte, e
 	if payload, ok := p.keys.Load().open(signed); ok {
 		return payload, nil
 	}
-	if err := p.refreshKeys(ctx); err != nil {
-		return nil, err
+	if p.refreshKeys(ctx) != nil {
+		return nil, errProviderSilent
 	}
 	if payload, ok := p.keys.Load().open(signed); ok {
 		return payload, nil

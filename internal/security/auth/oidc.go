@@ -37,8 +37,6 @@ type provider struct {
 	web    *http.Client
 	// pace limits the rate of requests to the issuer, since any forged token causes one.
 	pace *rate.Limiter
-	// silent says whether the last request to the issuer failed.
-	silent atomic.Bool
 
 	discovery  singleflight.Group
 	discovered atomic.Pointer[discovered]
@@ -72,13 +70,11 @@ func newProvider(c Config, logger *slog.Logger) (*provider, error) {
 func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 // RoundTrip carries the requests to the issuer.
-func (p *provider) RoundTrip(req *http.Request) (resp *http.Response, err error) {
-	err = p.pace.Wait(req.Context())
-	if err == nil {
-		resp, err = http.DefaultTransport.RoundTrip(req)
+func (p *provider) RoundTrip(req *http.Request) (*http.Response, error) {
+	if err := p.pace.Wait(req.Context()); err != nil {
+		return nil, err
 	}
-	p.silent.Store(err != nil || resp.StatusCode >= http.StatusBadRequest)
-	return resp, err
+	return http.DefaultTransport.RoundTrip(req)
 }
 
 func (p *provider) verify(ctx context.Context, token string) (grant, error) {
@@ -100,7 +96,12 @@ func (p *provider) check(ctx context.Context, token string) (grant, error) {
 	if err != nil {
 		return grant{}, errProviderSilent
 	}
-	genuine, err := found.verifier.Verify(ctx, token)
+	// The verifier checks the signature too, but does not pass on why that has failed.
+	_, err = p.VerifySignature(ctx, token)
+	var genuine *oidc.IDToken
+	if err == nil {
+		genuine, err = found.verifier.Verify(ctx, token)
+	}
 	var claims map[string]any
 	if err == nil {
 		err = genuine.Claims(&claims)
@@ -108,7 +109,7 @@ func (p *provider) check(ctx context.Context, token string) (grant, error) {
 	switch _, expired := errors.AsType[*oidc.TokenExpiredError](err); {
 	case expired:
 		return grant{}, errExpired
-	case err != nil && p.silent.Load():
+	case errors.Is(err, errProviderSilent):
 		return grant{}, errProviderSilent
 	case err != nil:
 		return grant{}, fmt.Errorf("the token is not one of %s for %s: %w", p.Issuer, p.Audience, err)

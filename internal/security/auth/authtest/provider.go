@@ -32,6 +32,8 @@ type Provider struct {
 	URL string
 	// Down makes it fail every request.
 	Down atomic.Bool
+	// InMaintenance makes it answer every request with a web page and the status 200, as a proxy may.
+	InMaintenance atomic.Bool
 	// Granted counts the tokens that clients have fetched.
 	Granted atomic.Int64
 
@@ -48,6 +50,8 @@ func Start(t *testing.T, life time.Duration) *Provider {
 		switch {
 		case p.Down.Load():
 			w.WriteHeader(http.StatusBadGateway)
+		case p.InMaintenance.Load():
+			_, _ = w.Write([]byte("<html>Back soon.</html>"))
 		case r.URL.Path == authorizationPath:
 			p.authorize(w, r)
 		case r.URL.Path == TokenPath && r.FormValue("grant_type") != "client_credentials":
