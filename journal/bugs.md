@@ -238,6 +238,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [thrown-signals-reread](2027-01-02-bug-thrown-signals-reread.md) | A step that threw signals with large variables took twenty times an entry's budget |
 | [timer-message-signal](2027-01-02-bug-timer-message-signal.md) | Behind a wait that a timer opened, a signal overtakes an acknowledged message |
 | [timers-wrong-day](2027-01-02-bug-timers-wrong-day.md) | The cron weekday `0/1` matched only Sundays, and a moved cycle ignored the move |
+| [token-joins-last-line](2027-01-02-bug-token-joins-last-line.md) | A new token spoiled the one before it |
 | [true-disk-after-older-copy](2027-01-02-bug-true-disk-after-older-copy.md) | A true disk that was put back after a reboot on an older copy was rejected |
 | [trusted-log-damaged-end](2027-01-02-bug-trusted-log-damaged-end.md) | Under `--trust-disks`, damage to the last batch of a log lost an acknowledged write |
 | [twin-correlation-unknown](2027-01-02-bug-twin-correlation-unknown.md) | A correlation that was sent twice at once got 504 with every shard live |

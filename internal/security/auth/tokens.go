@@ -36,12 +36,17 @@ func AddToken(file, name string, role api.Role, until time.Time) (token string, 
 	if !until.IsZero() {
 		expiry = until.UTC().Format(time.RFC3339)
 	}
+	// An editor may have left the last line without its newline.
+	separator := ""
+	if text, _ := os.ReadFile(file); len(text) > 0 && text[len(text)-1] != '\n' {
+		separator = "\n"
+	}
 	f, err := os.OpenFile(file, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return "", err
 	}
 	token = tokenPrefix + rand.Text()
-	_, err = fmt.Fprintf(f, "%s %s %s %x\n", name, role, expiry, digestOf(token))
+	_, err = fmt.Fprintf(f, "%s%s %s %s %x\n", separator, name, role, expiry, digestOf(token))
 	return token, errors.Join(err, f.Close())
 }
 
