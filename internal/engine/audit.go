@@ -1,6 +1,21 @@
 package engine
 
-import "github.com/millrace-io/millrace/internal/schema/api"
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// LogAudit writes a line that says who has asked for what. It does so at any level of logging, because the
+// line is the only record of that.
+func LogAudit(logger *slog.Logger, at time.Time, operation, actor string, outcome api.Code, about ...any) {
+	line := slog.NewRecord(at, slog.LevelInfo, "audit", 0)
+	line.Add(about...)
+	line.Add("operation", operation, "actor", actor, "outcome", outcome.String())
+	_ = logger.Handler().Handle(context.Background(), line) // There is nowhere to report that the log fails.
+}
 
 // logIfUnrecorded writes a line to the node's log for the few operators' requests whose sender is recorded
 // neither in a journal nor in the catalog. It returns done itself for all others.
@@ -16,10 +31,11 @@ func (f *frontend) logIfUnrecorded(req *api.Request, done func(*api.Response)) f
 	default:
 		return done
 	}
-	about = append(about, "operation", req.Operation(), "actor", req.Actor)
+	operation := req.Operation()
+	actor := req.Actor
 	return func(response *api.Response) {
 		if response.Code == api.Code_OK || response.Code == api.Code_UNKNOWN {
-			f.logger.Info("audit", append(about, "outcome", response.Code.String())...)
+			LogAudit(f.logger, f.runtime.Wall(), operation, actor, response.Code, about...)
 		}
 		done(response)
 	}

@@ -43,7 +43,7 @@ func RunDev(ctx context.Context, c Config, ready func(httpAddress, grpcAddress s
 
 	backend := gateway.CheckedWithin(box, maxVariables)
 	mux := rest.New(backend)
-	rest.HandleSelf(mux, &self{engine: box.Engine})
+	rest.HandleSelf(mux, &self{engine: box.Engine, logger: c.Logger})
 	rest.HandleSandbox(mux, settling{box})
 	console.Mount(func(pattern string, serve http.HandlerFunc) { mux.Handle("GET", pattern, api.RoleRead, serve) })
 	clients.serve(backend, box.BatchInterval, mux, rules.Rules, func(err error) { stop(fatalError{err}) })

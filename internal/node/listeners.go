@@ -54,7 +54,7 @@ func (l *listeners) open(e *engine.Engine, meter *metrics, tracer *tracing.Trace
 	awaiting, endAwaits := gateway.EndingAwaits(holdWhileOpening(e))
 	backend := gateway.Watched(gateway.OneDeploymentAtATime(awaiting), maxVariables, func(next api.Backend) api.Backend { return tracer.Backend(meter.measure(next)) })
 	rules.Identify = meter.countRejections(rules.Identify)
-	l.routes = routes(e, backend, meter, rules.signIn)
+	l.routes = routes(e, backend, meter, rules.signIn, rules.Logger)
 	l.serve(backend, e.BatchInterval, tracer.Handler(l.routes), rules.Rules, stop)
 	l.endWaits = append(l.endWaits, e.EndPolls, endAwaits)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -21,9 +22,9 @@ import (
 
 // routes returns the REST API, which any node answers alike, and adds the routes that concern this node
 // alone. signIn may be nil.
-func routes(e *engine.Engine, backend api.Backend, meter *metrics, signIn *auth.SignIn) *rest.Mux {
+func routes(e *engine.Engine, backend api.Backend, meter *metrics, signIn *auth.SignIn, logger *slog.Logger) *rest.Mux {
 	mux := rest.New(backend)
-	rest.HandleSelf(mux, &self{engine: func() *engine.Engine { return e }})
+	rest.HandleSelf(mux, &self{engine: func() *engine.Engine { return e }, logger: logger})
 	mux.Handle("GET", "/metrics", api.RoleRead, meter.handler().ServeHTTP)
 	consoleRole := api.RoleRead
 	if signIn != nil {
@@ -70,7 +71,21 @@ func await[T any](ctx context.Context, begin func(done func(T, error))) (T, erro
 // self is an engine as a rest.Self. It takes a function because a purge replaces the engine of a sandbox.
 type self struct {
 	engine func() *engine.Engine
+	logger *slog.Logger
 	probes singleflight.Group
+}
+
+// audit logs who has given an order. It is called with the engine's answer, so a caller cannot avoid it by hanging up.
+func (s *self) audit(ctx context.Context, operation string, outcome api.Code, about ...any) {
+	engine.LogAudit(s.logger, time.Now(), operation, api.Actor(ctx), outcome, about...)
+}
+
+// outcomeOf returns the code with which the REST gateway reports the result of an order.
+func outcomeOf(err error) api.Code {
+	if err != nil {
+		return api.Code_INVALID_STATE
+	}
+	return api.Code_OK
 }
 
 // WhyNotReady asks the control loop once for all who wait, because anybody may call it.
@@ -105,25 +120,39 @@ func (s *self) Digest(ctx context.Context, shard uint64) (rest.Digest, error) {
 
 func (s *self) AcceptLoss(ctx context.Context, shard uint64, gone []uint64) (rest.AcceptedLoss, error) {
 	return await(ctx, func(done func(rest.AcceptedLoss, error)) {
-		s.engine().AcceptLoss(shard, gone, func(silent []uint64, err error) { done(rest.AcceptedLoss{WipeBeforeRestart: silent}, err) })
+		s.engine().AcceptLoss(shard, gone, func(silent []uint64, err error) {
+			s.audit(ctx, "accept_loss", outcomeOf(err), "shard", shard, "gone", gone)
+			done(rest.AcceptedLoss{WipeBeforeRestart: silent}, err)
+		})
 	})
 }
 
 func (s *self) Found(ctx context.Context) (rest.Founding, error) {
 	return await(ctx, func(done func(rest.Founding, error)) {
-		s.engine().OrderFounding(func(cluster, waitsFor string) { done(rest.Founding{Cluster: cluster, WaitsFor: waitsFor}, nil) })
+		s.engine().OrderFounding(func(cluster, waitsFor string) {
+			s.audit(ctx, "found_cluster", api.Code_OK, "cluster", cluster)
+			done(rest.Founding{Cluster: cluster, WaitsFor: waitsFor}, nil)
+		})
 	})
 }
 
 func (s *self) SteerView(ctx context.Context, shard uint64, order string) (rest.ViewStatus, error) {
 	return await(ctx, func(done func(rest.ViewStatus, error)) {
-		s.engine().SteerView(shard, shardhost.ViewOrder(order), func(status shardhost.ViewStatus, err error) { done(rest.ViewStatus(status), err) })
+		s.engine().SteerView(shard, shardhost.ViewOrder(order), func(status shardhost.ViewStatus, err error) {
+			if order != "" {
+				s.audit(ctx, "steer_view", outcomeOf(err), "shard", shard, "order", order)
+			}
+			done(rest.ViewStatus(status), err)
+		})
 	})
 }
 
 func (s *self) SetAside(ctx context.Context, shard uint64, what rest.SetAside) (*api.Response, error) {
 	return await(ctx, func(done func(*api.Response, error)) {
 		order := &record.SetAside{Command: uint64(what.Command), Instance: uint64(what.Instance)}
-		s.engine().SetAside(shard, order, func(response *api.Response) { done(response, nil) })
+		s.engine().SetAside(shard, order, func(response *api.Response) {
+			s.audit(ctx, "set_aside", response.Code, "shard", shard, "command", order.Command, "instance", order.Instance)
+			done(response, nil)
+		})
 	})
 }
