@@ -175,6 +175,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [old-offer-silences-wait](2027-01-02-bug-old-offer-silences-wait.md) | After `recover`, a non-interrupting event could miss all later messages |
 | [older-message-hidden](2027-01-02-bug-older-message-hidden.md) | The deletion of a message hid an older one that was still alive |
 | [one-timer-a-batch](2027-01-02-bug-one-timer-a-batch.md) | On a slow or cold node, each batch fired one timer |
+| [openapi-omits-roles](2027-01-02-bug-openapi-omits-roles.md) | The OpenAPI document showed four routes as open that need a token |
 | [opening-not-counted](2027-01-02-bug-opening-not-counted.md) | A node that had just started took more than 7 s to give up a write |
 | [orders-without-actor](2027-01-02-bug-orders-without-actor.md) | Some of an operator's orders were recorded under nobody's name |
 | [orphan-cannot-be-cancelled](2027-01-02-bug-orphan-cannot-be-cancelled.md) | After `recover`, nobody could stop a child whose call was lost |

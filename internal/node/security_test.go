@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -194,6 +196,23 @@ func tryRequests(ctx context.Context, t *testing.T, conn *grpc.ClientConn, c cre
 		got := batch.Responses[0].Code
 		require.Equal(t, c.role < req.Role(), got == api.Code_PERMISSION_DENIED, "%T got %s", req.Op, got)
 		require.NotZero(t, req.Role(), "%T", req.Op)
+	}
+}
+
+func TestTheOpenAPIDocumentNamesTheRoleOfEachOfItsRoutes(t *testing.T) {
+	l := start(t, loopback(t))
+	served := httptest.NewRecorder()
+	l.routes.ServeHTTP(served, httptest.NewRequest("GET", "/openapi.json", nil))
+	var document struct {
+		Paths map[string]map[string]struct{ Security []map[string][]string }
+	}
+	require.NoError(t, json.Unmarshal(served.Body.Bytes(), &document))
+	for _, e := range l.routes.Endpoints() {
+		if strings.HasPrefix(e.Path, "/console/") || strings.HasPrefix(e.Path, "/debug/pprof/") || e.Role == api.RoleAnyone {
+			continue
+		}
+		operation := document.Paths[strings.TrimSuffix(e.Path, "{$}")][strings.ToLower(e.Method)]
+		require.Equal(t, []map[string][]string{{"token": {e.Role.String()}}}, operation.Security, e.Path)
 	}
 }
 

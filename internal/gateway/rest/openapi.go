@@ -26,6 +26,9 @@ func openAPI() dict {
 		"/metrics": page("Metrics for Prometheus", nil),
 		"/":        page("Where to look next", nil),
 	}
+	for _, path := range []string{"/openapi.json", "/v2/status", "/metrics", "/"} {
+		s.secured(api.RoleRead, paths[path].(dict)["get"].(dict))
+	}
 	for _, route := range routes {
 		if paths[route.path] == nil {
 			paths[route.path] = dict{}
