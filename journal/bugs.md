@@ -185,6 +185,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [parses-wait-for-all-shards](2027-01-02-bug-parses-wait-for-all-shards.md) | A shard's timers waited for the parses of all the node's other shards |
 | [partial-answer-succeeds](2027-01-02-bug-partial-answer-succeeds.md) | Five commands gave a partial answer and exited with 0 |
 | [passing-read-error](2027-01-02-bug-passing-read-error.md) | A read error that passed made a node give up the only copy of a shard |
+| [peer-handshakes-unbounded](2027-01-02-bug-peer-handshakes-unbounded.md) | Strangers on the peer port exhausted a node's memory and made its timers late |
 | [phantom-bytes](2027-01-02-bug-phantom-bytes.md) | A stranger without a token had honest clients' connections closed |
 | [polled-types-unbounded](2027-01-02-bug-polled-types-unbounded.md) | Polls for ever new job types left any number of them on the control loop |
 | [position-understates](2027-01-02-bug-position-understates.md) | A search's items reflected more than its position said |

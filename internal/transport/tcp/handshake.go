@@ -50,8 +50,9 @@ func (n *Network) tlsConfig() *tls.Config {
 func (n *Network) serve() {
 	for n.ctx.Err() == nil {
 		if socket, err := n.listener.Accept(); err == nil {
-			n.inbound.beginHandshake(socket)
-			n.goroutines.Go(func() { n.logger.Debug("connection from a peer ended", "error", n.accept(socket)) })
+			arrived := n.welcome(socket)
+			n.inbound.beginHandshake(arrived)
+			n.goroutines.Go(func() { n.logger.Debug("connection from a peer ended", "error", n.accept(arrived)) })
 		} else if nap.For(n.ctx, acceptPause) {
 			n.logger.Warn("cannot accept a connection from a peer", "error", err)
 		}
@@ -59,16 +60,18 @@ func (n *Network) serve() {
 }
 
 // accept serves a connection that a peer has dialed, until it fails.
-func (n *Network) accept(socket net.Conn) error {
+func (n *Network) accept(arrived *newcomer) error {
+	socket := arrived.Conn
 	open, fail := guard(n.ctx, socket)
 	defer fail(nil)
 	stream := socket
 	if n.mutual != nil {
-		stream = tls.Server(socket, n.tlsConfig())
+		stream = tls.Server(arrived, n.tlsConfig())
 	}
 	_ = socket.SetDeadline(time.Now().Add(ackTimeout)) // It fails only if the socket is closed.
 	address, err := readPreface(stream)
-	n.inbound.endHandshake(socket)
+	arrived.endHandshake()
+	n.inbound.endHandshake(arrived)
 	if err != nil {
 		return err
 	}

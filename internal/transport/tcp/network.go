@@ -42,6 +42,8 @@ type Network struct {
 	dialer   net.Dialer
 	mutual   func() *tls.Config
 	logger   *slog.Logger
+	// turns has an element for each accepted handshake that is at work.
+	turns chan struct{}
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -75,6 +77,7 @@ func Listen(address string, mutual func() *tls.Config, receive func(frame []byte
 		mutual:   mutual,
 		dialer:   net.Dialer{Timeout: dialTimeout},
 		logger:   logger,
+		turns:    newTurns(),
 		peers:    make(map[string]*peer),
 
 		connections: make(map[string][]*connection),

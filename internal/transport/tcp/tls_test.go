@@ -2,7 +2,12 @@ package tcp
 
 import (
 	"crypto/tls"
+	"io"
 	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -97,4 +102,66 @@ func TestANodeCannotClaimTheFramesOfAnotherHost(t *testing.T) {
 		next(t, arrived)
 		require.Equal(t, believed, member.connectionTo(claimed) != nil, claimed)
 	}
+}
+
+func TestAHandshakeIsNotReadBeyondItsAllowance(t *testing.T) {
+	ours, err := certs.OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	member := issue(t, ours, "127.0.0.1", time.Hour)
+	// padded is a member whose chain has about so many bytes. Only its size can be held against it.
+	padded := func(bytes int) *tls.Config {
+		config := issue(t, ours, "127.0.0.1", time.Hour)
+		own := &config.Certificates[0]
+		own.Certificate = slices.Repeat(own.Certificate, bytes/len(own.Certificate[0]))
+		return config
+	}
+	require.True(t, carries(t, padded(24<<10), member))
+	require.False(t, carries(t, padded(40<<10), member))
+}
+
+func TestALinkOutlivesTheAllowanceOfItsHandshake(t *testing.T) {
+	ours, err := certs.OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	arrived := make(chan struct{}, 1)
+	open := func() *Network {
+		config := issue(t, ours, "127.0.0.1", time.Hour)
+		n, err := Listen("127.0.0.1:0", func() *tls.Config { return config }, func([]byte) { signal(arrived) }, nil)
+		require.NoError(t, err)
+		t.Cleanup(n.Close)
+		return n
+	}
+	open().Send(open().Address(), make([]byte, 1<<20))
+	next(t, arrived)
+}
+
+func TestHandshakesTakeTurnsAtTheProcessors(t *testing.T) {
+	ours, err := certs.OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	allowed := int64(max(1, runtime.GOMAXPROCS(0)/2))
+	var working, beyondAllowed atomic.Int64
+	config := issue(t, ours, "127.0.0.1", time.Hour)
+	// This stands for the work of a handshake, and lasts long enough for all others to begin theirs.
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		defer working.Add(-1)
+		if working.Add(1) > allowed {
+			beyondAllowed.Add(1)
+		}
+		time.Sleep(50 * time.Millisecond)
+		return nil, nil
+	}
+	n, err := Listen("127.0.0.1:0", func() *tls.Config { return config }, func([]byte) {}, nil)
+	require.NoError(t, err)
+	defer n.Close()
+
+	var strangers sync.WaitGroup
+	for range 4 * allowed {
+		strangers.Go(func() {
+			if conn, err := tls.Dial("tcp", n.Address(), &tls.Config{InsecureSkipVerify: true}); err == nil {
+				_, _ = io.Copy(io.Discard, conn) // It ends with the refusal.
+				_ = conn.Close()
+			}
+		})
+	}
+	strangers.Wait()
+	require.Zero(t, beyondAllowed.Load())
 }

@@ -1,0 +1,87 @@
+package tcp
+
+import (
+	"context"
+	"errors"
+	"net"
+	"runtime"
+)
+
+// handshakeAllowance bounds what the far end may send until it has shown that it is a node. crypto/tls would
+// buffer and parse 256 KiB of certificates for each stranger. This has room for a long chain with hundreds of names.
+const handshakeAllowance = 32 << 10
+
+var errLongHandshake = errors.New("the handshake is too long")
+
+// newTurns returns the semaphore that keeps handshakes to half of the processors.
+func newTurns() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)) }
+
+// A newcomer is an accepted connection. It lies below TLS, and bounds the memory and the time of its handshake.
+//
+// Anybody can send certificates that take many milliseconds to refuse. A thousand such handshakes at once would
+// leave the node's loops a thousandth of the processors. So a handshake works only while it has a turn. It takes
+// one when it has read something, and gives it back before it waits for the far end again.
+type newcomer struct {
+	net.Conn
+	turns chan struct{}
+	// handshake ends when the connection is closed or its time is up.
+	handshake context.Context
+	cancel    context.CancelFunc
+
+	// These belong to the goroutine of the handshake, and do not change after it.
+	allowance     int
+	hasTurn, over bool
+}
+
+func (n *Network) welcome(socket net.Conn) *newcomer {
+	c := &newcomer{Conn: socket, turns: n.turns, allowance: handshakeAllowance}
+	c.handshake, c.cancel = context.WithTimeout(n.ctx, ackTimeout)
+	return c
+}
+
+func (c *newcomer) Read(p []byte) (int, error) {
+	if c.over {
+		return c.Conn.Read(p)
+	}
+	c.endTurn()
+	if c.allowance == 0 {
+		return 0, errLongHandshake
+	}
+	n, err := c.Conn.Read(p[:min(len(p), c.allowance)])
+	if err != nil {
+		return 0, err
+	}
+	c.allowance -= n
+	select {
+	case c.turns <- struct{}{}:
+		c.hasTurn = true
+		return n, nil
+	case <-c.handshake.Done():
+		return 0, c.handshake.Err()
+	}
+}
+
+func (c *newcomer) Write(p []byte) (int, error) {
+	c.endTurn()
+	return c.Conn.Write(p)
+}
+
+func (c *newcomer) endTurn() {
+	if c.hasTurn {
+		c.hasTurn = false
+		<-c.turns
+	}
+}
+
+// endHandshake lifts the bounds. The caller closes the connection unless it is a node's.
+func (c *newcomer) endHandshake() {
+	c.endTurn()
+	c.over = true
+	c.cancel()
+}
+
+// Close is safe on any goroutine.
+func (c *newcomer) Close() error {
+	c.cancel()
+	return c.Conn.Close()
+}
