@@ -64,6 +64,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [alert-jobs-unserved](2027-01-02-bug-alert-jobs-unserved.md) | Jobs that no worker had ever asked for were not reported as unserved |
 | [alert-no-replica-left](2027-01-02-bug-alert-no-replica-left.md) | Nothing paged when every shard was lost and one node without replicas answered |
 | [answers-without-version](2027-01-02-bug-answers-without-version.md) | Six reads named no version |
+| [assertions-show-variables](2027-01-02-bug-assertions-show-variables.md) | Two failed assertions would have shown variables |
 | [await-holds-up-stop](2027-01-02-bug-await-holds-up-stop.md) | While a node stopped, one `Await` made a Go client's other calls hang and fail |
 | [awaited-repeat](2027-01-02-bug-awaited-repeat.md) | The repeat of an awaited start got 504 for ever once its instance was gone |
 | [awaits-stall](2027-01-02-bug-awaits-stall.md) | A reader sent 12 MB once, and the cluster stopped until it hung up |

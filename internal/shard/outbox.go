@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -245,4 +246,13 @@ func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Env
 		}
 		return visit(m)
 	})
+}
+
+// fieldsOf describes an envelope for a failed assertion. It leaves out the values, because variables must not be logged.
+func fieldsOf(m *record.Envelope) (names []protoreflect.Name) {
+	for field := range m.ProtoReflect().Range {
+		names = append(names, field.Name())
+	}
+	slices.Sort(names)
+	return names
 }

@@ -351,7 +351,7 @@ func (s *Shard) Commit() *Effects {
 	s.meter.Bill(rows.Envelopes)
 	s.barriers.review()
 	if n := len(s.outbox.local); n > 0 {
-		panic(fmt.Sprintf("shard: a commit would lose %d local envelopes, the first being %v", n, s.outbox.local[0]))
+		panic(fmt.Sprintf("shard: a commit would lose %d local envelopes, the first having %v", n, fieldsOf(s.outbox.local[0])))
 	}
 	s.changes.save()
 	s.sweeps.save()

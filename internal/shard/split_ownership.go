@@ -131,7 +131,7 @@ func sender(c *Config, _, value []byte) uint32 {
 	case m.Interest != nil, m.FanoutResult != nil, m.BroadcastRequest != nil:
 		return everywhere
 	default:
-		panic(fmt.Sprintf("shard: no rule says which part of a split sends %v", &m))
+		panic(fmt.Sprintf("shard: no rule says which part of a split sends an envelope with %v", fieldsOf(&m)))
 	}
 }
 
