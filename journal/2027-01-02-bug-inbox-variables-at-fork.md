@@ -6,16 +6,18 @@ The same happened in an instance that a loop had paused. No fault was needed.
 **Cause.** The messages a and b had no wait yet, so they went to the inbox and not to the [backlog](2027-01-02-bug-event-variables-mixed.md). An element took a message from the inbox as soon as it was entered, and wrote its variables, whatever other paths had yet to run.
 For the same reason the path of c could see the variables of a, and the messages went on in the order of the fork's flows and not in that of their arrival.
 
-**Still open.** A fix was built, and undone. It left a message in the inbox until the paths had come to rest and the earlier results had had their turn. A step that had to pause put such messages into the backlog, at the place that they had by their arrival.
-That mended the first case, and 11 of the 20 random models, among 2,325, whose outcome a suspension changed. But two reviewers found that it made other cases worse.
+**Fix.** A message that goes to the inbox of an instance that is behind has yet to have its turn (`internal/process/turns.go`). A wait takes it as soon as it did before, so no deadline gains anything.
+But while earlier work is left, the message joins the backlog at the place that it has by its arrival, and writes its variables only then. Instances that are never behind run as before.
 
-- A timer could beat a message that was in the inbox when its wait opened, because a step could pause before it had taken that message. A mend closed this for older messages and for a costly script, but not for a message behind an interrupting one of its name.
-- Of 1,364 sequences of messages, 24 instead of 14 had an outer interruption overtake an inner one.
+An earlier fix was undone. It left every message in the inbox until the paths had come to rest, so a timer could beat a message that was there when its wait opened. It also let an outer interruption overtake an inner one more often.
 
-A deadline that beats an acknowledged message breaks P2, and a model cannot guard against it. Against this bug it can, by mapping each message's variables at its catch. So the old bug is the lesser one.
+**Still open.** Messages that came to an instance at rest have had their turn. If it then forks to their waits, they are all taken before their paths run, with or without a pause.
 
-**Test.** `TestMessagesFromTheInboxKeepTheirVariablesAtAFork` in `internal/process/inbox_test.go` is expected to fail. The two tests there whose names begin with `TestATimerDoesNotBeat` have the cases that the fix broke.
+**Test.** `TestMessagesFromTheInboxKeepTheirVariablesAtAFork` in `internal/process/inbox_test.go` fails without the fix. The tests there whose names begin with `TestATimerDoesNotBeat` have the cases that the earlier fix broke.
+`TestALongInboxDoesNotFillTheInstanceWithPostponedPaths` and `TestMessagesFromTheInboxDoNotHoldUpATimerBesideALongPath` each fail without one of its limits. See also [the comparison of random models](2027-01-02-bug-message-goes-to-ending-wait.md).
+`TestMessagesThatCameBeforeAForkKeepTheirVariables` is expected to fail.
 
-**Cost.** None.
+**Cost.** The journal has the new event `EXECUTION_CAUGHT_UP`, and the variables of such a message are journalled again in its turn. Its path begins later, as that of a message for an open wait does: beside an endless loop, after 3 s.
+A timer that comes after it waits for it: beside long work for one more step for each such message, and behind a decision for as long as the catalog is down.
 
-**Review.** A second person compared the code with that from before the fix, and found the undoing complete. The two tests of what the fix broke pass.
+**Review.** None yet.

@@ -7,7 +7,7 @@
 **Fix.** An interrupting message counts from its own arrival (`cameAt` in `internal/process/interruption.go`).
 
 **Test.** `TestAScopeTakesNoMessageFromTheInboxThatCameAfterItsInterruption` and `TestAScopeTakesNoMessageFromTheInboxThatCameAfterAPublishedInterruption` in `internal/process/interruption_test.go` fail without the fix.
-Of 1,364 sequences of messages, 682 had another outcome with decisions than with plain tasks. Now 180 have, all of them among those 682, and for [another reason](2027-01-02-bug-decision-reorders-inbox.md).
+Of 1,364 sequences of messages, 682 had another outcome with decisions than with plain tasks. After this fix 180 had, all of them among those 682, and for [another reason](2027-01-02-bug-decision-reorders-inbox.md).
 
 **Cost.** A look into the inbox for each postponed interruption, whenever a wait inside its scope is examined.
 

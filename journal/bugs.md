@@ -10,7 +10,6 @@ The README describes these as [known issues](../README.md#known-issues).
 |---|---|
 | [callers-starve-timers](2027-01-02-bug-callers-starve-timers.md) | Timers are late while callers take most of a node's CPU time |
 | [copies-fill-link](2027-01-02-bug-copies-fill-link.md) | A few lost frames multiply the traffic on a nearly full link |
-| [decision-reorders-inbox](2027-01-02-bug-decision-reorders-inbox.md) | A decision changes the order of messages of different names in the inbox |
 | [early-message-needs-all-shards](2027-01-02-bug-early-message-needs-all-shards.md) | A message that a wait may yet take is unknown while any shard is down |
 | [endless-work-holds-reply](2027-01-02-bug-endless-work-holds-reply.md) | An instance that never comes to rest leaves its requests unknown |
 | [fence-blocks-majority](2027-01-02-bug-fence-blocks-majority.md) | With the default flags, a fence kept two sound replicas from serving |
@@ -31,7 +30,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [lossy-leader-stays](2027-01-02-bug-lossy-leader-stays.md) | A leader whose links lose or jumble many frames keeps the lead |
 | [machine-restored-with-mark](2027-01-02-bug-machine-restored-with-mark.md) | A machine that is set back together with its memory votes from its older disk |
 | [many-heavy-processes](2027-01-02-bug-many-heavy-processes.md) | Hundreds of processes with large writes made a bystander's timers late, and took too much memory |
-| [message-goes-to-ending-wait](2027-01-02-bug-message-goes-to-ending-wait.md) | In a pause, a message goes to a wait that an earlier event will end |
+| [message-goes-to-ending-wait](2027-01-02-bug-message-goes-to-ending-wait.md) | In a pause, a message went to a wait that an earlier event would end |
 | [models-outgrow-cache](2027-01-02-bug-models-outgrow-cache.md) | Instances of more large models than the cache holds got another process's starts refused |
 | [night-misses-5s](2027-01-02-bug-night-misses-5s.md) | A storm that is too large for the remaining machines makes timers late |
 | [reboot-beside-dead](2027-01-02-bug-reboot-beside-dead.md) | A rebooted replica waits for a dead third one, although a majority is up |
@@ -97,6 +96,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [console-timer-year](2027-01-02-bug-console-timer-year.md) | A slip in the year fired the timer that was to be postponed |
 | [damage-before-receipt](2027-01-02-bug-damage-before-receipt.md) | Damage to the last 20 ms of two logs passed for a loss of power |
 | [dead-clock-votes](2027-01-02-bug-dead-clock-votes.md) | A dead node's last clock reading and one wrong clock made a majority |
+| [decision-reorders-inbox](2027-01-02-bug-decision-reorders-inbox.md) | A decision changed the order of messages of different names in the inbox |
 | [decision-sees-later-variables](2027-01-02-bug-decision-sees-later-variables.md) | A decision or a form on a message's path saw the variables of a later message |
 | [deep-buffer-walk](2027-01-02-bug-deep-buffer-walk.md) | One log entry walked a million expired messages |
 | [deferred-order-gives-up-more](2027-01-02-bug-deferred-order-gives-up-more.md) | A `recover` order that waited for the catalog gave up a disk that the operator had not been told about |

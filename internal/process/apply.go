@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -34,6 +35,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 	case startOptionsSet:
 		return inst.Version == originEvents && inst.applyStartOptions(e.variables)
 	case instanceModified:
+		inst.noteOvertaking()
 	case instanceSuspended, instanceResumed, instanceStartedSuspended:
 		return inst.applySuspension(e, now)
 	case instanceMigrated:
@@ -56,6 +58,10 @@ func (inst *Instance) apply(e *event, now int64) bool {
 	case publicationExpired:
 		_, ok := inst.takeFromInbox(publishedName(e.name, e.correlationKey))
 		return ok
+	case messageReturned:
+		return inst.applyReturn(e)
+	case executionCaughtUp:
+		inst.earlyFrom = 0
 	case timerFired, signalReceived:
 		if inst.startedBy(e) {
 			inst.put(inst.newestToken(), e.destination, e.variables)
@@ -176,6 +182,7 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 	case incidentRaised:
 		inst.applyIncident(t, e, now)
 	case incidentResolved:
+		inst.noteOvertaking()
 		inst.applyResolution(t)
 	case loopStarted:
 		return inst.applyLoopStart(t, e.variables)
@@ -325,16 +332,18 @@ func (inst *Instance) applyCatch(t *token, catch *bpmn.Element, to destination, 
 func (inst *Instance) applyMessage(e *event) bool {
 	switch {
 	case e.kind != messageReceived:
-		doc, ok := inst.takeFromInbox(inboxName(e))
-		return ok && inst.applyTrigger(e, doc)
+		return inst.applyConsumption(e)
 	case e.element.Kind == bpmn.Root || e.number == toInbox:
 		inst.addToInbox(inboxName(e), inboxMessage{inst.Version, e.variables, e.dueAt})
+		if e.number == early {
+			inst.earlyFrom = cmp.Or(inst.earlyFrom, inst.Version)
+		}
 	case inst.startedBy(e):
 		inst.StartMessage = e.name
 		inst.StartCorrelationKey = e.correlationKey
 		inst.put(inst.newestToken(), e.destination, e.variables)
 	default:
-		return inst.applyTrigger(e, e.variables)
+		return inst.applyTaking(e, e.variables, true)
 	}
 	return true
 }
@@ -373,6 +382,9 @@ func (inst *Instance) applyToJob(t *token, e *event, now int64) bool {
 
 // applyJobResult folds a job's completion. Only the job of a task gives its element a result.
 func (inst *Instance) applyJobResult(t *token, e *event) {
+	if t.termination.begun {
+		inst.noteOvertaking()
+	}
 	switch {
 	case t.hasListenerJob():
 		t.listeners.done++

@@ -28,6 +28,7 @@ import (
 //     joins the backlog too, and is made again in its turn.
 //  4. An event that would terminate a scope waits for its turn too; see interruption.
 //  5. A termination writes the results of the postponed tokens that it ends.
+//  6. A message that is sent to the instance has its place by its arrival, whenever a wait takes it; see turns.go.
 //
 // An instance with an endless loop always has something else to do. So once it has not caught up for patienceOfTimers, the first
 // result is overdue: it is resumed before anything else. Each result still leaves maxWaitedSteps to the path of the one before it.
@@ -38,6 +39,10 @@ type backlog struct {
 	bytes int
 	// load counts the tokens that non-interrupting events have added, and that have not had their turn.
 	load int
+	// overtakenAt is the version of the latest input whose paths have gone ahead of the results before it, such as a repair.
+	overtakenAt uint64
+	// timers counts the results that are timers'.
+	timers int
 	// waited counts the steps that have gone on from a pause or a decision since a result was last resumed. countedAt
 	// is the version of the last such step. Decisions that were pending together count once.
 	waited    int
@@ -61,6 +66,13 @@ type postponed struct {
 	// destination is the event's.
 	destination  destination
 	interruption *interruption
+	// sent is the name of a message that was sent to the instance's key, unless it is an interruption.
+	sent string
+	// listener is the ID of the token whose wait has taken such a message, and wasEarly says that it did so before the message's turn.
+	listener uint64
+	wasEarly bool
+	// backdated says that a message has come from the inbox, and that version is that of its arrival there.
+	backdated bool
 }
 
 const (
@@ -105,7 +117,8 @@ func (b *backlog) repeats(i int) bool {
 
 func (b *backlog) add(p postponed) {
 	b.results = append(b.results, p)
-	b.bytes += postponedSize
+	b.bytes += postponedSize + len(p.sent)
+	b.timers += int(bit(p.isTimer()))
 	b.load += p.load()
 	if p.interruption != nil {
 		if b.interruptions == nil {
@@ -124,7 +137,8 @@ func (b *backlog) add(p postponed) {
 }
 
 func (b *backlog) removeFirst() {
-	b.bytes -= postponedSize
+	b.bytes -= postponedSize + len(b.results[0].sent)
+	b.timers -= int(bit(b.results[0].isTimer()))
 	b.load -= b.results[0].load()
 	if !b.repeats(1) {
 		b.bytes -= len(b.results[0].doc)
@@ -215,7 +229,7 @@ func (r *Runner) postponeIfBehind(e *event, doc []byte) {
 
 func (r *Runner) postpone(e *event, doc []byte) {
 	switch b := &r.inst.backlog; {
-	case len(doc) > 0 && bytes.Equal(doc, b.last()):
+	case len(doc) > 0 && !e.keepsPlace() && bytes.Equal(doc, b.last()):
 		r.earlierWork += len(doc) / bytesPerWork
 		e.destination = toBacklogAgain
 		if r.repeat && len(doc) >= minOmitted {
@@ -231,7 +245,7 @@ func (r *Runner) postpone(e *event, doc []byte) {
 
 func (inst *Instance) applyPostponement(t *token, to destination, doc []byte) {
 	t.postponedAt = inst.Version
-	inst.backlog.add(postponed{inst.Version, t.id, t.element, doc, to, nil})
+	inst.backlog.add(postponed{version: inst.Version, token: t.id, element: t.element, doc: doc, destination: to})
 }
 
 // variablesOf returns the variables of a result. It may be called only once for each.
@@ -272,8 +286,11 @@ func (r *Runner) resumeResult() {
 		r.emitAbout(&r.inst.root, &event{kind: resultsDiscarded, number: uint64(ended)})
 		return
 	}
-	r.overdue = false
 	t := r.inst.token(results[0].token)
+	if r.takeBeforeInterruption(t, results[0]) {
+		return
+	}
+	r.overdue = false
 	doc := r.variablesOf(results[0])
 	switch {
 	case results[0].interruption != nil:
@@ -331,11 +348,15 @@ func (inst *Instance) applyResumption(t *token, e *event) bool {
 }
 
 func (inst *Instance) takeFirstResult() {
-	inst.backlog.waited = 0
-	inst.backlog.turns = 0
+	// Overdue messages that may have been put ahead of a timer follow each other in the next step.
+	if len(inst.arrivals) == 0 || !inst.backlog.mayHoldUpTimer(inst.backlog.results[0]) {
+		inst.backlog.waited = 0
+		inst.backlog.turns = 0
+	}
 	if len(inst.arrivals) == 0 && !inst.awaitsCatalog() {
 		inst.backlog.since = 0
 	}
+	inst.passTurns(inst.backlog.results[0].version)
 	inst.backlog.removeFirst()
 }
 
@@ -407,9 +428,13 @@ func (r *Runner) salvage(t, except *token) {
 	versions := r.appendPostponed(nil, t, except)
 	slices.Sort(versions)
 	work := r.work
+	// Nothing can wait for a message once the process has been ended.
+	if !r.behind && (t.parent != nil || except != nil && except.element.Kind == bpmn.EventSubProcess) {
+		versions = r.returnMessages(versions)
+	}
 	previous := len(results)
 	for _, version := range versions {
-		i, _ := slices.BinarySearchFunc(results, version, func(p postponed, version uint64) int { return cmp.Compare(p.version, version) })
+		i := r.inst.backlog.indexOf(version)
 		redundant := i == previous+1 && r.inst.backlog.repeats(i) && results[previous].element == results[i].element
 		previous = i
 		if !redundant && r.work-work < maxWork {
@@ -476,7 +501,7 @@ func (r *Runner) writeResult(p postponed) {
 }
 
 func (b *backlog) append(dst []byte) []byte {
-	dst = appendNumbers(dst, uint64(b.waited), b.countedAt, uint64(b.turns), uint64(b.since), uint64(len(b.results)))
+	dst = appendNumbers(dst, uint64(b.waited), b.countedAt, uint64(b.turns), uint64(b.since), b.overtakenAt, uint64(len(b.results)))
 	for i, p := range b.results {
 		element := 0 // The process itself gets no result.
 		if p.element != nil {
@@ -486,7 +511,7 @@ func (b *backlog) append(dst []byte) []byte {
 			p.doc = nil
 		}
 		dst = appendBytes(appendNumbers(dst, p.version, p.token, uint64(element), uint64(p.destination)), p.doc)
-		dst = appendNumbers(dst, bit(p.interruption != nil))
+		dst = appendNumbers(appendBytes(dst, p.sent), p.listener, bit(p.wasEarly), bit(p.backdated), bit(p.interruption != nil))
 		if i := p.interruption; i != nil {
 			dst = appendNumbers(appendBytes(appendBytes(dst, i.name), i.correlationKey), bit(i.published), uint64(i.dueAt), uint64(i.since))
 		}
@@ -500,9 +525,14 @@ func (r *restorer) backlog() {
 	r.inst.backlog.countedAt = r.uint()
 	r.inst.backlog.turns = r.below(maxWaitedTurns + 1)
 	r.inst.backlog.since = int64(r.uint())
+	r.inst.backlog.overtakenAt = r.uint()
 	r.repeat(func() {
-		p := postponed{r.uint(), r.uint(), r.element(), nil, destination(r.below(int(destinationCount))), nil}
+		p := postponed{version: r.uint(), token: r.uint(), element: r.element(), destination: destination(r.below(int(destinationCount)))}
 		p.doc = r.bytes()
+		p.sent = r.string()
+		p.listener = r.uint()
+		p.wasEarly = r.uint() != 0
+		p.backdated = r.uint() != 0
 		if r.uint() != 0 {
 			p.interruption = &interruption{r.string(), r.string(), r.uint() != 0, int64(r.uint()), int64(r.uint())}
 			if p.element.Trigger == nil {

@@ -115,6 +115,8 @@ const (
 	variablesKept
 	scopeReopened
 	publicationExpired
+	messageReturned
+	executionCaughtUp
 )
 
 var eventKinds = [...]struct {
@@ -236,6 +238,8 @@ var eventKinds = [...]struct {
 	variablesKept:         {name: "VARIABLES_KEPT"},
 	scopeReopened:         {name: "SCOPE_REOPENED"},
 	publicationExpired:    {name: "MESSAGE_EXPIRED"},
+	messageReturned:       {name: "MESSAGE_RETURNED", named: true},
+	executionCaughtUp:     {name: "EXECUTION_CAUGHT_UP"},
 }
 
 // An event is one record of a journal. It holds what the fold needs, and enough for a reader to be
@@ -256,7 +260,7 @@ type event struct {
 	// that an exclusive gateway took, 1 for an incident raised while leaving an element, 1 for a call
 	// with a deadline, a caller's wait ID, a listener's stage, the key of a decision's DMN file,
 	// the ID of a termination's sequel, a count of discarded results, 1 for an interruption by a published message,
-	// withoutPath, inTurn, toInbox or unrequested.
+	// the version of a returned message, withoutPath, inTurn, toInbox, early, byArrival or unrequested.
 	number               uint64
 	dueAt                int64
 	retries              int32

@@ -488,6 +488,8 @@ func (j *journalReader) read(e *api.Event) {
 	switch {
 	case e.Type == "MESSAGE_RECEIVED" && e.ElementId == "":
 		j.inbox[e.Name] = append(j.inbox[e.Name], doc)
+	case e.Type == "MESSAGE_RETURNED":
+		j.inbox[e.Name] = slices.Insert(j.inbox[e.Name], 0, doc)
 	case e.Type == "MESSAGE_CONSUMED":
 		doc = j.inbox[e.Name][0]
 		j.inbox[e.Name] = j.inbox[e.Name][1:]

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
@@ -43,19 +44,146 @@ trip: subProcess
 b: receiveTask; message b k` + logDepot + "trip -> b -> log"
 
 func TestAnOpenWaitTakesNoMessageIfAPostponedResultWillEndIt(t *testing.T) {
+	inEachPause(t, endedTrip+"\nstart -> trip", func(h *harness, take func(input), catchUp func()) {
+		sendEach(take, "ab")
+		catchUp()
+		require.Equal(h.t, `["B"]`, h.route())
+		h.checkHistory()
+	})
+}
+
+func TestAMessageFromTheInboxGoesToNoWaitThatAnEarlierOneWillEnd(t *testing.T) {
+	inEachPause(t, endedTrip+"\nc: receiveTask; message c k\nstart -> c -> trip", func(h *harness, take func(input), catchUp func()) {
+		sendEach(take, "cab")
+		catchUp()
+		require.Equal(h.t, `["B"]`, h.route())
+		h.checkHistory()
+	})
+}
+
+// scannedTrip ends when it has the message a. Until then each b begins a path that logs "during".
+const scannedTrip = `
+trip: subProcess
+  a: receiveTask; message a k
+  inner-start -> a -> inner-end
+scan: boundaryEvent; on trip; message b k; non-interrupting
+during: scriptTask; script route =append(route, "during")
+b: receiveTask; message b k` + logDepot + "start -> trip -> b -> log -> b\nscan -> during"
+
+func TestAMessageBeginsNoPathOnAnActivityThatAnEarlierOneWillEnd(t *testing.T) {
+	inEachPause(t, scannedTrip, func(h *harness, take func(input), catchUp func()) {
+		sendEach(take, "ba")
+		take(send("b", `{"depot":"Leeds"}`))
+		take(send("b", `{"depot":"Hull"}`))
+		catchUp()
+		require.Equal(h.t, `["during","Leeds","Hull"]`, h.route())
+		h.checkHistory()
+	})
+}
+
+func TestALaterRepairTakesNoMessageAwayFromItsWait(t *testing.T) {
+	stuckTrip := strings.NewReplacer("receiveTask; message a k", "exclusiveGateway", "a -> inner-end", "a\n  a -> inner-end if =ready").Replace(scannedTrip)
+	h, _ := started(t, stuckTrip+"\nc: receiveTask; message c k\nstart -> c -> end", `{"route":[]}`)
+	h.must(suspend(false))
+	sendEach(func(in input) { h.must(in) }, "cb")
+	h.must(h.set([]byte(`{"ready":true}`)))
+	stuck := h.live.tokens[slices.IndexFunc(h.live.tokens, func(t *token) bool { return t.incident != nil })]
+	h.must(request((*Runner).ResolveIncident, &api.ResolveIncident{IncidentKey: stuck.incident.key}))
+	require.Equal(t, `{"route":["during"]}`, h.finalVariables("route"))
+}
+
+func TestALoopDoesNotReturnAMessageForEver(t *testing.T) {
+	h, _ := started(t, `
+trip: subProcess
+  b: receiveTask; message b k
+  first: task
+  stop: endEvent; terminate
+  inner-start -> b
+  inner-start -> first -> stop
+more: exclusiveGateway
+c: receiveTask; message c k
+start -> c -> trip -> more
+more -> trip if =depot != "B"
+more -> end by default`, "")
+	h.must(suspend(false))
+	sendEach(func(in input) { h.must(in) }, "cb")
+	h.must(suspend(true))
+	h.spinFor(10)
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+}
+
+func TestAPublishedMessageGoesToNoWaitThatAPostponedResultWillEnd(t *testing.T) {
 	h, _ := started(t, endedTrip+"\nstart -> trip", `{"route":[]}`)
 	h.must(suspend(false))
-	sendEach(func(in input) { h.must(in) }, "ab")
+	h.must(send("a", ""))
+	h.must(end(h.waitAt("early"), []byte(`{"depot":"B"}`)))
 	route := h.finalVariables("route")
 	knownissue.Expect(t, "message-goes-to-ending-wait", func(t testing.TB) { require.Equal(t, `{"route":["B"]}`, route) })
 }
 
-func TestMessagesFromTheInboxKeepTheirVariablesAtAFork(t *testing.T) {
-	h, _ := started(t, forkAfterC+branch("a", 1)+branch("b", 1), `{"route":[]}`)
+// The first b would be for the wait beside the subprocess, which the second has ended by then.
+func TestAMessageDoesNotReturnBehindALaterOneOfItsName(t *testing.T) {
+	h, _ := started(t, endedTrip+`
+first: task
+second: task
+beside: receiveTask; message b k
+note: scriptTask; script route =append(route, depot)
+start -> trip
+start -> first -> second -> beside -> note`, `{"route":[]}`)
 	h.must(suspend(false))
-	sendEach(func(in input) { h.must(in) }, "cab")
+	h.must(send("a", ""))
+	h.must(send("b", `{"depot":"Leeds"}`))
+	h.must(send("b", `{"depot":"Hull"}`))
 	route := h.finalVariables("route")
-	knownissue.Expect(t, "inbox-variables-at-fork", func(t testing.TB) { require.Equal(t, `{"route":["aA","bB"]}`, route) })
+	require.NotEqual(t, `{"route":["Hull","Leeds"]}`, route)
+	require.Empty(t, h.live.inbox)
+	require.NotNil(t, h.waitAt("b"))
+	knownissue.Expect(t, "message-goes-to-ending-wait", func(t testing.TB) { require.Equal(t, `{"route":["Leeds","Hull"]}`, route) })
+}
+
+func TestMessagesFromTheInboxKeepTheirVariablesAtAFork(t *testing.T) {
+	for messages, want := range map[string]string{"cab": `["aA","bB"]`, "cba": `["bB","aA"]`} {
+		inEachPause(t, forkAfterC+branch("a", 1)+branch("b", 1), func(h *harness, take func(input), catchUp func()) {
+			sendEach(take, messages)
+			catchUp()
+			require.Equal(h.t, want, h.route())
+		})
+	}
+}
+
+func TestMessagesThatCameBeforeAForkKeepTheirVariables(t *testing.T) {
+	h, _ := started(t, forkAfterC+branch("a", 1)+branch("b", 1), `{"route":[]}`)
+	sendEach(func(in input) { h.must(in) }, "abc")
+	knownissue.Expect(t, "inbox-variables-at-fork", func(t testing.TB) { require.Equal(t, `["aA","bB"]`, h.route()) })
+}
+
+func TestALongInboxDoesNotFillTheInstanceWithPostponedPaths(t *testing.T) {
+	h := newHarness(t, sketch(t, `
+c: receiveTask; message c k
+d: receiveTask; message d k
+trip: subProcess
+  travel: serviceTask; job travel
+  inner-start -> travel
+scan: boundaryEvent; on trip; message b k; non-interrupting
+start -> c -> trip
+start -> d -> end`))
+	h.loadLimit = 40
+	h.configured(h.replayed)
+	h.start(nil)
+	h.must(suspend(false))
+	sendEach(func(in input) { h.must(in) }, "cd"+strings.Repeat("b", 100))
+	h.must(suspend(true))
+	var postponed, most int
+	for h.live.paused() {
+		for _, e := range h.must(end(h.live.pause, nil)) {
+			if e.ElementId == "scan" {
+				postponed += int(bit(e.Type == "MESSAGE_CONSUMED" && e.Local)) - int(bit(e.Type == "RESULT_RESUMED"))
+				most = max(most, postponed)
+			}
+		}
+	}
+	require.Empty(t, h.live.inbox)
+	require.Less(t, most, h.loadLimit/2)
 }
 
 // counting is a path from the fork that takes several steps.
@@ -110,6 +238,42 @@ late -> missed`, "")
 	require.Equal(t, `"replied"`, h.outcomeOfRaceWithTimer())
 }
 
+// In a pause the first b does wait for its turn, so the second is still in the inbox when its wait's timer falls due.
+func TestATimerDoesNotBeatAnEarlyMessageBehindAnInterruptingOneOfItsName(t *testing.T) {
+	const model = forkAfterC + `
+guarded: receiveTask; message b k
+alarm: boundaryEvent; on guarded; when =alarm = true
+b: receiveTask; message b k
+late: boundaryEvent; on b; duration PT5S
+replied: scriptTask; script outcome ="replied"
+missed: scriptTask; script outcome ="missed"
+fork -> guarded
+fork -> b -> replied
+late -> missed`
+	for _, beside := range []string{strings.Replace(counting, "1500", "15000", 1), "\nspin: task\nfork -> spin -> spin"} {
+		h, _ := started(t, model+beside, "")
+		h.must(suspend(false))
+		sendEach(func(in input) { h.must(in) }, "cbb")
+		h.must(suspend(true))
+		require.Equal(t, `"replied"`, h.outcomeOfRaceWithTimer())
+	}
+}
+
+func TestMessagesFromTheInboxDoNotHoldUpATimerBesideALongPath(t *testing.T) {
+	h, _ := started(t, forkAfterC+`
+b: receiveTask; message b k; each x =for i in 1..10 return i
+price: scriptTask; script m =count(for i in 1..4000 return i); each x =for i in 1..2000 return i; sequential
+late: intermediateCatchEvent; duration PT5S
+ring: scriptTask; script outcome ="rang"
+fork -> b
+fork -> price
+start -> late -> ring`, "")
+	h.must(suspend(false))
+	sendEach(func(in input) { h.must(in) }, "c"+strings.Repeat("b", 10))
+	h.must(suspend(true))
+	require.Equal(t, `"rang"`, h.outcomeOfRaceWithTimer())
+}
+
 // outcomeOfRaceWithTimer lets a paused instance take two steps a second, and fires the timer "late" when that is due.
 func (h *harness) outcomeOfRaceWithTimer() string {
 	for steps := 0; steps < 150 && h.live.paused(); steps++ {
@@ -121,4 +285,47 @@ func (h *harness) outcomeOfRaceWithTimer() string {
 		h.runner.FireTimer(h.live, Cause{Time: h.now}, next.ID)
 	}
 	return string(h.live.root.lookup("outcome"))
+}
+
+// It tries every sequence of up to five messages of four names.
+func TestADecisionChangesNoOutcomeOfAnySequenceInTheInbox(t *testing.T) {
+	const model = `
+gate: serviceTask; job gate
+trip: subProcess
+  leg: subProcess
+    a: receiveTask; message a k
+    price: @
+    note: scriptTask; script route =append(route, depot)
+    leg-start: startEvent
+    leg-start -> a -> price -> note -> a
+  c: boundaryEvent; on leg; message c k
+  turned: scriptTask; script route =append(route, depot)
+  rest: serviceTask; job rest
+  inner-start -> leg
+  c -> turned -> rest
+b: boundaryEvent; on trip; message b k; non-interrupting
+weigh: @
+d: boundaryEvent; on trip; message d k
+stopped: scriptTask; script route =append(route, depot)` + logDepot + "start -> gate -> trip\nb -> weigh -> log\nd -> stopped"
+	route := func(task, messages string) string {
+		h, _ := started(t, strings.ReplaceAll(model, "@", task), `{"route":[]}`)
+		sendEach(func(in input) { h.quickly(in) }, messages)
+		h.must(end(h.waitAt("gate"), nil))
+		h.answerAll()
+		return h.route()
+	}
+	sequences := []string{""}
+	for i := 0; len(sequences[i]) < 5; i++ {
+		for _, name := range "abcd" {
+			sequences = append(sequences, sequences[i]+string(name))
+		}
+	}
+	var differing []string
+	for _, messages := range sequences {
+		plain := route("task", messages)
+		if decided := route(decideDepot, messages); plain != decided {
+			differing = append(differing, messages+": "+plain+" "+decided)
+		}
+	}
+	require.Empty(t, differing, len(differing))
 }

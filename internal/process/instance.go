@@ -116,6 +116,8 @@ type execution struct {
 	inbox    inbox
 	// published has the inbox's names of published messages, in order.
 	published []string
+	// earlyFrom is the version from which the messages in the inbox have yet to have their turn, or zero; see turns.go.
+	earlyFrom uint64
 	backlog   backlog
 	// localBytes is the exact size of all data outside the root scope: local variables, held results,
 	// user tasks, loop state and the inbox.

@@ -45,11 +45,11 @@ func (r *Runner) waitsLonger(p postponed) bool {
 	switch i := p.interruption; {
 	case r.inst.hasLapsed(p):
 		return false
-	case r.inst.backlog.turns < maxWaitedTurns && !p.isTimer():
+	case r.inst.backlog.turns < maxWaitedTurns && !p.isTimer() && !r.inst.backlog.mayHoldUpTimer(p):
 		return true
 	case r.inst.backlog.waited >= maxStepsBeforeInterruption:
 		return false
-	case i == nil: // It may be a timer's, or have one behind it.
+	case i == nil || r.inst.backlog.mayHoldUpTimer(p): // It may be a timer's, or have one behind it.
 		return waitedSince(r.inst.backlog.since) < patienceOfTimers
 	case i.dueAt != 0:
 		return waitedSince(i.dueAt) < patienceOfTimers
@@ -96,7 +96,7 @@ func (r *Runner) postponeInterruption(t *token, catch *bpmn.Element, e *event, d
 	}
 	if catch.Trigger.Kind == bpmn.Message {
 		postponement.correlationKey = e.correlationKey
-		postponement.number = bit(e.key != 0 || e.kind == publicationConsumed)
+		postponement.number = bit(e.key != 0 || e.kind == publicationConsumed) | byArrival*bit(e.keepsPlace())
 	} else {
 		postponement.variables = doc
 		r.postpone(&postponement, doc)
@@ -281,8 +281,11 @@ func (r *Runner) resumeInterruption(t *token, p postponed, doc []byte) {
 }
 
 func (inst *Instance) applyPostponedInterruption(t *token, e *event, now int64) bool {
-	i := &interruption{e.name, e.correlationKey, e.number != 0, e.dueAt, now}
-	inst.backlog.add(postponed{inst.Version, t.id, e.element, e.variables, e.destination, i})
+	i := &interruption{e.name, e.correlationKey, e.number&1 != 0, e.dueAt, now}
+	inst.backlog.add(postponed{version: inst.Version, token: t.id, element: e.element, doc: e.variables, destination: e.destination, interruption: i})
+	if messages := inst.inbox[i.inboxName()]; e.number&byArrival != 0 && len(messages) > 0 {
+		inst.backdateLastResult(messages[0].version)
+	}
 	return e.element.Trigger != nil && e.destination.postpones()
 }
 

@@ -648,7 +648,7 @@ stop -> later -> found`, `{"route":[]}`)
 	}
 }
 
-// While the first reply's path waits for its decision, the scan is postponed. That path then takes the second reply at once.
+// While the first reply's path waits for its decision, the scan is postponed. That path then opens the wait for the second reply.
 func TestADecisionDoesNotChangeTheOrderOfMessagesInTheInbox(t *testing.T) {
 	route := func(price string) string {
 		h, _ := started(t, `
@@ -666,8 +666,7 @@ trip: subProcess
 		return h.route()
 	}
 	require.Equal(t, `["Leeds","Hull","Kiel"]`, route("task"))
-	decided := route(decideDepot)
-	knownissue.Expect(t, "decision-reorders-inbox", func(t testing.TB) { require.Equal(t, `["Leeds","Hull","Kiel"]`, decided) })
+	require.Equal(t, `["Leeds","Hull","Kiel"]`, route(decideDepot))
 }
 
 func TestAMessageInTheInboxBeatsItsTimerWhileAnotherPathWaitsForADecision(t *testing.T) {

@@ -84,6 +84,7 @@ func (r *Runner) Send(inst *Instance, c Cause, req *api.SendMessage) ([]byte, *R
 			return nil, tooLarge()
 		}
 		e.destination = nowhere
+		e.number = early * bit(r.behind)
 		r.emitAbout(&inst.root, &e)
 		return r.finish(), nil
 	}
@@ -110,12 +111,31 @@ func (inst *Instance) waitForSent(name string) *Wait {
 // drainInbox delivers the oldest message in the inbox that has a wait. It delivers only one, so
 // that each message's path runs before the next message overwrites its variables.
 func (r *Runner) drainInbox() {
+	if w, name, m := r.lookIntoInbox(); w != nil {
+		r.takeInOrder(w, name, *m)
+	}
+}
+
+// drainInboxAtRest is drainInbox for an instance whose paths have run. It resumes an earlier result instead
+// if so many paths are postponed that a long inbox might fill the instance with them.
+func (r *Runner) drainInboxAtRest() {
+	b := &r.inst.backlog
+	switch w, name, m := r.lookIntoInbox(); {
+	case w == nil:
+	case w.StaysOpen() && b.load > r.inst.loadLimit()/10 && b.hasResultBefore(m.version) && r.mayResumeResult():
+		r.inboxDue = true
+		r.resumeResult()
+	default:
+		r.takeInOrder(w, name, *m)
+	}
+}
+
+// lookIntoInbox is nextFromInbox for a caller that acts on the answer, so that the inbox is no longer due.
+func (r *Runner) lookIntoInbox() (receiver *Wait, name string, oldest *inboxMessage) {
 	r.inboxDue = false
 	r.inboxNeedsRoom = false
 	r.expirePublications()
-	if w, name, m := r.nextFromInbox(); w != nil {
-		r.takeFromInbox(w, name, *m)
-	}
+	return r.nextFromInbox()
 }
 
 // The inbox is drained when the paths have run, which an endless loop never has. So a message and its wait give a
@@ -139,7 +159,7 @@ func (r *Runner) takeOverdueFromInbox() {
 	if w != nil && inst.Version-max(w.ID, m.version) >= maxEventsBeforeInbox && r.now-max(w.OpenedAt, inst.resumedAt) >= patienceOfOtherEvents {
 		// The path of the message before it may still be running. The backlog leaves that some steps.
 		r.behind = inst.HasBacklog() || r.hasWorkBesideLoop()
-		r.takeFromInbox(w, name, *m)
+		r.takeFromInbox(w, name, *m, false)
 		r.behind = false
 	}
 }
@@ -220,14 +240,20 @@ func (inst *Instance) oldestWaitsForInbox() (waits []*Wait, ok bool) {
 	return waits, true
 }
 
-// takeFromInbox gives w a message, which is the first under some name in the inbox.
-func (r *Runner) takeFromInbox(w *Wait, name string, m inboxMessage) {
+// takeFromInbox gives w a message, which is the first under some name in the inbox. keepsPlace says that it is
+// postponed to the place that it has by its arrival. Otherwise it can only join the end of the backlog.
+func (r *Runner) takeFromInbox(w *Wait, name string, m inboxMessage, keepsPlace bool) {
 	r.noteServedFromInbox(w)
 	behind := r.behind
-	r.behind = behind || r.inst.awaitsCatalog() || w.token.waitsForTurn(w.element) && r.inst.backlog.hasResultBefore(m.version)
-	r.inst.postponedFromInbox = r.inst.postponedFromInbox || r.behind
+	r.behind = behind || keepsPlace || r.inst.awaitsCatalog() || r.inst.backlog.hasResultBefore(m.version)
+	r.inst.postponedFromInbox = r.inst.postponedFromInbox || r.behind && !keepsPlace
 	e := consumption(w.Name, w.CorrelationKey, name != w.Name, m.variables)
+	e.number = byArrival * bit(keepsPlace)
+	ended := len(r.closings.listeners)
 	r.trigger(w, &e, m.variables, inboxSize(name, m.variables))
+	if r.behind {
+		r.closings.listeners = r.closings.listeners[:ended] // This message may have come after those that the element has taken.
+	}
 	r.behind = behind
 	r.inboxDue = true
 }
@@ -319,6 +345,9 @@ func (inst *Instance) takeFromInbox(name string) (variables []byte, ok bool) {
 		if at, found := slices.BinarySearch(inst.published, name); found {
 			inst.published = slices.Delete(inst.published, at, at+1)
 		}
+	}
+	if len(inst.inbox) == 0 {
+		inst.earlyFrom = 0
 	}
 	inst.localBytes -= inboxSize(name, variables)
 	return variables, true

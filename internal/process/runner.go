@@ -181,6 +181,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.askedClosings = 0
 	r.servedFromInbox = nil
 	r.closings.before = inst.Version
+	r.closings.listeners = nil
 	inst.closings = &r.closings
 	r.conditions.begin(inst)
 	inst.resumePoint = resumePoint{}
@@ -251,6 +252,9 @@ func (r *Runner) run() {
 	if r.behind || r.brief || inst.Suspended() {
 		r.checkConditionsOfInput()
 	}
+	if r.behind {
+		r.closings.listeners = nil // The input came after the messages that these elements have taken.
+	}
 	r.behind = false
 	r.noteEarlierWork()
 	r.expirePublications()
@@ -261,6 +265,8 @@ func (r *Runner) run() {
 	maxEarlierWork := r.earlierWork + BatchWork
 	for !r.mustTerminate && r.hasWork() {
 		switch {
+		case len(r.closings.listeners) > 0:
+			r.returnFromBoundaries()
 		case len(r.conditions.changes) > 0:
 			r.findAffectedConditions()
 		case r.work >= stepWork || r.earlierWork >= maxEarlierWork || r.brief || r.throttled || inst.Suspended():
@@ -286,7 +292,7 @@ func (r *Runner) run() {
 		case r.resuming != 0:
 			r.resumePath()
 		case r.mayDrainInbox():
-			r.drainInbox()
+			r.drainInboxAtRest()
 		default:
 			r.resumeResult()
 		}
@@ -302,11 +308,14 @@ func (r *Runner) run() {
 	case inst.root.children == 0:
 		inst.checkDrained()
 		r.emitAbout(&inst.root, &event{kind: instanceCompleted})
+	case inst.earlyFrom != 0 && !inst.awaitsCatalog():
+		r.emitAbout(&inst.root, &event{kind: executionCaughtUp})
 	}
 }
 
 func (r *Runner) hasWork() bool {
-	return len(r.inst.arrivals) > 0 || r.conditions.outstanding() || r.resuming != 0 || r.mayDrainInbox() || r.mayResumeResult()
+	return len(r.inst.arrivals) > 0 || r.conditions.outstanding() || r.resuming != 0 || r.mayDrainInbox() || r.mayResumeResult() ||
+		len(r.closings.listeners) > 0
 }
 
 func (r *Runner) mayDrainInbox() bool { return r.inboxDue || r.inboxNeedsRoom && !r.inst.overfull() }

@@ -43,6 +43,9 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 	if !inst.backlog.empty() {
 		b = inst.backlog.append(appendNumbers(b, backlogMark))
 	}
+	if inst.earlyFrom != 0 {
+		b = appendNumbers(b, earlyMark, inst.earlyFrom)
+	}
 	if inst.suspendedAt != 0 || inst.resumedAt != 0 {
 		b = appendNumbers(b, suspensionMark, uint64(inst.suspendedAt), uint64(inst.resumedAt))
 	}
@@ -71,8 +74,8 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 	return b
 }
 
-// These take the place of a token's ID before a child's caller, the times of a suspension, and the backlog.
-const callerMark, suspensionMark, backlogMark = math.MaxUint64, math.MaxUint64 - 1, math.MaxUint64 - 2
+// These take the place of a token's ID before a child's caller, the times of a suspension, the backlog, and Instance.earlyFrom.
+const callerMark, suspensionMark, backlogMark, earlyMark = math.MaxUint64, math.MaxUint64 - 1, math.MaxUint64 - 2, math.MaxUint64 - 3
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
@@ -187,6 +190,8 @@ func (r *restorer) rests() {
 			r.inst.resumedAt = int64(r.uint())
 		case backlogMark:
 			r.backlog()
+		case earlyMark:
+			r.inst.earlyFrom = r.uint()
 		case callerMark:
 			r.inst.Caller = Caller{Instance: r.uint(), Wait: r.uint(), Element: r.uint(), Depth: uint32(r.uint())}
 			r.inst.Caller.setDeadlines(r.uint())

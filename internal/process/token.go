@@ -247,6 +247,9 @@ func (inst *Instance) removeToken(t *token) bool {
 	}
 	inst.finish(t)
 	inst.backlog.noteEnd(t.element)
+	if c := inst.closings; c != nil && !inst.backlog.empty() && slices.ContainsFunc(t.element.Catches, takesManyMessages) {
+		c.listeners = append(c.listeners, t.id)
+	}
 	inst.localBytes -= t.localBytes()
 	if t.older != nil {
 		t.older.newer = t.newer

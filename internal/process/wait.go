@@ -203,4 +203,6 @@ type closings struct {
 	// before is the version before the step. The host has not been told of waits with a later ID.
 	before uint64
 	waits  []*Wait
+	// listeners has the IDs of the tokens with a non-interrupting message event that have ended, until Runner.returnFromBoundaries has looked at them.
+	listeners []uint64
 }

@@ -1,0 +1,278 @@
+package process
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+)
+
+// A message that is sent to an instance's key has its turn in the order of the journal, like any other result.
+//
+// The problem: in an instance that is behind, nobody knows yet which wait will be open when that turn comes. But the message cannot
+// be kept from a wait that is open now, because a later timer, job result or published message would end that wait first.
+//
+// The invariant: a wait takes a message as soon as it can, which shuts out all later inputs. The message writes its variables and
+// its path begins only in its turn. Until then the choice of the wait can be taken back.
+//
+// The steps:
+//
+//  1. A message that goes to the inbox of an instance that is behind is early. It stays so until the instance has done the work that came before it.
+//  2. When a wait takes an early message, or one that came after a postponed result, the message is postponed. It joins the
+//     backlog at the place that it has by its arrival.
+//  3. If earlier work terminates the element at which a postponed message is, or ends the activity on whose boundary it is, then without
+//     the pause the message would not have gone there. It returns to the inbox, and is early again.
+//  4. A step can pause before an open wait has taken its message. An event that would end that wait then waits for its turn, as an interruption.
+
+const (
+	// byArrival is the number of an event that postpones a message from the inbox to its place in the order of arrival.
+	// It is a bit of its own, because INTERRUPTION_POSTPONED has another.
+	byArrival = 4
+	// early is the number of an event that puts an early message into the inbox.
+	early = 5
+)
+
+func (e *event) keepsPlace() bool {
+	return (e.kind == messageConsumed || e.kind == publicationConsumed) && e.number == byArrival
+}
+
+func (inst *Instance) isEarly(m inboxMessage) bool {
+	return inst.earlyFrom != 0 && m.version >= inst.earlyFrom
+}
+
+// passTurns is called when the result with some version has its turn. If that is an overdue one, the messages in the
+// inbox stop waiting for the paths too. Each would otherwise wait for maxWaitedSteps of an endless loop.
+func (inst *Instance) passTurns(version uint64) {
+	if len(inst.arrivals) > 0 {
+		inst.earlyFrom = 0
+	} else if inst.earlyFrom != 0 {
+		inst.earlyFrom = max(inst.earlyFrom, version)
+	}
+}
+
+// takeInOrder is takeFromInbox for a message that must not pass the work which came before it.
+func (r *Runner) takeInOrder(w *Wait, name string, m inboxMessage) {
+	inst := r.inst
+	isRunning := len(inst.arrivals) > 0 || r.resuming != 0 || r.conditions.outstanding()
+	mustWait := inst.isEarly(m) && isRunning || inst.backlog.hasResultBefore(m.version) || inst.awaitsCatalog()
+	// Variables on disk are kept by the version of their event, and those that are repeated may have to be copied.
+	keepsPlace := mustWait && inst.backlog.bytes+len(m.variables) <= maxBacklogBytes
+	if keepsPlace {
+		r.work += (len(inst.backlog.results) - inst.backlog.indexOf(m.version)) / tokensPerWork
+	}
+	r.takeFromInbox(w, name, m, keepsPlace)
+}
+
+// wouldBeatInbox reports whether an event that has just come would end a wait of t's whose message is in the inbox.
+// A published message is not held back for that, because it could no longer pass to another instance.
+func (inst *Instance) wouldBeatInbox(t *token, catch *bpmn.Element, e *event) bool {
+	mayWait := e.kind == timerFired || e.kind == signalReceived || e.kind == messageReceived && e.key == 0
+	if !mayWait || catch.NonInterrupting || len(inst.inbox) == 0 {
+		return false
+	}
+	for w := t.waits; w != nil; w = w.next {
+		if w.Kind != MessageWait {
+			continue
+		}
+		if _, m := inst.firstInInbox(w, nil); m != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// takeBeforeInterruption is called when p has its turn. If p is an overdue interruption, the inbox has not been drained. So this
+// gives its element an earlier message that would end it as well, and reports whether there was one.
+func (r *Runner) takeBeforeInterruption(t *token, p postponed) bool {
+	if p.interruption == nil || len(r.inst.inbox) == 0 || t.children > 0 {
+		return false
+	}
+	var receiver *Wait
+	var name string
+	oldest := inboxMessage{version: r.inst.cameAt(p)}
+	reserved := r.reservedMessages()
+	for w := t.waits; w != nil; w = w.next {
+		if w.Kind != MessageWait || w.StaysOpen() {
+			continue
+		}
+		if under, m := r.inst.firstInInbox(w, reserved); m != nil && m.version < oldest.version {
+			receiver = w
+			name = under
+			oldest = *m
+		}
+	}
+	if receiver != nil {
+		r.takeFromInbox(receiver, name, oldest, false)
+	}
+	return receiver != nil
+}
+
+func (inst *Instance) applyConsumption(e *event) bool {
+	name := inboxName(e)
+	if len(inst.inbox[name]) == 0 {
+		return false
+	}
+	m := inst.inbox[name][0]
+	isEarly := inst.isEarly(m)
+	if isEarly && !e.destination.postpones() {
+		inst.passTurns(m.version)
+	}
+	inst.takeFromInbox(name)
+	if !inst.applyTaking(e, m.variables, isEarly && e.keepsPlace()) {
+		return false
+	}
+	if e.destination == toBacklog && e.keepsPlace() {
+		inst.backdateLastResult(m.version)
+	}
+	return true
+}
+
+// applyTaking is applyTrigger for a message. If that was sent to the instance's key and is postponed, it notes what a return needs.
+func (inst *Instance) applyTaking(e *event, doc []byte, isEarly bool) bool {
+	w := inst.Wait(e.subject)
+	if w == nil {
+		return false
+	}
+	listener := w.token.id
+	if !inst.applyTrigger(e, doc) {
+		return false
+	}
+	if b := &inst.backlog; e.destination.postpones() && e.key == 0 && e.kind != publicationConsumed {
+		p := &b.results[len(b.results)-1]
+		p.sent = e.name
+		p.listener = listener
+		p.wasEarly = isEarly
+		b.bytes += len(p.sent)
+	}
+	return true
+}
+
+// backdateLastResult moves a message that has just come from the inbox to its place by the version of its arrival.
+// It goes before any entry that the same message has left, and that has lapsed.
+func (inst *Instance) backdateLastResult(version uint64) {
+	b := &inst.backlog
+	last := len(b.results) - 1
+	p := b.results[last]
+	p.version = version
+	p.backdated = true
+	i := b.indexOf(version)
+	if b.results[i].destination == toBacklogAgain {
+		b.bytes += len(b.results[i].doc) * int(bit(b.repeats(i)))
+		b.results[i].destination = toBacklog
+	}
+	b.results = slices.Insert(b.results[:last], i, p)
+	if p.interruption == nil {
+		inst.token(p.token).postponedAt = version
+		return
+	}
+	others := b.interruptions[p.token]
+	others = others[:len(others)-1]
+	i, _ = slices.BinarySearchFunc(others, version, byVersion)
+	b.interruptions[p.token] = slices.Insert(others, i, p)
+}
+
+func byVersion(p postponed, version uint64) int { return cmp.Compare(p.version, version) }
+
+// indexOf returns the index of the first result whose version is not below the given one.
+func (b *backlog) indexOf(version uint64) int {
+	i, _ := slices.BinarySearchFunc(b.results, version, byVersion)
+	return i
+}
+
+// mayHoldUpTimer reports whether a result may have been put ahead of a timer. It then has no more patience than the timer.
+func (b *backlog) mayHoldUpTimer(p postponed) bool { return p.backdated && b.timers > 0 }
+
+// noteOvertaking is called for an input whose paths do not wait for their turn. From then on, a path that ends a wait may be a later one.
+func (inst *Instance) noteOvertaking() {
+	inst.earlyFrom = 0
+	if !inst.backlog.empty() {
+		inst.backlog.overtakenAt = inst.Version
+	}
+}
+
+func (b *backlog) mayReturn(p postponed) bool { return p.wasEarly && p.version > b.overtakenAt }
+
+func takesManyMessages(catch *bpmn.Element) bool {
+	return catch.NonInterrupting && catch.Trigger.Kind == bpmn.Message
+}
+
+// returnFromBoundaries takes back the paths that messages were to begin at the non-interrupting events of activities which earlier work has ended.
+func (r *Runner) returnFromBoundaries() {
+	b := &r.inst.backlog
+	ended := r.closings.listeners
+	r.closings.listeners = nil
+	slices.Sort(ended)
+	r.work += len(b.results) / tokensPerWork
+	var versions []uint64
+	for _, p := range b.results {
+		if _, hasEnded := slices.BinarySearch(ended, p.listener); hasEnded && takesManyMessages(p.element) && !r.inst.hasLapsed(p) {
+			versions = append(versions, p.version)
+		}
+	}
+	kept := r.returnMessages(slices.Clone(versions))
+	for _, version := range versions {
+		if _, isKept := slices.BinarySearch(kept, version); isKept {
+			continue
+		}
+		// The end of one scope may have terminated another.
+		if t := r.inst.running(b.results[b.indexOf(version)].token); t != nil {
+			scope := t.parent
+			r.terminateTree(t, nil)
+			r.settle(scope)
+		}
+	}
+}
+
+// returnMessages is given the versions of the results that earlier work is about to cut off, in order. It puts
+// messages among them back into the inbox, the latest first, and returns the other versions.
+func (r *Runner) returnMessages(versions []uint64) []uint64 {
+	b := &r.inst.backlog
+	first := slices.IndexFunc(versions, func(version uint64) bool { return b.mayReturn(b.results[b.indexOf(version)]) })
+	if first < 0 {
+		return versions
+	}
+	later := b.results[b.indexOf(versions[first]):]
+	r.work += len(later)
+	// Messages of one name are taken in order, so none returns if a later one stays taken.
+	staysTaken := map[string]bool{}
+	returned := map[uint64]bool{}
+	for _, p := range slices.Backward(later) {
+		if p.sent == "" || r.inst.hasLapsed(p) || r.inst.token(p.token).postponedAt == 0 {
+			continue
+		}
+		_, isCutOff := slices.BinarySearch(versions, p.version)
+		returned[p.version] = isCutOff && !staysTaken[p.sent] && r.returnMessage(p)
+		staysTaken[p.sent] = !returned[p.version]
+	}
+	return slices.DeleteFunc(versions, func(version uint64) bool { return returned[version] })
+}
+
+// returnMessage reports false, and does nothing, if the message has to stay taken.
+func (r *Runner) returnMessage(p postponed) bool {
+	inst := r.inst
+	// A loop could take a message and return it for ever, although the message's variables would end that loop.
+	isCircling := p.backdated && inst.backlog.turns >= maxWaitedTurns
+	if !inst.backlog.mayReturn(p) || isCircling || p.destination == toBacklogOnDisk || !inst.hasRoom(inboxSize(p.sent, p.doc)) {
+		return false
+	}
+	r.emitAbout(inst.token(p.token), &event{kind: messageReturned, name: p.sent, number: p.version, variables: p.doc, destination: nowhere})
+	r.inboxDue = true
+	return true
+}
+
+// applyReturn puts a message at the front of the inbox. Its entry in the backlog lapses when its token is terminated.
+func (inst *Instance) applyReturn(e *event) bool {
+	b := &inst.backlog
+	i := b.indexOf(e.number)
+	if i == len(b.results) || inst.token(e.subject) == nil || b.results[i].token != e.subject || b.results[i].sent != e.name {
+		return false
+	}
+	m := inboxMessage{version: e.number, variables: e.variables}
+	inst.token(e.subject).postponedAt = 0
+	inst.addToInbox(e.name, m)
+	messages := inst.inbox[e.name]
+	copy(messages[1:], messages)
+	messages[0] = m
+	inst.earlyFrom = min(cmp.Or(inst.earlyFrom, m.version), m.version)
+	return true
+}
