@@ -6,14 +6,18 @@
 
 **Fix.** A step checks the conditions that its own input has affected before it pauses. A step without budget checks two simple ones.
 A paused instance with conditional events also runs its next step before it takes a message, a signal, or the result of a job or a user task.
+Before the result of a task whose interrupting condition its work may still meet, it runs up to ten more.
 In an instance that is behind, a message, a signal, a timer or an error that would end an element with a conditional event [waits for its turn](2027-01-02-bug-interruption-cuts-off-paths.md), and lapses if the condition comes first.
 While a result is postponed, its element's non-interrupting conditions go on waiting. So do all those of a call activity, because nobody has been told that the child's result counts.
 A suspended instance resumes a copy of itself for ten steps, and refuses a task's completion with 409 if the task ends in that preview. If the preview cannot tell, it refuses only that of a user task.
 It also refuses a change of a user task whose listeners' job types are expressions. A task listener's result is postponed if the next listener has an expression.
 
-**Still open.** In an instance that is not suspended, the completion of a job or a user task still wins against an interrupting condition if the variable is written more than a step later. Its sender is answered when it arrives, so it cannot lapse without being lost.
+**Still open.** In an instance that is not suspended, the completion of a job or a user task still wins against an interrupting condition if the variable is written more than ten steps later, or behind a decision, or if the log entry has no budget for those steps. Its sender is answered when it arrives, so it cannot lapse without being lost.
 It could only be refused until the earlier paths have run. If they are a loop that spins until this very task has ended, it would be refused for ever, and such a loop cannot be told from one that is about to trigger the condition.
-For paths without a loop that proof does not hold. Refusing there was not built, because an instance that is always a little behind would never take the result.
+For paths without a loop that proof does not hold, so a hold was built: the shard put the result off, and its sender repeated it, until the instance had caught up. That was undone.
+A result that is not in the journal has no place in the order, so whatever came meanwhile went first. The task's own timer fired, although the result had come before the deadline and the condition stayed false,
+and the worker got 404 (`TestAResultBehindALongPathBeatsItsTasksTimer` in `internal/shard/interruption_test.go`). A message or another worker's result could do the same, and a job must accept the first result to arrive (P1).
+Journalling the result would keep its place, but it could then no longer be refused, because a refusal says that nothing was stored.
 
 In a suspended instance, a job's result wins if the preview cannot tell: the path needs a decision or more than ten steps, the instance has over 1,000 active elements and waits, or its postponed results exceed 4 MiB.
 Refusing there was tried and undone, because a job must accept the first result to arrive (P1). In each case the journal is that of an instance in which the earlier paths were slower.
@@ -21,9 +25,10 @@ Refusing there was tried and undone, because a job must accept the first result 
 **Test.** `TestAPauseDoesNotLetAResultOvertakeACondition` in `internal/process/interruption_test.go` fails without the fix, and so do `TestAResultDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue`,
 `TestAnEventDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue` and `TestATaskListenerDoesNotOvertakeTheVariablesOfItsType`. So do
 `TestASuspendedInstanceTakesAResultThatNoConditionWillPrecede`, `TestAPostponedResultDoesNotOvertakeANonInterruptingCondition`, `TestOnlyAnEarlierPathInterruptsACallWhoseResultIsPostponed`
-and `TestASecondTaskListenerDoesNotOvertakeTheVariablesOfItsType`. `TestAResultDoesNotOvertakeAConditionThatALongLoopMakesTrue` is expected to fail.
+and `TestASecondTaskListenerDoesNotOvertakeTheVariablesOfItsType`. `TestAResultDoesNotOvertakeAConditionThatAFewStepsMakeTrue` in `internal/shard` fails without the ten steps.
+`TestAResultDoesNotOvertakeAConditionThatALongLoopMakesTrue` is expected to fail.
 
-**Cost.** A step without budget may evaluate two conditions. A result for a paused instance with conditional events pays for one more step.
+**Cost.** A step without budget may evaluate two conditions. A result for a paused instance with conditional events pays for one more step, and for up to eleven if its task has such a condition.
 A preview costs a copy of the instance and up to ten steps. If an operator then changes the instance so that the task stays, the refused job is handed out again.
 A call activity can be terminated after its `CHILD_COMPLETED`.
 
@@ -36,3 +41,4 @@ With half of all events conditional, 3,000 new seeds of `FuzzRandomRepairs` held
 Two of 3,000 seeds of `FuzzRandomModels` failed a check that did not yet allow a write to come too late for a wait that an interruption will end.
 A fifth saw the fourth's four tests fail without those rules, and ran 15,000 random sequences of results, writes, suspensions, terminations and migrations on models with calls, task listeners and conditions.
 They reached about 2,800 previews and 800 postponed listeners. The harness found no step that differed after a restore, and no instance was left with a backlog. The preview reads only the instance and the entry's time, and its work is metered.
+The ten steps before a result have had no review yet.

@@ -226,6 +226,13 @@ func (r *Runner) refuseToOvertake(inst *Instance, t *token, now int64) *Refusal 
 	return nil
 }
 
+// MayOvertakeCondition reports whether the work that an instance has left may interrupt, by a conditional event,
+// the task that has the job or user task with some key.
+func (r *Runner) MayOvertakeCondition(inst *Instance, key uint64) bool {
+	t := inst.tokenWith(key)
+	return t != nil && !inst.isDoomed(t) && r.mayMeetInterruptingCondition(inst, t)
+}
+
 func (r *Runner) mayMeetInterruptingCondition(inst *Instance, t *token) bool {
 	if t.waitFor(ConditionWait) == nil {
 		return false

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -103,6 +104,45 @@ func TestAResultDoesNotOvertakeAConditionThatTheNextStepMakesTrue(t *testing.T) 
 			cl.mustLeaveNothing()
 		})
 	}
+}
+
+// behindOnAlarm returns an instance that has some steps to take before it sets a level, and the job of a task which the level 1 interrupts.
+func behindOnAlarm(t *testing.T, items, level int) (c *cluster, key, job uint64) {
+	c = newDayLongCluster(t)
+	c.deploy("p", fmt.Sprintf(`
+work: serviceTask; job work
+alarm: boundaryEvent; on work; when =level = 1
+late: boundaryEvent; on work; duration PT1S
+other: serviceTask; job other
+price: scriptTask; script n %s; each x =for i in 1..%d return i; sequential
+raise: scriptTask; script level =%d
+start -> work
+start -> other -> price -> raise`, costlySum, items, level))
+	key = c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	jobs := c.openJobs()
+	c.must("other", "", complete(jobs["other"], nil))
+	require.NotNil(t, c.home(key).instances.get(key).Pause())
+	return c, key, jobs["work"]
+}
+
+func TestAResultDoesNotOvertakeAConditionThatAFewStepsMakeTrue(t *testing.T) {
+	c, key, job := behindOnAlarm(t, 4, 1)
+	require.Equal(t, api.Code_NOT_FOUND, c.submit(c.command("result", "", complete(job, nil))).Code)
+	c.settle()
+	require.True(t, c.hasEvent(key, "CONDITION_MET"))
+	c.mustLeaveNothing()
+}
+
+// If the result were put off until the instance had caught up, the timer would end the task meanwhile.
+func TestAResultBehindALongPathBeatsItsTasksTimer(t *testing.T) {
+	c, key, job := behindOnAlarm(t, 200, 2)
+	c.submit(c.command("result", "", complete(job, nil)))
+	c.now += 2000
+	c.settle()
+	c.must("result", "", complete(job, nil))
+	require.False(t, c.hasEvent(key, "TIMER_FIRED"))
+	c.mustLeaveNothing()
 }
 
 // Had the instance declined the first message because it was about to leave, its wait would no longer be in line.

@@ -49,6 +49,9 @@ func (ir *instanceRequests) apply(cmd *record.Command) Result {
 	if pause := pauseBefore(req, i.Instance, ir.meta.Now); pause != nil {
 		ir.instances.record(i, ir.runner.FireTimer(i.Instance, process.Cause{Time: ir.meta.Now}, pause.ID))
 	}
+	if req.GetCompleteJob() != nil || req.GetCompleteUserTask() != nil {
+		ir.runPathsBeforeResult(i, target)
+	}
 	mark := ir.barriers.mark(i)
 	step, refusal := ir.run(i.Instance, req, process.Cause{
 		Time:      ir.meta.Now,
@@ -61,6 +64,18 @@ func (ir *instanceRequests) apply(cmd *record.Command) Result {
 	}
 	ir.instances.record(i, step)
 	return Result{Barrier: ir.barriers.keySince(mark, i)}
+}
+
+// runPathsBeforeResult lets a paused instance take a few more steps, if those may interrupt the task that is about to get its result.
+// It does not put the request off until the instance has caught up, because the task's timer could then beat that result.
+func (ir *instanceRequests) runPathsBeforeResult(i *instance, task uint64) {
+	for since := ir.runner.Work(); ir.runner.Work()-since < process.BatchWork && !ir.meter.Exhausted(); {
+		pause := i.DuePause(ir.meta.Now)
+		if pause == nil || !ir.runner.MayOvertakeCondition(i.Instance, task) {
+			return
+		}
+		ir.instances.record(i, ir.runner.FireTimer(i.Instance, process.Cause{Time: ir.meta.Now}, pause.ID))
+	}
 }
 
 // pauseBefore returns the timer of a pause that is to end before a request runs, or nil.
