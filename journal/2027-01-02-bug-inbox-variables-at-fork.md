@@ -12,6 +12,8 @@ But while earlier work is left, the message joins the backlog at the place that 
 An earlier fix was undone. It left every message in the inbox until the paths had come to rest, so a timer could beat a message that was there when its wait opened. It also let an outer interruption overtake an inner one more often.
 
 **Still open.** Messages that came to an instance at rest have had their turn. If it then forks to their waits, they are all taken before their paths run, with or without a pause.
+Postponing those too was tried, and undone. It mended this case, but a parallel path could then end the scope before the message's path had begun, in an instance that was never paused
+(`TestAMessageThatCameBeforeAForkGoesOnBesideTheOtherPaths`).
 
 **Test.** `TestMessagesFromTheInboxKeepTheirVariablesAtAFork` in `internal/process/inbox_test.go` fails without the fix. The tests there whose names begin with `TestATimerDoesNotBeat` have the cases that the earlier fix broke.
 `TestALongInboxDoesNotFillTheInstanceWithPostponedPaths` and `TestMessagesFromTheInboxDoNotHoldUpATimerBesideALongPath` each fail without one of its limits. See also [the comparison of random models](2027-01-02-bug-message-goes-to-ending-wait.md).

@@ -157,6 +157,19 @@ func TestMessagesThatCameBeforeAForkKeepTheirVariables(t *testing.T) {
 	knownissue.Expect(t, "inbox-variables-at-fork", func(t testing.TB) { require.Equal(t, `["aA","bB"]`, h.route()) })
 }
 
+// If a waited until the other path had come to rest, that would end the instance first.
+func TestAMessageThatCameBeforeAForkGoesOnBesideTheOtherPaths(t *testing.T) {
+	h, _ := started(t, forkAfterC+logDepot+`
+a: receiveTask; message a k
+first: task
+second: task
+stop: endEvent; terminate
+fork -> a -> log
+fork -> first -> second -> stop`, `{"route":[]}`)
+	sendEach(func(in input) { h.must(in) }, "ac")
+	require.Equal(t, `["A"]`, h.route())
+}
+
 func TestALongInboxDoesNotFillTheInstanceWithPostponedPaths(t *testing.T) {
 	h := newHarness(t, sketch(t, `
 c: receiveTask; message c k
