@@ -161,6 +161,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [many-flows](2027-01-02-bug-many-flows.md) | The cost of due timers grew with the square of the number of processes |
 | [many-headers](2027-01-02-bug-many-headers.md) | A stranger without a token killed a node with HTTP headers |
 | [many-job-types](2027-01-02-bug-many-job-types.md) | A process with many job types starved other workers, and kept a new leader from serving |
+| [many-names-stall-shards](2027-01-02-bug-many-names-stall-shards.md) | With very many message names deployed, each further deployment stalled every shard |
 | [message-overtaken](2027-01-02-bug-message-overtaken.md) | A later request overtook an acknowledged message |
 | [messages-fill-disk](2027-01-02-bug-messages-fill-disk.md) | Buffered messages filled the disks to the last byte, and the space never came back |
 | [metrics-scrapes](2027-01-02-bug-metrics-scrapes.md) | Many scrapes of `/metrics` made timers late |

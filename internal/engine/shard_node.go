@@ -123,12 +123,12 @@ func (n *shardNode) Schedules(slots keys.Range, known uint64) ([]*record.Schedul
 	return m.Schedules(slots), m.Stamp()
 }
 
-func (n *shardNode) StartEvents(slots keys.Range, since uint64) *record.StartEvents {
+func (n *shardNode) StartEvents(slots keys.Range, has, newerThan uint64) (*record.StartEvents, bool) {
 	m := n.catalog.Map()
-	if m.StartEventsVersion() <= since {
-		return nil
+	if m.StartEventsVersion() <= newerThan {
+		return nil, false
 	}
-	return m.StartEvents(slots)
+	return m.StartEvents(slots, has)
 }
 
 func (n *shardNode) Losses() *record.Losses { return n.catalog.Map().Losses() }

@@ -115,8 +115,8 @@ func (se *startEventTable) update(update *record.StartEvents) {
 	}
 }
 
-// difference returns the updates that would make the table hold exactly the wanted events.
-func (se *startEventTable) difference(wanted []*record.StartEvent) (updates []*record.StartEvent) {
+// difference returns the updates that would make the table hold the wanted events, and no others if those are the whole.
+func (se *startEventTable) difference(wanted []*record.StartEvent, isWhole bool) (updates []*record.StartEvent) {
 	isWanted := map[string]bool{}
 	for _, event := range wanted {
 		isWanted[string(startEventKey(event.Signal, event.Name))] = true
@@ -124,6 +124,9 @@ func (se *startEventTable) difference(wanted []*record.StartEvent) (updates []*r
 		if !slices.Equal(row.GetDefinitions(), event.Definitions) || row.GetCaught() != event.Caught || !slices.Equal(row.GetCatchers(), event.Catchers) {
 			updates = append(updates, event)
 		}
+	}
+	if !isWhole {
+		return updates
 	}
 	for _, table := range []rows.Key{rows.In(tableMessageStart), rows.In(tableSignalStart)} {
 		se.rows.Scan(table, table.End(), func(key, _ []byte) bool {
@@ -152,9 +155,12 @@ func (se *startEventTable) apply(update *record.StartEvents) Result {
 // StartEventsNewerThan returns the version of the catalog that an update of the start events must exceed.
 func (s *Shard) StartEventsNewerThan() uint64 { return s.startEvents.newerThan() }
 
-// StartEventUpdates returns the updates that would leave the shard with exactly the wanted start events.
-func (s *Shard) StartEventUpdates(wanted []*record.StartEvent) []*record.StartEvent {
-	return s.startEvents.difference(wanted)
+// StartEventsVersion returns the last version of the catalog of which the shard has logged all start events.
+func (s *Shard) StartEventsVersion() uint64 { return s.meta.StartEventsVersion }
+
+// StartEventUpdates returns the updates that would give the shard the wanted start events, and no others if those are the whole.
+func (s *Shard) StartEventUpdates(wanted []*record.StartEvent, isWhole bool) []*record.StartEvent {
+	return s.startEvents.difference(wanted, isWhole)
 }
 
 // MissingModels returns the keys of the definitions that some start events name and the shard has not logged.

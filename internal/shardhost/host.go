@@ -36,9 +36,9 @@ type Node interface {
 	// Schedules returns the node's version of the catalog. If that differs from known, it also returns the
 	// timer start events that belong to the slots.
 	Schedules(slots keys.Range, known uint64) (schedules []*record.Schedule, version uint64)
-	// StartEvents returns the message and signal start events that the node's catalog has for some
-	// slots, or nil unless they have changed since a version.
-	StartEvents(slots keys.Range, since uint64) *record.StartEvents
+	// StartEvents returns the message and signal start events of some slots that may have changed since the version that
+	// the shard has, or nil unless the node has a newer one than newerThan. isWhole says that no other names have any.
+	StartEvents(slots keys.Range, has, newerThan uint64) (update *record.StartEvents, isWhole bool)
 	// Losses returns those that operators have accepted, by the node's catalog, or nil.
 	Losses() *record.Losses
 	// Model returns a definition that StartEvents or Schedules has named, or nil while the node cannot

@@ -181,7 +181,7 @@ func (r *rig) Schedules(_ keys.Range, known uint64) (schedules []*record.Schedul
 	return schedules, version
 }
 
-func (*rig) StartEvents(keys.Range, uint64) *record.StartEvents { return nil }
+func (*rig) StartEvents(keys.Range, uint64, uint64) (*record.StartEvents, bool) { return nil, false }
 
 func (*rig) Losses() *record.Losses { return nil }
 

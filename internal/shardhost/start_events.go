@@ -20,11 +20,11 @@ func (s *startEventSync) poll() {
 		return
 	}
 	state := s.leader.shard
-	wanted := s.leader.Node.StartEvents(state.Slots, state.StartEventsNewerThan())
+	wanted, isWhole := s.leader.Node.StartEvents(state.Slots, state.StartEventsVersion(), state.StartEventsNewerThan())
 	if wanted == nil {
 		return
 	}
-	updates := state.StartEventUpdates(wanted.Events)
+	updates := state.StartEventUpdates(wanted.Events, isWhole)
 	if missing := state.MissingModels(updates); len(missing) > 0 {
 		if commands := s.modelCommands(missing); len(commands) > 0 {
 			s.propose(commands...)

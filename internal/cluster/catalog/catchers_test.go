@@ -38,7 +38,8 @@ func TestTheShardsHearOfEachDeploymentThatAddsACatcher(t *testing.T) {
 	}
 	c.reopen()
 	catchers := map[string][]string{}
-	for _, event := range c.StartEvents(keys.Range{}).Events {
+	update, _ := c.StartEvents(keys.Range{}, 0)
+	for _, event := range update.Events {
 		catchers[event.Name] = event.Catchers
 	}
 	require.Equal(t, map[string][]string{"m": {"a", "b"}, "other": {"c"}, "": {"d"}}, catchers)

@@ -15,23 +15,56 @@ import (
 // message or signal starts, the catchers of a message, or the process settings. It is zero if there was none.
 func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
 
-// StartEvents returns the start events that the shard of some slots must have: those of every
-// message name, and those of the signal names in its slots.
-func (m *Map) StartEvents(slots keys.Range) *record.StartEvents {
-	all := &record.StartEvents{CatalogVersion: m.startEventsVersion, BarrierPaths: m.barrierPaths, ProcessSettings: m.processSettings}
-	names := slices.AppendSeq(slices.Collect(maps.Keys(m.byMessage)), maps.Keys(m.catchers))
-	slices.Sort(names)
-	for _, name := range slices.Compact(names) {
-		all.Events = append(all.Events, &record.StartEvent{
-			Name: name, Definitions: m.byMessage[name], Caught: len(m.Catchers(name)) > 0, Catchers: m.catchers[name],
-		})
+// StartEvents returns what the shard of some slots needs, if it has all the start events of a stamp. A shard has those of
+// every message name, and those of the signal names in its slots.
+//
+// The events are those of the names that may have changed since, so the shard's work does not grow with all that was ever
+// deployed. After a stamp of an earlier era anything may have changed. Then isWhole is set, and the shard must drop all other names.
+func (m *Map) StartEvents(slots keys.Range, has uint64) (update *record.StartEvents, isWhole bool) {
+	update = &record.StartEvents{CatalogVersion: m.startEventsVersion, BarrierPaths: m.barrierPaths, ProcessSettings: m.processSettings}
+	isWhole = has < m.stamp(0)
+	changes := m.Changes
+	if !isWhole {
+		changes = changes[VersionOf(has):]
 	}
-	for _, name := range slices.Sorted(maps.Keys(m.bySignal)) {
+	messages, signals := m.namesIn(changes)
+	for _, name := range messages {
+		event := &record.StartEvent{Name: name, Definitions: m.byMessage[name], Catchers: m.catchers[name]}
+		event.Caught = m.Caught(name) || m.Caught("") && len(event.Definitions) > 0
+		update.Events = append(update.Events, event)
+	}
+	for _, name := range signals {
 		if slots.Contains(keys.SlotOf(m.Salt, name)) {
-			all.Events = append(all.Events, &record.StartEvent{Signal: true, Name: name, Definitions: m.bySignal[name]})
+			update.Events = append(update.Events, &record.StartEvent{Signal: true, Name: name, Definitions: m.bySignal[name]})
 		}
 	}
-	return all
+	return update, isWhole
+}
+
+// namesIn returns the sorted names whose start events or catchers some changes may have altered.
+func (m *Map) namesIn(changes []*record.Change) (messages, signals []string) {
+	var processIDs []string
+	for _, c := range changes {
+		processIDs = append(processIDs, m.processesIn(c.Sources, c.Deleted)...)
+		for _, catcher := range c.Catchers {
+			messages = append(messages, catcher.Names...)
+		}
+	}
+	if slices.Contains(messages, "") {
+		messages = slices.AppendSeq(messages, maps.Keys(m.byMessage)) // An expression can catch any of these.
+	}
+	for _, id := range sortedSet(processIDs) {
+		for _, d := range m.versions[id] {
+			messages = append(messages, d.MessageStarts...)
+			signals = append(signals, d.SignalStarts...)
+		}
+	}
+	return sortedSet(messages), sortedSet(signals)
+}
+
+func sortedSet(names []string) []string {
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // rolloutOf returns the rollout that the answer to a command must wait for, or nil.
