@@ -35,3 +35,13 @@ Most of that was repeated while the cluster grew from three nodes to six and dra
 No publication got 503 or 504 while every shard had a quorum, and in over 30,000 runs of three messages none was doubled or out of order. The two tests fail if the node does not ask.
 Leaked rows and deleted definitions were only looked for in the code. A deleted process stays a catcher, so every message of its name [asks every shard](2027-01-02-bug-early-message-needs-all-shards.md) from then on.
 `verify` no longer excuses this bug. Without that excuse, 932 runs of `TestSeeds` and `TestSeedsWithMoves` passed.
+
+Of the announcement: a third person saw three of the test's four cases fail on every seed without it. The fourth, whose names are not new, guards the deployment's acknowledgement during the partition.
+The rewritten test is as strict about messages as the old one, since a reader that could start must take both. It gives up only the acknowledgement of new names during the partition, and demands 504 and no stored version in its place.
+
+- One node of three was killed, paused or cut off, before or during the deployment, in 270 simulated runs. Each deployment was acknowledged in about 3 s or less, and named the node if that had failed first. Real nodes took 2.1 to 3.3 s, and named it too.
+- All of 758 simulated deployments of new names were acknowledged at the first attempt while the cluster grew from three nodes to six and began to drain one. So were 300 at once, and with real nodes 200 at once, and twelve during an overload.
+- A repeat was acknowledged while a shard was down. A reused id got 422 and left no catcher. Of two contents under one id at once, one was stored. A backup from between the two steps was restored, and the repeat made version 1.
+- With a shard down, `millrace deploy` and the Go client repeated the request. Both reported it as unknown, with its id, or made version 1 once the shard was back.
+- A name was announced and never deployed, and it also started a process. Each of its messages, with or without a key, started exactly one instance. While a shard was down, all those without a key got 503 or 504, as they would if the deployment had been stored.
+- Models with 15,000 names each [stalled the shards](2027-01-02-bug-many-names-stall-shards.md). That bug is older than the announcement, and is fixed.
