@@ -7,16 +7,19 @@ and all starts were still refused after the instance had been cancelled. The oth
 
 **Fix.** The log has a second state of the disk, *low*, from when one and a half times the reserve is left. Instances that grow quickly are stopped from then on, and starts are still accepted.
 
+A leader also knew only its own disk, so a loop could fill those of its followers and stop the shard. Each Raft message now says whether its sender's disk is low or nearly full.
+The leader stops such instances if any follower in reach is low, and refuses starts if all of them are nearly full. It does not refuse them for one follower alone, because one disk would then stop all starts of a small cluster.
+The refusals of large and other writes near the end of the reserve still go by the leader's disk alone.
+
 **Still open.** Work that would have ended is stopped too, although accepted work is promised to finish (`low-disk-stops-finite-work`). The rule goes by how fast a journal grows, which says nothing of how much is to come.
 To spare all work without a loop would not be safe, because nested multi-instance activities can have millions of items. `TestALowDiskLetsALongMultiInstanceActivityEnd` in `internal/shard/known_issues_test.go` is expected to fail.
 
-A leader knows only its own disk, so a loop can fill those of its followers, against P10 (`followers-disks-unwatched`). They would have to report their room to it, which was not built.
-`TestALoopIsStoppedWhenOnlyItsFollowersDisksAreNearlyFull` in `internal/testing/sim/runaways_test.go` is expected to fail.
-
 **Test.** `TestALoopIsStoppedBeforeItsDisksRefuseStarts` in `internal/testing/sim/runaways_test.go` fails without the fix. Five runs of the original reproduction ended 60 to 256 MB outside the reserve, and each accepted the next start.
+`TestALoopIsStoppedWhenOnlyItsFollowersDisksAreNearlyFull` and `TestStartsAreRefusedOnlyWhileNoFollowerHasRoom` fail if the followers are not watched.
 
-**Cost.** Such instances get their incident up to 512 MiB earlier, even if they would have ended by themselves. Two records have a new field. Ordinary instances can still use up the margin.
+**Cost.** Such instances get their incident up to 512 MiB earlier, even if they would have ended by themselves. Two records have a new field. Ordinary instances can still use up the margin. One low disk now stops such instances on all the shards of its node, and not only on those that it leads.
 
 **Review.** A second person made the disks low one after another in the simulation, with six seeds, while each node lost power in turn. The replicas' rows stayed equal, starts were accepted, and every loop was stopped. Each went on once there was room
 and its incident was resolved. The incident does not resolve itself. On low disks, a variable of 500 KB, a timer that loops each second for five minutes, and a sequential multi-instance of 1,000 items got no incident.
 One of 3,000 items was accepted and then **did get one**, although it would have ended. That is the cost above, and loses nothing, so the fix stays. The test fails without the fix. This review used no real disks.
+Nobody else has yet attacked the watch on followers' disks.

@@ -20,7 +20,7 @@ import (
 // The steps:
 //
 //  1. Each chunk that a journal gains is added to a leaky bucket of its instance.
-//  2. The leader logs a DiskState whenever its disk becomes low, becomes nearly full, or has room again.
+//  2. The leader logs a DiskState whenever the shard's disks become low, become nearly full, or have room again.
 //  3. From when the disk is low, a step of an instance with a full bucket raises an incident
 //     instead of entering the next element. So a loop stops before it has all starts refused.
 //  4. An operator makes room and resolves the incident, or cancels the instance and erases it.

@@ -2,8 +2,8 @@ package shardhost
 
 import "github.com/millrace-io/millrace/internal/schema/record"
 
-// A diskReporter logs whether the leader's disk is low or nearly full, so that all replicas stop the same
-// instances.
+// A diskReporter logs whether the shard's disks are low or nearly full, as its leader knows them, so that all
+// replicas stop the same instances.
 type diskReporter struct {
 	leader   *leaderState
 	inFlight bool

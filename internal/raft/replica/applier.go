@@ -99,9 +99,11 @@ func (a *applier) BackedUp() bool {
 	return a.store.DirtyBytes() > backedUpFactor*int(a.host.checkpointBytes.Load())
 }
 
-func (a *applier) NearlyFull() bool { return a.host.disk.nearlyFull.Load() }
+func (a *applier) NearlyFull() bool { return a.replica.lacksRoomForStarts() }
 
-func (a *applier) LowOnDisk() bool { return a.host.disk.low.Load() }
+func (a *applier) LowOnDisk() bool {
+	return a.host.disk.low.Load() || a.replica.followersDisks.anyLow.Load()
+}
 
 // Post runs f on the apply loop, unless the applier has been closed by then.
 func (a *applier) Post(f func()) { a.replica.applyLoop.Post(func() { a.protect(f) }) }

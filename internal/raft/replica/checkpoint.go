@@ -58,7 +58,7 @@ func (c *checkpointer) beginIfDue() {
 	h := c.applier.host
 	c.reportUnwritten(c.applier.store.DirtyBytes())
 	late := h.Runtime.Now() - c.dueAt
-	if c.applier.NearlyFull() && c.applier.store.HasDeletions() {
+	if c.applier.host.disk.nearlyFull.Load() && c.applier.store.HasDeletions() {
 		late += max(0, c.interval-intervalWhenNearlyFull)
 	}
 	if c.requested.Swap(false) || late >= c.interval/4 || late >= 0 && h.checkpoints.anyIdle() {
@@ -97,7 +97,7 @@ func (c *checkpointer) write(frozen *store.Checkpoint, at store.Position) {
 	a.host.checkpoints.post(func() {
 		if err := frozen.Write(); err != nil {
 			a.host.measureRoom()
-			if a.NearlyFull() {
+			if a.host.disk.nearlyFull.Load() {
 				a.host.Loop.Post(func() { a.host.Log.LimitSpare(0) })
 			}
 			a.After(retryDiskAfter, func() {

@@ -92,6 +92,37 @@ func (d *diskWatch) addUnwritten(bytes int) {
 // writes can fill a disk too, and on a full one not even a deletion can be logged.
 func (d *diskWatch) exhausted() bool { return d.storedAtTheEnd.Load() > lastAllowance }
 
+// followersDisks is what a leader knows of the room that its followers have. It is shared with the apply loop.
+type followersDisks struct {
+	// anyLow stops the instances that could fill one of those disks.
+	anyLow atomic.Bool
+	// allNearlyFull refuses starts. One follower with room is enough for a quorum, so a single full disk does not.
+	allNearlyFull atomic.Bool
+}
+
+// watchFollowersDisks runs at each tick. A follower that is out of reach stores nothing, and does not count.
+func (rn *raftNode) watchFollowersDisks() {
+	var low, nearlyFull, roomy bool
+	for _, id := range rn.replica.Replicas {
+		if !rn.leading || id == rn.host.Self || rn.host.Mesh.Silence(id) >= inTouchFor {
+			continue
+		}
+		low = low || rn.peerTraits[id]&hasLowDisk != 0
+		if rn.peerTraits[id]&hasNearlyFullDisk != 0 {
+			nearlyFull = true
+		} else {
+			roomy = true
+		}
+	}
+	rn.replica.followersDisks.anyLow.Store(low)
+	rn.replica.followersDisks.allNearlyFull.Store(nearlyFull && !roomy)
+}
+
+// lacksRoomForStarts may run on any loop.
+func (r *Replica) lacksRoomForStarts() bool {
+	return r.host.disk.nearlyFull.Load() || r.followersDisks.allNearlyFull.Load()
+}
+
 // logged runs on the sync loop. The log can use up the whole reserve in less than the second between two looks.
 func (h *Host) logged(bytes int64) {
 	h.disk.unmeasured += bytes

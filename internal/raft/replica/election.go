@@ -184,6 +184,8 @@ const (
 	// keepsWriteSets says that a leader has write sets for entries that the receiver has yet to store.
 	keepsWriteSets
 	isLogOnly
+	hasLowDisk
+	hasNearlyFullDisk
 )
 
 func (rn *raftNode) ownTraits(receiver uint64) (t traits) {
@@ -201,6 +203,12 @@ func (rn *raftNode) ownTraits(receiver uint64) (t traits) {
 	}
 	if rn.replica.logOnly {
 		t |= isLogOnly
+	}
+	if rn.host.disk.low.Load() {
+		t |= hasLowDisk
+	}
+	if rn.host.disk.nearlyFull.Load() {
+		t |= hasNearlyFullDisk
 	}
 	return t
 }

@@ -126,7 +126,7 @@ func (rn *raftNode) admit(call *wire.Call, reply Reply) {
 	switch disk := &r.host.disk; {
 	case isLarge && r.vitals.backedUp:
 		refuse(reply, flow.DiskBehind)
-	case isStart && disk.nearlyFull.Load(), isLarge && disk.critical.Load(), ticket.NeedsRoom && disk.exhausted():
+	case isStart && r.lacksRoomForStarts(), isLarge && disk.critical.Load(), ticket.NeedsRoom && disk.exhausted():
 		refuse(reply, "its disk is nearly full")
 	case isStart && ticket.Crowded:
 		refuse(reply, flow.TimersCrowded)

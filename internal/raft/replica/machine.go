@@ -58,9 +58,9 @@ type Env interface {
 	Pace() flow.Pace
 	// BackedUp reports whether the store holds more in memory than checkpoints can keep up with.
 	BackedUp() bool
-	// NearlyFull reports whether starts are refused for want of room on the disk.
+	// NearlyFull reports whether starts are refused for want of room on the disk, or on those of all followers.
 	NearlyFull() bool
-	// LowOnDisk reports whether the disk is nearly full or close to it.
+	// LowOnDisk reports whether the disk, or that of any follower, is nearly full or close to it.
 	LowOnDisk() bool
 	// Crowded reports whether any of the node's replicas is short of time to apply its log.
 	Crowded() bool

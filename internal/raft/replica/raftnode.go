@@ -190,6 +190,7 @@ func (rn *raftNode) tick() {
 	rn.workOffBacklog()
 	rn.flow.tick()
 	rn.judgeFitness()
+	rn.watchFollowersDisks()
 	if rn.leading {
 		rn.tickLeader()
 	} else {

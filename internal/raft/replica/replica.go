@@ -44,6 +44,8 @@ type Replica struct {
 	peersHeard []uint64
 	// deferredOrder, if set, says when an operator's order to accept a loss takes effect.
 	deferredOrder *deferredOrder
+
+	followersDisks followersDisks
 	// awaitedMembers has the nodes that a group's only replica has asked for a later catalog, and waits for.
 	awaitedMembers []uint64
 	scrub          scrubSchedule

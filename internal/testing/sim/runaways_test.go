@@ -135,7 +135,37 @@ func TestALoopIsStoppedWhenOnlyItsFollowersDisksAreNearlyFull(t *testing.T) {
 	})
 	require.Empty(t, w.failures)
 	require.Len(t, waits, 1)
-	knownissue.Expect(t, "followers-disks-unwatched", func(t testing.TB) { require.Equal(t, "DISK_NEARLY_FULL", waits[0].Name) })
+	require.Equal(t, "DISK_NEARLY_FULL", waits[0].Name)
+}
+
+func TestStartsAreRefusedOnlyWhileNoFollowerHasRoom(t *testing.T) {
+	t.Parallel()
+	w := simulate(t, reliablePlan(1, 3), logs(), func(w *world) {
+		w.awaitReady()
+		w.deploy(sketched("loop", "nap: intermediateCatchEvent; duration PT1S\ncopy: scriptTask; script copy =document\nstart -> nap -> copy -> nap"))
+		key := w.startWith("loop", fmt.Sprintf(`{"document":%q}`, strings.Repeat("x", 20_000)))
+		w.sleep(10 * time.Second)
+		nodes := w.shardOf(record.Key(key)).nodes
+		mustAccept := func(want bool, when string) {
+			w.sleep(10 * time.Second)
+			accepted := false
+			for range 30 {
+				_, response := w.exchange(nodes[0], &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "loop"}}})
+				accepted = accepted || response.Code == api.Code_OK && w.shardOf(record.Key(response.Key)).nodes[0] == nodes[0]
+			}
+			w.must(accepted == want, "%s, it is %t that the first node accepts starts", when, accepted)
+		}
+		nodes[1].space.scarce = true
+		mustAccept(true, "with one follower nearly full")
+		w.must(w.describe(key).GetWaits()[0].Name == "DISK_NEARLY_FULL", "the loop goes on filling that follower's disk")
+		nodes[2].space.scarce = true
+		mustAccept(false, "with both nearly full")
+		nodes[2].space.scarce = false
+		mustAccept(true, "once one has room again")
+		defer w.stop(record.Kill, nodes[2])()
+		mustAccept(false, "once that one is down")
+	})
+	require.Empty(t, w.failures)
 }
 
 func TestLargeWritesAreRefusedOnceHalfOfTheDisksReserveIsGone(t *testing.T) {
