@@ -29,8 +29,11 @@ const (
 	maxDepth = 6
 	// unfollowed is the depth of the steps and the signals that nothing waits for.
 	unfollowed = maxDepth + 1
-	// maxPausedSteps is for how many steps that throw a paused instance is followed. A loop can throw for ever.
+	// maxPausedSteps is for how many steps that throw a paused instance is followed, if its loop has no exit.
 	maxPausedSteps = 64
+	// maxUnconfirmed is how many of a paused instance's envelopes may be unconfirmed before it counts as such a loop too.
+	// A receiver that never comes to rest confirms none, and they must not fill the shard.
+	maxUnconfirmed = 4096
 )
 
 // barrierName names an instance's barrier for some depth. It is one of the keys in the instance's block.
@@ -133,16 +136,17 @@ func (ab *ackBarriers) noteStep(i *instance) {
 }
 
 // countPausedStep measures one run of work that may be a loop of throws. An instance that is paused for long because it has many
-// events, each with a short path, has no such run.
+// events, each with a short path, has no such run. Nor is a run measured that may come to an end, however long it is.
 func (ab *ackBarriers) countPausedStep(i *instance) {
 	stored := ab.load(i.Key)
 	row := stored
+	isBounded := i.Model.ThrowsForEver || row.envelopes() >= maxUnconfirmed
 	switch pause := i.Pause(); {
-	case pause.DueAt > pause.OpenedAt:
+	case isBounded && pause.DueAt > pause.OpenedAt:
 		row.pausedSteps = maxPausedSteps // It is throttled, and a loop of throws would take a second for each step.
 	case row.pausedSteps == 0 || i.CaughtUpThrough() != 0:
 		row.pausedSteps = 1
-	case i.threw:
+	case isBounded && i.threw:
 		row.pausedSteps = min(row.pausedSteps+1, maxPausedSteps)
 	}
 	if row != stored {

@@ -15,7 +15,7 @@ type barrierRow struct {
 	waits, cancellations uint64
 	// deepest is the greatest depth at which anything has waited since the barriers last ended.
 	deepest uint64
-	// pausedSteps is one if the instance is paused on its way to a throw, and one more for each step that has thrown since it last caught up with a result.
+	// pausedSteps is one if the instance is paused on its way to a throw, and one more for each step that countPausedStep has counted since it last caught up with a result.
 	pausedSteps uint64
 	barrierRounds
 	byDepth [maxDepth + 1]envelopeCounts

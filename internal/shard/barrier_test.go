@@ -130,6 +130,7 @@ func waitIsOpenBehind(t *testing.T, thrower string, links int) bool {
 	for steps := 0; c.shards[0].HasBarrier(barrier); steps++ {
 		require.Less(t, steps, 20_000)
 		if !c.carryOneFollowed() {
+			c.now += 10 // A throttled instance waits for some time.
 			c.step()
 		}
 	}
@@ -161,16 +162,53 @@ func TestARequestFollowsAThrowAfterAnyNumberOfPauses(t *testing.T) {
 		"long: scriptTask; script n =count(for i in 1..4000 return i); each x =for i in 1..400 return i; sequential", 1))
 }
 
-func TestARequestFollowsEveryThrownSignal(t *testing.T) {
-	for name, isOpen := range map[string]bool{
-		"in a long chain": waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> cry", maxDepth+1),
-		"after many throws": waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> again -> cry\n"+
-			"again: subProcess; each x =for i in 1..100 return i; sequential\n  begin: startEvent\n  long: "+longScript+"\n  shout: endEvent; signal s1\n  begin -> long -> shout", 1),
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownissue.Expect(t, "thrown-signal-chain", func(t testing.TB) { require.True(t, isOpen) })
-		})
+func TestARequestFollowsAThrowAfterManyOthers(t *testing.T) {
+	const cry = "cry: endEvent; signal link1\n"
+	each := func(times int, before string) string {
+		return fmt.Sprintf(cry+"start -> again -> cry\nagain: subProcess; each x =for i in 1..%d return i; sequential\n"+
+			"  begin: startEvent\n  before: %s\n  shout: endEvent; signal s3\n  begin -> before -> shout", times, before)
 	}
+	counted := func(times int, before string) string {
+		return fmt.Sprintf(cry+"zero: scriptTask; script k =0\nadd: scriptTask; script k =k + 1\nbefore: %s\nshout: intermediateThrowEvent; signal s3\n"+
+			"choice: exclusiveGateway\nstart -> zero -> add -> before -> shout -> choice\nchoice -> cry if =k = %d\nchoice -> add by default", before, times)
+	}
+	for name, thrower := range map[string]string{
+		"a multi-instance that pauses":       each(maxPausedSteps+10, longScript),
+		"a multi-instance that is throttled": each(2*maxThrown, "task"),
+		"a loop that pauses":                 counted(maxPausedSteps+10, longScript),
+		"a loop that is throttled":           counted(2*maxThrown, "task"),
+	} {
+		t.Run(name, func(t *testing.T) { require.True(t, waitIsOpenBehind(t, thrower, 1)) })
+	}
+}
+
+// The loop has an exit, which it never takes. No reply gets past a barrier, as when the receivers never come to rest.
+func TestThrowsThatAreNeverConfirmedDoNotFillAnOutbox(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "cry: intermediateThrowEvent; signal s3\nchoice: exclusiveGateway\nstart -> cry -> choice\nchoice -> end if =false\nchoice -> cry by default")
+	key := c.must("r", "k1", start("p", "", nil))
+	home := c.home(key)
+	held := 0
+	for thrown := 0; thrown < maxUnconfirmed+8*maxThrown; {
+		held = 0
+		for _, m := range home.outbox() {
+			if !m.BroadcastRequest.Confirmed {
+				thrown++
+			} else if m.BarrierInstance != 0 {
+				held++
+				continue
+			}
+			c.commit(home, c.deliver(m))
+		}
+		c.now += second
+		c.commit(home, work(512, 512, 256))
+	}
+	require.InDelta(t, maxUnconfirmed, held, 2*maxThrown)
+}
+
+func TestARequestFollowsEveryThrownSignal(t *testing.T) {
+	isOpen := waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> cry", maxDepth+1)
+	knownissue.Expect(t, "thrown-signal-chain", func(t testing.TB) { require.True(t, isOpen) })
 }
 
 func TestTheChildrenOfAnInterruptedCallTakeNoLaterMessage(t *testing.T) {

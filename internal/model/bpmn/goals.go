@@ -89,6 +89,7 @@ func markGoals(p *Process) {
 		}
 	}
 	markEnders(p, effects)
+	p.ThrowsForEver = p.Leads&ToThrow != 0 && throwsForEver(p)
 }
 
 // callTerminations returns the moments that may terminate a call on another path.

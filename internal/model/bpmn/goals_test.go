@@ -30,3 +30,24 @@ func TestAChildEndsOnlyTheWaitsThatCanRunBesideIt(t *testing.T) {
 		require.Equal(t, want, marks(t, bpmntest.Sketch("p", sketch), func(e *Element) bool { return e.EndedBy != 0 }), sketch)
 	}
 }
+
+func TestOnlyALoopWithNoWaitAndNoExitThrowsForEver(t *testing.T) {
+	const cry = "cry: intermediateThrowEvent; signal s\n"
+	const each = "each: subProcess; each x =[1,2]\n  begin: startEvent\n  shout: endEvent; signal s\n"
+	for sketch, want := range map[string]bool{
+		cry + "start -> cry -> cry":                                                                                true,
+		cry + "merge: exclusiveGateway\nstart -> merge -> cry -> merge":                                            true,
+		cry + "fork: parallelGateway\nspin: task\nstart -> spin -> fork -> spin\nfork -> cry":                      true,
+		each + "  begin -> shout\nstart -> each -> each":                                                           true,
+		each + "  begin -> shout\nstart -> each":                                                                   false,
+		each + "  work: serviceTask; job w\n  begin -> work -> shout\nstart -> each -> each":                       false,
+		cry + "work: serviceTask; job w\nstart -> cry -> work -> cry":                                              false,
+		cry + "spin: task\nstart -> cry -> spin -> spin":                                                           false,
+		cry + "choice: exclusiveGateway\nstart -> cry -> choice\nchoice -> end if =done\nchoice -> cry by default": false,
+		cry + "choice: exclusiveGateway\nstart -> cry -> choice\nchoice -> cry if =more\nchoice -> end by default": false,
+	} {
+		processes, err := Parse("m.bpmn", bpmntest.Sketch("p", sketch))
+		require.NoError(t, err, sketch)
+		require.Equal(t, want, processes[0].ThrowsForEver, sketch)
+	}
+}

@@ -32,6 +32,8 @@ type Process struct {
 	Leads Goals
 	// TimersMayThrowSignals says that a timer of the process, or of one that it calls, may lead to a signal throw event.
 	TimersMayThrowSignals bool
+	// ThrowsForEver says that it has a loop with no wait and no exit, which leads to a signal throw event.
+	ThrowsForEver bool
 	// Watched has the names of the variables that its conditional events depend on.
 	Watched map[string]bool
 	Excerpt Excerpt
