@@ -11,18 +11,26 @@ A paused instance's throws are followed, after any number of pauses. A parent go
 A paused instance was still given up after 64 steps that threw, or at its first pause for throttling, in case it was an endless loop. That also hit a multi-instance with a few hundred throws.
 Now the model decides (`internal/model/bpmn/endless_throws.go`). The bound applies to a process with a loop of throws that has no wait and no exit. Any other run of work is followed to its end.
 
-**Still open.** A chain is followed for six signals. The old bound on a paused instance holds in a process that throws for ever, and once 4,096 of an instance's throws are unconfirmed, because receivers that never come to rest would fill its outbox. A message with no time to live can still miss a wait that lies behind those.
+A chain was given up after six signals, for the same reason. Now its names travel with it, and after the sixth link it is given up only where a name comes up again. So a chain of different names is followed, and an endless one for about one turn.
+
+**Still open.** Signals that go round in a circle are given up although the circle may end, and any chain is after 64 links, because names can be computed. Chains that meet in a busy instance count as the longer one.
+The old bound on a paused instance holds in a process that throws for ever, and once 4,096 of an instance's throws are unconfirmed, because receivers that never come to rest would fill its outbox. A message with no time to live can still miss a wait that lies behind those.
 
 Following signals without a bound was tried, with wider names for the barriers. A chain of 20 was then safe. But each link waits for the next, so a signal that starts its own thrower
 left one more envelope in an outbox for every link: 403 after 402 links, and none was ever released. Each also keeps its signal from being deleted. So one model could fill a shard, against P10, and the change was withdrawn.
-A higher bound only moves the edge. No engine can tell an endless chain from a long one, so a full fix must leave such requests unknown, and must find the end of a chain without keeping its links. That needs another protocol, and was not built.
+A higher bound for circles only moves the edge, and a circle that branches would hold exponentially many links. A bound on time would acknowledge too soon whenever a shard is down for longer.
+No engine can tell an endless circle from a long one, so a full fix must leave such requests unknown. To answer a repeat, it must find the end of a chain without keeping its links. That needs another protocol, and was not built.
 
-**Test.** `TestARequestWaitsForWhatItsThrownSignalLeadsTo`, `TestARequestFollowsAThrowAfterAnyNumberOfPauses`, `TestARequestFollowsAThrowAfterManyOthers`, `TestThrowsThatAreNeverConfirmedDoNotFillAnOutbox`, `TestARequestWaitsForTheSignalOfASuccessorThatHasEnded` and `FuzzPlacementChangesNoHistory` in `internal/shard` fail without the fix, and `TestEveryStartIsAcknowledged` has the endless models.
+**Test.** `TestARequestWaitsForWhatItsThrownSignalLeadsTo`, `TestARequestFollowsAThrowAfterAnyNumberOfPauses`, `TestARequestFollowsAThrowAfterManyOthers`, `TestThrowsThatAreNeverConfirmedDoNotFillAnOutbox`, `TestARequestFollowsALongChainOfAnyKindOfLink`, `TestARequestWaitsForTheSignalOfASuccessorThatHasEnded` and `FuzzPlacementChangesNoHistory` in `internal/shard` fail without the fix, and `TestEveryStartIsAcknowledged` and `TestAnEndlessChainHoldsNeitherItsStartNorAnyEnvelope` have the endless models.
 `TestARequestFollowsEveryThrownSignal` shows what is left, and is expected to fail.
+On three nodes, a message behind 41 signals, or behind 300 or 1,000 throws of a multi-instance, expired in six tries of six before, and in none afterwards.
+Beside endless circles, one of which branched, other timers were at most 0.3 s late over 90 s, and memory and disk grew about as they had before.
 
-**Cost.** Each link adds about five commits to the acknowledgement. Envelopes, signals and the barriers' rows have new fields.
+**Cost.** Each link adds about five commits to the acknowledgement. Envelopes, signals and the barriers' rows have new fields, with eight bytes for each link.
+On three nodes, a start that led to 41 signals took 0.4 s. One with 1,000 throws of one name took 5.4 s, and one with 6,000 was unknown until a repeat after 35 s, because its thrower was throttled.
 A request into an endless loop whose exit leads to a throw [stays unknown](2027-01-02-bug-endless-work-holds-reply.md), as it does if the exit leads to a wait.
 So does one into a loop of throws that has an exit and never takes it, which used to be acknowledged.
 
 **Review.** A second person checked the part about pauses. Its test fails without it. Starts are still answered for endless loops that pause between their throws, spin beside them, or spin after one.
 An endless loop whose own instance catches each of its throws [leaves its start unknown](2027-01-02-bug-endless-work-holds-reply.md), because each catch begins the count again. It did so before this change too.
+Nobody else has yet attacked the rules about loops that can end and about names.

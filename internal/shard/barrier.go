@@ -75,11 +75,14 @@ type ackBarriers struct {
 // key has this bit.
 const forCaller = 1 << 63
 
-// HasBarrier reports whether a Result.Barrier still stands. It is for use between commits.
-func (s *Shard) HasBarrier(key uint64) bool {
+// HasBarrier reports whether a Result.Barrier still stands for a request, or at any depth. It is for use between commits.
+func (s *Shard) HasBarrier(key uint64) bool { return s.HasBarrierAt(key, 0) }
+
+// HasBarrierAt is HasBarrier for a Result.Depth.
+func (s *Shard) HasBarrierAt(key uint64, depth uint32) bool {
 	defer s.instances.cache.release()
 	if i := s.instances.get(instanceOfBarrier(key)); i != nil {
-		return s.barriers.stands(i, key)
+		return s.barriers.stands(i, key, depth)
 	}
 	if key != instanceOfBarrier(key) {
 		return false
@@ -152,15 +155,15 @@ func (ab *ackBarriers) keySince(mark barrierMark, i *instance) uint64 {
 	if i == nil || i.Version > mark.version && ab.raised == mark.raised && !ab.isBusy(i) {
 		return 0
 	}
-	return ab.await(i.Key, ab.cause.depth)
+	return ab.await(i.Key, ab.cause.chain)
 }
 
 // blocks reports whether an instance's barrier stands for a request. i may be nil.
-func (ab *ackBarriers) blocks(i *instance) bool { return i != nil && ab.stands(i, i.Key) }
+func (ab *ackBarriers) blocks(i *instance) bool { return i != nil && ab.stands(i, i.Key, 0) }
 
-// stands reports whether the barrier of some name stands in its instance, which may be nil. The answer is right only
+// stands reports whether the barrier of some name stands at some depth in its instance, which may be nil. The answer is right only
 // while no local envelope is waiting to be received.
-func (ab *ackBarriers) stands(i *instance, name uint64) bool {
+func (ab *ackBarriers) stands(i *instance, name uint64, depth uint32) bool {
 	if i == nil {
 		return false
 	}
@@ -168,7 +171,7 @@ func (ab *ackBarriers) stands(i *instance, name uint64) bool {
 	if name == cancellationsOf(i.Key) {
 		return row.cancellations > 0
 	}
-	return row.blocks(name) || ab.isBusy(i)
+	return row.blocks(name, depth) || ab.isBusy(i)
 }
 
 // hasEnvelopes reports whether any unconfirmed envelope names a key as its barrier.
@@ -181,7 +184,7 @@ func (ab *ackBarriers) hasEnvelopes(key uint64) bool {
 func (ab *ackBarriers) movesOthers(instance uint64) bool {
 	row := ab.load(instance)
 	row.waits = 0
-	return row.blocks(instance | forCaller)
+	return row.blocks(instance|forCaller, 0)
 }
 
 // countEnvelope records that an envelope has entered or left the outbox, if a barrier depends on it.
@@ -236,9 +239,9 @@ func (ab *ackBarriers) reviewInstance(key uint64) {
 	stored := ab.load(key)
 	row := stored
 	busy := i != nil && ab.isBusy(i)
-	hasEnded := func(name uint64) bool { return i == nil || !busy && !row.blocks(name) }
-	if hasEnded(key) {
-		row.deepest = 0
+	hasEnded := func(name uint64, depth uint32) bool { return i == nil || !busy && !row.blocks(name, depth) }
+	if hasEnded(key, 0) {
+		row.deepest = chain{}
 		row.barrierRounds = barrierRounds{}
 	} else {
 		ab.nextRound(&row, i, busy)
@@ -256,19 +259,15 @@ func (ab *ackBarriers) reviewInstance(key uint64) {
 			ab.effects.Released = append(ab.effects.Released, name)
 		}
 	}
-	for depth := range uint32(stored.deepest) + 1 {
-		name := barrierName(key, depth)
-		announce(name, hasEnded(name))
-		if i == nil || i.Caller.Instance != 0 {
-			announce(name|forCaller, hasEnded(name|forCaller))
-		}
-	}
+	// A barrier that has ended at any depth has ended at the greatest.
+	announce(key, hasEnded(key, stored.deepest.depth))
 	if i == nil || i.Caller.Instance != 0 {
+		announce(key|forCaller, hasEnded(key|forCaller, stored.deepest.depth))
 		announce(cancellationsOf(key), i == nil || row.cancellations == 0)
 	}
-	if roundEnded || hasEnded(barrierName(key, maxDepth)) { // Otherwise it stands at every depth.
+	if roundEnded || hasEnded(key, maxDepth) { // Otherwise it stands at every depth.
 		ab.fanouts.onBarrierEnded(key, func(b blockedFanout) bool {
-			return row.hasPassed(b.since) || hasEnded(barrierName(key, b.Signal.Depth))
+			return row.hasPassed(b.since) || hasEnded(key, b.Signal.Depth)
 		})
 	}
 }

@@ -1,6 +1,10 @@
 package shard
 
 import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -22,11 +26,17 @@ import (
 //  2. An instance counts its unconfirmed envelopes by depth, and so has a barrier for each depth.
 //  3. A step that goes on with earlier work, such as that after a pause, cannot tell whose work that is. It takes the
 //     greatest depth at which anything waits for the instance, so that all of them see its envelopes.
-//  4. Nothing waits for a signal that is deeper than maxDepth, or that a timer has led to.
+//  4. Each link of a chain waits for the next, so an endless chain must be given up, or its envelopes would fill the
+//     outboxes. Such a chain comes back to a name that it has had. So the names travel with the depth, and nothing
+//     waits for a signal that repeats one of them and is deeper than maxRepeatDepth.
+//  5. Nor does anything wait for a signal that is deeper than maxDepth, or that a timer has led to.
 
 const (
-	// maxDepth is the longest chain of thrown signals that a request waits for. A barrier's name has room for no more.
-	maxDepth = 6
+	// maxRepeatDepth is how many thrown signals in a chain a request waits for, whatever their names. A circle of signals
+	// can branch, so the links that are held grow exponentially with it.
+	maxRepeatDepth = 6
+	// maxDepth ends a chain that computes a new name for each link.
+	maxDepth = 64
 	// unfollowed is the depth of the steps and the signals that nothing waits for.
 	unfollowed = maxDepth + 1
 	// maxPausedSteps is for how many steps that throw a paused instance is followed, if its loop has no exit.
@@ -36,17 +46,51 @@ const (
 	maxUnconfirmed = 4096
 )
 
-// barrierName names an instance's barrier for some depth. It is one of the keys in the instance's block.
-func barrierName(instance uint64, depth uint32) uint64 { return instance + uint64(depth) }
+// A chain is the thrown signals that lie between a request and a step.
+type chain struct {
+	depth uint32
+	// names has a hash of each one's name, unless the depth is unfollowed.
+	names string
+}
+
+const nameHashSize = 8
+
+func chainOfEnvelope(m *record.Envelope) chain { return chain{m.BarrierDepth, string(m.BarrierNames)} }
+
+func chainOfBroadcast(b *record.Broadcast) chain { return chain{b.Depth, string(b.ChainNames)} }
+
+func (c chain) writeTo(m *record.Envelope) {
+	m.BarrierDepth = c.depth
+	m.BarrierNames = []byte(c.names)
+}
+
+// extend returns the chain of a signal that is thrown at the end of c.
+func (c chain) extend(name string) chain {
+	hash := string(binary.BigEndian.AppendUint64(nil, xxhash.Sum64String(name)))
+	if c.depth >= maxDepth || c.depth >= maxRepeatDepth && c.has(hash) {
+		return chain{depth: unfollowed}
+	}
+	return chain{c.depth + 1, c.names + hash}
+}
+
+func (c chain) has(hash string) bool {
+	for at := 0; at < len(c.names); at += nameHashSize {
+		if c.names[at:at+nameHashSize] == hash {
+			return true
+		}
+	}
+	return false
+}
 
 // cancellationsOf names the barrier that stands until the children of an instance's closed calls, and theirs, are terminated.
-func cancellationsOf(instance uint64) uint64 { return barrierName(instance, maxDepth+1) }
+// It is the second key in the instance's block.
+func cancellationsOf(instance uint64) uint64 { return instance + 1 }
 
 func instanceOfBarrier(name uint64) uint64 { return keys.Head(name &^ forCaller) }
 
 // A stepCause is what the barriers know about the cause of a step. It is zero for a request.
 type stepCause struct {
-	depth uint32
+	chain
 	// buffered says that the step may take a message which was there before its wait. It then goes on with
 	// the work of the step that opened the wait.
 	buffered bool
@@ -60,7 +104,7 @@ type stepCause struct {
 
 func causeOf(m *record.Envelope) stepCause {
 	return stepCause{
-		depth: m.BarrierDepth, buffered: m.Offer != nil && !m.Offer.NothingOwed,
+		chain: chainOfEnvelope(m), buffered: m.Offer != nil && !m.Offer.NothingOwed,
 		fromCall: m.Child != nil || m.Throw != nil, childStarted: m.Child != nil && !isLast(m.Child),
 	}
 }
@@ -73,49 +117,52 @@ func (ab *ackBarriers) causedBy(cause stepCause, steps func()) {
 	ab.cause = outer
 }
 
-// await notes that something is going to wait for an instance's barrier at some depth, and returns that barrier's name.
-func (ab *ackBarriers) await(instance uint64, depth uint32) uint64 {
-	if depth == 0 {
+// await notes that something is going to wait for an instance's barrier at the depth of a chain, and returns that barrier's name.
+func (ab *ackBarriers) await(instance uint64, at chain) uint64 {
+	if at.depth == 0 {
 		return instance
 	}
-	if row := ab.load(instance); row.deepest < uint64(depth) {
-		row.deepest = uint64(depth)
+	if row := ab.load(instance); row.deepest.depth < at.depth {
+		row.deepest = at
 		ab.save(instance, row)
 		ab.reviews = append(ab.reviews, instance)
 	}
-	return barrierName(instance, depth)
+	return instance
 }
 
-// depthOfStep returns the depth of the step that an instance is making.
-func (ab *ackBarriers) depthOfStep(i *instance) uint32 {
+// chainOfStep returns the chain of the step that an instance is making.
+func (ab *ackBarriers) chainOfStep(i *instance) chain {
 	if !i.unsettled && !ab.cause.buffered {
-		return ab.cause.depth
+		return ab.cause.chain
 	}
 	row := ab.load(i.Key)
-	if ab.cause.depth == unfollowed && 0 < row.pausedSteps && row.pausedSteps < maxPausedSteps {
-		return uint32(row.deepest)
+	if row.deepest.depth > ab.cause.depth || ab.cause.depth == unfollowed && 0 < row.pausedSteps && row.pausedSteps < maxPausedSteps {
+		return row.deepest
 	}
-	return max(ab.cause.depth, uint32(row.deepest))
+	return ab.cause.chain
 }
 
 // attach makes an envelope that moves another instance block the barrier of the instance whose step sends it.
 // An unfollowed step may be the end of a pause that a request is waiting for, so its envelopes count too.
 func (ab *ackBarriers) attach(i *instance, m *record.Envelope) {
-	m.BarrierInstance = i.Key
-	m.BarrierDepth = ab.depthOfStep(i)
-	if m.BarrierDepth == unfollowed {
-		m.BarrierDepth = uint32(ab.load(i.Key).deepest)
+	at := ab.chainOfStep(i)
+	if at.depth == unfollowed {
+		at = ab.load(i.Key).deepest
 	}
+	m.BarrierInstance = i.Key
+	at.writeTo(m)
 }
 
-// attachThrow is like attach for the envelope of a thrown signal, and gives the signal its depth.
+// attachThrow is like attach for the envelope of a thrown signal, and gives the signal its place in a chain.
 func (ab *ackBarriers) attachThrow(i *instance, m *record.Envelope) {
 	i.threw = true
-	depth := ab.depthOfStep(i)
-	m.BroadcastRequest.Depth = min(depth+1, unfollowed)
-	if depth < maxDepth {
+	at := ab.chainOfStep(i)
+	next := at.extend(m.BroadcastRequest.Name)
+	m.BroadcastRequest.Depth = next.depth
+	m.BroadcastRequest.ChainNames = []byte(next.names)
+	if next.depth != unfollowed {
 		m.BarrierInstance = i.Key
-		m.BarrierDepth = depth
+		m.BarrierDepth = at.depth
 	}
 }
 

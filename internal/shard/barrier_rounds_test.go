@@ -29,6 +29,7 @@ type holdingNetwork struct {
 
 type heldReply struct {
 	since uint64
+	depth uint32
 	give  func()
 }
 
@@ -40,7 +41,7 @@ func newHoldingNetwork(c *cluster, seed uint64) *holdingNetwork {
 		}
 		for _, key := range effects.Released {
 			n.held[barrierOn{r, key}] = slices.DeleteFunc(n.held[barrierOn{r, key}], func(h heldReply) bool {
-				released := !r.HasBarrier(key) || r.HasPassedBarrier(key, h.since)
+				released := !r.HasBarrierAt(key, h.depth) || r.HasPassedBarrier(key, h.since)
 				if released {
 					n.later(h.give)
 				}
@@ -80,8 +81,8 @@ func (n *holdingNetwork) request(r *replica, apply func(*replica) Result, answer
 		if result.Provisional || result.Receipt.GetAskAgain() {
 			give = func() { n.request(r, apply, answered) }
 		}
-		if on := (barrierOn{r, result.Barrier}); result.Barrier != 0 && r.HasBarrier(result.Barrier) {
-			n.held[on] = append(n.held[on], heldReply{r.Serial(), give})
+		if on := (barrierOn{r, result.Barrier}); result.Barrier != 0 && r.HasBarrierAt(result.Barrier, result.Depth) {
+			n.held[on] = append(n.held[on], heldReply{r.Serial(), result.Depth, give})
 		} else {
 			n.later(give)
 		}

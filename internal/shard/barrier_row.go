@@ -13,8 +13,8 @@ type barrierRow struct {
 	// waits and cancellations count the unconfirmed updates of message waits and the cancellations of calls. They depend on
 	// nothing that a signal can hold up, and block at every depth.
 	waits, cancellations uint64
-	// deepest is the greatest depth at which anything has waited since the barriers last ended.
-	deepest uint64
+	// deepest is the longest chain at whose depth anything has waited since the barriers last ended.
+	deepest chain
 	// pausedSteps is one if the instance is paused on its way to a throw, and one more for each step that countPausedStep has counted since it last caught up with a result.
 	pausedSteps uint64
 	barrierRounds
@@ -37,9 +37,8 @@ func (row *barrierRow) countOf(m *record.Envelope) *uint64 {
 	}
 }
 
-// blocks reports whether any envelope blocks the barrier of some name.
-func (row *barrierRow) blocks(name uint64) bool {
-	depth := name&^forCaller - instanceOfBarrier(name)
+// blocks reports whether any envelope blocks the barrier of some name at some depth.
+func (row *barrierRow) blocks(name uint64, depth uint32) bool {
 	return row.waits > 0 || row.cancellations > 0 || slices.ContainsFunc(row.byDepth[depth:], func(counts envelopeCounts) bool {
 		return counts.onward > 0 || counts.echoes > 0 && name&forCaller == 0
 	})
@@ -47,34 +46,39 @@ func (row *barrierRow) blocks(name uint64) bool {
 
 func (row *barrierRow) envelopes() uint64 {
 	count := row.waits + row.cancellations
-	for _, counts := range row.byDepth {
+	for _, counts := range &row.byDepth {
 		count += counts.onward + counts.echoes
 	}
 	return count
 }
 
-func (row *barrierRow) fields() [9 + 2*(maxDepth+1)]*uint64 {
-	fields := [9 + 2*(maxDepth+1)]*uint64{
-		&row.waits, &row.cancellations, &row.deepest, &row.pausedSteps, &row.begun, &row.passed, &row.left, &row.workThrough, &row.doneThrough,
-	}
-	for depth := range row.byDepth {
-		fields[9+2*depth] = &row.byDepth[depth].onward
-		fields[10+2*depth] = &row.byDepth[depth].echoes
-	}
-	return fields
+func (row *barrierRow) fields() [8]*uint64 {
+	return [8]*uint64{&row.waits, &row.cancellations, &row.pausedSteps, &row.begun, &row.passed, &row.left, &row.workThrough, &row.doneThrough}
 }
 
 func (ab *ackBarriers) load(instance uint64) (row barrierRow) {
 	stored := ab.rows.Get(annex(instance, annexBarriers))
-	for _, field := range row.fields() {
+	next := func() uint64 {
 		value, size := binary.Uvarint(stored)
-		*field = value
 		stored = stored[size:]
+		return value
+	}
+	for _, field := range row.fields() {
+		*field = next()
+	}
+	row.deepest.depth = uint32(next())
+	size := next()
+	row.deepest.names = string(stored[:size])
+	stored = stored[size:]
+	for len(stored) > 0 {
+		counts := &row.byDepth[next()]
+		counts.onward = next()
+		counts.echoes = next()
 	}
 	return row
 }
 
-// save leaves out the zeros at the end of a row, which load fills in.
+// save leaves out the depths that have no envelopes, and the zeros at the end of a row, which load fills in.
 func (ab *ackBarriers) save(instance uint64, row barrierRow) {
 	key := annex(instance, annexBarriers)
 	if row == (barrierRow{}) {
@@ -82,8 +86,22 @@ func (ab *ackBarriers) save(instance uint64, row barrierRow) {
 		return
 	}
 	ab.encoded = ab.encoded[:0]
+	add := func(value uint64) { ab.encoded = binary.AppendUvarint(ab.encoded, value) }
 	for _, field := range row.fields() {
-		ab.encoded = binary.AppendUvarint(ab.encoded, *field)
+		add(*field)
 	}
-	ab.rows.Put(key, bytes.TrimRight(ab.encoded, "\x00"))
+	add(uint64(row.deepest.depth))
+	add(uint64(len(row.deepest.names)))
+	ab.encoded = append(ab.encoded, row.deepest.names...)
+	for depth, counts := range &row.byDepth {
+		if counts != (envelopeCounts{}) {
+			add(uint64(depth))
+			add(counts.onward)
+			add(counts.echoes)
+		}
+	}
+	if row.deepest.names == "" { // A hash may end in a zero.
+		ab.encoded = bytes.TrimRight(ab.encoded, "\x00")
+	}
+	ab.rows.Put(key, ab.encoded)
 }

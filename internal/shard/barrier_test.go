@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -175,6 +176,7 @@ func TestARequestFollowsAThrowAfterManyOthers(t *testing.T) {
 	for name, thrower := range map[string]string{
 		"a multi-instance that pauses":       each(maxPausedSteps+10, longScript),
 		"a multi-instance that is throttled": each(2*maxThrown, "task"),
+		"one that catches its own throws":    "hear: boundaryEvent; on again; signal s3; non-interrupting\n" + each(2*maxThrown, "task"),
 		"a loop that pauses":                 counted(maxPausedSteps+10, longScript),
 		"a loop that is throttled":           counted(2*maxThrown, "task"),
 	} {
@@ -206,9 +208,96 @@ func TestThrowsThatAreNeverConfirmedDoNotFillAnOutbox(t *testing.T) {
 	require.InDelta(t, maxUnconfirmed, held, 2*maxThrown)
 }
 
+// Each link gets its signal to the next in one of several ways, and the last tells the first.
+func TestARequestFollowsALongChainOfAnyKindOfLink(t *testing.T) {
+	const links = 2 * maxRepeatDepth
+	const hear, cry = "hear: intermediateCatchEvent; signal link%[1]d\n", "cry: endEvent; signal link%[2]d\n"
+	kinds := []string{
+		hear + cry + "start -> hear -> cry",
+		"start: startEvent; signal link%[1]d\n" + cry + "start -> cry",
+		hear + cry + "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\nstart -> hear -> rule -> cry",
+		hear + cry + "long: " + longScript + "\nstart -> hear -> long -> cry",
+		hear + "call: callActivity; call crier%[2]d\nstart -> hear -> call",
+		cry + "call: callActivity; call hearer%[1]d\nstart -> call -> cry",
+		hear + cry + "take: receiveTask; message kept k2\nstart -> hear -> take -> cry",
+	}
+	inManyOrders(t, func(t *testing.T, c *impatientClient) {
+		c.deployDecisions("one: =1")
+		c.deploy("child", "sent: receiveTask; message sent k3\nstart -> sent")
+		c.then("kept", publish("kept", "k2", hour, nil))
+		for n := 1; n < links; n++ {
+			id := fmt.Sprint("relay", n)
+			kind := kinds[c.random.IntN(len(kinds))]
+			c.deploy(fmt.Sprint("hearer", n), fmt.Sprintf(hear+"start -> hear", n))
+			c.deploy(fmt.Sprint("crier", n+1), fmt.Sprintf(cry+"start -> cry", n, n+1))
+			c.deploy(id, fmt.Sprintf(kind, n, n+1))
+			if !strings.HasPrefix(kind, "start:") {
+				c.then(id, start(id, "", nil))
+			}
+		}
+		c.deploy("p", fmt.Sprintf(hear+cry+"paid: receiveTask; message paid k2\ncall: callActivity; call child\nstart -> paid -> cry\nstart -> hear -> call", links, 1))
+		c.then("r", start("p", "", nil))
+		c.repeats = true
+		c.then("paid", publish("paid", "k2", 0, nil))
+		sent := c.then("sent", publish("sent", "k3", 0, nil))
+		require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(sent).State)
+	})
+}
+
+// Each of these chains goes on for ever, and only its beginning is followed.
+func TestAnEndlessChainHoldsNeitherItsStartNorAnyEnvelope(t *testing.T) {
+	const ring, cry = 10, "cry: endEvent; signal link%[2]d\n"
+	for name, link := range map[string]string{
+		"directly":         cry + "start -> cry",
+		"after a decision": cry + "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\nstart -> rule -> cry",
+		"in a child":       "call: callActivity; call crier%[2]d\nstart -> call",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deployDecisions("one: =1")
+			for n := range ring {
+				c.deploy(fmt.Sprint("crier", n), fmt.Sprintf(cry+"start -> cry", 0, n))
+				c.deploy(fmt.Sprint("relay", n), fmt.Sprintf("start: startEvent; signal link%[1]d\n"+link, n, (n+1)%ring))
+			}
+			var deepest uint32
+			network := newHoldingNetwork(c, 1)
+			carry := c.committed
+			c.committed = func(r *replica, e entry, results []Result, effects *Effects) {
+				for _, m := range effects.Envelopes {
+					deepest = max(deepest, m.BarrierDepth)
+				}
+				carry(r, e, results, effects)
+			}
+			require.True(t, network.acknowledgedWithin(2000, "r", start("crier0", "", nil)))
+			network.advance(10_000)
+			require.LessOrEqual(t, deepest, uint32(ring))
+			envelopes := 0
+			for _, r := range c.shards {
+				envelopes += len(r.outbox())
+			}
+			require.Positive(t, envelopes, "the chain goes on")
+			require.Less(t, envelopes, 10*ring)
+		})
+	}
+}
+
 func TestARequestFollowsEveryThrownSignal(t *testing.T) {
-	isOpen := waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> cry", maxDepth+1)
-	knownissue.Expect(t, "thrown-signal-chain", func(t testing.TB) { require.True(t, isOpen) })
+	const cry = "cry: endEvent; signal link1\n"
+	// The thrower's signal starts it again some times, before it goes on.
+	inCircles := func(times int) string {
+		return fmt.Sprintf(cry+"start: startEvent\nhear: startEvent; signal s3\n"+
+			"again: endEvent; signal s3; input n =n + 1\nfirst: endEvent; signal s3; input n =1\nchoice: exclusiveGateway\n"+
+			"start -> first\nhear -> choice\nchoice -> cry if =n = %d\nchoice -> again by default", times)
+	}
+	require.True(t, waitIsOpenBehind(t, inCircles(maxRepeatDepth), 1))
+	for name, isOpen := range map[string]bool{
+		"in a very long chain": waitIsOpenBehind(t, cry+"start -> cry", maxDepth+1),
+		"in a circle":          waitIsOpenBehind(t, inCircles(maxRepeatDepth+1), 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.Expect(t, "thrown-signal-chain", func(t testing.TB) { require.True(t, isOpen) })
+		})
+	}
 }
 
 func TestTheChildrenOfAnInterruptedCallTakeNoLaterMessage(t *testing.T) {

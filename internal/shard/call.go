@@ -175,7 +175,7 @@ func (ct *callTable) barrierOfCall(m *record.Envelope, child uint64) uint64 {
 	case terminatesChild(m):
 		return cancellationsOf(child)
 	default:
-		return ct.barriers.await(child, m.BarrierDepth) | forCaller
+		return ct.barriers.await(child, chainOfEnvelope(m)) | forCaller
 	}
 }
 
@@ -296,7 +296,7 @@ func (ct *callTable) onChildUpdate(update *record.ChildUpdate) {
 func (ct *callTable) followEndedChild(call *record.Envelope) {
 	m := ct.callEnvelope(&record.Call{Caller: call.Call.Caller, Cancelled: true, Ended: true})
 	m.BarrierInstance = call.BarrierInstance
-	m.BarrierDepth = call.BarrierDepth
+	chainOfEnvelope(call).writeTo(m)
 	m.BarrierSince = call.BarrierSince
 	ct.outbox.persist(m)
 }

@@ -71,7 +71,7 @@ func (ct *callTable) answerThrow(m *record.Envelope) Result {
 	case !t.Echo && waitsForChild(ct.pendingCall(t.To)):
 		return Result{Receipt: &record.Receipt{Early: true}}
 	default:
-		return Result{Barrier: ct.barriers.await(t.To.Instance, m.BarrierDepth)}
+		return Result{Barrier: ct.barriers.await(t.To.Instance, chainOfEnvelope(m))}
 	}
 }
 
@@ -88,7 +88,7 @@ func (ct *callTable) echo(m *record.Envelope) {
 		t = &record.Throw{Thrower: update.Child, From: update.Child, To: update.Caller}
 	}
 	ct.outbox.send(&record.Envelope{
-		Slot: m.Slot, BarrierInstance: m.BarrierInstance, BarrierDepth: m.BarrierDepth, BarrierSince: m.BarrierSince,
+		Slot: m.Slot, BarrierInstance: m.BarrierInstance, BarrierDepth: m.BarrierDepth, BarrierNames: m.BarrierNames, BarrierSince: m.BarrierSince,
 		Throw: &record.Throw{Thrower: t.Thrower, Wait: t.Wait, From: t.From, To: t.To, Echo: true},
 	})
 }

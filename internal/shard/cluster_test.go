@@ -286,7 +286,7 @@ func (c *cluster) deliver(m *record.Envelope) *record.Command {
 }
 
 func (r *replica) confirmation(m *record.Envelope, result Result) *record.Command {
-	if result.Code == api.Code_RESOURCE_EXHAUSTED || result.Provisional || result.Receipt.GetAskAgain() || result.Barrier != 0 && r.HasBarrier(result.Barrier) {
+	if result.Code == api.Code_RESOURCE_EXHAUSTED || result.Provisional || result.Receipt.GetAskAgain() || result.Barrier != 0 && r.HasBarrierAt(result.Barrier, result.Depth) {
 		return nil
 	}
 	return &record.Command{Confirmations: []*record.Confirmation{Confirmation(m, result.Receipt)}}

@@ -30,6 +30,9 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 		return putOff
 	}
 	ib.barriers.causedBy(causeOf(m), func() { result = ib.passOn(m, cmd) })
+	if m.BroadcastRequest == nil { // That waits at the depth of its signal.
+		result.Depth = m.BarrierDepth
+	}
 	return result
 }
 

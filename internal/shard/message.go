@@ -497,11 +497,11 @@ func (mb *mailboxTable) onStartedInstanceEnded(m *record.Envelope) Result {
 	case m.BarrierInstance == 0:
 		return Result{}
 	case v.Successor != 0:
-		return Result{Barrier: mb.barriers.await(v.Successor, m.BarrierDepth)}
+		return Result{Barrier: mb.barriers.await(v.Successor, chainOfEnvelope(m))}
 	case consumer.Started == 0: // A start may yet follow the answer to an offer.
 		return askAgainIfOwing(consumer)
 	default:
-		return Result{Barrier: mb.barriers.await(consumer.Started, m.BarrierDepth)}
+		return Result{Barrier: mb.barriers.await(consumer.Started, chainOfEnvelope(m))}
 	}
 }
 

@@ -183,7 +183,7 @@ func (ob *outbox) isStillHeld(h heldEnvelope) bool {
 		return ob.mailboxes.isUnanswered(h.envelope)
 	}
 	i := ob.instances.get(instanceOfBarrier(h.result.Barrier))
-	return i == nil || ob.barriers.stands(i, h.result.Barrier)
+	return i == nil || ob.barriers.stands(i, h.result.Barrier, h.result.Depth)
 }
 
 // Confirmation returns what the sender of an envelope is to log once the receiver has committed it.

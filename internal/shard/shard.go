@@ -82,6 +82,8 @@ type Result struct {
 	// Barrier, if set, is a key that must appear in Effects.Released before the
 	// result may be passed on.
 	Barrier uint64
+	// Depth is the depth at which the reply waits for that barrier. It is zero for a request.
+	Depth uint32
 	// ListsTakers says that the reply is to carry what Shard.Takers returns for Key when the barrier has ended.
 	ListsTakers bool
 	// Provisional says that the command is to be repeated, because another barrier may follow this one or
@@ -321,7 +323,7 @@ func (s *Shard) work(batch *record.Work) (result Result) {
 func (s *Shard) runTimersAndDeliveries(batch *record.Work) {
 	s.inSlice(int(cmp.Or(batch.Slice, int64(Budget.Work))), func() {
 		// No request waits for a timer.
-		s.barriers.causedBy(stepCause{depth: unfollowed}, func() { s.timers.runBatch(batch) })
+		s.barriers.causedBy(stepCause{chain: chain{depth: unfollowed}}, func() { s.timers.runBatch(batch) })
 		s.fanouts.runBatch(int(batch.Deliveries))
 	})
 }

@@ -137,7 +137,7 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 		}
 	}
 	key := sd.newKey(slot)
-	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: sd.meta.Now, Depth: op.Depth, Repeatable: op.Thrower != 0, StartsDue: cmd.GetPostponeStarts()}
+	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: sd.meta.Now, Depth: op.Depth, ChainNames: op.ChainNames, Repeatable: op.Thrower != 0, StartsDue: cmd.GetPostponeStarts()}
 	b.AfterLoss = sd.latestLoss()
 	sd.charge(b, directory)
 	for _, interest := range directory {
@@ -148,7 +148,7 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 	}
 	b.Shards = uint32(len(b.Delivering))
 	divide(b, sd.Slots.First) // After a split too, this shard must get its own envelope before the starts.
-	sd.sendToSpans(b, &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint, Costly: b.Charged, Depth: b.Depth}, keys.Range{Last: keys.Slots - 1})
+	sd.sendToSpans(b, &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint, Costly: b.Charged, Depth: b.Depth, ChainNames: b.ChainNames}, keys.Range{Last: keys.Slots - 1})
 	sd.rows.Insert(signalIDKey(op.Name, id), sd.encode(&record.Answer{Key: key, Fingerprint: op.Fingerprint}))
 	sd.saveBroadcast(key, b)
 	if len(definitions) > 0 {
@@ -174,8 +174,8 @@ func (sd *signalDirectory) broadcastResult(key uint64, b *record.Broadcast) Resu
 		return Result{Key: key, Barrier: key, Provisional: true}
 	}
 	for _, started := range b.Started {
-		if sd.barriers.stands(sd.instances.get(started), barrierName(started, b.Depth)) {
-			return Result{Key: key, Barrier: sd.barriers.await(started, b.Depth), Provisional: true}
+		if sd.barriers.stands(sd.instances.get(started), started, b.Depth) {
+			return Result{Key: key, Barrier: sd.barriers.await(started, chainOfBroadcast(b)), Depth: b.Depth, Provisional: true}
 		}
 	}
 	return Result{Key: key}
@@ -194,7 +194,7 @@ func (sd *signalDirectory) askAboutSplitOff(key uint64, b *record.Broadcast) boo
 		for _, started := range b.Started {
 			if isSplitOff(started) {
 				sd.outbox.send(&record.Envelope{
-					Slot: keys.Slot(started), BarrierInstance: key, BarrierDepth: b.Depth,
+					Slot: keys.Slot(started), BarrierInstance: key, BarrierDepth: b.Depth, BarrierNames: b.ChainNames,
 					Throw: &record.Throw{Thrower: started, From: key, To: &record.Caller{Instance: started}, Echo: true},
 				})
 			}

@@ -359,7 +359,7 @@ func (sf *signalFanouts) deliverSignal(f *fanout, i *instance, w *process.Wait, 
 	sf.rows.Put(signalSubscriptionKey(i.Key, w), subscriptionValue(i.Instance, f.Serial))
 	mark := sf.barriers.mark(i)
 	postponed := false
-	sf.barriers.causedBy(stepCause{depth: f.Signal.Depth}, func() {
+	sf.barriers.causedBy(stepCause{chain: chain{f.Signal.Depth, string(f.Signal.ChainNames)}}, func() {
 		sf.stepAfterEvent(i.Instance, (sf.microseconds()-f.BegunAt)/millisecond, func(brief bool) {
 			postponed = brief
 			cause.Brief = cause.Brief || brief

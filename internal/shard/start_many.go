@@ -96,11 +96,11 @@ func (sd *signalDirectory) runSignalStarts(key uint64, b *record.Broadcast) *rec
 	for len(b.Unstarted) > 0 && sd.mayStartMore() {
 		definition := b.Unstarted[0]
 		i := sd.instances.blank(sd.starts.anySlot(), sd.models.process(definition))
-		sd.barriers.causedBy(stepCause{depth: b.Depth}, func() {
+		sd.barriers.causedBy(stepCause{chain: chainOfBroadcast(b)}, func() {
 			sd.starts.createWithoutRequest(i, sd.runner.StartBySignal(i.Instance, definition, cause, key, b.Name, b.StartVariables))
 		})
 		if b.Depth != unfollowed {
-			sd.barriers.await(i.Key, b.Depth)
+			sd.barriers.await(i.Key, chainOfBroadcast(b))
 		}
 		b.Unstarted = b.Unstarted[1:]
 		b.Started = append(b.Started, i.Key)

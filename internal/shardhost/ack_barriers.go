@@ -2,6 +2,7 @@ package shardhost
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/raft/replica"
@@ -36,6 +37,8 @@ type heldReply struct {
 	since time.Duration
 	// serial is that of the shard when the reply began to wait.
 	serial uint64
+	// depth is the shard.Result.Depth.
+	depth uint32
 }
 
 func (b *ackBarriers) hold(key uint64, h heldReply) {
@@ -63,6 +66,22 @@ func (b *ackBarriers) releasePassed(key uint64, hasPassed func(key, serial uint6
 	}
 	b.held[key] = held
 	if len(held) == 0 {
+		delete(b.held, key)
+	}
+}
+
+// releaseDeeper sends the replies that wait at a depth at which a key's barrier has ended, although it stands for requests.
+func (b *ackBarriers) releaseDeeper(key uint64, standsAt func(key uint64, depth uint32) bool) {
+	var stands uint32 // It stands at this depth, and so at all that are less.
+	b.held[key] = slices.DeleteFunc(b.held[key], func(h heldReply) bool {
+		if h.depth <= stands || standsAt(key, h.depth) {
+			stands = max(stands, h.depth)
+			return false
+		}
+		h.reply(h.with)
+		return true
+	})
+	if len(b.held[key]) == 0 {
 		delete(b.held, key)
 	}
 }

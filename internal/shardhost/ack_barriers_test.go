@@ -58,3 +58,16 @@ func TestRepliesPassABarrierThatLaterRequestsKeepUp(t *testing.T) {
 		require.Equal(t, api.Code_OK, reply.Response.Code)
 	}
 }
+
+func TestRepliesPassABarrierAtTheDepthsAtWhichItHasEnded(t *testing.T) {
+	const key = 8
+	barriers := ackBarriers{held: map[uint64][]heldReply{}}
+	var released []uint32
+	for _, depth := range []uint32{0, 9, 3, 20, 8} {
+		barriers.hold(key, heldReply{reply: func(*wire.Reply) { released = append(released, depth) }, depth: depth})
+	}
+	barriers.releaseDeeper(key, func(_ uint64, depth uint32) bool { return depth <= 8 })
+	require.Equal(t, []uint32{9, 20}, released)
+	barriers.release(key)
+	require.Equal(t, []uint32{9, 20, 0, 3, 8}, released)
+}

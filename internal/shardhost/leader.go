@@ -131,13 +131,13 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 			// The command ran out of its budget of writes. Its repeat may write as much again, so the reply is delayed
 			// to let checkpoints catch up.
 			l.loop.After(tick, func() { reply(replyTo(r)) })
-		case r.Barrier == 0 || !l.shard.HasBarrier(r.Barrier):
+		case r.Barrier == 0 || !l.shard.HasBarrierAt(r.Barrier, r.Depth):
 			// A barrier can be raised and released within one commit.
 			reply(replyTo(r))
 		case r.SkipBarrierWait:
 			reply(replyTo(shard.Result{Receipt: &record.Receipt{AskAgain: true}}))
 		default:
-			l.barriers.hold(r.Barrier, heldReply{reply, replyTo(r), l.Runtime.Now(), l.shard.Serial()})
+			l.barriers.hold(r.Barrier, heldReply{reply, replyTo(r), l.Runtime.Now(), l.shard.Serial(), r.Depth})
 			held++
 		}
 	}
@@ -147,6 +147,7 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 		case !l.barriers.holds(key):
 		case l.shard.HasBarrier(key):
 			l.barriers.releasePassed(key, l.shard.HasPassedBarrier)
+			l.barriers.releaseDeeper(key, l.shard.HasBarrierAt)
 		default:
 			l.barriers.release(key)
 		}

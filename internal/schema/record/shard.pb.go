@@ -1527,7 +1527,9 @@ type Envelope struct {
 	// With barrier_instance: how many thrown signals lie between a request and this envelope.
 	BarrierDepth uint32 `protobuf:"varint,36,opt,name=barrier_depth,json=barrierDepth,proto3" json:"barrier_depth,omitempty"`
 	// With barrier_instance: its own serial, or that of an earlier envelope whose work it continues.
-	BarrierSince  uint64 `protobuf:"varint,37,opt,name=barrier_since,json=barrierSince,proto3" json:"barrier_since,omitempty"`
+	BarrierSince uint64 `protobuf:"varint,37,opt,name=barrier_since,json=barrierSince,proto3" json:"barrier_since,omitempty"`
+	// The names of the signals that barrier_depth counts, as in BroadcastRequest.
+	BarrierNames  []byte `protobuf:"bytes,38,opt,name=barrier_names,json=barrierNames,proto3" json:"barrier_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1721,6 +1723,13 @@ func (x *Envelope) GetBarrierSince() uint64 {
 		return x.BarrierSince
 	}
 	return 0
+}
+
+func (x *Envelope) GetBarrierNames() []byte {
+	if x != nil {
+		return x.BarrierNames
+	}
+	return nil
 }
 
 // Binding is how a model names another resource.
@@ -3593,7 +3602,8 @@ type Signal struct {
 	// Earlier signals of the name took some time to deliver, so this one gets no first batch.
 	Costly bool `protobuf:"varint,5,opt,name=costly,proto3" json:"costly,omitempty"`
 	// As in BroadcastRequest.
-	Depth uint32 `protobuf:"varint,6,opt,name=depth,proto3" json:"depth,omitempty"`
+	Depth      uint32 `protobuf:"varint,6,opt,name=depth,proto3" json:"depth,omitempty"`
+	ChainNames []byte `protobuf:"bytes,8,opt,name=chain_names,json=chainNames,proto3" json:"chain_names,omitempty"`
 	// It is not to be delivered, and only asks for the FanoutResult again, which a loss may have taken.
 	Reminder      bool `protobuf:"varint,7,opt,name=reminder,proto3" json:"reminder,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3672,6 +3682,13 @@ func (x *Signal) GetDepth() uint32 {
 	return 0
 }
 
+func (x *Signal) GetChainNames() []byte {
+	if x != nil {
+		return x.ChainNames
+	}
+	return nil
+}
+
 func (x *Signal) GetReminder() bool {
 	if x != nil {
 		return x.Reminder
@@ -3691,7 +3708,9 @@ type BroadcastRequest struct {
 	Thrower   uint64 `protobuf:"fixed64,5,opt,name=thrower,proto3" json:"thrower,omitempty"`
 	Confirmed bool   `protobuf:"varint,6,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// Its place in a chain of thrown signals, or zero if a client sent it.
-	Depth         uint32 `protobuf:"varint,7,opt,name=depth,proto3" json:"depth,omitempty"`
+	Depth uint32 `protobuf:"varint,7,opt,name=depth,proto3" json:"depth,omitempty"`
+	// If anything waits for it: a hash of each name in that chain, its own included.
+	ChainNames    []byte `protobuf:"bytes,8,opt,name=chain_names,json=chainNames,proto3" json:"chain_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3773,6 +3792,13 @@ func (x *BroadcastRequest) GetDepth() uint32 {
 		return x.Depth
 	}
 	return 0
+}
+
+func (x *BroadcastRequest) GetChainNames() []byte {
+	if x != nil {
+		return x.ChainNames
+	}
+	return nil
 }
 
 // SeenSignal is a shard's record of having received a signal.
@@ -5903,7 +5929,8 @@ type Broadcast struct {
 	// The instances that it started.
 	Started []uint64 `protobuf:"fixed64,30,rep,packed,name=started,proto3" json:"started,omitempty"`
 	// As in BroadcastRequest.
-	Depth uint32 `protobuf:"varint,34,opt,name=depth,proto3" json:"depth,omitempty"`
+	Depth      uint32 `protobuf:"varint,34,opt,name=depth,proto3" json:"depth,omitempty"`
+	ChainNames []byte `protobuf:"bytes,37,opt,name=chain_names,json=chainNames,proto3" json:"chain_names,omitempty"`
 	// Meta.width as it was when the shard last asked about the started instances that a split had taken away.
 	AskedAtWidth uint32 `protobuf:"varint,36,opt,name=asked_at_width,json=askedAtWidth,proto3" json:"asked_at_width,omitempty"`
 	// LossRepair.latest as it was when the signal was last sent.
@@ -6023,6 +6050,13 @@ func (x *Broadcast) GetDepth() uint32 {
 		return x.Depth
 	}
 	return 0
+}
+
+func (x *Broadcast) GetChainNames() []byte {
+	if x != nil {
+		return x.ChainNames
+	}
+	return nil
 }
 
 func (x *Broadcast) GetAskedAtWidth() uint32 {
@@ -6821,7 +6855,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\"K\n" +
 	"\bSettings\x12!\n" +
 	"\fdedup_window\x18\x01 \x01(\x03R\vdedupWindow\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\xa2\t\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\xc7\t\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tlast_slot\x18F \x01(\rR\blastSlot\x12\x16\n" +
@@ -6846,7 +6880,8 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x10barrier_instance\x18\" \x01(\x06R\x0fbarrierInstance\x12#\n" +
 	"\rbarrier_paths\x18# \x01(\rR\fbarrierPaths\x12#\n" +
 	"\rbarrier_depth\x18$ \x01(\rR\fbarrierDepth\x12#\n" +
-	"\rbarrier_since\x18% \x01(\x04R\fbarrierSince\"\xb2\x02\n" +
+	"\rbarrier_since\x18% \x01(\x04R\fbarrierSince\x12#\n" +
+	"\rbarrier_names\x18& \x01(\fR\fbarrierNames\"\xb2\x02\n" +
 	"\aBinding\x124\n" +
 	"\x04kind\x18\n" +
 	" \x01(\x0e2 .millrace.record.v1.Binding.KindR\x04kind\x12\x0e\n" +
@@ -7048,7 +7083,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"cheapUntil\x12\x18\n" +
 	"\aguessed\x18\r \x01(\x03R\aguessed\x12\x1d\n" +
 	"\n" +
-	"list_after\x18( \x01(\tR\tlistAfter\"\xb9\x01\n" +
+	"list_after\x18( \x01(\tR\tlistAfter\"\xda\x01\n" +
 	"\x06Signal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -7056,8 +7091,10 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x16\n" +
 	"\x06costly\x18\x05 \x01(\bR\x06costly\x12\x14\n" +
-	"\x05depth\x18\x06 \x01(\rR\x05depth\x12\x1a\n" +
-	"\breminder\x18\a \x01(\bR\breminder\"\xd3\x01\n" +
+	"\x05depth\x18\x06 \x01(\rR\x05depth\x12\x1f\n" +
+	"\vchain_names\x18\b \x01(\fR\n" +
+	"chainNames\x12\x1a\n" +
+	"\breminder\x18\a \x01(\bR\breminder\"\xf4\x01\n" +
 	"\x10BroadcastRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -7066,7 +7103,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x18\n" +
 	"\athrower\x18\x05 \x01(\x06R\athrower\x12\x1c\n" +
 	"\tconfirmed\x18\x06 \x01(\bR\tconfirmed\x12\x14\n" +
-	"\x05depth\x18\a \x01(\rR\x05depth\"~\n" +
+	"\x05depth\x18\a \x01(\rR\x05depth\x12\x1f\n" +
+	"\vchain_names\x18\b \x01(\fR\n" +
+	"chainNames\"~\n" +
 	"\n" +
 	"SeenSignal\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12 \n" +
@@ -7282,7 +7321,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05drift\x18\t \x01(\x03R\x05drift\x122\n" +
 	"\x15registered_after_loss\x18V \x01(\x04R\x13registeredAfterLoss\x12\x18\n" +
 	"\alisting\x18( \x01(\x04R\alisting\x12%\n" +
-	"\x0elisted_through\x18) \x01(\tR\rlistedThrough\"\xcf\x04\n" +
+	"\x0elisted_through\x18) \x01(\tR\rlistedThrough\"\xf0\x04\n" +
 	"\tBroadcast\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -7296,7 +7335,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"delivering\x12\x1c\n" +
 	"\tdelivered\x18\b \x01(\x04R\tdelivered\x12\x18\n" +
 	"\astarted\x18\x1e \x03(\x06R\astarted\x12\x14\n" +
-	"\x05depth\x18\" \x01(\rR\x05depth\x12$\n" +
+	"\x05depth\x18\" \x01(\rR\x05depth\x12\x1f\n" +
+	"\vchain_names\x18% \x01(\fR\n" +
+	"chainNames\x12$\n" +
 	"\x0easked_at_width\x18$ \x01(\rR\faskedAtWidth\x12\x1d\n" +
 	"\n" +
 	"after_loss\x18# \x01(\x04R\tafterLoss\x12\x1e\n" +

@@ -1415,6 +1415,15 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if len(m.BarrierNames) > 0 {
+		i -= len(m.BarrierNames)
+		copy(dAtA[i:], m.BarrierNames)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BarrierNames)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.BarrierSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BarrierSince))
 		i--
@@ -3295,6 +3304,13 @@ func (m *Signal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ChainNames) > 0 {
+		i -= len(m.ChainNames)
+		copy(dAtA[i:], m.ChainNames)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChainNames)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.Reminder {
 		i--
 		if m.Reminder {
@@ -3378,6 +3394,13 @@ func (m *BroadcastRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ChainNames) > 0 {
+		i -= len(m.ChainNames)
+		copy(dAtA[i:], m.ChainNames)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChainNames)))
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.Depth != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Depth))
@@ -5402,6 +5425,15 @@ func (m *Broadcast) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if len(m.ChainNames) > 0 {
+		i -= len(m.ChainNames)
+		copy(dAtA[i:], m.ChainNames)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChainNames)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.AskedAtWidth != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedAtWidth))
 		i--
@@ -6603,6 +6635,10 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.BarrierSince != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BarrierSince))
 	}
+	l = len(m.BarrierNames)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.LastSlot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastSlot))
 	}
@@ -7293,6 +7329,10 @@ func (m *Signal) SizeVT() (n int) {
 	if m.Reminder {
 		n += 2
 	}
+	l = len(m.ChainNames)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7326,6 +7366,10 @@ func (m *BroadcastRequest) SizeVT() (n int) {
 	}
 	if m.Depth != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Depth))
+	}
+	l = len(m.ChainNames)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8129,6 +8173,10 @@ func (m *Broadcast) SizeVT() (n int) {
 	}
 	if m.AskedAtWidth != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AskedAtWidth))
+	}
+	l = len(m.ChainNames)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Delivering) > 0 {
 		for _, e := range m.Delivering {
@@ -12325,6 +12373,40 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 38:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierNames", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BarrierNames = append(m.BarrierNames[:0], dAtA[iNdEx:postIndex]...)
+			if m.BarrierNames == nil {
+				m.BarrierNames = []byte{}
+			}
+			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastSlot", wireType)
@@ -16737,6 +16819,40 @@ func (m *Signal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reminder = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChainNames", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChainNames = append(m.ChainNames[:0], dAtA[iNdEx:postIndex]...)
+			if m.ChainNames == nil {
+				m.ChainNames = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16945,6 +17061,40 @@ func (m *BroadcastRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChainNames", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChainNames = append(m.ChainNames[:0], dAtA[iNdEx:postIndex]...)
+			if m.ChainNames == nil {
+				m.ChainNames = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22004,6 +22154,40 @@ func (m *Broadcast) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChainNames", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChainNames = append(m.ChainNames[:0], dAtA[iNdEx:postIndex]...)
+			if m.ChainNames == nil {
+				m.ChainNames = []byte{}
+			}
+			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Delivering", wireType)
