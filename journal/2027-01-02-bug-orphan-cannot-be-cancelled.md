@@ -1,6 +1,6 @@
-# After `recover`, nobody could stop a child whose call was lost
+# After `recover`, nobody could cancel a child whose call was lost
 
-**How it showed.** In a random run of three shards, with random models, repairs and accepted losses. A child whose parent had lost the call, or had been lost itself, refused every cancellation. If it waited or looped for ever, it could never be ended or erased.
+**How it showed.** In a random run of three shards, with random models, repairs and accepted losses. A child whose parent had lost the call, or had been lost itself, refused every cancellation. If it waited or looped for ever, only a modification that led it to an end event could stop it.
 
 **Cause.** Only its parent ends a child, and that knew nothing of it.
 

@@ -180,7 +180,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [openapi-omits-roles](2027-01-02-bug-openapi-omits-roles.md) | The OpenAPI document showed four routes as open that need a token |
 | [opening-not-counted](2027-01-02-bug-opening-not-counted.md) | A node that had just started took more than 7 s to give up a write |
 | [orders-without-actor](2027-01-02-bug-orders-without-actor.md) | Some of an operator's orders were recorded under nobody's name |
-| [orphan-cannot-be-cancelled](2027-01-02-bug-orphan-cannot-be-cancelled.md) | After `recover`, nobody could stop a child whose call was lost |
+| [orphan-cannot-be-cancelled](2027-01-02-bug-orphan-cannot-be-cancelled.md) | After `recover`, nobody could cancel a child whose call was lost |
 | [outbox-window-stalls](2027-01-02-bug-outbox-window-stalls.md) | Offers that waited at barriers blocked the envelopes that would have released them |
 | [overdue-timers-reordered](2027-01-02-bug-overdue-timers-reordered.md) | After an outage or a suspension, a later timer beat and cancelled earlier ones |
 | [oversized-reply](2027-01-02-bug-oversized-reply.md) | A wide instance could be read only through its leader's node |
