@@ -157,6 +157,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [loop-loses-messages](2027-01-02-bug-loop-loses-messages.md) | Loops lost acknowledged messages through a child, through an operator's move, and while their worker was refused |
 | [loop-starves-inbox](2027-01-02-bug-loop-starves-inbox.md) | An endless loop kept an acknowledged message from its wait |
 | [lost-envelope-waits](2027-01-02-bug-lost-envelope-waits.md) | Each lost envelope cost half a second, so a publication beside a flapping leader got 504 |
+| [lost-offer-holds-mailbox](2027-01-02-bug-lost-offer-holds-mailbox.md) | After `recover`, a message could stay on offer to a lost instance while another waited for it |
 | [lost-signal-twice](2027-01-02-bug-lost-signal-twice.md) | After `recover`, the repeat of a lost signal reached a catch twice |
 | [many-flows](2027-01-02-bug-many-flows.md) | The cost of due timers grew with the square of the number of processes |
 | [many-headers](2027-01-02-bug-many-headers.md) | A stranger without a token killed a node with HTTP headers |

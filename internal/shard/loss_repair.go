@@ -26,7 +26,7 @@ import (
 //     directory is trusted, and every signal goes to every shard.
 //  3. Each shard goes through its instances, and announces again the message waits that concern the lost slots.
 //     A mailbox holds messages for waits that it hears of late, so nothing has to wait for this.
-//  4. A mailbox repeats an offer from before the loss when it next looks at it, since the offer or its answer may be gone.
+//  4. Each shard goes through its mailboxes, and repeats the unanswered offers from before the loss, since those or their answers may be gone.
 //  5. The walk of step 3 also asks about each open call. One whose child or result is gone gets an incident.
 //  6. A broadcast from before the loss asks again for its shards' results when it is repeated, since those may be gone.
 //  7. The repeat of a broadcast that is gone gets a new key. The shards that had the first do not deliver it again.
@@ -37,6 +37,7 @@ type lossRepair struct {
 	*state
 	instances    *instanceTable
 	calls        *callTable
+	mailboxes    *mailboxTable
 	signalWaits  *signalWaits
 	messageWaits *messageWaits
 	sweeps       *sweepQueue
@@ -75,6 +76,7 @@ func (lr *lossRepair) apply(losses *record.Losses) Result {
 	if lr.latestLoss() > before {
 		lr.sweeps.soon(sweepLostInterests, lr.cursor(0, rows.In(tableInterest)))
 		lr.sweeps.soon(sweepLostWaits, lr.cursor(0, rows.In(tableInstance)))
+		lr.sweeps.soon(sweepLostOffers, lr.cursor(0, rows.In(tableMailbox)))
 	}
 	return Result{Receipt: &record.Receipt{LossRepair: &record.StartEventsProgress{CatalogVersion: lr.meta.Losses.GetRegistered(), LastSlot: lr.Slots.Last}}}
 }
@@ -211,6 +213,34 @@ func (mw *messageWaits) announceAgain(inst *process.Instance, w *process.Wait) {
 		update.BarrierInstance = 0
 	}
 	mw.outbox.send(update)
+}
+
+// offerAgain repeats the unanswered offers of some mailboxes from a cursor on, and returns how many mailboxes it has read.
+func (lr *lossRepair) offerAgain(cursor []byte) int {
+	_, from, current := lr.readCursor(cursor)
+	if !current {
+		return 0
+	}
+	found := lr.rows.FirstKeys(from, rows.In(tableMailbox).End(), rowsPerItem)
+	for n, key := range found {
+		lr.mailboxes.repeatOffers(rows.Load[record.Mailbox](lr.rows, key))
+		if n+1 == rowsPerItem || lr.meter.Exhausted() {
+			lr.sweeps.soon(sweepLostOffers, lr.cursor(0, rows.After(key)))
+			return n + 1
+		}
+	}
+	return len(found)
+}
+
+// repeatOffers calls offerAgainAfterLoss for each consumer in a mailbox's row that has an offer in flight.
+func (mb *mailboxTable) repeatOffers(row *record.Mailbox) {
+	for _, stored := range row.Consumers {
+		if stored.OfferedTo != nil {
+			b := mb.loadFor(stored.OfferedMessage, mb.message(stored.OfferedMessage))
+			mb.offerAgainAfterLoss(b, b.consumer(stored.ProcessId))
+			mb.save(b)
+		}
+	}
 }
 
 // offerAgainAfterLoss repeats a consumer's unanswered offer if a loss has been accepted since it was made.

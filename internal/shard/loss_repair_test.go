@@ -514,3 +514,20 @@ func TestAThrowWhoseAnswerIsLostGoesOn(t *testing.T) {
 	c.settle()
 	knownissue.Expect(t, "loss-strands-throw", func(t testing.TB) { require.Equal(t, "JOB_CREATED", c.lastEvent(child).Type) })
 }
+
+// The offer is confirmed, and its instance is lost before it has answered. Nothing more comes to the mailbox.
+func TestAMessageWhoseOfferIsLostPassesToAWaitThatIsOpenAlready(t *testing.T) {
+	c := newLosingCluster(t, awaitsMessage)
+	var message, next uint64
+	c.lose(1, func() {
+		c.begin("lost")
+		c.now += second
+		next = c.must("next", "k3", start("p", "", nil))
+		c.settle()
+		message = c.must("message", "", publish("item", "k2", hour, nil))
+		c.commit(c.shards[1], c.deliver(c.shards[1].outbox()[0]))
+	})
+	c.settle()
+	require.Equal(t, []uint64{message}, c.messagesTakenBy(next))
+	c.mustLeaveNothing()
+}

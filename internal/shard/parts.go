@@ -118,7 +118,10 @@ func (s *Shard) connectParts() {
 		state: &s.state, shard: s, instances: &s.instances, requests: &s.requests, eraser: &s.eraser,
 		fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,
 	}
-	s.lossRepair = lossRepair{state: &s.state, instances: &s.instances, calls: &s.calls, signalWaits: &s.signalWaits, messageWaits: &s.messageWaits, sweeps: &s.sweeps}
+	s.lossRepair = lossRepair{
+		state: &s.state, instances: &s.instances, calls: &s.calls, mailboxes: &s.mailboxes,
+		signalWaits: &s.signalWaits, messageWaits: &s.messageWaits, sweeps: &s.sweeps,
+	}
 	s.splitRepair = splitRepair{
 		state: &s.state, signalWaits: &s.signalWaits, fanouts: &s.fanouts, outbox: &s.outbox,
 		sweeps: &s.sweeps,

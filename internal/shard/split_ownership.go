@@ -101,6 +101,7 @@ var sweepOwners = map[byte]owner{
 
 	sweepLostInterests: copied,
 	sweepLostWaits:     copied,
+	sweepLostOffers:    copied,
 }
 
 // sender returns the slot on whose behalf an envelope in the outbox is sent.

@@ -50,6 +50,7 @@ const (
 
 	sweepLostInterests = 'L' // a cursor; see loss_repair.go
 	sweepLostWaits     = 'W' // a cursor
+	sweepLostOffers    = 'F' // a cursor
 )
 
 const (

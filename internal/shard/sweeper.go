@@ -97,6 +97,8 @@ func (sp *sweeper) sweep(kind byte, argument []byte) (deleted int) {
 		deleted = sp.lossRepair.registerAgain(argument)
 	case sweepLostWaits:
 		deleted = sp.lossRepair.announceAgain(argument)
+	case sweepLostOffers:
+		deleted = sp.lossRepair.offerAgain(argument)
 	case sweepSubscription:
 		sp.mailboxes.reviewSubscription(argument)
 	case sweepStays:
