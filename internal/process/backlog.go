@@ -41,6 +41,9 @@ type backlog struct {
 	load int
 	// overtakenAt is the version of the latest input whose paths have gone ahead of the results before it, such as a repair.
 	overtakenAt uint64
+	// joinedAt is the version of the last result that is a message from the inbox and has not kept its place, or zero.
+	// Further messages from the inbox follow it, because one of its name must not pass it.
+	joinedAt uint64
 	// timers counts the results that are timers'.
 	timers int
 	// waited counts the steps that have gone on from a pause or a decision since a result was last resumed. countedAt
@@ -140,6 +143,9 @@ func (b *backlog) removeFirst() {
 	b.bytes -= postponedSize + len(b.results[0].sent)
 	b.timers -= int(bit(b.results[0].isTimer()))
 	b.load -= b.results[0].load()
+	if b.results[0].version == b.joinedAt {
+		b.joinedAt = 0
+	}
 	if !b.repeats(1) {
 		b.bytes -= len(b.results[0].doc)
 	}
@@ -501,7 +507,7 @@ func (r *Runner) writeResult(p postponed) {
 }
 
 func (b *backlog) append(dst []byte) []byte {
-	dst = appendNumbers(dst, uint64(b.waited), b.countedAt, uint64(b.turns), uint64(b.since), b.overtakenAt, uint64(len(b.results)))
+	dst = appendNumbers(dst, uint64(b.waited), b.countedAt, uint64(b.turns), uint64(b.since), b.overtakenAt, b.joinedAt, uint64(len(b.results)))
 	for i, p := range b.results {
 		element := 0 // The process itself gets no result.
 		if p.element != nil {
@@ -526,6 +532,7 @@ func (r *restorer) backlog() {
 	r.inst.backlog.turns = r.below(maxWaitedTurns + 1)
 	r.inst.backlog.since = int64(r.uint())
 	r.inst.backlog.overtakenAt = r.uint()
+	r.inst.backlog.joinedAt = r.uint()
 	r.repeat(func() {
 		p := postponed{version: r.uint(), token: r.uint(), element: r.element(), destination: destination(r.below(int(destinationCount)))}
 		p.doc = r.bytes()

@@ -342,3 +342,35 @@ stopped: scriptTask; script route =append(route, depot)` + logDepot + "start -> 
 	}
 	require.Empty(t, differing, len(differing))
 }
+
+// The backlog has no room for the variables of the first b, so that joins its end. It has room for the second.
+func TestASmallMessageDoesNotPassALargeOneOfItsNameInAFullBacklog(t *testing.T) {
+	const others = "c: receiveTask; message c k\nother: serviceTask; job other; each x =[1,2,3,4]\nstart -> other" + logDepot
+	for name, model := range map[string]string{
+		"on a boundary": `
+trip: subProcess
+  travel: serviceTask; job travel
+  inner-start -> travel
+scan: boundaryEvent; on trip; message b k; non-interrupting
+start -> c -> trip
+scan -> log`,
+		"at a wait that opens later": `
+b: receiveTask; message b k
+second: receiveTask; message b k
+start -> c -> b -> log
+other -> second -> log`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, _ := started(t, others+model, `{"route":[]}`)
+			padding := strings.Repeat("x", 900_000)
+			h.quickly(suspend(false))
+			h.quickly(send("c", ""))
+			for i := range 4 {
+				h.quickly(end(h.waitAt("other"), fmt.Appendf(nil, `{"padding":"%d%s"}`, i, padding)))
+			}
+			h.quickly(send("b", fmt.Sprintf(`{"depot":"Leeds","padding":%q}`, padding)))
+			h.quickly(send("b", `{"depot":"Hull"}`))
+			require.Equal(t, `{"route":["Leeds","Hull"]}`, h.finalVariables("route"))
+		})
+	}
+}

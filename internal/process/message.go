@@ -245,7 +245,7 @@ func (inst *Instance) oldestWaitsForInbox() (waits []*Wait, ok bool) {
 func (r *Runner) takeFromInbox(w *Wait, name string, m inboxMessage, keepsPlace bool) {
 	r.noteServedFromInbox(w)
 	behind := r.behind
-	r.behind = behind || keepsPlace || r.inst.awaitsCatalog() || r.inst.backlog.hasResultBefore(m.version)
+	r.behind = behind || keepsPlace || r.inst.awaitsCatalog() || r.inst.backlog.hasResultBefore(m.version) || r.inst.backlog.joinedAt != 0
 	r.inst.postponedFromInbox = r.inst.postponedFromInbox || r.behind && !keepsPlace
 	e := consumption(w.Name, w.CorrelationKey, name != w.Name, m.variables)
 	e.number = byArrival * bit(keepsPlace)

@@ -56,7 +56,7 @@ func (r *Runner) takeInOrder(w *Wait, name string, m inboxMessage) {
 	isRunning := len(inst.arrivals) > 0 || r.resuming != 0 || r.conditions.outstanding()
 	mustWait := inst.isEarly(m) && isRunning || inst.backlog.hasResultBefore(m.version) || inst.awaitsCatalog()
 	// Variables on disk are kept by the version of their event, and those that are repeated may have to be copied.
-	keepsPlace := mustWait && inst.backlog.bytes+len(m.variables) <= maxBacklogBytes
+	keepsPlace := mustWait && inst.backlog.joinedAt == 0 && inst.backlog.bytes+len(m.variables) <= maxBacklogBytes
 	if keepsPlace {
 		r.work += (len(inst.backlog.results) - inst.backlog.indexOf(m.version)) / tokensPerWork
 	}
@@ -123,6 +123,8 @@ func (inst *Instance) applyConsumption(e *event) bool {
 	}
 	if e.destination == toBacklog && e.keepsPlace() {
 		inst.backdateLastResult(m.version)
+	} else if e.destination.postpones() {
+		inst.backlog.joinedAt = inst.Version
 	}
 	return true
 }
