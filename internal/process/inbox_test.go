@@ -374,3 +374,21 @@ other -> second -> log`,
 		})
 	}
 }
+
+// Each return moves the messages that are in the inbox already.
+func TestAStepReturnsOnlySoManyMessages(t *testing.T) {
+	const messages = 5000
+	h, _ := started(t, scannedTrip, `{"route":[]}`)
+	h.quickly(suspend(false))
+	h.quickly(send("a", ""))
+	for range messages {
+		h.quickly(send("b", ""))
+	}
+	h.quickly(suspend(true))
+	returned := count(h.quickly(end(h.live.pause, nil)), "MESSAGE_RETURNED")
+	require.Greater(t, returned, 1000)
+	require.LessOrEqual(t, returned*returned/2, maxWork)
+	h.hurry(func() {})
+	require.Equal(t, messages-returned, strings.Count(h.route(), "during"))
+	require.Equal(t, returned, strings.Count(h.route(), "null"))
+}

@@ -58,7 +58,7 @@ func (r *Runner) takeInOrder(w *Wait, name string, m inboxMessage) {
 	// Variables on disk are kept by the version of their event, and those that are repeated may have to be copied.
 	keepsPlace := mustWait && inst.backlog.joinedAt == 0 && inst.backlog.bytes+len(m.variables) <= maxBacklogBytes
 	if keepsPlace {
-		r.work += (len(inst.backlog.results) - inst.backlog.indexOf(m.version)) / tokensPerWork
+		r.work += len(inst.backlog.results) - inst.backlog.indexOf(m.version) // These have to be moved.
 	}
 	r.takeFromInbox(w, name, m, keepsPlace)
 }
@@ -226,7 +226,7 @@ func (r *Runner) returnFromBoundaries() {
 }
 
 // returnMessages is given the versions of the results that earlier work is about to cut off, in order. It puts
-// messages among them back into the inbox, the latest first, and returns the other versions.
+// messages among them back into the inbox, the latest first, and returns the other versions. Its work is bounded like that of one element.
 func (r *Runner) returnMessages(versions []uint64) []uint64 {
 	b := &r.inst.backlog
 	first := slices.IndexFunc(versions, func(version uint64) bool { return b.mayReturn(b.results[b.indexOf(version)]) })
@@ -234,7 +234,8 @@ func (r *Runner) returnMessages(versions []uint64) []uint64 {
 		return versions
 	}
 	later := b.results[b.indexOf(versions[first]):]
-	r.work += len(later)
+	r.earlierWork += len(later)
+	work := r.work
 	// Messages of one name are taken in order, so none returns if a later one stays taken.
 	staysTaken := map[string]bool{}
 	returned := map[uint64]bool{}
@@ -243,9 +244,12 @@ func (r *Runner) returnMessages(versions []uint64) []uint64 {
 			continue
 		}
 		_, isCutOff := slices.BinarySearch(versions, p.version)
-		returned[p.version] = isCutOff && !staysTaken[p.sent] && r.returnMessage(p)
+		returned[p.version] = isCutOff && !staysTaken[p.sent] && r.work-work < maxWork && r.returnMessage(p)
 		staysTaken[p.sent] = !returned[p.version]
 	}
+	// Neither the results that stay nor the step's later expressions must run out of budget for this.
+	r.earlierWork += r.work - work
+	r.work = work
 	return slices.DeleteFunc(versions, func(version uint64) bool { return returned[version] })
 }
 
@@ -257,6 +261,7 @@ func (r *Runner) returnMessage(p postponed) bool {
 	if !inst.backlog.mayReturn(p) || isCircling || p.destination == toBacklogOnDisk || !inst.hasRoom(inboxSize(p.sent, p.doc)) {
 		return false
 	}
+	r.work += len(inst.inbox[p.sent]) // These have to be moved.
 	r.emitAbout(inst.token(p.token), &event{kind: messageReturned, name: p.sent, number: p.version, variables: p.doc, destination: nowhere})
 	r.inboxDue = true
 	return true
