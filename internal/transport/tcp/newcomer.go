@@ -20,7 +20,7 @@ func newTurns() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXP
 //
 // Anybody can send certificates that take many milliseconds to refuse. A thousand such handshakes at once would
 // leave the node's loops a thousandth of the processors. So a handshake works only while it has a turn. It takes
-// one when it has read something, and gives it back before it waits for the far end again.
+// one when it has read something, and gives it back whenever it may have to wait for the far end.
 type newcomer struct {
 	net.Conn
 	turns chan struct{}
@@ -52,18 +52,33 @@ func (c *newcomer) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	c.allowance -= n
+	if err := c.takeTurn(); err != nil {
+		return 0, err
+	}
+	return n, nil
+}
+
+// Write takes its turn again, because TLS may already have read its next message, and would work on that at once.
+func (c *newcomer) Write(p []byte) (int, error) {
+	if !c.hasTurn {
+		return c.Conn.Write(p)
+	}
+	c.endTurn()
+	n, err := c.Conn.Write(p)
+	if err == nil {
+		err = c.takeTurn()
+	}
+	return n, err
+}
+
+func (c *newcomer) takeTurn() error {
 	select {
 	case c.turns <- struct{}{}:
 		c.hasTurn = true
-		return n, nil
+		return nil
 	case <-c.handshake.Done():
-		return 0, c.handshake.Err()
+		return c.handshake.Err()
 	}
-}
-
-func (c *newcomer) Write(p []byte) (int, error) {
-	c.endTurn()
-	return c.Conn.Write(p)
 }
 
 func (c *newcomer) endTurn() {

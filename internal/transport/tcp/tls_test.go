@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"io"
 	"log/slog"
+	"net"
 	"runtime"
 	"slices"
 	"sync"
@@ -164,4 +165,53 @@ func TestHandshakesTakeTurnsAtTheProcessors(t *testing.T) {
 	}
 	strangers.Wait()
 	require.Zero(t, beyondAllowed.Load())
+}
+
+// A recorder keeps what is written to a connection.
+type recorder struct {
+	net.Conn
+	written [][]byte
+}
+
+func (r *recorder) Write(p []byte) (int, error) {
+	r.written = append(r.written, slices.Clone(p))
+	return r.Conn.Write(p)
+}
+
+// A server asks for a second greeting if the first has no key that suits it. A stranger need not wait to be asked.
+func TestASecondGreetingThatCameWithTheFirstNeedsATurnToo(t *testing.T) {
+	ours, err := certs.OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	config := issue(t, ours, "127.0.0.1", time.Hour)
+	config.CurvePreferences = []tls.CurveID{tls.CurveP384}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	// serve returns the far end of a connection whose handshake has no time limit.
+	serve := func(config *tls.Config, turns chan struct{}) net.Conn {
+		far, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		near, err := listener.Accept()
+		require.NoError(t, err)
+		arrived := &newcomer{Conn: near, turns: turns, allowance: handshakeAllowance, handshake: t.Context()}
+		go func() { _ = tls.Server(arrived, config).Handshake() }()
+		t.Cleanup(func() { _, _ = far.Close(), near.Close() })
+		return far
+	}
+
+	recorded := &recorder{Conn: serve(config, newTurns())}
+	_ = tls.Client(recorded, &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP384}}).Handshake()
+	first, second := recorded.written[0], recorded.written[2] // A change of cipher lies between them.
+
+	turns, taken := newTurns(), make(chan int, 1)
+	replayed := config.Clone()
+	replayed.Certificates = nil
+	// This is called once the second greeting's key has been worked on.
+	replayed.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		taken <- len(turns)
+		return &config.Certificates[0], nil
+	}
+	_, err = serve(replayed, turns).Write(slices.Concat(first, second))
+	require.NoError(t, err)
+	require.Equal(t, 1, next(t, taken))
 }
