@@ -115,7 +115,14 @@ func (s *server) Exchange(rpc api.Millrace_ExchangeServer) error {
 	})()
 
 	w := &exchange.Writer{Stream: rpc}
-	err := c.outbox.Drain(ctx, s.linger, func(answers []answer) error { return c.write(w, answers) })
+	err := c.outbox.Drain(ctx, s.linger, func(answers []answer) error {
+		// Some of these may be refusals for the lapse. A client would take those as final, but repeats what
+		// is unanswered with a new token.
+		if cause := context.Cause(ctx); errors.Is(cause, api.ErrCredentialLapsed) {
+			return cause
+		}
+		return c.write(w, answers)
+	})
 	switch {
 	case errors.Is(err, io.EOF):
 		return nil
