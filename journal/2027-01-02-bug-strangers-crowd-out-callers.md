@@ -9,6 +9,9 @@ With 1,000 places, the waiting connections turned over in about 50 ms, so a call
 **Still open.** Serving connections with input first mended the case of silent strangers. Looking for a token in that input would not help, since a stranger can send a false one, and TLS hides it.
 Leaving all in the kernel's backlog was tried before, and kept callers out for 50 s with no answer. A share for each address has not been tried. It would not help behind a load balancer.
 
-**Test.** `TestStrangersWhoSendAByteDoNotCrowdOutAClient` in `internal/gateway/serve/peek_unix_test.go` is expected to fail.
+The peer port has the same weakness. Costly handshakes there take all the turns of [their room](2027-01-02-bug-flood-keeps-node-out.md), and a node in that room gets no link while they last.
+That is a node at a host that the others do not know, as after a restart of all, or any node if the strangers share a known host. Only a finished handshake tells a node from a stranger.
+
+**Test.** `TestStrangersWhoSendAByteDoNotCrowdOutAClient` in `internal/gateway/serve/peek_unix_test.go` is expected to fail, and so is `TestANodeAtANewHostGetsPastStrangers` in `internal/transport/tcp/tls_test.go`.
 
 **Cost.** None.

@@ -33,6 +33,7 @@ func (n *Network) dial(ctx context.Context, address string) (*connection, error)
 		return nil, err
 	}
 	_ = socket.SetDeadline(time.Time{})
+	n.inbound.remember(hostOf(socket))
 
 	c := newConnection(open, fail, stream)
 	c.preferred = self < address
@@ -51,7 +52,7 @@ func (n *Network) serve() {
 	for n.ctx.Err() == nil {
 		if socket, err := n.listener.Accept(); err == nil {
 			arrived := n.welcome(socket)
-			n.inbound.beginHandshake(arrived)
+			arrived.room.beginHandshake(arrived)
 			n.goroutines.Go(func() { n.logger.Debug("connection from a peer ended", "error", n.accept(arrived)) })
 		} else if nap.For(n.ctx, acceptPause) {
 			n.logger.Warn("cannot accept a connection from a peer", "error", err)
@@ -71,10 +72,11 @@ func (n *Network) accept(arrived *newcomer) error {
 	_ = socket.SetDeadline(time.Now().Add(ackTimeout)) // It fails only if the socket is closed.
 	address, err := readPreface(stream)
 	arrived.endHandshake()
-	n.inbound.endHandshake(arrived)
+	arrived.room.endHandshake(arrived)
 	if err != nil {
 		return err
 	}
+	n.inbound.remember(hostOf(socket))
 	if !n.inbound.openLink() {
 		return errTooManyLinks
 	}

@@ -37,13 +37,11 @@ const anonymous = ""
 // A Network is one node's end of its links. It is safe on any goroutine.
 type Network struct {
 	listener net.Listener
-	inbound  inbound
+	inbound  *inbound
 	receive  func(frame []byte)
 	dialer   net.Dialer
 	mutual   func() *tls.Config
 	logger   *slog.Logger
-	// turns has an element for each accepted handshake that is at work.
-	turns chan struct{}
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -77,7 +75,7 @@ func Listen(address string, mutual func() *tls.Config, receive func(frame []byte
 		mutual:   mutual,
 		dialer:   net.Dialer{Timeout: dialTimeout},
 		logger:   logger,
-		turns:    newTurns(),
+		inbound:  newInbound(),
 		peers:    make(map[string]*peer),
 
 		connections: make(map[string][]*connection),

@@ -273,18 +273,18 @@ func TestSilentStrangersAreBoundedAndKeepNoNodeOut(t *testing.T) {
 		defer stranger.Close()
 	}
 	sendUntilHeard(t, from, to.Address(), to, []byte("hello"))
-	to.inbound.mu.Lock()
-	defer to.inbound.mu.Unlock()
-	require.LessOrEqual(t, len(to.inbound.handshakes), maxHandshakes)
+	to.inbound.strangers.mu.Lock()
+	defer to.inbound.strangers.mu.Unlock()
+	require.LessOrEqual(t, len(to.inbound.strangers.handshakes), maxHandshakes)
 }
 
 func TestTheOldestHandshakeMakesRoomAndLinksAreBounded(t *testing.T) {
 	var in inbound
 	oldest, remote := net.Pipe()
-	in.beginHandshake(oldest)
+	in.strangers.beginHandshake(oldest)
 	for range maxHandshakes {
 		socket, _ := net.Pipe()
-		in.beginHandshake(socket)
+		in.strangers.beginHandshake(socket)
 	}
 	require.ErrorIs(t, remote.SetDeadline(time.Time{}), io.ErrClosedPipe)
 

@@ -13,7 +13,7 @@ const handshakeAllowance = 32 << 10
 
 var errLongHandshake = errors.New("the handshake is too long")
 
-// newTurns returns the semaphore that keeps handshakes to half of the processors.
+// newTurns returns the semaphore that keeps a room's handshakes to half of the processors.
 func newTurns() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)) }
 
 // A newcomer is an accepted connection. It lies below TLS, and bounds the memory and the time of its handshake.
@@ -23,7 +23,7 @@ func newTurns() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXP
 // one when it has read something, and gives it back whenever it may have to wait for the far end.
 type newcomer struct {
 	net.Conn
-	turns chan struct{}
+	room *room
 	// handshake ends when the connection is closed or its time is up.
 	handshake context.Context
 	cancel    context.CancelFunc
@@ -34,7 +34,7 @@ type newcomer struct {
 }
 
 func (n *Network) welcome(socket net.Conn) *newcomer {
-	c := &newcomer{Conn: socket, turns: n.turns, allowance: handshakeAllowance}
+	c := &newcomer{Conn: socket, room: n.inbound.roomFor(hostOf(socket)), allowance: handshakeAllowance}
 	c.handshake, c.cancel = context.WithTimeout(n.ctx, ackTimeout)
 	return c
 }
@@ -73,7 +73,7 @@ func (c *newcomer) Write(p []byte) (int, error) {
 
 func (c *newcomer) takeTurn() error {
 	select {
-	case c.turns <- struct{}{}:
+	case c.room.turns <- struct{}{}:
 		c.hasTurn = true
 		return nil
 	case <-c.handshake.Done():
@@ -84,7 +84,7 @@ func (c *newcomer) takeTurn() error {
 func (c *newcomer) endTurn() {
 	if c.hasTurn {
 		c.hasTurn = false
-		<-c.turns
+		<-c.room.turns
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/security/certs"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 func issue(t *testing.T, by *certs.Authority, host string, life time.Duration) *tls.Config {
@@ -23,6 +24,14 @@ func issue(t *testing.T, by *certs.Authority, host string, life time.Duration) *
 	latest, err := certs.ForPeers(t.Context(), dir, slog.Default())
 	require.NoError(t, err)
 	return latest()
+}
+
+func listenWithTLS(t *testing.T, host string, config *tls.Config) node {
+	inbox := make(chan []byte, 1<<16)
+	n, err := Listen(host+":0", func() *tls.Config { return config }, func(frame []byte) { inbox <- frame }, nil)
+	require.NoError(t, err)
+	t.Cleanup(n.Close)
+	return node{n, inbox}
 }
 
 // A complaints is a log that signals each line.
@@ -116,23 +125,17 @@ func TestAHandshakeIsNotReadBeyondItsAllowance(t *testing.T) {
 		own.Certificate = slices.Repeat(own.Certificate, bytes/len(own.Certificate[0]))
 		return config
 	}
-	require.True(t, carries(t, padded(24<<10), member))
+	from, to := listenWithTLS(t, "127.0.0.1", padded(24<<10)), listenWithTLS(t, "127.0.0.1", member)
+	sendUntilHeard(t, from, to.Address(), to, []byte("hello"))
 	require.False(t, carries(t, padded(40<<10), member))
 }
 
 func TestALinkOutlivesTheAllowanceOfItsHandshake(t *testing.T) {
 	ours, err := certs.OpenAuthority(t.TempDir())
 	require.NoError(t, err)
-	arrived := make(chan struct{}, 1)
-	open := func() *Network {
-		config := issue(t, ours, "127.0.0.1", time.Hour)
-		n, err := Listen("127.0.0.1:0", func() *tls.Config { return config }, func([]byte) { signal(arrived) }, nil)
-		require.NoError(t, err)
-		t.Cleanup(n.Close)
-		return n
-	}
-	open().Send(open().Address(), make([]byte, 1<<20))
-	next(t, arrived)
+	member := issue(t, ours, "127.0.0.1", time.Hour)
+	from, to := listenWithTLS(t, "127.0.0.1", member), listenWithTLS(t, "127.0.0.1", member)
+	sendUntilHeard(t, from, to.Address(), to, make([]byte, 4*handshakeAllowance))
 }
 
 func TestHandshakesTakeTurnsAtTheProcessors(t *testing.T) {
@@ -193,7 +196,7 @@ func TestASecondGreetingThatCameWithTheFirstNeedsATurnToo(t *testing.T) {
 		require.NoError(t, err)
 		near, err := listener.Accept()
 		require.NoError(t, err)
-		arrived := &newcomer{Conn: near, turns: turns, allowance: handshakeAllowance, handshake: t.Context()}
+		arrived := &newcomer{Conn: near, room: &room{turns: turns}, allowance: handshakeAllowance, handshake: t.Context()}
 		go func() { _ = tls.Server(arrived, config).Handshake() }()
 		t.Cleanup(func() { _, _ = far.Close(), near.Close() })
 		return far
@@ -214,4 +217,73 @@ func TestASecondGreetingThatCameWithTheFirstNeedsATurnToo(t *testing.T) {
 	_, err = serve(replayed, turns).Write(slices.Concat(first, second))
 	require.NoError(t, err)
 	require.Equal(t, 1, next(t, taken))
+}
+
+// floodable returns a node, and a function after which strangers at 127.0.0.1 have all the turns that they can get.
+// Their handshakes work until the test ends, as an endless series of them would.
+func floodable(t *testing.T, config *tls.Config) (n node, flood func()) {
+	working := make(chan struct{}, maxHandshakes)
+	config = config.Clone()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if hello.ServerName == "stranger" {
+			working <- struct{}{}
+			<-t.Context().Done()
+		}
+		return nil, nil
+	}
+	n = listenWithTLS(t, "127.0.0.1", config)
+	return n, func() {
+		for range cap(newTurns()) {
+			go func() {
+				for t.Context().Err() == nil { // A starved machine may let a handshake's time run out.
+					dialer := tls.Dialer{Config: &tls.Config{ServerName: "stranger"}}
+					_, _ = dialer.DialContext(t.Context(), "tcp", n.Address())
+				}
+			}()
+			next(t, working)
+		}
+	}
+}
+
+func TestANodeThatRestartsAtAKnownHostGetsPastStrangers(t *testing.T) {
+	const host = "127.0.0.2"
+	probe, err := net.Listen("tcp", host+":0")
+	if err != nil {
+		t.Skipf("This machine has only one loopback address: %v", err)
+	}
+	require.NoError(t, probe.Close())
+	ours, err := certs.OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	config := issue(t, ours, host, time.Hour)
+	for name, link := range map[string]func(t *testing.T, stays, restarts node){
+		"it had dialed": func(t *testing.T, stays, restarts node) {
+			sendUntilHeard(t, restarts, stays.Address(), stays, []byte("before"))
+		},
+		"it had been dialed": func(t *testing.T, stays, restarts node) {
+			sendUntilHeard(t, stays, restarts.Address(), restarts, []byte("before"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stays, flood := floodable(t, issue(t, ours, "127.0.0.1", time.Hour))
+			restarts := listenWithTLS(t, host, config)
+			link(t, stays, restarts)
+			restarts.Close()
+			flood()
+			sendUntilHeard(t, listenWithTLS(t, host, config), stays.Address(), stays, []byte("after"))
+		})
+	}
+}
+
+func TestANodeAtANewHostGetsPastStrangers(t *testing.T) {
+	ours, err := certs.OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	member := issue(t, ours, "127.0.0.1", time.Hour)
+	n, flood := floodable(t, member)
+	flood()
+	// The node ends this handshake when its time is up.
+	conn, err := tls.Dial("tcp", n.Address(), member)
+	if err == nil {
+		defer conn.Close()
+	}
+	knownissue.Expect(t, "strangers-crowd-out-callers", func(t testing.TB) { require.NoError(t, err) })
 }
