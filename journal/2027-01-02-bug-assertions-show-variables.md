@@ -10,4 +10,4 @@
 
 **Cost.** Such a panic says less about its cause.
 
-**Review.** None yet.
+**Review.** No fault was found by reading, and the test fails without the fix.

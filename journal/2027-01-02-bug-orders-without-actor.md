@@ -10,4 +10,4 @@
 
 **Cost.** A few more lines in the log. `millrace init` causes one for each time that it asks.
 
-**Review.** None yet.
+**Review.** No fault was found by reading, and the test fails without the fix. The outcome `OK` of `found_cluster` says only that the node took the order; the line names the cluster once there is one.

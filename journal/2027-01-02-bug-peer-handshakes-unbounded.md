@@ -8,6 +8,7 @@
 
 **Test.** `TestAHandshakeIsNotReadBeyondItsAllowance` and `TestHandshakesTakeTurnsAtTheProcessors` in `internal/transport/tcp/tls_test.go` fail without the fix.
 
-**Cost.** A node whose chain of certificates is over about 30 KiB cannot connect. A node gets through half as many handshakes a second. As before, a flood of costly handshakes on all peer ports keeps a restarted node from linking to the others while it lasts. Links that exist are not affected.
+**Cost.** A node whose chain of certificates is over about 30 KiB cannot connect. A node gets through half as many handshakes a second. A flood of costly handshakes [can still delay new links](2027-01-02-bug-flood-keeps-node-out.md). Links that exist are not affected.
 
-**Review.** None yet.
+**Review.** It found a way around the turns. A handshake gave its turn back to write, and took one again only when it read. A stranger who sent two greetings at once was asked for the second, which TLS had already read, and so had the costly key exchange and the signature done without a turn. A write now takes its turn again, and `TestASecondGreetingThatCameWithTheFirstNeedsATurnToo` fails without that.
+A silent or slow stranger holds no turn while it waits. Twelve nodes with one thread each, restarted at once, were ready in 1.0 s, and in 1.1 s beside 100 silent and 100 slow strangers for each. A chain of 24 KiB connects. Two of the tests needed a first handshake to end within 2 s, and now repeat their frame as Raft would.

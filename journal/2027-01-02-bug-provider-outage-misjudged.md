@@ -10,4 +10,4 @@
 
 **Cost.** The signature of a genuine token is checked twice on its first use, because the library does not pass on the cause of a failure.
 
-**Review.** None yet.
+**Review.** No fault was found by reading, and the test fails in both ways without the fix. A forged token still gets 503 during an outage, since only a fetch could tell it from one of a new key.
