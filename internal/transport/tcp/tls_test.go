@@ -125,7 +125,8 @@ func TestAHandshakeIsNotReadBeyondItsAllowance(t *testing.T) {
 		own.Certificate = slices.Repeat(own.Certificate, bytes/len(own.Certificate[0]))
 		return config
 	}
-	from, to := listenWithTLS(t, "127.0.0.1", padded(24<<10)), listenWithTLS(t, "127.0.0.1", member)
+	from := listenWithTLS(t, "127.0.0.1", padded(24<<10))
+	to := listenWithTLS(t, "127.0.0.1", member)
 	sendUntilHeard(t, from, to.Address(), to, []byte("hello"))
 	require.False(t, carries(t, padded(40<<10), member))
 }
@@ -134,7 +135,8 @@ func TestALinkOutlivesTheAllowanceOfItsHandshake(t *testing.T) {
 	ours, err := certs.OpenAuthority(t.TempDir())
 	require.NoError(t, err)
 	member := issue(t, ours, "127.0.0.1", time.Hour)
-	from, to := listenWithTLS(t, "127.0.0.1", member), listenWithTLS(t, "127.0.0.1", member)
+	from := listenWithTLS(t, "127.0.0.1", member)
+	to := listenWithTLS(t, "127.0.0.1", member)
 	sendUntilHeard(t, from, to.Address(), to, make([]byte, 4*handshakeAllowance))
 }
 
@@ -198,15 +200,18 @@ func TestASecondGreetingThatCameWithTheFirstNeedsATurnToo(t *testing.T) {
 		require.NoError(t, err)
 		arrived := &newcomer{Conn: near, room: &room{turns: turns}, allowance: handshakeAllowance, handshake: t.Context()}
 		go func() { _ = tls.Server(arrived, config).Handshake() }()
-		t.Cleanup(func() { _, _ = far.Close(), near.Close() })
+		t.Cleanup(func() { _ = far.Close() })
+		t.Cleanup(func() { _ = near.Close() })
 		return far
 	}
 
 	recorded := &recorder{Conn: serve(config, newTurns())}
 	_ = tls.Client(recorded, &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP384}}).Handshake()
-	first, second := recorded.written[0], recorded.written[2] // A change of cipher lies between them.
+	first := recorded.written[0]
+	second := recorded.written[2] // A change of cipher lies between them.
 
-	turns, taken := newTurns(), make(chan int, 1)
+	turns := newTurns()
+	taken := make(chan int, 1)
 	replayed := config.Clone()
 	replayed.Certificates = nil
 	// This is called once the second greeting's key has been worked on.
