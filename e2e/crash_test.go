@@ -222,6 +222,38 @@ func TestRecoverGivesUpOnlyTheNodesThatAreNamedAsGone(t *testing.T) {
 	require.False(t, waits())
 }
 
+// Two wiped nodes have heard from the third, which then dies with the last copy of each log.
+func TestRecoverSaysWhichNodeMustBeNamedAsGone(t *testing.T) {
+	t.Parallel()
+	c := found(t, 3)
+	third := c.endpoint(2).cluster().Self
+	c.killAll()
+	for _, n := range c.Nodes[:2] {
+		require.NoError(t, os.RemoveAll(n.DataDir))
+	}
+	for _, n := range c.Nodes {
+		require.NoError(t, n.Start())
+	}
+	d := c.endpoint(0)
+	bothSay := func(text string) func() bool {
+		return func() bool {
+			return strings.Contains(d.try(get("/readyz")).body, text) && strings.Contains(c.endpoint(1).try(get("/readyz")).body, text)
+		}
+	}
+	await(t, "both nodes have heard from all", bothSay("has lost its data, and so have nodes"))
+	c.Nodes[2].Kill()
+	await(t, "both nodes miss the third", bothSay("name them with --gone"))
+	await(t, "the command finds a quorum", func() bool {
+		return strings.Contains(d.refuses("recover", "--accept-data-loss", "--timeout", "5s"), "the last order that failed")
+	})
+
+	d.run("recover", "--accept-data-loss", "--gone", fmt.Sprint(third), "--timeout", hangTimeout.String())
+	require.NoError(t, c.Nodes[0].WaitReady(boundedContext(t)))
+	d.must(deployment(orderModel))
+	o := order{ref: "o-1"}
+	d.finish(d.start(o), o)
+}
+
 // Each replica needs two orders, and a shard obeys the first only once the catalog has obeyed both.
 func TestOneRecoverRevivesShardsThatHaveMovedAndLostEveryCopy(t *testing.T) {
 	t.Parallel()

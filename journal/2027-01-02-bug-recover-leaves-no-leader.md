@@ -9,9 +9,16 @@ It reported no wait, because by its last report some peer had that log. A shard'
 **Fix.** A replica reports a wait if the entries that it needs are only on peers that have gone out of reach (`AbsentHolders` in `internal/raft/recovery/operator.go`). An order forgets their reports if `--gone` names them, and is refused otherwise.
 The name is required because the command repeats its orders by itself, and a node that restarts meanwhile must not cost the last copy of a log. Nothing changes in who may vote without an order.
 
+A shard's order was also suspended for good if the dead node's entries were all at hand, as when one node was wiped and the other had rebooted. Such an order is now refused too, and obeyed if `--gone` names the node,
+which may have stored more since it answered (`AbsentPeers` in `internal/raft/replica/recovery.go`). When the command gives up, it prints the last refusal.
+
 **Test.** `TestAnOperatorCanReviveGroupsWhoseLastCopyIsLostDuringTheWait` and `TestAnOperatorCanReviveGroupsWhoseLastCopyIsLostAfterAnOrder` in `internal/testing/sim/recover_test.go` fail without the fix.
 `TestTheLastCopyOfALogIsKeptUnlessItsNodeIsNamedAsGone` checks the refusal, and that nothing is lost if the node returns.
+`TestAnOperatorCanEndAWaitBesideARebootOnceTheThirdReplicaIsNamedAsGone` fails without the second part, and `TestRecoverSaysWhichNodeMustBeNamedAsGone` in `e2e` runs the command against real nodes.
 
 **Cost.** An order that is given while such a node is briefly down is refused, and must be repeated once it is back.
 
-**Review.** None yet.
+**Review.** A second person wiped, rebooted or restarted one or two nodes in 140 simulated runs, and killed the third 0 to 4 s after their return. Without the fix, 36 runs stayed down whatever was ordered.
+With its first part, 18 of them still did, which led to the second. Now all 36 go on once `--gone` names the node. The 15 that needed an order without that flag, and the 87 that needed none, are as before. In two, neither node knew the cluster any longer.
+On three real nodes, the command without `--gone` is refused until its time is up, and with it a deployment and a start were acknowledged 2 s later. Each test fails without its part of the fix.
+The rewritten test is as strict as the one that was expected to fail: it asserts the same readiness, at more seeds, and a start too. It only drops the check that a restart helps. Nobody else has yet attacked the second part.

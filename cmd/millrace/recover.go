@@ -31,7 +31,7 @@ only, on the node at --address.
 
 Any node may have changes that the catalog has lost. So the catalog goes on only if each
 node outside its own group answers, or is named with --gone. A node that went down
-after it had reported entries which no other replica has must be named too.
+after it had answered a waiting replica must be named too.
 
 Without --accept-data-loss it only says what may be lost.`,
 		Args: cobra.NoArgs,

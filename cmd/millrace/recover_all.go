@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -184,29 +185,33 @@ func acceptAllLosses(ctx context.Context, r *remote, cluster rest.Cluster, shard
 	if 2*len(without(cluster.CatalogReplicas, absentNodes(cluster))) > len(cluster.CatalogReplicas) {
 		waits = replicaEvidence.waitsOrIsOrdered
 	}
+	var refusal error
 	for before := shards; len(before)+len(shards) > 0; {
 		select {
 		case <-time.After(recheckAfter):
 		case <-ctx.Done():
-			return fmt.Errorf("%d shards may still wait after %s: run this again to see why", max(len(before), len(shards)), r.timeout)
+			return errors.Join(fmt.Errorf("%d shards may still wait after %s: run this again to see why", max(len(before), len(shards)), r.timeout), refusal)
 		}
 		before = shards
 		shards = findWaiting(ctx, r, cluster, groups, waits)
 		for _, shard := range shards {
 			if shard.Recoverable && slices.ContainsFunc(before, func(s waitingShard) bool { return s.ID == shard.ID }) {
-				acceptShardLoss(ctx, r, shard, gone)
+				if err := acceptShardLoss(ctx, r, shard, gone); err != nil && ctx.Err() == nil {
+					refusal = fmt.Errorf("the last order that failed was for shard %d: %w", shard.ID, err)
+				}
 			}
 		}
 	}
 	return ctx.Err()
 }
 
-func acceptShardLoss(ctx context.Context, r *remote, shard waitingShard, gone []uint64) {
+// acceptShardLoss gives the order to each replica that waits, and returns the first failure.
+func acceptShardLoss(ctx context.Context, r *remote, shard waitingShard, gone []uint64) (err error) {
 	call := acceptCall(shard.ID, gone)
 	for _, e := range shard.Replicas {
 		if e.waits() {
-			// A failure shows at the next look, as a replica that still waits.
-			_ = r.attempt(ctx, e.address, call, new(rest.AcceptedLoss))
+			err = cmp.Or(err, r.attempt(ctx, e.address, call, new(rest.AcceptedLoss)))
 		}
 	}
+	return err
 }

@@ -38,7 +38,8 @@ type losses struct {
 func (l *losses) accept(group uint64, gone []uint64, done func(silent []uint64, err error)) {
 	m := l.catalog.Map()
 	wait := l.waitOf(group)
-	if slices.ContainsFunc(wait.Holders, func(node uint64) bool { return !slices.Contains(gone, node) }) {
+	isUnnamed := func(node uint64) bool { return !slices.Contains(gone, node) }
+	if slices.ContainsFunc(wait.Holders, isUnnamed) {
 		done(nil, fmt.Errorf("nodes %v have entries that no replica at hand has, and no longer answer: "+
 			"bring them back, or name them with --gone to give up all that they hold", wait.Holders))
 		return
@@ -51,6 +52,12 @@ func (l *losses) accept(group uint64, gone []uint64, done func(silent []uint64, 
 		l.acceptForCatalog(m.Placement(group), wait, gone, done)
 		return
 	}
+	absent := l.host.AbsentPeers(group)
+	if slices.ContainsFunc(absent, isUnnamed) {
+		done(nil, fmt.Errorf("nodes %v have gone down during the wait, and may have entries that no replica at hand has: "+
+			"bring them back, or name them with --gone to give up all that they hold", absent))
+		return
+	}
 	l.forgetRecorded()
 	if len(l.unrecorded) == 0 {
 		l.waitUntil = l.runtime.Now() + answerOrderWithin
@@ -58,7 +65,7 @@ func (l *losses) accept(group uint64, gone []uint64, done func(silent []uint64, 
 	loss := &record.Loss{Id: l.rand.Uint64(), FirstSlot: m.Placement(group).FirstSlot, LastSlot: m.Placement(group).LastSlot}
 	l.unrecorded = append(l.unrecorded, loss)
 	l.host.AcceptLossWhen(group, func() bool { return l.catalog.Map().HasLoss(loss.Id) })
-	l.awaitRecord(loss, func() { done(wait.GivenUp(), nil) })
+	l.awaitRecord(loss, func() { done(append(slices.Clip(wait.GivenUp()), absent...), nil) })
 }
 
 func (l *losses) waitOf(group uint64) replica.Wait {

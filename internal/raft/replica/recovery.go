@@ -470,14 +470,31 @@ type deferredOrder struct {
 	keptLogs map[uint64]recovery.Position
 }
 
+// AbsentPeers returns the peers whose logs an order for a waiting replica would keep, but which are out of reach.
+// They may have stored more since they answered.
+func (h *Host) AbsentPeers(id uint64) []uint64 {
+	return slices.DeleteFunc(h.byID[id].peersToKeep(), func(peer uint64) bool { return !h.Mesh.Suspect(peer) })
+}
+
+// peersToKeep returns the peers that have answered with a log, and that the wait does not give up.
+func (r *Replica) peersToKeep() (peers []uint64) {
+	for _, peer := range r.others() {
+		if r.recovery.PeerLog(peer).Index > 0 && !slices.Contains(r.wait().GivenUp(), peer) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
 // AcceptLossWhen is AcceptLoss for a replica that waits, as soon as due returns true. The order lapses if the wait ends
-// first, and is suspended while it would give up more than it does now. The operator must have named the wait's Holders.
+// first, and is suspended while it would give up more than it does now.
+// The operator must have named the wait's Holders and the AbsentPeers.
 func (h *Host) AcceptLossWhen(id uint64, due func() bool) {
 	r := h.byID[id]
 	order := &deferredOrder{due: due, holders: r.wait().Holders, keptLogs: map[uint64]recovery.Position{}}
-	for _, peer := range r.others() {
-		if last := r.recovery.PeerLog(peer); last.Index > 0 && !slices.Contains(r.wait().GivenUp(), peer) {
-			order.keptLogs[peer] = last
+	for _, peer := range r.peersToKeep() {
+		if !h.Mesh.Suspect(peer) {
+			order.keptLogs[peer] = r.recovery.PeerLog(peer)
 		}
 	}
 	r.deferredOrder = order

@@ -493,6 +493,32 @@ func TestAnOperatorCanReviveGroupsWhoseLastCopyIsLostAfterAnOrder(t *testing.T) 
 	})
 }
 
+// The rebooted replica has all that the dead one reported, but cannot prove it.
+func TestAnOperatorCanEndAWaitBesideARebootOnceTheThirdReplicaIsNamedAsGone(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "gone", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 3), func(w *world) {
+			key := w.mustStart(record.Request{Process: lookout, Name: "storm", Box: "before"})
+			w.sleep(time.Second)
+			restartWiped := w.stop(record.Wipe, w.nodes[0])
+			w.nodes[0].disk.replace(dataDir, nil)
+			w.stop(record.Reboot, w.nodes[1])()
+			restartWiped()
+			w.sleep(5 * time.Second)
+			w.stop(record.Kill, w.nodes[2])
+			w.sleep(5 * time.Second)
+			outcomes := w.orderRecovery(func(group uint64) bool { return !firstCatalog(group) })
+			w.must(len(outcomes) > 0 && !slices.Contains(outcomes, nil), "the outcomes of the orders that name nobody are %v", outcomes)
+			for range 5 {
+				w.orderRecovery(anyGroup, w.nodes[2])
+				w.sleep(5 * time.Second)
+			}
+			w.must(w.nodes[0].ready() && w.nodes[1].ready(), "the orders leave a shard waiting")
+			w.mustHaveEvent(key, "INSTANCE_STARTED")
+		})
+	})
+}
+
 func TestTheLastCopyOfALogIsKeptUnlessItsNodeIsNamedAsGone(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "back", func(t *testing.T, seed uint64) {
