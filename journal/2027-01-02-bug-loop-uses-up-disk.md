@@ -7,12 +7,15 @@ and all starts were still refused after the instance had been cancelled. The oth
 
 **Fix.** The log has a second state of the disk, *low*, from when one and a half times the reserve is left. Instances that grow quickly are stopped from then on, and starts are still accepted.
 
-A leader also knew only its own disk, so a loop could fill those of its followers and stop the shard. Each Raft message now says whether its sender's disk is low or nearly full.
+A leader also knew only its own disk, so a loop could fill those of its followers and stop the shard. Each Raft message now says how short of room its sender's disk is.
 The leader stops such instances if any follower in reach is low, and refuses starts if all of them are nearly full. It does not refuse them for one follower alone, because one disk would then stop all starts of a small cluster.
-The refusals of large and other writes near the end of the reserve still go by the leader's disk alone.
+The refusals of large and other writes near the end of the reserve go by the same rule. A report counts for a second, and a follower whose sync has lasted 5 s neither stops instances nor counts as having room.
 
 **Still open.** Work that would have ended is stopped too, although accepted work is promised to finish (`low-disk-stops-finite-work`). The rule goes by how fast a journal grows, which says nothing of how much is to come.
 To spare all work without a loop would not be safe, because nested multi-instance activities can have millions of items. `TestALowDiskLetsALongMultiInstanceActivityEnd` in `internal/shard/known_issues_test.go` is expected to fail.
+
+One disk that is nearly full refuses only the starts of the shards that its node leads. The other shards go on storing starts there, so it comes to refuse writes for live instances while starts are accepted, against P7 (`starts-fill-one-disk`).
+Refusing those starts would let one disk stop all starts of a small cluster. The node should give up its leads instead, which was not built. `TestStartsAreRefusedBeforeWritesWhenOneDiskIsNearlyFull` in `internal/testing/sim/followers_disks_test.go` is expected to fail.
 
 **Test.** `TestALoopIsStoppedBeforeItsDisksRefuseStarts` in `internal/testing/sim/runaways_test.go` fails without the fix. Five runs of the original reproduction ended 60 to 256 MB outside the reserve, and each accepted the next start.
 `TestALoopIsStoppedWhenOnlyItsFollowersDisksAreNearlyFull` and `TestStartsAreRefusedOnlyWhileNoFollowerHasRoom` fail if the followers are not watched.
@@ -22,4 +25,11 @@ To spare all work without a loop would not be safe, because nested multi-instanc
 **Review.** A second person made the disks low one after another in the simulation, with six seeds, while each node lost power in turn. The replicas' rows stayed equal, starts were accepted, and every loop was stopped. Each went on once there was room
 and its incident was resolved. The incident does not resolve itself. On low disks, a variable of 500 KB, a timer that loops each second for five minutes, and a sequential multi-instance of 1,000 items got no incident.
 One of 3,000 items was accepted and then **did get one**, although it would have ended. That is the cost above, and loses nothing, so the fix stays. The test fails without the fix. This review used no real disks.
-Nobody else has yet attacked the watch on followers' disks.
+
+A third person attacked the watch on followers' disks in the simulation, saw its tests fail without it, and mended three faults. The five other tests in `followers_disks_test.go` fail without those changes, which nobody else has yet attacked.
+
+- A node that came back with a new disk stopped instances, because its last report counted again before its replica had sent another.
+- A dead disk went on stopping instances if it had been low, and otherwise counted as room for the quorum.
+- Writes for live instances could fill the disks of both followers, which stops the shard.
+
+A follower's full disk still stops instances that grow quickly for as long as its log can be written. Stopping that node ends that.

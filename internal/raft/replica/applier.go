@@ -99,7 +99,7 @@ func (a *applier) BackedUp() bool {
 	return a.store.DirtyBytes() > backedUpFactor*int(a.host.checkpointBytes.Load())
 }
 
-func (a *applier) NearlyFull() bool { return a.replica.lacksRoomForStarts() }
+func (a *applier) NearlyFull() bool { return a.replica.shortage() >= diskNearlyFull }
 
 func (a *applier) LowOnDisk() bool {
 	return a.host.disk.low.Load() || a.replica.followersDisks.anyLow.Load()

@@ -19,6 +19,8 @@ const (
 	measureAfterBytes = 1 << 20
 	// idleAfter is how long after its last write the log counts as idle.
 	idleAfter = 400 * time.Millisecond
+	// stuckAfter is how long a follower's sync may last before its disk counts as full or dead.
+	stuckAfter = 5 * time.Second
 )
 
 // LogWrites counts the batches written to the log, each with its two fsyncs.
@@ -92,35 +94,68 @@ func (d *diskWatch) addUnwritten(bytes int) {
 // writes can fill a disk too, and on a full one not even a deletion can be logged.
 func (d *diskWatch) exhausted() bool { return d.storedAtTheEnd.Load() > lastAllowance }
 
+// A shortage says how little room a disk has. Each level includes those before it.
+type shortage uint32
+
+const (
+	noShortage shortage = iota
+	diskLow
+	diskNearlyFull
+	diskCritical
+	diskExhausted
+)
+
+func (d *diskWatch) shortage() shortage {
+	switch {
+	case d.exhausted():
+		return diskExhausted
+	case d.critical.Load():
+		return diskCritical
+	case d.nearlyFull.Load():
+		return diskNearlyFull
+	case d.low.Load():
+		return diskLow
+	default:
+		return noShortage
+	}
+}
+
 // followersDisks is what a leader knows of the room that its followers have. It is shared with the apply loop.
 type followersDisks struct {
 	// anyLow stops the instances that could fill one of those disks.
 	anyLow atomic.Bool
-	// allNearlyFull refuses starts. One follower with room is enough for a quorum, so a single full disk does not.
-	allNearlyFull atomic.Bool
+	// least is the shortage of the follower that has the most room. That one is enough for a quorum.
+	least atomic.Uint32
 }
 
-// watchFollowersDisks runs at each tick. A follower that is out of reach stores nothing, and does not count.
+// watchFollowersDisks runs at each tick. It goes only by fresh reports, since a node can return with another disk.
 func (rn *raftNode) watchFollowersDisks() {
-	var low, nearlyFull, roomy bool
+	var anyLow bool
+	var least shortage
+	counted := 0
 	for _, id := range rn.replica.Replicas {
-		if !rn.leading || id == rn.host.Self || rn.host.Mesh.Silence(id) >= inTouchFor {
+		if heardAt, heard := rn.peerHeardAt[id]; !rn.leading || !heard || rn.host.Runtime.Now()-heardAt >= inTouchFor {
 			continue
 		}
-		low = low || rn.peerTraits[id]&hasLowDisk != 0
-		if rn.peerTraits[id]&hasNearlyFullDisk != 0 {
-			nearlyFull = true
-		} else {
-			roomy = true
+		reported := rn.peerTraits[id].shortage()
+		// A disk that is stuck stores nothing. So stopping instances would not spare it, and its room is of no use.
+		if rn.peerConditions[id].syncTime < stuckAfter {
+			anyLow = anyLow || reported >= diskLow
+		} else if reported < diskNearlyFull {
+			continue
 		}
+		if counted == 0 || reported < least {
+			least = reported
+		}
+		counted++
 	}
-	rn.replica.followersDisks.anyLow.Store(low)
-	rn.replica.followersDisks.allNearlyFull.Store(nearlyFull && !roomy)
+	rn.replica.followersDisks.anyLow.Store(anyLow)
+	rn.replica.followersDisks.least.Store(uint32(least))
 }
 
-// lacksRoomForStarts may run on any loop.
-func (r *Replica) lacksRoomForStarts() bool {
-	return r.host.disk.nearlyFull.Load() || r.followersDisks.allNearlyFull.Load()
+// shortage is that of the disks which a write needs: the replica's own, and one follower's. It may run on any loop.
+func (r *Replica) shortage() shortage {
+	return max(r.host.disk.shortage(), shortage(r.followersDisks.least.Load()))
 }
 
 // logged runs on the sync loop. The log can use up the whole reserve in less than the second between two looks.

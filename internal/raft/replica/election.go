@@ -184,9 +184,11 @@ const (
 	// keepsWriteSets says that a leader has write sets for entries that the receiver has yet to store.
 	keepsWriteSets
 	isLogOnly
-	hasLowDisk
-	hasNearlyFullDisk
+	// The remaining three bits hold the shortage of the sender's disk.
+	shortageShift = iota
 )
+
+func (t traits) shortage() shortage { return shortage(t >> shortageShift) }
 
 func (rn *raftNode) ownTraits(receiver uint64) (t traits) {
 	if !rn.leadership.keptWriteSets[receiver].empty() {
@@ -204,13 +206,7 @@ func (rn *raftNode) ownTraits(receiver uint64) (t traits) {
 	if rn.replica.logOnly {
 		t |= isLogOnly
 	}
-	if rn.host.disk.low.Load() {
-		t |= hasLowDisk
-	}
-	if rn.host.disk.nearlyFull.Load() {
-		t |= hasNearlyFullDisk
-	}
-	return t
+	return t | traits(rn.host.disk.shortage())<<shortageShift
 }
 
 func (rn *raftNode) beginElections() {
@@ -432,6 +428,7 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 		return false
 	}
 	rn.peerTraits[from] = sender
+	rn.peerHeardAt[from] = rn.host.Runtime.Now()
 	rn.replica.noteShared(m, sender)
 
 	switch m.GetType() {

@@ -123,10 +123,10 @@ func (rn *raftNode) admit(call *wire.Call, reply Reply) {
 		ticket = r.classifier.Classify(call.Body)
 	}
 	isLarge := len(call.Body) > largeWrite
-	switch disk := &r.host.disk; {
+	switch disk := r.shortage(); {
 	case isLarge && r.vitals.backedUp:
 		refuse(reply, flow.DiskBehind)
-	case isStart && r.lacksRoomForStarts(), isLarge && disk.critical.Load(), ticket.NeedsRoom && disk.exhausted():
+	case isStart && disk >= diskNearlyFull, isLarge && disk >= diskCritical, ticket.NeedsRoom && disk >= diskExhausted:
 		refuse(reply, "its disk is nearly full")
 	case isStart && ticket.Crowded:
 		refuse(reply, flow.TimersCrowded)

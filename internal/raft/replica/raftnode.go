@@ -53,9 +53,10 @@ type raftNode struct {
 	committedTerm uint64
 	// forkedAt is an applied entry in whose place a leader has another, or zero; see noticesFork.
 	forkedAt uint64
-	// peerTraits and peerConditions have what each of the others last said about itself.
+	// peerTraits and peerConditions have what each of the others last said about itself, and peerHeardAt when.
 	peerTraits     map[uint64]traits
 	peerConditions map[uint64]condition
+	peerHeardAt    map[uint64]time.Duration
 	// reach is the shortest round trip to another replica, as of the last tick; see slowness.go.
 	reach time.Duration
 
@@ -89,7 +90,7 @@ func (r *Replica) startRaft() {
 		replica: r, host: r.host, log: r.log, logger: r.logger,
 		raft: node, term: status.GetTerm(),
 		appended: r.last().Index, committed: status.GetCommit(), applied: r.durable.Index,
-		peerTraits: map[uint64]traits{}, peerConditions: map[uint64]condition{},
+		peerTraits: map[uint64]traits{}, peerConditions: map[uint64]condition{}, peerHeardAt: map[uint64]time.Duration{},
 		reach: unknownReach, backlog: backlog{handed: r.durable.Index},
 	}
 	r.node.flow.node = r.node
