@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/millrace-io/millrace/internal/engine"
+	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -21,10 +22,14 @@ func holdWhileOpening(e *engine.Engine) api.Backend {
 	return holdUntil(opening, e.SubmitHeld)
 }
 
+// maxHeldBytes bounds the queue. The gateways' memory budget does not, because a caller that gives up has its memory
+// back while its request is still queued. heldOverhead is about what a request takes besides its content.
+const maxHeldBytes, heldOverhead = 32 << 20, 512
+
 type submitHeld func(ctx context.Context, req *api.Request, held time.Duration, done func(*api.Response))
 
 // An openingEngine queues requests instead of blocking their callers. A blocked stream would leave its next requests
-// unread, and nobody would know how long those had waited. The gateways' memory budget bounds the queue.
+// unread, and nobody would know how long those had waited.
 type openingEngine struct {
 	submit submitHeld
 	// released is closed once the whole queue has been submitted.
@@ -32,6 +37,7 @@ type openingEngine struct {
 
 	mu     sync.Mutex
 	queue  []func()
+	bytes  int
 	opened bool
 }
 
@@ -50,20 +56,26 @@ func (e *openingEngine) Submit(ctx context.Context, req *api.Request, done func(
 	}
 	began := time.Now()
 	submit := func() { e.submit(ctx, req, time.Since(began), done) }
-	if !e.enqueue(submit) {
+	switch opened, full := e.enqueue(submit, heldOverhead+req.SizeVT()); {
+	case opened:
 		// This keeps a stream's requests in order, and deployments from being parsed side by side.
 		<-e.released
 		submit()
+	case full:
+		done(gateway.NoMemory())
 	}
 }
 
-func (e *openingEngine) enqueue(submit func()) (queued bool) {
+// enqueue adds to the queue, unless it reports a reason not to.
+func (e *openingEngine) enqueue(submit func(), bytes int) (opened, full bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !e.opened {
+	full = e.bytes >= maxHeldBytes
+	if !e.opened && !full {
 		e.queue = append(e.queue, submit)
+		e.bytes += bytes
 	}
-	return !e.opened
+	return e.opened, full
 }
 
 func (e *openingEngine) release() {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,4 +43,51 @@ func TestTheEngineLearnsHowLongARequestWaitedBehindAHeldOne(t *testing.T) {
 		time.Sleep(time.Second)
 		submit()
 	}))
+}
+
+// A gRPC call that is past its deadline returns, so one caller can leave any number of requests behind.
+func TestRequestsBeyondTheBoundOfTheQueueAreRefused(t *testing.T) {
+	const requests, size = 100, 1 << 20
+	start := &api.Request{Op: &api.Request_Start{Start: &api.Start{Variables: make([]byte, size)}}}
+	answers := map[api.Code]int{}
+	opening, opened := context.WithCancel(t.Context())
+	e := holdUntil(opening, func(_ context.Context, _ *api.Request, _ time.Duration, done func(*api.Response)) {
+		done(new(api.Response))
+	})
+	submit := func() { e.Submit(t.Context(), start, func(r *api.Response) { answers[r.Code]++ }) }
+	for range requests {
+		submit()
+	}
+	opened()
+	<-e.released
+	submit()
+	const held = maxHeldBytes / size
+	require.Equal(t, map[api.Code]int{api.Code_OK: held + 1, api.Code_RESOURCE_EXHAUSTED: requests - held}, answers)
+}
+
+func TestEachStreamKeepsItsOrderWhileTheQueueIsReleased(t *testing.T) {
+	const streams, requests = 8, 2000
+	var seen [streams][]uint64
+	opening, opened := context.WithCancel(t.Context())
+	defer opened()
+	e := holdUntil(opening, func(_ context.Context, req *api.Request, _ time.Duration, _ func(*api.Response)) {
+		seen[req.Tag%streams] = append(seen[req.Tag%streams], req.Tag)
+	})
+	var callers sync.WaitGroup
+	for stream := range uint64(streams) {
+		callers.Go(func() {
+			for n := range uint64(requests) {
+				if n == requests/2 {
+					opened()
+				}
+				e.Submit(t.Context(), &api.Request{Tag: n*streams + stream}, nil)
+			}
+		})
+	}
+	callers.Wait()
+	<-e.released
+	for _, tags := range seen {
+		require.Len(t, tags, requests)
+		require.IsIncreasing(t, tags)
+	}
 }
