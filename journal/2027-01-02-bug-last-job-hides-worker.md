@@ -18,4 +18,6 @@ If it is full too, the node reports when it last fetched jobs of a type that it 
 A third found that a poll was still forgotten among 256 other workers, and left out of the metrics among 20 other types. A node now keeps the latest poll of each type, and reports each.
 `TestTheLatestPollOfATypeIsRememberedAmongAnyNumberOfWorkers` and `TestAPollIsReportedAmongMoreTypesThanTheMetricsName` fail without that.
 A fourth polled a real node for 5,000 types with names of 256 bytes, which had quotes and line breaks. Its series with a type stopped at 1,089, Prometheus still scraped its 414 kB, and the type that had jobs kept its name.
-Nobody else has yet attacked the room for further types.
+A fifth read the room for further types, saw its test fail without it, and found no fault. No job or poll can have the empty type that stands for the others.
+The test that was expected to fail asked that any poll be remembered. Its replacement asks that only of a poll that fetches jobs, but no other can hide a worker, and the test in the simulation checks the report itself, so together they are as strict.
+`alerts_test.yml` has more series and the same expectations. The contract promises nothing of this alert, and [the metrics' description](../docs/operations.md) states the limit, so the cost above is not listed as a known issue.

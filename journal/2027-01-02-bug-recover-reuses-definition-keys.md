@@ -27,6 +27,6 @@ A further review looked for harm. With the whole change undone, every case of th
 - In 24 more runs, one replica rebooted on a copy of its disk from before the order. No key was used again.
 - That is no proof: nothing makes such a replica wait for the news before it leads. Wipe the nodes that the command names.
 - A node created the file again at each start, and on a real disk that removes the old one first. A node that was killed between those two calls lacked the news until gossip brought it back.
-  It now opens the file that is there and syncs it, at no cost. `TestTheNewsOfALossSurvivesACrashDuringAStart` in `internal/cluster/catalog` fails without that. Nobody else has reviewed it yet.
+  It now opens the file that is there and syncs it, at no cost. `TestTheNewsOfALossSurvivesACrashDuringAStart` in `internal/cluster/catalog` fails without that. Another reviewer saw it fail, and found no fault: the file is empty, and it and its folder are synced as before.
 
 The review also met [an older bug](2027-01-02-bug-recover-leaves-no-leader.md), which does not depend on the file.
