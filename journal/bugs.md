@@ -216,6 +216,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [restore-newest-first](2027-01-02-bug-restore-newest-first.md) | After a restore, a search for the newest instances never reached what the backup held |
 | [restore-reuses-keys](2027-01-02-bug-restore-reuses-keys.md) | A restored cluster handed out keys again that had been used after the backup |
 | [reused-wait-halts](2027-01-02-bug-reused-wait-halts.md) | After `recover`, the closing of a message wait could halt the shard of its key |
+| [reused-wait-id-holds-mailbox](2027-01-02-bug-reused-wait-id-holds-mailbox.md) | After `recover`, a wait with the id of a forgotten one could stop its mailbox |
 | [revoked-token-finishes-request](2027-01-02-bug-revoked-token-finishes-request.md) | A request could take effect 30 s after its token was revoked |
 | [route-stuck-on-slow-node](2027-01-02-bug-route-stuck-on-slow-node.md) | A healthy node kept sending its calls to a former leader behind a slow and lossy link |
 | [search-by-spelling](2027-01-02-bug-search-by-spelling.md) | A filter on a variable compared how the JSON was spelled, so searches and batch operations missed equal values |

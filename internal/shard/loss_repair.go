@@ -32,7 +32,8 @@ import (
 //  7. The repeat of a broadcast that is gone gets a new key. The shards that had the first do not deliver it again.
 //
 // An instance that has gone back gives the ids of its forgotten waits to new ones. So an envelope reaches a wait only
-// if that is of the right kind; see awaitsOffer and awaitsChild. A call that meets the child of a forgotten one fails.
+// if that is of the right kind, and an offer only if it opened at the right time; see awaitsOffer and awaitsChild.
+// A call that meets the child of a forgotten one fails.
 type lossRepair struct {
 	*state
 	instances    *instanceTable
@@ -274,9 +275,10 @@ func (mw *messageWaits) isRepeat(i *instance, o *record.Offer, took *record.Subs
 	}
 }
 
-// awaitsOffer reports whether a wait, which may be nil, is one at the offer's mailbox.
+// awaitsOffer reports whether a wait, which may be nil, is the one that an offer was made to.
 func awaitsOffer(w *process.Wait, o *record.Offer) bool {
-	return w != nil && w.Kind == process.MessageWait && w.Name == o.Name && w.CorrelationKey == o.CorrelationKey
+	return w != nil && w.Kind == process.MessageWait && w.Name == o.Name && w.CorrelationKey == o.CorrelationKey &&
+		w.OpenedAt == o.Subscription.OpenedAt
 }
 
 // awaitsChild reports whether a wait, which may be nil, is a call that can have a child. Zero stands for any.

@@ -531,3 +531,41 @@ func TestAMessageWhoseOfferIsLostPassesToAWaitThatIsOpenAlready(t *testing.T) {
 	require.Equal(t, []uint64{message}, c.messagesTakenBy(next))
 	c.mustLeaveNothing()
 }
+
+// The instance opens a wait again, later than the first time and under the same id, while the first has a message on offer.
+func TestAnOfferToAForgottenWaitIsAnsweredApartFromTheWaitThatHasItsID(t *testing.T) {
+	const model = "pack: serviceTask; job pack\nship: serviceTask; job ship\n" +
+		"note: boundaryEvent; on ship; message =name k2; non-interrupting\nstart -> pack -> ship -> end"
+	for _, name := range []string{"item", "other"} {
+		for order, offerComesFirst := range map[string]bool{"offer first": true, "wait first": false} {
+			t.Run(name+" "+order, func(t *testing.T) {
+				c := newLosingCluster(t, model)
+				key := c.begin("back")
+				c.lose(1, func() {
+					c.must("forgotten", "", complete(c.latestJob(key), []byte(`{"name":"item"}`)))
+					c.settle()
+				})
+				c.workOff()
+				message := c.must("message", "", publish("item", "k2", hour, nil))
+				offer := func() { c.commit(c.shards[1], c.deliver(c.shards[1].outbox()[0])) }
+				c.now += second
+				if offerComesFirst {
+					offer()
+				}
+				c.must("again", "", complete(c.latestJob(key), fmt.Appendf(nil, `{"name":%q}`, name)))
+				if !offerComesFirst {
+					offer()
+				}
+				c.settle()
+				require.True(t, c.acknowledged("message", publish("item", "k2", hour, nil)))
+				taken := []uint64{c.must("next", "", publish(name, "k2", hour, nil))}
+				if name == "item" {
+					taken = []uint64{message, taken[0]}
+				}
+				c.settle()
+				require.Equal(t, taken, c.messagesTakenBy(key))
+				c.mustLeaveNothing()
+			})
+		}
+	}
+}

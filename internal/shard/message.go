@@ -573,7 +573,6 @@ func (mb *mailboxTable) removeSubscription(b *mailbox, consumer *record.Consumer
 		consumer.First = nil
 		return
 	}
-	// After a loss, t may have the id of a forgotten wait that opened at another time.
 	key := messageSubscriptionKey(b, consumer, known)
 	if known == consumer.First {
 		key = mb.rows.FirstKeys(key, b.key.Under(tableMessageSubscription).Text(consumer.ProcessId).End(), 1)[0]

@@ -43,9 +43,10 @@ func MailboxHash(name, correlationKey string) uint64 {
 	return xxhash.Sum64(rows.Key(make([]byte, 0, 128)).Text(name).Text(correlationKey))
 }
 
-// unheardKey returns the key of an envelope's row, or nil if it has none. A wait that has taken a message has been heard of.
+// unheardKey returns the key of an envelope's row, or nil if it has none. A wait that has taken a message has been heard of,
+// and the answer for one that may be forgotten claims nothing.
 func unheardKey(m *record.Envelope) rows.Key {
-	if update := m.Wait; update != nil && update.Took == 0 {
+	if update := m.Wait; update != nil && update.Took == 0 && update.AfterLoss == 0 {
 		t := update.Subscription
 		return rows.In(tableUnheard).Number(MailboxHash(update.Name, update.CorrelationKey)).Time(claimedSince(t)).Key(t.Instance).Number(t.Wait)
 	}

@@ -107,7 +107,7 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 		}
 	}
 	if i == nil || !awaitsOffer(i.Wait(o.Subscription.Wait), o) {
-		mw.answerForClosedWait(answer)
+		mw.answerForClosedWait(o, answer)
 		return
 	}
 	// An offer without a message ends here too.

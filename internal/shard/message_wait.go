@@ -193,7 +193,7 @@ func copyTook(to, from *record.SubscriptionUpdate) bool {
 // answerForClosedWait answers an offer to a wait that is gone. The update about its closing says what
 // it took, which nothing else here remembers. So while that update is unconfirmed, it is the answer.
 // It is sent again, because it may have arrived before the offer was made.
-func (mw *messageWaits) answerForClosedWait(answer *record.Envelope) {
+func (mw *messageWaits) answerForClosedWait(o *record.Offer, answer *record.Envelope) {
 	subscription := answer.Wait.Subscription
 	for _, m := range mw.outbox.local {
 		if w := m.GetWait(); w.GetClosed() && sameWait(w.Subscription, subscription) {
@@ -202,10 +202,14 @@ func (mw *messageWaits) answerForClosedWait(answer *record.Envelope) {
 	}
 	answer.Wait.Closed = true
 	key := OutboxKey(answer)
-	if pending := rows.Load[record.Envelope](mw.rows, key); pending.GetWait().GetClosed() {
+	switch pending := rows.Load[record.Envelope](mw.rows, key); {
+	case !sameWait(pending.GetWait().GetSubscription(), subscription):
+		// After a loss, a later wait may have the same id or get it. This gives the answer an outbox key of its own.
+		answer.Wait.AfterLoss = max(o.AfterLoss, mw.latestLoss())
+	case pending.Wait.Closed:
 		answer.Wait = pending.Wait
 		answer.Before = pending.Before
-	} else if pending != nil {
+	default:
 		// The closing was a local envelope, and so did not replace this older update in the outbox. That
 		// would queue the wait again each time that it is sent.
 		mw.outbox.remove(key, pending)
@@ -213,6 +217,7 @@ func (mw *messageWaits) answerForClosedWait(answer *record.Envelope) {
 	mw.outbox.send(answer)
 }
 
+// sameWait compares the times too, because an instance that has lost writes gives out its ids again.
 func sameWait(a, b *record.Subscription) bool {
-	return a != nil && b != nil && a.Instance == b.Instance && a.Wait == b.Wait
+	return a != nil && b != nil && a.Instance == b.Instance && a.Wait == b.Wait && a.OpenedAt == b.OpenedAt
 }

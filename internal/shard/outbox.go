@@ -62,7 +62,12 @@ func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
 	key = key.Slot(m.Slot)
 	switch {
 	case m.Wait != nil:
-		return key.Kind(outboxSubscriptionUpdate).Number(m.Wait.Subscription.Instance).Number(m.Wait.Subscription.Wait)
+		t := m.Wait.Subscription
+		key = key.Kind(outboxSubscriptionUpdate).Number(t.Instance).Number(t.Wait)
+		if m.Wait.AfterLoss != 0 { // See answerForClosedWait.
+			return key.Time(t.OpenedAt)
+		}
+		return key
 	case m.Offer != nil:
 		return key.Kind('o').Number(m.Offer.Subscription.Instance).Number(m.Offer.Subscription.Wait).Number(m.Offer.Message)
 	case m.StartedInstanceEnded != nil:

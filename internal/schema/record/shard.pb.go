@@ -3011,7 +3011,8 @@ type SubscriptionUpdate struct {
 	NothingOwed bool `protobuf:"varint,10,opt,name=nothing_owed,json=nothingOwed,proto3" json:"nothing_owed,omitempty"`
 	// When the wait closed, unless its whole tree of calls ended with it. Otherwise zero.
 	LeftAt int64 `protobuf:"varint,11,opt,name=left_at,json=leftAt,proto3" json:"left_at,omitempty"`
-	// Only in the row that a wait which stays open keeps of its last answer: that offer's after_loss.
+	// In the row that a wait which stays open keeps of its last answer: that offer's after_loss.
+	// In the answer for a wait that is gone: the latest loss, in which the wait may have been forgotten.
 	AfterLoss uint64 `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	// The process of the successor, if something other than a message closed the wait. A migration can make it differ.
 	SuccessorProcessId string `protobuf:"bytes,20,opt,name=successor_process_id,json=successorProcessId,proto3" json:"successor_process_id,omitempty"`
