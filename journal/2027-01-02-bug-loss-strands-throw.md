@@ -1,11 +1,13 @@
-# After `recover`, an error or an escalation that was on its way to a parent can wait for ever
+# After `recover`, an error or an escalation that was on its way to a parent could wait for ever
 
 **How it showed.** In a random run of three shards, with random models, repairs and accepted losses. A child stayed at its throw event, with no incident. Requests to it, and to a parent whose call was unconfirmed, were not acknowledged.
 
-**Cause.** The throw, or the answer that nobody catches it, had been confirmed and was then lost. The repair after a loss asks again about calls and message waits, but not about throws.
+**Cause.** The throw, or the answer that nobody catches it, had been confirmed and was then lost. The repair after a loss asked again about calls and message waits, but not about throws. A parent also ignored a throw whose call it had forgotten, or that had the id of an earlier, forgotten throw.
 
-**Still open.** The thrower does not keep what it has thrown, so it cannot send that again, and a parent's receipt does not say whether it caught the throw or passed it on. Letting every waiting thrower go on after a loss would be wrong for those whose throw is still on its way. No fix has been written. A throw waits for a few commits, so a loss seldom meets one.
+**Fix.** After a loss, each waiting thrower reads from its journal what it threw, and throws it again under the number of that loss (`throwAgain` in `internal/shard/loss_repair.go`). A parent's receipt says what it did with a throw, so it passes it on or answers once more for each loss, and does not catch it twice (`giveToParent` in `internal/shard/call_throw.go`). The throw of a child that runs on without a call comes back as uncaught (`disown`).
 
-**Test.** `TestAThrowWhoseAnswerIsLostGoesOn` in `internal/shard/loss_repair_test.go` is expected to fail.
+**Test.** These tests in `internal/shard/loss_repair_test.go` fail without the fix: `TestAThrowWhoseAnswerIsLostGoesOn`, `TestAThrowIsCaughtOnceAndGoesOnWhateverPartOfItsWayIsLost`, `TestAJobsErrorThatItsParentHasLostIsThrownAgainWithItsVariables`, `TestAThrowWithTheIDOfAForgottenOneIsCaughtIfItIsAnother` and `TestAThrowAfterALossGoesOnIfItsCallIsForgottenAndNotIfThatIsCancelled`.
+
+**Cost.** A throw's receipt and its answer now hold its code. A catch that the parent loses after the thrower has gone on is among the lost writes. A thrower that has gone back, and throws the same code under the same id, counts as repeating its throw, whatever the variables.
 
 **Review.** None yet.

@@ -26,7 +26,6 @@ The README describes these as [known issues](../README.md#known-issues).
 | [loop-falls-behind](2027-01-02-bug-loop-falls-behind.md) | A loop was minutes behind before its sender was refused |
 | [loop-uses-up-disk](2027-01-02-bug-loop-uses-up-disk.md) | After a loop has filled the disks, other processes' starts could stay refused |
 | [loopback-seeds-found-again](2027-01-02-bug-loopback-seeds-found-again.md) | On loopback, wiped seeds founded a second cluster after a reboot |
-| [loss-strands-throw](2027-01-02-bug-loss-strands-throw.md) | After `recover`, an error or an escalation that was on its way to a parent can wait for ever |
 | [lossy-leader-stays](2027-01-02-bug-lossy-leader-stays.md) | A leader whose links lose or jumble many frames keeps the lead |
 | [machine-restored-with-mark](2027-01-02-bug-machine-restored-with-mark.md) | A machine that is set back together with its memory votes from its older disk |
 | [many-heavy-processes](2027-01-02-bug-many-heavy-processes.md) | Hundreds of processes with large writes made a bystander's timers late, and took too much memory |
@@ -157,6 +156,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [listener-overtakes-result](2027-01-02-bug-listener-overtakes-result.md) | A start listener or an ad-hoc instruction overtook an earlier result |
 | [loop-loses-messages](2027-01-02-bug-loop-loses-messages.md) | Loops lost acknowledged messages through a child, through an operator's move, and while their worker was refused |
 | [loop-starves-inbox](2027-01-02-bug-loop-starves-inbox.md) | An endless loop kept an acknowledged message from its wait |
+| [loss-strands-throw](2027-01-02-bug-loss-strands-throw.md) | After `recover`, an error or an escalation that was on its way to a parent could wait for ever |
 | [lost-envelope-waits](2027-01-02-bug-lost-envelope-waits.md) | Each lost envelope cost half a second, so a publication beside a flapping leader got 504 |
 | [lost-offer-holds-mailbox](2027-01-02-bug-lost-offer-holds-mailbox.md) | After `recover`, a message could stay on offer to a lost instance while another waited for it |
 | [lost-signal-twice](2027-01-02-bug-lost-signal-twice.md) | After `recover`, the repeat of a lost signal reached a catch twice |

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -120,7 +122,7 @@ func (ib *inbox) addresseeIsCaughtUp(m *record.Envelope) bool {
 	case m.Throw.GetTo() != nil:
 		key = m.Throw.To.Instance
 	case m.Throw != nil:
-		key = m.Throw.Thrower
+		key = cmp.Or(m.Throw.Orphan, m.Throw.Thrower)
 	case m.Call.GetCancelled():
 		if child := ib.rows.Get(callKey(m.Slot, m.Call.Caller)); child != nil {
 			key = rows.Number(child)

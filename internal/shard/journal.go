@@ -80,7 +80,7 @@ const (
 	annexReceipt      = 'y' // target, request id → fingerprint
 	annexResult       = 'z' // → what an awaited start is told once the journal has gone
 	annexTook         = 't' // wait → its answer to the last offer that it accepted, while it stays open
-	annexThrow        = 'e' // thrower, wait
+	annexThrow        = 'e' // thrower, wait → ThrowReceipt
 	annexBarriers     = 'h' // → its barrierRow
 	annexSetAside     = 'q' // → the instance's row, once an operator has set it aside
 	annexTask         = 'u' // user task → the task as it ended

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -28,6 +29,7 @@ import (
 //     A mailbox holds messages for waits that it hears of late, so nothing has to wait for this.
 //  4. Each shard goes through its mailboxes, and repeats the unanswered offers from before the loss, since those or their answers may be gone.
 //  5. The walk of step 3 also asks about each open call. One whose child or result is gone gets an incident.
+//     It repeats each error and escalation whose thrower is waiting, too.
 //  6. A broadcast from before the loss asks again for its shards' results when it is repeated, since those may be gone.
 //  7. The repeat of a broadcast that is gone gets a new key. The shards that had the first do not deliver it again.
 //
@@ -178,11 +180,11 @@ func (lr *lossRepair) announceAgain(cursor []byte) int {
 	return len(found)
 }
 
-// announceWaits announces an instance's message waits and calls that come after some wait. If the meter stops it, it returns
+// announceWaits announces an instance's message waits, calls and throws that come after some wait. If the meter stops it, it returns
 // the last that it has announced.
 func (lr *lossRepair) announceWaits(key, after uint64) (stoppedAt uint64) {
 	i := lr.instances.get(key)
-	if i == nil || !i.Awaits(process.MessageWait) && !i.Awaits(process.ChildWait) {
+	if i == nil || !i.Awaits(process.MessageWait) && !i.Awaits(process.ChildWait) && !i.Awaits(process.ParentWait) {
 		return 0
 	}
 	lost := keys.Range{First: lr.meta.Losses.Unannounced.First, Last: lr.meta.Losses.Unannounced.Last}
@@ -194,6 +196,8 @@ func (lr *lossRepair) announceWaits(key, after uint64) (stoppedAt uint64) {
 			lr.messageWaits.announceAgain(i.Instance, w)
 		case w.Kind == process.ChildWait:
 			lr.calls.askAfterLoss(i.Instance, w, lost)
+		case w.Kind == process.ParentWait:
+			lr.calls.throwAgain(i, w)
 		default:
 			continue
 		}
@@ -304,6 +308,40 @@ func (ct *callTable) askAfterLoss(inst *process.Instance, w *process.Wait, lost 
 	}
 	m.Call.AfterLoss = true
 	ct.outbox.persist(m)
+}
+
+// throwAgain repeats the throw of a ParentWait, since any shard on its way up or back may have lost it.
+// The event before the one that opened the wait says what was thrown.
+func (ct *callTable) throwAgain(i *instance, w *process.Wait) {
+	e := ct.instances.events(i, w.ID-1, 1)[0]
+	t := &record.Throw{Thrower: i.Key, Wait: w.ID, AfterLoss: ct.latestLoss(), Code: w.Name, Message: e.ErrorMessage, Variables: e.Variables}
+	switch e.Type {
+	case "ESCALATION_THROWN":
+		t.Escalation = true
+	case "ERROR_THROWN", "JOB_ERROR_THROWN":
+	default:
+		panic(fmt.Sprintf("shard: the throw %d of instance %d follows %s", w.ID, i.Key, e.Type))
+	}
+	ct.throwUp(i, t)
+}
+
+// disown answers a throw that has found no open call. Without a loss, the child is about to be terminated, or has been.
+// After one, the call or its cancellation may be gone, and only the child's shard can tell.
+func (ct *callTable) disown(t *record.Throw) {
+	if t.AfterLoss == 0 || ct.pendingCall(t.To).GetCall().GetCancelled() {
+		return
+	}
+	m := returnOf(t, t.To.Instance)
+	m.Slot = keys.Slot(t.From)
+	m.Throw.Orphan = t.From
+	ct.outbox.send(m)
+}
+
+// onOrphanedThrow sends a throw back as uncaught if the child that passed it up runs on without a call.
+func (ct *callTable) onOrphanedThrow(t *record.Throw) {
+	if i := ct.instances.activeAndCaughtUp(t.Orphan); i != nil && !i.Terminating() {
+		ct.outbox.send(returnOf(t, i.Key))
+	}
 }
 
 // mayBeOrphan reports whether an instance is a running child whose parent may have lost the call, and so would never end it.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const (
@@ -512,7 +511,121 @@ func TestAThrowWhoseAnswerIsLostGoesOn(t *testing.T) {
 		require.Equal(t, "JOB_CREATED", c.lastEvent(child).Type)
 	})
 	c.settle()
-	knownissue.Expect(t, "loss-strands-throw", func(t testing.TB) { require.Equal(t, "JOB_CREATED", c.lastEvent(child).Type) })
+	require.Equal(t, "JOB_CREATED", c.lastEvent(child).Type)
+}
+
+// An escalation climbs through a middle instance to the top, which counts it. Each shard in turn forgets each stretch of that.
+func TestAThrowIsCaughtOnceAndGoesOnWhateverPartOfItsWayIsLost(t *testing.T) {
+	const envelopes = 8
+	for shard := 1; shard <= 3; shard++ {
+		for kept := range envelopes {
+			for lost := range envelopes - kept {
+				c := newLosingCluster(t, "call: callActivity; call middle\nseen: boundaryEvent; on call; escalation E; non-interrupting\nstart -> call -> end")
+				c.barrierPaths = record.ByCall
+				c.deploy("middle", "call: callActivity; call child\nstart -> call -> end")
+				c.deploy("child", "work: serviceTask; job work\nwarn: intermediateThrowEvent; escalation E\nlast: serviceTask; job last\nstart -> work -> warn -> last -> end")
+				top, child := c.beginCallsOverAllShards()
+				c.must("work", "", complete(c.latestJob(child), nil))
+				c.carryOneByOne(kept)
+				c.lose(shard, func() { c.carryOneByOne(lost) })
+				c.settle()
+				where := fmt.Sprintf("shard %d forgets %d envelopes after %d", shard, lost, kept)
+				require.Equal(t, "JOB_CREATED", c.lastEvent(child).Type, where)
+				// Once the thrower has gone on, the loss of the catch is one of the accepted writes.
+				if caught := c.countEvents(top, "ESCALATION_CAUGHT"); caught != 0 || shard != 1 || kept+lost < 3 {
+					require.Equal(t, 1, caught, where)
+				}
+			}
+		}
+	}
+}
+
+// beginCallsOverAllShards starts instances until one has its child and its grandchild on the two other shards.
+func (c *losingCluster) beginCallsOverAllShards() (top, grandchild uint64) {
+	for n := 0; ; n++ {
+		top = c.begin(fmt.Sprint("top", n))
+		child := c.lastEvent(top).Key
+		grandchild = c.lastEvent(child).Key
+		if c.home(child) == c.shards[1] && c.home(grandchild) == c.shards[2] {
+			return top, grandchild
+		}
+	}
+}
+
+// carryOneByOne delivers some envelopes, each from the first shard that has one, and confirms those that it can.
+func (c *losingCluster) carryOneByOne(envelopes int) {
+	for range envelopes {
+		for _, r := range c.shards {
+			if pending := r.outbox(); len(pending) > 0 {
+				if confirmation := c.deliver(pending[0]); confirmation != nil {
+					c.commit(r, confirmation)
+				}
+				break
+			}
+		}
+	}
+}
+
+func TestAJobsErrorThatItsParentHasLostIsThrownAgainWithItsVariables(t *testing.T) {
+	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nfailed: boundaryEvent; on call; error E\nstart -> pack -> call -> end")
+	parent, childShard := c.beginCall()
+	c.finishJob(parent)
+	child := c.shards[childShard-1].listAll()[0]
+	c.must("error", "", &api.Request{Op: &api.Request_ThrowError{ThrowError: &api.ThrowError{JobKey: c.latestJob(child), ErrorCode: "E", Variables: []byte(`{"why":1}`)}}})
+	c.lose(1, func() { c.commit(c.shards[childShard-1], c.deliver(c.shards[childShard-1].outbox()[0])) })
+	c.settle()
+	require.Equal(t, 1, c.countEvents(parent, "ERROR_CAUGHT"))
+	require.JSONEq(t, `{"why":1}`, string(c.describe(parent).Variables))
+	require.Equal(t, "INSTANCE_TERMINATED", c.lastEvent(child).Type)
+	c.mustLeaveNothing()
+}
+
+// The child throws under the id of the throw that it has forgotten, which its parent has caught.
+func TestAThrowWithTheIDOfAForgottenOneIsCaughtIfItIsAnother(t *testing.T) {
+	for code, catches := range map[string]int{"E": 1, "F": 2} {
+		t.Run(code, func(t *testing.T) {
+			c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\n"+
+				"e: boundaryEvent; on call; escalation E; non-interrupting\nf: boundaryEvent; on call; escalation F; non-interrupting\nstart -> pack -> call -> end")
+			parent, childShard := c.beginCall()
+			c.deploy("child", "work: serviceTask; job work\nwarn: intermediateThrowEvent; escalation =code\nlast: serviceTask; job last\nstart -> work -> warn -> last -> end")
+			c.finishJob(parent)
+			child := c.shards[childShard-1].listAll()[0]
+			throw := func(code string) {
+				c.must("work", "", complete(c.latestJob(child), fmt.Appendf(nil, `{"code":%q}`, code)))
+				c.settle()
+			}
+			c.lose(childShard, func() { throw("E") })
+			throw(code)
+			require.Equal(t, "JOB_CREATED", c.lastEvent(child).Type)
+			require.Equal(t, catches, c.countEvents(parent, "ESCALATION_CAUGHT"))
+		})
+	}
+}
+
+func TestAThrowAfterALossGoesOnIfItsCallIsForgottenAndNotIfThatIsCancelled(t *testing.T) {
+	for call, jobs := range map[string]int{"forgotten": 2, "cancelled": 1} {
+		t.Run(call, func(t *testing.T) {
+			c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+			parent, childShard := c.beginCall()
+			c.deploy("child", "work: serviceTask; job work\nwarn: intermediateThrowEvent; escalation E\nlast: serviceTask; job last\nstart -> work -> warn -> last -> end")
+			if call == "forgotten" {
+				c.lose(1, func() { c.finishJob(parent) })
+			} else {
+				c.lose(1, func() {})
+				c.finishJob(parent)
+				c.must("cancel", "", cancel(parent))
+			}
+			r := c.shards[childShard-1]
+			child := r.listAll()[0]
+			c.must("work", "", complete(c.latestJob(child), nil))
+			c.deliver(r.outbox()[0])
+			for _, m := range slices.Backward(c.shards[0].outbox()) { // An answer would come before the cancellation.
+				c.deliver(m)
+			}
+			c.settle()
+			require.Equal(t, jobs, c.countEvents(child, "JOB_CREATED"))
+		})
+	}
 }
 
 // The offer is confirmed, and its instance is lost before it has answered. Nothing more comes to the mailbox.

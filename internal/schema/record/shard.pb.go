@@ -2184,7 +2184,11 @@ type Throw struct {
 	Message    string  `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
 	Variables  []byte  `protobuf:"bytes,8,opt,name=variables,proto3" json:"variables,omitempty"`
 	// The parent has had it, and it comes again only for the sake of the reply; see Receipt.early.
-	Echo          bool `protobuf:"varint,9,opt,name=echo,proto3" json:"echo,omitempty"`
+	Echo bool `protobuf:"varint,9,opt,name=echo,proto3" json:"echo,omitempty"`
+	// The thrower's LossRepair.latest. After each loss a waiting thrower throws again, and the parents answer again.
+	AfterLoss uint64 `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
+	// Only without `to`: the child whose parent has no call for it. That child's shard sends the throw back.
+	Orphan        uint64 `protobuf:"fixed64,87,opt,name=orphan,proto3" json:"orphan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2282,6 +2286,92 @@ func (x *Throw) GetEcho() bool {
 	return false
 }
 
+func (x *Throw) GetAfterLoss() uint64 {
+	if x != nil {
+		return x.AfterLoss
+	}
+	return 0
+}
+
+func (x *Throw) GetOrphan() uint64 {
+	if x != nil {
+		return x.Orphan
+	}
+	return 0
+}
+
+// What an instance remembers of a throw from below.
+type ThrowReceipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It did not catch the throw, and passed it to its own parent.
+	PassedOn bool `protobuf:"varint,1,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	// The highest Throw.after_loss that it has acted on.
+	AfterLoss uint64 `protobuf:"varint,2,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
+	// These tell the throw from a later one with the same id.
+	Escalation    bool   `protobuf:"varint,3,opt,name=escalation,proto3" json:"escalation,omitempty"`
+	Code          string `protobuf:"bytes,4,opt,name=code,proto3" json:"code,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ThrowReceipt) Reset() {
+	*x = ThrowReceipt{}
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ThrowReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ThrowReceipt) ProtoMessage() {}
+
+func (x *ThrowReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ThrowReceipt.ProtoReflect.Descriptor instead.
+func (*ThrowReceipt) Descriptor() ([]byte, []int) {
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ThrowReceipt) GetPassedOn() bool {
+	if x != nil {
+		return x.PassedOn
+	}
+	return false
+}
+
+func (x *ThrowReceipt) GetAfterLoss() uint64 {
+	if x != nil {
+		return x.AfterLoss
+	}
+	return 0
+}
+
+func (x *ThrowReceipt) GetEscalation() bool {
+	if x != nil {
+		return x.Escalation
+	}
+	return false
+}
+
+func (x *ThrowReceipt) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
 // Schedule is the timer start events of a process. In a command it says which
 // definition's are in force, and as a row also when each is next due.
 type Schedule struct {
@@ -2305,7 +2395,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2407,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[23]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2420,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{23}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Schedule) GetProcessId() string {
@@ -2401,7 +2491,7 @@ type StartTimer struct {
 
 func (x *StartTimer) Reset() {
 	*x = StartTimer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2503,7 @@ func (x *StartTimer) String() string {
 func (*StartTimer) ProtoMessage() {}
 
 func (x *StartTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[24]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2516,7 @@ func (x *StartTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTimer.ProtoReflect.Descriptor instead.
 func (*StartTimer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{24}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StartTimer) GetElement() uint32 {
@@ -2464,7 +2554,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2566,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[25]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2579,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{25}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Confirmation) GetOutboxKey() []byte {
@@ -2572,7 +2662,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2584,7 +2674,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[26]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2597,7 +2687,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{26}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Receipt) GetPast() *PastSignals {
@@ -2761,7 +2851,7 @@ type SignalBacklog struct {
 
 func (x *SignalBacklog) Reset() {
 	*x = SignalBacklog{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2863,7 @@ func (x *SignalBacklog) String() string {
 func (*SignalBacklog) ProtoMessage() {}
 
 func (x *SignalBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[27]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2876,7 @@ func (x *SignalBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalBacklog.ProtoReflect.Descriptor instead.
 func (*SignalBacklog) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{27}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SignalBacklog) GetWait() int64 {
@@ -2823,7 +2913,7 @@ type PastSignals struct {
 
 func (x *PastSignals) Reset() {
 	*x = PastSignals{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2925,7 @@ func (x *PastSignals) String() string {
 func (*PastSignals) ProtoMessage() {}
 
 func (x *PastSignals) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[28]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2938,7 @@ func (x *PastSignals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastSignals.ProtoReflect.Descriptor instead.
 func (*PastSignals) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{28}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PastSignals) GetIds() []uint64 {
@@ -2892,7 +2982,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +2994,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[29]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +3007,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{29}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Subscription) GetInstance() uint64 {
@@ -3022,7 +3112,7 @@ type SubscriptionUpdate struct {
 
 func (x *SubscriptionUpdate) Reset() {
 	*x = SubscriptionUpdate{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3124,7 @@ func (x *SubscriptionUpdate) String() string {
 func (*SubscriptionUpdate) ProtoMessage() {}
 
 func (x *SubscriptionUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[30]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3137,7 @@ func (x *SubscriptionUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionUpdate.ProtoReflect.Descriptor instead.
 func (*SubscriptionUpdate) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{30}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SubscriptionUpdate) GetName() string {
@@ -3168,7 +3258,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3270,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[31]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3283,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{31}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Offer) GetName() string {
@@ -3292,7 +3382,7 @@ type FollowingMessage struct {
 
 func (x *FollowingMessage) Reset() {
 	*x = FollowingMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3394,7 @@ func (x *FollowingMessage) String() string {
 func (*FollowingMessage) ProtoMessage() {}
 
 func (x *FollowingMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[32]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3407,7 @@ func (x *FollowingMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowingMessage.ProtoReflect.Descriptor instead.
 func (*FollowingMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{32}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FollowingMessage) GetMessage() uint64 {
@@ -3364,7 +3454,7 @@ type StartedInstanceEnded struct {
 
 func (x *StartedInstanceEnded) Reset() {
 	*x = StartedInstanceEnded{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3466,7 @@ func (x *StartedInstanceEnded) String() string {
 func (*StartedInstanceEnded) ProtoMessage() {}
 
 func (x *StartedInstanceEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[33]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3479,7 @@ func (x *StartedInstanceEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartedInstanceEnded.ProtoReflect.Descriptor instead.
 func (*StartedInstanceEnded) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{33}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StartedInstanceEnded) GetName() string {
@@ -3467,7 +3557,7 @@ type InterestUpdate struct {
 
 func (x *InterestUpdate) Reset() {
 	*x = InterestUpdate{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3569,7 @@ func (x *InterestUpdate) String() string {
 func (*InterestUpdate) ProtoMessage() {}
 
 func (x *InterestUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[34]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3582,7 @@ func (x *InterestUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InterestUpdate.ProtoReflect.Descriptor instead.
 func (*InterestUpdate) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{34}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *InterestUpdate) GetName() string {
@@ -3613,7 +3703,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3715,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[35]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3728,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{35}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Signal) GetKey() uint64 {
@@ -3718,7 +3808,7 @@ type BroadcastRequest struct {
 
 func (x *BroadcastRequest) Reset() {
 	*x = BroadcastRequest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3820,7 @@ func (x *BroadcastRequest) String() string {
 func (*BroadcastRequest) ProtoMessage() {}
 
 func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[36]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3833,7 @@ func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BroadcastRequest.ProtoReflect.Descriptor instead.
 func (*BroadcastRequest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{36}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BroadcastRequest) GetName() string {
@@ -3819,7 +3909,7 @@ type SeenSignal struct {
 
 func (x *SeenSignal) Reset() {
 	*x = SeenSignal{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +3921,7 @@ func (x *SeenSignal) String() string {
 func (*SeenSignal) ProtoMessage() {}
 
 func (x *SeenSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[37]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +3934,7 @@ func (x *SeenSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenSignal.ProtoReflect.Descriptor instead.
 func (*SeenSignal) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{37}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SeenSignal) GetKey() uint64 {
@@ -3901,7 +3991,7 @@ type FanoutResult struct {
 
 func (x *FanoutResult) Reset() {
 	*x = FanoutResult{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +4003,7 @@ func (x *FanoutResult) String() string {
 func (*FanoutResult) ProtoMessage() {}
 
 func (x *FanoutResult) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[38]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +4016,7 @@ func (x *FanoutResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FanoutResult.ProtoReflect.Descriptor instead.
 func (*FanoutResult) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{38}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FanoutResult) GetSignal() uint64 {
@@ -4048,7 +4138,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +4150,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[39]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4163,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{39}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Meta) GetHasCostlyModel() bool {
@@ -4304,7 +4394,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4316,7 +4406,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[40]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4329,7 +4419,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{40}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Answer) GetKey() uint64 {
@@ -4397,7 +4487,7 @@ type ConditionalEvaluation struct {
 
 func (x *ConditionalEvaluation) Reset() {
 	*x = ConditionalEvaluation{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4409,7 +4499,7 @@ func (x *ConditionalEvaluation) String() string {
 func (*ConditionalEvaluation) ProtoMessage() {}
 
 func (x *ConditionalEvaluation) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[41]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4422,7 +4512,7 @@ func (x *ConditionalEvaluation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionalEvaluation.ProtoReflect.Descriptor instead.
 func (*ConditionalEvaluation) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{41}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ConditionalEvaluation) GetKey() uint64 {
@@ -4506,7 +4596,7 @@ type HoldingStart struct {
 
 func (x *HoldingStart) Reset() {
 	*x = HoldingStart{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4518,7 +4608,7 @@ func (x *HoldingStart) String() string {
 func (*HoldingStart) ProtoMessage() {}
 
 func (x *HoldingStart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[42]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4531,7 +4621,7 @@ func (x *HoldingStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldingStart.ProtoReflect.Descriptor instead.
 func (*HoldingStart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{42}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HoldingStart) GetDefinition() uint64 {
@@ -4565,7 +4655,7 @@ type KeptID struct {
 
 func (x *KeptID) Reset() {
 	*x = KeptID{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4577,7 +4667,7 @@ func (x *KeptID) String() string {
 func (*KeptID) ProtoMessage() {}
 
 func (x *KeptID) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[43]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4590,7 +4680,7 @@ func (x *KeptID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptID.ProtoReflect.Descriptor instead.
 func (*KeptID) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{43}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *KeptID) GetKey() uint64 {
@@ -4639,7 +4729,7 @@ type InstanceQuery struct {
 
 func (x *InstanceQuery) Reset() {
 	*x = InstanceQuery{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4651,7 +4741,7 @@ func (x *InstanceQuery) String() string {
 func (*InstanceQuery) ProtoMessage() {}
 
 func (x *InstanceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[44]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4664,7 +4754,7 @@ func (x *InstanceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstanceQuery.ProtoReflect.Descriptor instead.
 func (*InstanceQuery) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{44}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *InstanceQuery) GetInstance() uint64 {
@@ -4711,7 +4801,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4723,7 +4813,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[45]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4736,7 +4826,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{45}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Mailbox) GetStartsDue() bool {
@@ -4828,7 +4918,7 @@ type HorizonQuery struct {
 
 func (x *HorizonQuery) Reset() {
 	*x = HorizonQuery{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4840,7 +4930,7 @@ func (x *HorizonQuery) String() string {
 func (*HorizonQuery) ProtoMessage() {}
 
 func (x *HorizonQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[46]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4853,7 +4943,7 @@ func (x *HorizonQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HorizonQuery.ProtoReflect.Descriptor instead.
 func (*HorizonQuery) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{46}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HorizonQuery) GetFirstMailbox() uint64 {
@@ -4888,7 +4978,7 @@ type Horizon struct {
 
 func (x *Horizon) Reset() {
 	*x = Horizon{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4900,7 +4990,7 @@ func (x *Horizon) String() string {
 func (*Horizon) ProtoMessage() {}
 
 func (x *Horizon) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[47]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4913,7 +5003,7 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
 func (*Horizon) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{47}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Horizon) GetPassed() int64 {
@@ -4970,7 +5060,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4982,7 +5072,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[48]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4995,7 +5085,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{48}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Expiry) GetMessage() uint64 {
@@ -5025,7 +5115,7 @@ type AwaitedOffer struct {
 
 func (x *AwaitedOffer) Reset() {
 	*x = AwaitedOffer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5037,7 +5127,7 @@ func (x *AwaitedOffer) String() string {
 func (*AwaitedOffer) ProtoMessage() {}
 
 func (x *AwaitedOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[49]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5050,7 +5140,7 @@ func (x *AwaitedOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedOffer.ProtoReflect.Descriptor instead.
 func (*AwaitedOffer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{49}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AwaitedOffer) GetInstance() uint64 {
@@ -5101,7 +5191,7 @@ type BufferedMessage struct {
 
 func (x *BufferedMessage) Reset() {
 	*x = BufferedMessage{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5113,7 +5203,7 @@ func (x *BufferedMessage) String() string {
 func (*BufferedMessage) ProtoMessage() {}
 
 func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[50]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5126,7 +5216,7 @@ func (x *BufferedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BufferedMessage.ProtoReflect.Descriptor instead.
 func (*BufferedMessage) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{50}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BufferedMessage) GetPosition() uint64 {
@@ -5253,7 +5343,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5265,7 +5355,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[51]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5278,7 +5368,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{51}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Consumer) GetProcessId() string {
@@ -5489,7 +5579,7 @@ type InstanceStays struct {
 
 func (x *InstanceStays) Reset() {
 	*x = InstanceStays{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5501,7 +5591,7 @@ func (x *InstanceStays) String() string {
 func (*InstanceStays) ProtoMessage() {}
 
 func (x *InstanceStays) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[52]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5514,7 +5604,7 @@ func (x *InstanceStays) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstanceStays.ProtoReflect.Descriptor instead.
 func (*InstanceStays) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{52}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *InstanceStays) GetStays() []*Stay {
@@ -5542,7 +5632,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5554,7 +5644,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[53]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5567,7 +5657,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{53}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Stay) GetSince() int64 {
@@ -5595,7 +5685,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5607,7 +5697,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[54]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5620,7 +5710,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{54}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Skip) GetAfter() uint64 {
@@ -5664,7 +5754,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5676,7 +5766,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[55]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5689,7 +5779,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{55}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Message) GetName() string {
@@ -5817,7 +5907,7 @@ type Interest struct {
 
 func (x *Interest) Reset() {
 	*x = Interest{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5829,7 +5919,7 @@ func (x *Interest) String() string {
 func (*Interest) ProtoMessage() {}
 
 func (x *Interest) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[56]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5842,7 +5932,7 @@ func (x *Interest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interest.ProtoReflect.Descriptor instead.
 func (*Interest) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{56}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Interest) GetEpoch() uint64 {
@@ -5955,7 +6045,7 @@ type Broadcast struct {
 
 func (x *Broadcast) Reset() {
 	*x = Broadcast{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5967,7 +6057,7 @@ func (x *Broadcast) String() string {
 func (*Broadcast) ProtoMessage() {}
 
 func (x *Broadcast) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[57]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5980,7 +6070,7 @@ func (x *Broadcast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broadcast.ProtoReflect.Descriptor instead.
 func (*Broadcast) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{57}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Broadcast) GetName() string {
@@ -6134,7 +6224,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6146,7 +6236,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[58]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6159,7 +6249,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{58}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Span) GetFirst() uint32 {
@@ -6214,7 +6304,7 @@ type Fanout struct {
 
 func (x *Fanout) Reset() {
 	*x = Fanout{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[59]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6226,7 +6316,7 @@ func (x *Fanout) String() string {
 func (*Fanout) ProtoMessage() {}
 
 func (x *Fanout) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[59]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6239,7 +6329,7 @@ func (x *Fanout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fanout.ProtoReflect.Descriptor instead.
 func (*Fanout) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{59}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Fanout) GetSerial() uint64 {
@@ -6380,7 +6470,7 @@ type CostlyProcess struct {
 
 func (x *CostlyProcess) Reset() {
 	*x = CostlyProcess{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[60]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6392,7 +6482,7 @@ func (x *CostlyProcess) String() string {
 func (*CostlyProcess) ProtoMessage() {}
 
 func (x *CostlyProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[60]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6405,7 +6495,7 @@ func (x *CostlyProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CostlyProcess.ProtoReflect.Descriptor instead.
 func (*CostlyProcess) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{60}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CostlyProcess) GetHash() uint32 {
@@ -6444,7 +6534,7 @@ type BatchPart struct {
 
 func (x *BatchPart) Reset() {
 	*x = BatchPart{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[61]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6456,7 +6546,7 @@ func (x *BatchPart) String() string {
 func (*BatchPart) ProtoMessage() {}
 
 func (x *BatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[61]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6469,7 +6559,7 @@ func (x *BatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPart.ProtoReflect.Descriptor instead.
 func (*BatchPart) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{61}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *BatchPart) GetBatch() *api.Batch {
@@ -6533,7 +6623,7 @@ type IncidentCursor struct {
 
 func (x *IncidentCursor) Reset() {
 	*x = IncidentCursor{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[62]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6545,7 +6635,7 @@ func (x *IncidentCursor) String() string {
 func (*IncidentCursor) ProtoMessage() {}
 
 func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[62]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6558,7 +6648,7 @@ func (x *IncidentCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentCursor.ProtoReflect.Descriptor instead.
 func (*IncidentCursor) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{62}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *IncidentCursor) GetInstance() uint64 {
@@ -6601,7 +6691,7 @@ type BatchSlice struct {
 
 func (x *BatchSlice) Reset() {
 	*x = BatchSlice{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[63]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6613,7 +6703,7 @@ func (x *BatchSlice) String() string {
 func (*BatchSlice) ProtoMessage() {}
 
 func (x *BatchSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[63]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6626,7 +6716,7 @@ func (x *BatchSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchSlice.ProtoReflect.Descriptor instead.
 func (*BatchSlice) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{63}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *BatchSlice) GetBatchKey() uint64 {
@@ -6683,7 +6773,7 @@ type BatchTarget struct {
 
 func (x *BatchTarget) Reset() {
 	*x = BatchTarget{}
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[64]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6695,7 +6785,7 @@ func (x *BatchTarget) String() string {
 func (*BatchTarget) ProtoMessage() {}
 
 func (x *BatchTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_millrace_record_v1_shard_proto_msgTypes[64]
+	mi := &file_millrace_record_v1_shard_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6708,7 +6798,7 @@ func (x *BatchTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTarget.ProtoReflect.Descriptor instead.
 func (*BatchTarget) Descriptor() ([]byte, []int) {
-	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{64}
+	return file_millrace_record_v1_shard_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *BatchTarget) GetInstance() uint64 {
@@ -6932,7 +7022,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tcompleted\x18\x03 \x01(\bR\tcompleted\x12\x1c\n" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x18\n" +
 	"\afailure\x18\x05 \x01(\tR\afailure\x12 \n" +
-	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\"\xf5\x01\n" +
+	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\"\xac\x02\n" +
 	"\x05Throw\x12\x18\n" +
 	"\athrower\x18\x01 \x01(\x06R\athrower\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x12\n" +
@@ -6944,7 +7034,18 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04code\x18\x06 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\a \x01(\tR\amessage\x12\x1c\n" +
 	"\tvariables\x18\b \x01(\fR\tvariables\x12\x12\n" +
-	"\x04echo\x18\t \x01(\bR\x04echo\"\xb4\x02\n" +
+	"\x04echo\x18\t \x01(\bR\x04echo\x12\x1d\n" +
+	"\n" +
+	"after_loss\x18V \x01(\x04R\tafterLoss\x12\x16\n" +
+	"\x06orphan\x18W \x01(\x06R\x06orphan\"~\n" +
+	"\fThrowReceipt\x12\x1b\n" +
+	"\tpassed_on\x18\x01 \x01(\bR\bpassedOn\x12\x1d\n" +
+	"\n" +
+	"after_loss\x18\x02 \x01(\x04R\tafterLoss\x12\x1e\n" +
+	"\n" +
+	"escalation\x18\x03 \x01(\bR\n" +
+	"escalation\x12\x12\n" +
+	"\x04code\x18\x04 \x01(\tR\x04code\"\xb4\x02\n" +
 	"\bSchedule\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x1e\n" +
@@ -7423,7 +7524,7 @@ func file_millrace_record_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_millrace_record_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_millrace_record_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(Binding_Type)(0),             // 0: millrace.record.v1.Binding.Type
 	(Binding_Kind)(0),             // 1: millrace.record.v1.Binding.Kind
@@ -7450,136 +7551,137 @@ var file_millrace_record_v1_shard_proto_goTypes = []any{
 	(*Call)(nil),                  // 22: millrace.record.v1.Call
 	(*ChildUpdate)(nil),           // 23: millrace.record.v1.ChildUpdate
 	(*Throw)(nil),                 // 24: millrace.record.v1.Throw
-	(*Schedule)(nil),              // 25: millrace.record.v1.Schedule
-	(*StartTimer)(nil),            // 26: millrace.record.v1.StartTimer
-	(*Confirmation)(nil),          // 27: millrace.record.v1.Confirmation
-	(*Receipt)(nil),               // 28: millrace.record.v1.Receipt
-	(*SignalBacklog)(nil),         // 29: millrace.record.v1.SignalBacklog
-	(*PastSignals)(nil),           // 30: millrace.record.v1.PastSignals
-	(*Subscription)(nil),          // 31: millrace.record.v1.Subscription
-	(*SubscriptionUpdate)(nil),    // 32: millrace.record.v1.SubscriptionUpdate
-	(*Offer)(nil),                 // 33: millrace.record.v1.Offer
-	(*FollowingMessage)(nil),      // 34: millrace.record.v1.FollowingMessage
-	(*StartedInstanceEnded)(nil),  // 35: millrace.record.v1.StartedInstanceEnded
-	(*InterestUpdate)(nil),        // 36: millrace.record.v1.InterestUpdate
-	(*Signal)(nil),                // 37: millrace.record.v1.Signal
-	(*BroadcastRequest)(nil),      // 38: millrace.record.v1.BroadcastRequest
-	(*SeenSignal)(nil),            // 39: millrace.record.v1.SeenSignal
-	(*FanoutResult)(nil),          // 40: millrace.record.v1.FanoutResult
-	(*Meta)(nil),                  // 41: millrace.record.v1.Meta
-	(*Answer)(nil),                // 42: millrace.record.v1.Answer
-	(*ConditionalEvaluation)(nil), // 43: millrace.record.v1.ConditionalEvaluation
-	(*HoldingStart)(nil),          // 44: millrace.record.v1.HoldingStart
-	(*KeptID)(nil),                // 45: millrace.record.v1.KeptID
-	(*InstanceQuery)(nil),         // 46: millrace.record.v1.InstanceQuery
-	(*Mailbox)(nil),               // 47: millrace.record.v1.Mailbox
-	(*HorizonQuery)(nil),          // 48: millrace.record.v1.HorizonQuery
-	(*Horizon)(nil),               // 49: millrace.record.v1.Horizon
-	(*Expiry)(nil),                // 50: millrace.record.v1.Expiry
-	(*AwaitedOffer)(nil),          // 51: millrace.record.v1.AwaitedOffer
-	(*BufferedMessage)(nil),       // 52: millrace.record.v1.BufferedMessage
-	(*Consumer)(nil),              // 53: millrace.record.v1.Consumer
-	(*InstanceStays)(nil),         // 54: millrace.record.v1.InstanceStays
-	(*Stay)(nil),                  // 55: millrace.record.v1.Stay
-	(*Skip)(nil),                  // 56: millrace.record.v1.Skip
-	(*Message)(nil),               // 57: millrace.record.v1.Message
-	(*Interest)(nil),              // 58: millrace.record.v1.Interest
-	(*Broadcast)(nil),             // 59: millrace.record.v1.Broadcast
-	(*Span)(nil),                  // 60: millrace.record.v1.Span
-	(*Fanout)(nil),                // 61: millrace.record.v1.Fanout
-	(*CostlyProcess)(nil),         // 62: millrace.record.v1.CostlyProcess
-	(*BatchPart)(nil),             // 63: millrace.record.v1.BatchPart
-	(*IncidentCursor)(nil),        // 64: millrace.record.v1.IncidentCursor
-	(*BatchSlice)(nil),            // 65: millrace.record.v1.BatchSlice
-	(*BatchTarget)(nil),           // 66: millrace.record.v1.BatchTarget
-	(*api.Request)(nil),           // 67: millrace.v1.Request
-	(*api.Batch)(nil),             // 68: millrace.v1.Batch
-	(*api.Definition)(nil),        // 69: millrace.v1.Definition
-	(*api.Requirements)(nil),      // 70: millrace.v1.Requirements
-	(*api.Decision)(nil),          // 71: millrace.v1.Decision
-	(*api.StartedInstance)(nil),   // 72: millrace.v1.StartedInstance
-	(*api.Delivery)(nil),          // 73: millrace.v1.Delivery
-	(*api.Place)(nil),             // 74: millrace.v1.Place
+	(*ThrowReceipt)(nil),          // 25: millrace.record.v1.ThrowReceipt
+	(*Schedule)(nil),              // 26: millrace.record.v1.Schedule
+	(*StartTimer)(nil),            // 27: millrace.record.v1.StartTimer
+	(*Confirmation)(nil),          // 28: millrace.record.v1.Confirmation
+	(*Receipt)(nil),               // 29: millrace.record.v1.Receipt
+	(*SignalBacklog)(nil),         // 30: millrace.record.v1.SignalBacklog
+	(*PastSignals)(nil),           // 31: millrace.record.v1.PastSignals
+	(*Subscription)(nil),          // 32: millrace.record.v1.Subscription
+	(*SubscriptionUpdate)(nil),    // 33: millrace.record.v1.SubscriptionUpdate
+	(*Offer)(nil),                 // 34: millrace.record.v1.Offer
+	(*FollowingMessage)(nil),      // 35: millrace.record.v1.FollowingMessage
+	(*StartedInstanceEnded)(nil),  // 36: millrace.record.v1.StartedInstanceEnded
+	(*InterestUpdate)(nil),        // 37: millrace.record.v1.InterestUpdate
+	(*Signal)(nil),                // 38: millrace.record.v1.Signal
+	(*BroadcastRequest)(nil),      // 39: millrace.record.v1.BroadcastRequest
+	(*SeenSignal)(nil),            // 40: millrace.record.v1.SeenSignal
+	(*FanoutResult)(nil),          // 41: millrace.record.v1.FanoutResult
+	(*Meta)(nil),                  // 42: millrace.record.v1.Meta
+	(*Answer)(nil),                // 43: millrace.record.v1.Answer
+	(*ConditionalEvaluation)(nil), // 44: millrace.record.v1.ConditionalEvaluation
+	(*HoldingStart)(nil),          // 45: millrace.record.v1.HoldingStart
+	(*KeptID)(nil),                // 46: millrace.record.v1.KeptID
+	(*InstanceQuery)(nil),         // 47: millrace.record.v1.InstanceQuery
+	(*Mailbox)(nil),               // 48: millrace.record.v1.Mailbox
+	(*HorizonQuery)(nil),          // 49: millrace.record.v1.HorizonQuery
+	(*Horizon)(nil),               // 50: millrace.record.v1.Horizon
+	(*Expiry)(nil),                // 51: millrace.record.v1.Expiry
+	(*AwaitedOffer)(nil),          // 52: millrace.record.v1.AwaitedOffer
+	(*BufferedMessage)(nil),       // 53: millrace.record.v1.BufferedMessage
+	(*Consumer)(nil),              // 54: millrace.record.v1.Consumer
+	(*InstanceStays)(nil),         // 55: millrace.record.v1.InstanceStays
+	(*Stay)(nil),                  // 56: millrace.record.v1.Stay
+	(*Skip)(nil),                  // 57: millrace.record.v1.Skip
+	(*Message)(nil),               // 58: millrace.record.v1.Message
+	(*Interest)(nil),              // 59: millrace.record.v1.Interest
+	(*Broadcast)(nil),             // 60: millrace.record.v1.Broadcast
+	(*Span)(nil),                  // 61: millrace.record.v1.Span
+	(*Fanout)(nil),                // 62: millrace.record.v1.Fanout
+	(*CostlyProcess)(nil),         // 63: millrace.record.v1.CostlyProcess
+	(*BatchPart)(nil),             // 64: millrace.record.v1.BatchPart
+	(*IncidentCursor)(nil),        // 65: millrace.record.v1.IncidentCursor
+	(*BatchSlice)(nil),            // 66: millrace.record.v1.BatchSlice
+	(*BatchTarget)(nil),           // 67: millrace.record.v1.BatchTarget
+	(*api.Request)(nil),           // 68: millrace.v1.Request
+	(*api.Batch)(nil),             // 69: millrace.v1.Batch
+	(*api.Definition)(nil),        // 70: millrace.v1.Definition
+	(*api.Requirements)(nil),      // 71: millrace.v1.Requirements
+	(*api.Decision)(nil),          // 72: millrace.v1.Decision
+	(*api.StartedInstance)(nil),   // 73: millrace.v1.StartedInstance
+	(*api.Delivery)(nil),          // 74: millrace.v1.Delivery
+	(*api.Place)(nil),             // 75: millrace.v1.Place
 }
 var file_millrace_record_v1_shard_proto_depIdxs = []int32{
-	67, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
+	68, // 0: millrace.record.v1.Command.request:type_name -> millrace.v1.Request
 	18, // 1: millrace.record.v1.Command.envelope:type_name -> millrace.record.v1.Envelope
-	27, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
+	28, // 2: millrace.record.v1.Command.confirmations:type_name -> millrace.record.v1.Confirmation
 	15, // 3: millrace.record.v1.Command.work:type_name -> millrace.record.v1.Work
 	16, // 4: millrace.record.v1.Command.model:type_name -> millrace.record.v1.Model
 	17, // 5: millrace.record.v1.Command.settings:type_name -> millrace.record.v1.Settings
-	25, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
+	26, // 6: millrace.record.v1.Command.schedules:type_name -> millrace.record.v1.Schedule
 	7,  // 7: millrace.record.v1.Command.start_events:type_name -> millrace.record.v1.StartEvents
 	13, // 8: millrace.record.v1.Command.set_aside:type_name -> millrace.record.v1.SetAside
 	6,  // 9: millrace.record.v1.Command.disk:type_name -> millrace.record.v1.DiskState
 	4,  // 10: millrace.record.v1.Command.losses:type_name -> millrace.record.v1.Losses
-	68, // 11: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
-	65, // 12: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
-	48, // 13: millrace.record.v1.Command.horizon_query:type_name -> millrace.record.v1.HorizonQuery
-	50, // 14: millrace.record.v1.Command.expiry:type_name -> millrace.record.v1.Expiry
+	69, // 11: millrace.record.v1.Command.batch:type_name -> millrace.v1.Batch
+	66, // 12: millrace.record.v1.Command.batch_slice:type_name -> millrace.record.v1.BatchSlice
+	49, // 13: millrace.record.v1.Command.horizon_query:type_name -> millrace.record.v1.HorizonQuery
+	51, // 14: millrace.record.v1.Command.expiry:type_name -> millrace.record.v1.Expiry
 	3,  // 15: millrace.record.v1.Losses.accepted:type_name -> millrace.record.v1.Loss
-	60, // 16: millrace.record.v1.LossRepair.unannounced:type_name -> millrace.record.v1.Span
+	61, // 16: millrace.record.v1.LossRepair.unannounced:type_name -> millrace.record.v1.Span
 	10, // 17: millrace.record.v1.StartEvents.events:type_name -> millrace.record.v1.StartEvent
 	8,  // 18: millrace.record.v1.StartEvents.process_settings:type_name -> millrace.record.v1.ProcessSettings
 	9,  // 19: millrace.record.v1.ProcessSettings.indexes:type_name -> millrace.record.v1.VariableIndex
-	69, // 20: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
-	70, // 21: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
-	71, // 22: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
-	32, // 23: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
-	33, // 24: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
-	36, // 25: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
-	37, // 26: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
-	40, // 27: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
-	35, // 28: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
-	38, // 29: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
-	32, // 30: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
+	70, // 20: millrace.record.v1.Model.definition:type_name -> millrace.v1.Definition
+	71, // 21: millrace.record.v1.Model.requirements:type_name -> millrace.v1.Requirements
+	72, // 22: millrace.record.v1.Model.decisions:type_name -> millrace.v1.Decision
+	33, // 23: millrace.record.v1.Envelope.wait:type_name -> millrace.record.v1.SubscriptionUpdate
+	34, // 24: millrace.record.v1.Envelope.offer:type_name -> millrace.record.v1.Offer
+	37, // 25: millrace.record.v1.Envelope.interest:type_name -> millrace.record.v1.InterestUpdate
+	38, // 26: millrace.record.v1.Envelope.signal:type_name -> millrace.record.v1.Signal
+	41, // 27: millrace.record.v1.Envelope.fanout_result:type_name -> millrace.record.v1.FanoutResult
+	36, // 28: millrace.record.v1.Envelope.started_instance_ended:type_name -> millrace.record.v1.StartedInstanceEnded
+	39, // 29: millrace.record.v1.Envelope.broadcast_request:type_name -> millrace.record.v1.BroadcastRequest
+	33, // 30: millrace.record.v1.Envelope.before:type_name -> millrace.record.v1.SubscriptionUpdate
 	19, // 31: millrace.record.v1.Envelope.binding:type_name -> millrace.record.v1.Binding
 	22, // 32: millrace.record.v1.Envelope.call:type_name -> millrace.record.v1.Call
 	23, // 33: millrace.record.v1.Envelope.child:type_name -> millrace.record.v1.ChildUpdate
 	24, // 34: millrace.record.v1.Envelope.throw:type_name -> millrace.record.v1.Throw
 	20, // 35: millrace.record.v1.Envelope.decide:type_name -> millrace.record.v1.Decide
-	46, // 36: millrace.record.v1.Envelope.instance_query:type_name -> millrace.record.v1.InstanceQuery
+	47, // 36: millrace.record.v1.Envelope.instance_query:type_name -> millrace.record.v1.InstanceQuery
 	1,  // 37: millrace.record.v1.Binding.kind:type_name -> millrace.record.v1.Binding.Kind
 	0,  // 38: millrace.record.v1.Binding.type:type_name -> millrace.record.v1.Binding.Type
 	21, // 39: millrace.record.v1.Call.caller:type_name -> millrace.record.v1.Caller
 	21, // 40: millrace.record.v1.ChildUpdate.caller:type_name -> millrace.record.v1.Caller
 	21, // 41: millrace.record.v1.Throw.to:type_name -> millrace.record.v1.Caller
 	16, // 42: millrace.record.v1.Schedule.model:type_name -> millrace.record.v1.Model
-	26, // 43: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
-	28, // 44: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
-	30, // 45: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
+	27, // 43: millrace.record.v1.Schedule.timers:type_name -> millrace.record.v1.StartTimer
+	29, // 44: millrace.record.v1.Confirmation.receipt:type_name -> millrace.record.v1.Receipt
+	31, // 45: millrace.record.v1.Receipt.past:type_name -> millrace.record.v1.PastSignals
 	11, // 46: millrace.record.v1.Receipt.start_events:type_name -> millrace.record.v1.StartEventsProgress
 	12, // 47: millrace.record.v1.Receipt.rollout:type_name -> millrace.record.v1.Rollout
 	11, // 48: millrace.record.v1.Receipt.loss_repair:type_name -> millrace.record.v1.StartEventsProgress
-	29, // 49: millrace.record.v1.Receipt.backlog:type_name -> millrace.record.v1.SignalBacklog
-	49, // 50: millrace.record.v1.Receipt.horizon:type_name -> millrace.record.v1.Horizon
-	31, // 51: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
-	31, // 52: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
-	31, // 53: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
-	34, // 54: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
+	30, // 49: millrace.record.v1.Receipt.backlog:type_name -> millrace.record.v1.SignalBacklog
+	50, // 50: millrace.record.v1.Receipt.horizon:type_name -> millrace.record.v1.Horizon
+	32, // 51: millrace.record.v1.SubscriptionUpdate.subscription:type_name -> millrace.record.v1.Subscription
+	32, // 52: millrace.record.v1.SubscriptionUpdate.successor:type_name -> millrace.record.v1.Subscription
+	32, // 53: millrace.record.v1.Offer.subscription:type_name -> millrace.record.v1.Subscription
+	35, // 54: millrace.record.v1.Offer.following:type_name -> millrace.record.v1.FollowingMessage
 	17, // 55: millrace.record.v1.Meta.settings:type_name -> millrace.record.v1.Settings
 	5,  // 56: millrace.record.v1.Meta.losses:type_name -> millrace.record.v1.LossRepair
-	72, // 57: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
-	44, // 58: millrace.record.v1.ConditionalEvaluation.holding:type_name -> millrace.record.v1.HoldingStart
-	52, // 59: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
-	53, // 60: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
-	51, // 61: millrace.record.v1.Mailbox.awaited_offers:type_name -> millrace.record.v1.AwaitedOffer
-	31, // 62: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
-	56, // 63: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
-	31, // 64: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
-	55, // 65: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
-	55, // 66: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.Stay
-	55, // 67: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.Stay
-	55, // 68: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
-	73, // 69: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
-	60, // 70: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
-	37, // 71: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
-	62, // 72: millrace.record.v1.Fanout.costly:type_name -> millrace.record.v1.CostlyProcess
-	68, // 73: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
-	74, // 74: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
-	64, // 75: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
-	66, // 76: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
-	74, // 77: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
+	73, // 57: millrace.record.v1.ConditionalEvaluation.started:type_name -> millrace.v1.StartedInstance
+	45, // 58: millrace.record.v1.ConditionalEvaluation.holding:type_name -> millrace.record.v1.HoldingStart
+	53, // 59: millrace.record.v1.Mailbox.newest:type_name -> millrace.record.v1.BufferedMessage
+	54, // 60: millrace.record.v1.Mailbox.consumers:type_name -> millrace.record.v1.Consumer
+	52, // 61: millrace.record.v1.Mailbox.awaited_offers:type_name -> millrace.record.v1.AwaitedOffer
+	32, // 62: millrace.record.v1.Consumer.first:type_name -> millrace.record.v1.Subscription
+	57, // 63: millrace.record.v1.Consumer.skips:type_name -> millrace.record.v1.Skip
+	32, // 64: millrace.record.v1.Consumer.offered_to:type_name -> millrace.record.v1.Subscription
+	56, // 65: millrace.record.v1.Consumer.stays:type_name -> millrace.record.v1.Stay
+	56, // 66: millrace.record.v1.Consumer.refusals:type_name -> millrace.record.v1.Stay
+	56, // 67: millrace.record.v1.Consumer.reaches:type_name -> millrace.record.v1.Stay
+	56, // 68: millrace.record.v1.InstanceStays.stays:type_name -> millrace.record.v1.Stay
+	74, // 69: millrace.record.v1.Message.deliveries:type_name -> millrace.v1.Delivery
+	61, // 70: millrace.record.v1.Broadcast.delivering:type_name -> millrace.record.v1.Span
+	38, // 71: millrace.record.v1.Fanout.signal:type_name -> millrace.record.v1.Signal
+	63, // 72: millrace.record.v1.Fanout.costly:type_name -> millrace.record.v1.CostlyProcess
+	69, // 73: millrace.record.v1.BatchPart.batch:type_name -> millrace.v1.Batch
+	75, // 74: millrace.record.v1.BatchPart.cursor:type_name -> millrace.v1.Place
+	65, // 75: millrace.record.v1.BatchPart.unfinished:type_name -> millrace.record.v1.IncidentCursor
+	67, // 76: millrace.record.v1.BatchSlice.targets:type_name -> millrace.record.v1.BatchTarget
+	75, // 77: millrace.record.v1.BatchSlice.next:type_name -> millrace.v1.Place
 	78, // [78:78] is the sub-list for method output_type
 	78, // [78:78] is the sub-list for method input_type
 	78, // [78:78] is the sub-list for extension type_name
@@ -7598,7 +7700,7 @@ func file_millrace_record_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_millrace_record_v1_shard_proto_rawDesc), len(file_millrace_record_v1_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   65,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
