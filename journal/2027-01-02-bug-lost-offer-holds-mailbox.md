@@ -10,4 +10,5 @@
 
 **Cost.** After a loss, every shard reads all its mailboxes once, in sweeps. There is one new kind of sweep.
 
-**Review.** None yet.
+**Review.** The test fails when the sweep is not scheduled. One flaw was found and fixed: a repeated offer had no time to live, and the sweep made that happen to every offer in flight; see [repeated-offer-expires](2027-01-02-bug-repeated-offer-expires.md).
+Offers that were not lost are taken once and in order, whether the first copy arrives before or after the repeat, with two processes at a mailbox and with more mailboxes than one sweep reads (`TestOffersThatALossElsewhereRepeatsAreTakenOnce`). A split during the sweep was not tried.

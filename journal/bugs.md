@@ -210,6 +210,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [recover-without-catalog](2027-01-02-bug-recover-without-catalog.md) | A shard that was recovered while the catalog was down acknowledged signals that missed waits |
 | [refusals-after-outage](2027-01-02-bug-refusals-after-outage.md) | Starts were refused for 2 s after an outage had ended |
 | [repair-loses-message](2027-01-02-bug-repair-loses-message.md) | A migration or a modification that opened a wait again lost the message on its way to that wait |
+| [repeated-offer-expires](2027-01-02-bug-repeated-offer-expires.md) | After `recover`, a message whose offer was repeated could expire early |
 | [replay-panics-on-damage](2027-01-02-bug-replay-panics-on-damage.md) | Replaying a damaged journal could panic |
 | [request-hides-missed-message](2027-01-02-bug-request-hides-missed-message.md) | A timer beat an acknowledged message, and the journal did not say so |
 | [restart-refuses](2027-01-02-bug-restart-refuses.md) | A restarted node refused calls for a moment, where a rolling restart is promised to show no error |

@@ -257,7 +257,10 @@ func (mb *mailboxTable) offerAgainAfterLoss(b *mailbox, consumer *record.Consume
 	consumer.OfferedTo = nil
 	mb.offer(b, consumer, match{
 		subscription: t, message: mb.message(consumer.OfferedMessage),
-		buffered: &record.BufferedMessage{Message: consumer.OfferedMessage, Position: consumer.OfferedPosition},
+		buffered: &record.BufferedMessage{
+			Message: consumer.OfferedMessage, Position: consumer.OfferedPosition,
+			TimeToLive: mb.bufferedAfter(b, consumer.OfferedPosition-1).GetTimeToLive(),
+		},
 	})
 }
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -680,5 +681,70 @@ func TestAnOfferToAForgottenWaitIsAnsweredApartFromTheWaitThatHasItsID(t *testin
 				c.mustLeaveNothing()
 			})
 		}
+	}
+}
+
+// The message reaches a suspended instance that will leave its scope, so it has to wait in the inbox for the next trip.
+func TestAnOfferThatIsRepeatedAfterALossKeepsItsTimeToLive(t *testing.T) {
+	c := newLosingCluster(t, recallableTrip+"rest: serviceTask; job rest\ntrip -> rest -> trip")
+	key := c.begin("trip")
+	c.must("suspend", "", suspension(key, false))
+	c.must("done", "", complete(c.latestJob(key), nil))
+	c.must("recall", "", publish("recall", "k2", hour, nil))
+	c.lose(3, func() {})
+	c.workOff()
+	c.settle()
+	c.must("resume", "", suspension(key, true))
+	c.settle()
+	c.now += minute
+	c.finishJob(key)
+	require.False(t, c.hasEvent(key, "MESSAGE_EXPIRED"))
+	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
+	c.mustLeaveNothing()
+}
+
+// No offer is lost. Each is repeated before or after it has arrived, and its mailbox is one of more than a sweep reads at once.
+func TestOffersThatALossElsewhereRepeatsAreTakenOnce(t *testing.T) {
+	for name, arrived := range map[string]bool{"on their way": false, "arrived": true} {
+		t.Run(name, func(t *testing.T) {
+			const model = "pack: serviceTask; job pack\nnote: boundaryEvent; on pack; message =name k2; non-interrupting\nstart -> pack -> end"
+			c := newLosingCluster(t, model)
+			c.deploy("q", model)
+			takers := map[string][]uint64{}
+			for n := range rowsPerItem + 2 {
+				name := fmt.Sprint("item", n)
+				for _, process := range []string{"p", "q"} {
+					takers[name] = append(takers[name], c.must(process+name, "k1", start(process, "", fmt.Appendf(nil, `{"name":%q}`, name))))
+				}
+			}
+			c.settle()
+			messages := map[uint64][]uint64{}
+			for _, name := range slices.Sorted(maps.Keys(takers)) {
+				sent := []uint64{c.must("first", "", publish(name, "k2", hour, nil)), c.must("second", "", publish(name, "k2", hour, nil))}
+				for _, key := range takers[name] {
+					messages[key] = sent
+				}
+			}
+			first := c.shards[1].outbox()
+			if arrived {
+				for _, m := range first {
+					c.deliver(m)
+				}
+			}
+			c.lose(3, func() {})
+			c.workOff()
+			for _, m := range c.shards[1].outbox() {
+				require.EqualValues(t, 1, m.Offer.AfterLoss)
+				c.deliver(m)
+			}
+			c.settle()
+			for _, m := range first {
+				c.deliver(m)
+			}
+			for key, sent := range messages {
+				require.Equal(t, sent, c.messagesTakenBy(key))
+			}
+			c.mustLeaveNothing()
+		})
 	}
 }
