@@ -11,6 +11,8 @@ So did the requests to an instance that got them faster than its decisions were 
 
 Beside a loop that can reach no wait, a request is held too if the inbox has messages of more than 16 names, and an open wait may lead to another. The [search for a message that can be taken](2027-01-02-bug-inbox-beside-endless-loop.md) stops at that number.
 
+A loop of throws that has an exit is [waited for too](2027-01-02-bug-thrown-signal-chain.md), and so are very many throws that do end. Their requests are unknown for as long as that work lasts.
+
 The endless loop has no fix. Take a loop whose exit leads to a signal wait, and suppose that its start is acknowledged while it still runs. The exit may be taken in the very next step: its condition can read a counter or the time, or call a decision
 that is deployed later. Then the start was acknowledged before the wait that it opens, which P3 forbids, and a signal that is sent next is missed. The engine cannot know that the exit will never be taken, because the run so far is the same in both cases.
 So it may not acknowledge the start while the loop runs, and "unknown" is the only true answer. An operator can suspend or cancel the instance, which releases the reply.

@@ -13,7 +13,7 @@ Now the model decides (`internal/model/bpmn/endless_throws.go`). The bound appli
 
 A chain was given up after six signals, for the same reason. Now its names travel with it, and after the sixth link it is given up only where a name comes up again. So a chain of different names is followed, and an endless one for about one turn.
 
-**Still open.** Signals that go round in a circle are given up although the circle may end, and any chain is after 64 links, because names can be computed. Chains that meet in a busy instance count as the longer one.
+**Still open.** Signals that go round in a circle are given up although the circle may end, and any chain is after 64 links, because names can be computed. Chains that meet in a busy instance count as the longer one, and take its names, so one can be given up although it has no circle.
 The old bound on a paused instance holds in a process that throws for ever, and once 4,096 of an instance's throws are unconfirmed, because receivers that never come to rest would fill its outbox. A message with no time to live can still miss a wait that lies behind those.
 
 Following signals without a bound was tried, with wider names for the barriers. A chain of 20 was then safe. But each link waits for the next, so a signal that starts its own thrower
@@ -22,7 +22,7 @@ A higher bound for circles only moves the edge, and a circle that branches would
 No engine can tell an endless circle from a long one, so a full fix must leave such requests unknown. To answer a repeat, it must find the end of a chain without keeping its links. That needs another protocol, and was not built.
 
 **Test.** `TestARequestWaitsForWhatItsThrownSignalLeadsTo`, `TestARequestFollowsAThrowAfterAnyNumberOfPauses`, `TestARequestFollowsAThrowAfterManyOthers`, `TestThrowsThatAreNeverConfirmedDoNotFillAnOutbox`, `TestARequestFollowsALongChainOfAnyKindOfLink`, `TestARequestWaitsForTheSignalOfASuccessorThatHasEnded` and `FuzzPlacementChangesNoHistory` in `internal/shard` fail without the fix, and `TestEveryStartIsAcknowledged` and `TestAnEndlessChainHoldsNeitherItsStartNorAnyEnvelope` have the endless models.
-`TestARequestFollowsEveryThrownSignal` shows what is left, and is expected to fail.
+`TestARequestFollowsEveryThrownSignal` and `TestARequestFollowsChainsThatMeet` show what is left, and are expected to fail.
 On three nodes, a message behind 41 signals, or behind 300 or 1,000 throws of a multi-instance, expired in six tries of six before, and in none afterwards.
 Beside endless circles, one of which branched, other timers were at most 0.3 s late over 90 s, and memory and disk grew about as they had before.
 
@@ -30,7 +30,14 @@ Beside endless circles, one of which branched, other timers were at most 0.3 s l
 On three nodes, a start that led to 41 signals took 0.4 s. One with 1,000 throws of one name took 5.4 s, and one with 6,000 was unknown until a repeat after 35 s, because its thrower was throttled.
 A request into an endless loop whose exit leads to a throw [stays unknown](2027-01-02-bug-endless-work-holds-reply.md), as it does if the exit leads to a wait.
 So does one into a loop of throws that has an exit and never takes it, which used to be acknowledged.
+A tree of signals is waited for as a whole. One that doubled for 13 links was unknown for 44 s, where it had been acknowledged too soon after 0.3 s. One that doubled for 40 links wrote about three times as much to disk as before, while its links waited.
 
 **Review.** A second person checked the part about pauses. Its test fails without it. Starts are still answered for endless loops that pause between their throws, spin beside them, or spin after one.
 An endless loop whose own instance catches each of its throws [leaves its start unknown](2027-01-02-bug-endless-work-holds-reply.md), because each catch begins the count again. It did so before this change too.
-Nobody else has yet attacked the rules about loops that can end and about names.
+
+A third person attacked the rules about loops that can end and about names, and kept both. Their tests fail without them, and the changed tests are as strict as before.
+No barrier waited for itself in 150 random webs of chains that meet and part, with children that signal to their parents (`TestChainsThatMeetAreAllAcknowledged`). With splits and repeats, three webs of 100 were acknowledged too soon, because of the names of another chain.
+On three nodes, loops with a job or a timer and a throw in each turn were answered at once, and a tree of signals was followed to its end through a restart of all nodes.
+Beside a ring of 40 names that doubled at each link, other timers were at most 0.5 s late over two minutes, memory was about as before, and an operator stopped it in 6 s. The independent check lost none of 87 messages behind relays, where it had lost 18.
+`FuzzEntryIsBounded` passes on seed 42, in about 20 s before the change and after it. With `-fuzz`, Go ends any input after 10 s, so such a seed can fail `make fuzz`, but not `make test`.
+The attack also found that [a burst of circles stands still](2027-01-02-bug-throttled-circle-stalls.md), as it did before.

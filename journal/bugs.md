@@ -41,6 +41,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [steps-after-timers-late](2027-01-02-bug-steps-after-timers-late.md) | A timer is journalled in time, but its instance moves on much later |
 | [strangers-crowd-out-callers](2027-01-02-bug-strangers-crowd-out-callers.md) | Strangers who keep connecting get new connections with a token refused |
 | [taken-after-time-to-live](2027-01-02-bug-taken-after-time-to-live.md) | A loop takes messages at waits that opened after their time to live |
+| [throttled-circle-stalls](2027-01-02-bug-throttled-circle-stalls.md) | A burst of signals that start their own throwers stands still |
 | [thrown-signal-chain](2027-01-02-bug-thrown-signal-chain.md) | A request did not wait for all that its thrown signal led to |
 | [timer-waits-for-decision](2027-01-02-bug-timer-waits-for-decision.md) | While a decision could not be looked up, the timers on the other paths of its instance stood still |
 | [two-bad-disks-forget](2027-01-02-bug-two-bad-disks-forget.md) | A wiped disk beside a damaged or restored one forgot writes after a reboot, instead of waiting |

@@ -1,0 +1,17 @@
+# A burst of signals that start their own throwers stands still
+
+**How it showed.** A signal started a process, which threw the same signal with a counter until that was three. On three nodes, 2,000 instances of another process each began such a circle at once.
+Within seconds nothing moved any more: 833 instances of the first process and 180 of the other stayed throttled, and the request that had set them off got 504 on every repeat. No fault was needed, and nothing was lost.
+
+**Cause.** An instance is throttled while its shard has 128 thrown signals of that name on their way, and its process's starts are refused meanwhile. A thrown signal stays on its way until its starts are admitted.
+So if the signal starts the throttled process, directly or through others, each waits for the other.
+
+**Still open.** The same standstill is what bounds a circle that branches, whose instances would otherwise multiply for ever. Admitting these starts would give up that bound (P10), and a higher limit would only need a larger burst.
+A fix must admit the starts of a circle that does not grow, and still refuse those of one that does. That was not built.
+An operator can delete the process's definition. All instances then ended within 5 s, but the waiting signals start nothing. Cancelling the instances was not enough, because those signals started new ones.
+
+**Test.** `TestABurstOfSignalsThatStartTheirOwnThrowerComesToAnEnd` in `internal/testing/sim` is expected to fail.
+
+**Cost.** None.
+
+**Review.** None yet.
