@@ -392,3 +392,26 @@ func TestAStepReturnsOnlySoManyMessages(t *testing.T) {
 	require.Equal(t, messages-returned, strings.Count(h.route(), "during"))
 	require.Equal(t, returned, strings.Count(h.route(), "null"))
 }
+
+// The second b is behind the first, which waits for its turn to interrupt.
+func TestALaterMessageDoesNotWinARaceAgainstOneBehindAnInterruption(t *testing.T) {
+	inEachPause(t, forkAfterC+`
+trip: subProcess
+  travel: serviceTask; job travel
+  inner-start -> travel
+stop: boundaryEvent; on trip; message b k
+first: task
+race: eventBasedGateway
+a: intermediateCatchEvent; message a k
+b: intermediateCatchEvent; message b k
+fork -> trip
+rest: serviceTask; job rest
+fork -> first -> race
+stop -> rest
+race -> a -> log
+race -> b -> log`+logDepot, func(h *harness, take func(input), catchUp func()) {
+		sendEach(take, "cbba")
+		catchUp()
+		require.Equal(h.t, `["B"]`, h.route())
+	})
+}

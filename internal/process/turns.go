@@ -64,17 +64,22 @@ func (r *Runner) takeInOrder(w *Wait, name string, m inboxMessage) {
 }
 
 // wouldBeatInbox reports whether an event that has just come would end a wait of t's whose message is in the inbox.
+// For a message from the inbox it asks about older ones, which can be left there behind an interruption of their name.
 // A published message is not held back for that, because it could no longer pass to another instance.
 func (inst *Instance) wouldBeatInbox(t *token, catch *bpmn.Element, e *event) bool {
-	mayWait := e.kind == timerFired || e.kind == signalReceived || e.kind == messageReceived && e.key == 0
+	mayWait := e.kind == timerFired || e.kind == signalReceived || e.kind == messageReceived && e.key == 0 || e.keepsPlace()
 	if !mayWait || catch.NonInterrupting || len(inst.inbox) == 0 {
 		return false
+	}
+	came := inst.Version + 1
+	if e.keepsPlace() {
+		came = inst.inbox[inboxName(e)][0].version
 	}
 	for w := t.waits; w != nil; w = w.next {
 		if w.Kind != MessageWait {
 			continue
 		}
-		if _, m := inst.firstInInbox(w, nil); m != nil {
+		if _, m := inst.firstInInbox(w, nil); m != nil && m.version < came {
 			return true
 		}
 	}
