@@ -415,3 +415,25 @@ race -> b -> log`+logDepot, func(h *harness, take func(input), catchUp func()) {
 		require.Equal(h.t, `["B"]`, h.route())
 	})
 }
+
+func TestAMessageStartsNoEventSubprocessInAScopeThatAnEarlierOneWillComplete(t *testing.T) {
+	const model = `
+trip: subProcess
+  a: receiveTask; message a k
+  scans: eventSubProcess
+    scan: startEvent; message b k; non-interrupting
+    during: scriptTask; script route =append(route, "during")
+    scan -> during
+  inner-start -> a -> inner-end
+b: receiveTask; message b k` + logDepot + "trip -> b -> log -> b\n"
+	for first, way := range map[string]string{"": "start -> trip", "c": "c: receiveTask; message c k\nstart -> c -> trip"} {
+		inEachPause(t, model+way, func(h *harness, take func(input), catchUp func()) {
+			sendEach(take, first+"ba")
+			take(send("b", `{"depot":"Leeds"}`))
+			take(send("b", `{"depot":"Hull"}`))
+			catchUp()
+			require.Equal(h.t, `["during","Leeds","Hull"]`, h.route())
+			h.checkHistory()
+		})
+	}
+}

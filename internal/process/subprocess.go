@@ -64,6 +64,7 @@ func (r *Runner) enterSubProcess(t *token) *failure {
 // settle is called when a token in a scope has ended. It fires the joins that are ready, or
 // completes the scope if it is empty. The instance itself is completed by run.
 func (r *Runner) settle(scope *token) {
+	r.returnFromEventSubprocesses(scope)
 	switch {
 	case len(scope.joined) > 0:
 		r.openJoins(scope)

@@ -20,8 +20,9 @@ import (
 //  1. A message that goes to the inbox of an instance that is behind is early. It stays so until the instance has done the work that came before it.
 //  2. When a wait takes an early message, or one that came after a postponed result, the message is postponed. It joins the
 //     backlog at the place that it has by its arrival.
-//  3. If earlier work terminates the element at which a postponed message is, or ends the activity on whose boundary it is, then without
-//     the pause the message would not have gone there. It returns to the inbox, and is early again.
+//  3. If earlier work terminates the element at which a postponed message is, or ends the activity on whose boundary it is, or all else in
+//     the subprocess in which it starts an event subprocess, then without the pause the message would not have gone there.
+//     It returns to the inbox, and is early again.
 //  4. A step can pause before an open wait has taken its message. An event that would end that wait then waits for its turn, as an interruption.
 
 const (
@@ -226,6 +227,40 @@ func (r *Runner) returnFromBoundaries() {
 			scope := t.parent
 			r.terminateTree(t, nil)
 			r.settle(scope)
+		}
+	}
+}
+
+// maxReturnedEventSubprocesses bounds what returnFromEventSubprocesses looks at. If only some of the messages
+// can return, the scope goes on and takes those again.
+const maxReturnedEventSubprocesses = 100
+
+// returnFromEventSubprocesses takes back the event subprocesses that messages were to start, if earlier work has ended all else
+// in their scope. It spares those of the process itself, because nothing could take their messages afterwards.
+func (r *Runner) returnFromEventSubprocesses(scope *token) {
+	b := &r.inst.backlog
+	mayAllBePostponed := scope.children > 0 && scope.children <= maxReturnedEventSubprocesses && int(scope.children)*eventLoad <= b.load
+	if !mayAllBePostponed || r.behind || scope.parent == nil || scope.element.AdHoc != nil || scope.children > scope.childTokens() {
+		return
+	}
+	var versions []uint64
+	r.inst.loadChildren(scope)
+	for child := scope.newestChild; child != nil; child = child.older {
+		if child.element.Kind != bpmn.EventSubProcess {
+			return
+		}
+		r.inst.loadChildren(child)
+		start := child.newestChild
+		if start == nil || start.element.Kind != bpmn.StartEvent || start.postponedAt == 0 || !takesManyMessages(start.element) || !b.mayReturn(b.results[b.indexOf(start.postponedAt)]) {
+			return
+		}
+		versions = append(versions, start.postponedAt)
+	}
+	slices.Sort(versions)
+	kept := r.returnMessages(slices.Clone(versions))
+	for _, version := range versions {
+		if _, isKept := slices.BinarySearch(kept, version); !isKept {
+			r.terminateTree(r.inst.token(b.results[b.indexOf(version)].token).parent, nil)
 		}
 	}
 }
