@@ -282,14 +282,8 @@ func (r *Runner) resumeResult() {
 	if r.hasOnlyBacklog() {
 		r.inst.caughtUpThrough = results[0].version - 1
 	}
-	ended := 0
-	for ended < len(results) && r.inst.hasLapsed(results[ended]) {
-		r.inboxDue = r.inboxDue || results[ended].isMessage()
-		ended++
-	}
-	r.work += elementWork + ended
-	if ended > 0 {
-		r.emitAbout(&r.inst.root, &event{kind: resultsDiscarded, number: uint64(ended)})
+	r.work += elementWork
+	if r.discardLapsed() {
 		return
 	}
 	t := r.inst.token(results[0].token)
@@ -317,6 +311,21 @@ func (r *Runner) resumeResult() {
 		r.loan = loan{}
 		r.openJoinsBeside(id)
 	}
+}
+
+// discardLapsed drops the results at the front of the backlog that have lapsed, and reports whether there were any.
+func (r *Runner) discardLapsed() bool {
+	results := r.inst.backlog.results
+	ended := 0
+	for ended < len(results) && r.inst.hasLapsed(results[ended]) {
+		r.inboxDue = r.inboxDue || results[ended].isMessage()
+		ended++
+	}
+	r.work += ended
+	if ended > 0 {
+		r.emitAbout(&r.inst.root, &event{kind: resultsDiscarded, number: uint64(ended)})
+	}
+	return ended > 0
 }
 
 // isListenerPostponed reports whether what t has in the backlog is the result of an execution listener, and not of its element.

@@ -437,3 +437,26 @@ b: receiveTask; message b k` + logDepot + "trip -> b -> log -> b\n"
 		})
 	}
 }
+
+// The first b was to interrupt the subprocess, which ends before that. If the others waited behind its
+// entry in the backlog, both would be taken before the second could meet the condition.
+func TestAnInterruptionThatHasLapsedPostponesNoMessageFromTheInbox(t *testing.T) {
+	h, _ := started(t, `
+c: receiveTask; message c k
+trip: subProcess
+  price: `+decideDepot+`
+  inner-start -> price
+stop: boundaryEvent; on trip; message b k
+b: receiveTask; message b k
+rest: receiveTask; message a k; each x =[1,2]
+scan: boundaryEvent; on rest; message b k; non-interrupting
+arrived: boundaryEvent; on rest; when =depot = "Hull"
+start -> c -> trip -> b -> rest
+scan -> log`+logDepot, `{"route":[]}`)
+	for _, depot := range []string{"Leeds", "Hull", "Kiel"} {
+		h.must(send("b", fmt.Sprintf(`{"depot":%q}`, depot)))
+	}
+	h.must(send("c", ""))
+	h.answerAll()
+	require.Equal(t, `["Hull"]`, h.route())
+}

@@ -54,6 +54,9 @@ func (inst *Instance) passTurns(version uint64) {
 // takeInOrder is takeFromInbox for a message that must not pass the work which came before it.
 func (r *Runner) takeInOrder(w *Wait, name string, m inboxMessage) {
 	inst := r.inst
+	if inst.backlog.hasResultBefore(m.version) {
+		r.discardLapsed() // The message need not wait for those.
+	}
 	isRunning := len(inst.arrivals) > 0 || r.resuming != 0 || r.conditions.outstanding()
 	mustWait := inst.isEarly(m) && isRunning || inst.backlog.hasResultBefore(m.version) || inst.awaitsCatalog()
 	// Variables on disk are kept by the version of their event, and those that are repeated may have to be copied.
@@ -217,13 +220,9 @@ func (r *Runner) returnFromBoundaries() {
 			versions = append(versions, p.version)
 		}
 	}
-	kept := r.returnMessages(slices.Clone(versions))
-	for _, version := range versions {
-		if _, isKept := slices.BinarySearch(kept, version); isKept {
-			continue
-		}
+	for _, id := range r.tokensOfReturned(versions) {
 		// The end of one scope may have terminated another.
-		if t := r.inst.running(b.results[b.indexOf(version)].token); t != nil {
+		if t := r.inst.running(id); t != nil {
 			scope := t.parent
 			r.terminateTree(t, nil)
 			r.settle(scope)
@@ -257,12 +256,21 @@ func (r *Runner) returnFromEventSubprocesses(scope *token) {
 		versions = append(versions, start.postponedAt)
 	}
 	slices.Sort(versions)
+	for _, id := range r.tokensOfReturned(versions) {
+		r.terminateTree(r.inst.token(id).parent, nil)
+	}
+}
+
+// tokensOfReturned calls returnMessages, and returns the IDs of the tokens that have lost their message. The caller terminates them.
+func (r *Runner) tokensOfReturned(versions []uint64) (ids []uint64) {
+	b := &r.inst.backlog
 	kept := r.returnMessages(slices.Clone(versions))
 	for _, version := range versions {
 		if _, isKept := slices.BinarySearch(kept, version); !isKept {
-			r.terminateTree(r.inst.token(b.results[b.indexOf(version)].token).parent, nil)
+			ids = append(ids, b.results[b.indexOf(version)].token)
 		}
 	}
+	return ids
 }
 
 // returnMessages is given the versions of the results that earlier work is about to cut off, in order. It puts
