@@ -41,4 +41,4 @@ With half of all events conditional, 3,000 new seeds of `FuzzRandomRepairs` held
 Two of 3,000 seeds of `FuzzRandomModels` failed a check that did not yet allow a write to come too late for a wait that an interruption will end.
 A fifth saw the fourth's four tests fail without those rules, and ran 15,000 random sequences of results, writes, suspensions, terminations and migrations on models with calls, task listeners and conditions.
 They reached about 2,800 previews and 800 postponed listeners. The harness found no step that differed after a restore, and no instance was left with a backlog. The preview reads only the instance and the entry's time, and its work is metered.
-The ten steps before a result have had no review yet.
+A sixth read the ten steps before a result, and found nothing. They are steps that were due anyway, the entry's meter bounds them, and the result is taken in the same entry, so no later timer can pass it. A throttled instance takes none.
