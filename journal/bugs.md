@@ -122,6 +122,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [first-reading-confirms-jump](2027-01-02-bug-first-reading-confirms-jump.md) | A clock that was read for the first time confirmed a jump of all clocks |
 | [flapping-link-discards-replies](2027-01-02-bug-flapping-link-discards-replies.md) | Over a flapping link, a write ended only if a whole commit fitted between two losses |
 | [flood-keeps-node-out](2027-01-02-bug-flood-keeps-node-out.md) | A flood of handshakes on the peer ports kept a restarted node out |
+| [forgotten-run-delays-ack](2027-01-02-bug-forgotten-run-delays-ack.md) | After `recover`, the answer to a forgotten run of messages could hold up a new publication |
 | [former-machine-starts-older-version](2027-01-02-bug-former-machine-starts-older-version.md) | A node that returned to its former machine started an older version |
 | [former-machine-votes](2027-01-02-bug-former-machine-votes.md) | A node that returned to its former machine voted from its old disk |
 | [from-ai-memory](2027-01-02-bug-from-ai-memory.md) | One deployment of 3 MiB killed a node |

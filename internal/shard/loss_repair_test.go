@@ -748,3 +748,23 @@ func TestOffersThatALossElsewhereRepeatsAreTakenOnce(t *testing.T) {
 		})
 	}
 }
+
+// The answer tells of a longer run than the mailbox remembers, and a new message gets one of the run's positions.
+func TestAPublicationDoesNotWaitForAnOfferThatNeverCarriedIt(t *testing.T) {
+	c := newLosingCluster(t, takesNotes)
+	c.begin("notes")
+	c.must("first", "", publish("item", "k2", hour, nil))
+	c.lose(2, func() {
+		c.must("second", "", publish("item", "k2", hour, nil))
+		c.must("third", "", publish("item", "k2", hour, nil))
+		c.lose(3, func() {})
+		c.workOff()
+		c.deliver(c.shards[1].outbox()[0])
+	})
+	c.deliver(c.shards[0].outbox()[0])
+	c.must("fourth", "", publish("item", "k2", hour, nil))
+	c.commit(c.shards[1], c.deliver(c.shards[1].outbox()[1]))
+	c.deliver(c.shards[0].outbox()[0])
+	require.True(t, c.acknowledged("fourth", publish("item", "k2", hour, nil)))
+	c.mustLeaveNothing()
+}

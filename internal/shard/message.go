@@ -465,7 +465,11 @@ func (mb *mailboxTable) recordDelivery(consumer *record.Consumer, key, instance 
 	delivery, err := (&record.Message{Deliveries: []*api.Delivery{{ProcessId: consumer.ProcessId, InstanceKey: instance}}}).MarshalVT()
 	rows.Check(err)
 	row := rows.In(tableMessage).Key(key)
-	mb.encoded = append(append(mb.encoded[:0], mb.rows.Get(row)...), delivery...)
+	stored := mb.rows.Get(row)
+	if stored == nil && mb.latestLoss() != 0 {
+		return // The answer is to a run that this shard has lost.
+	}
+	mb.encoded = append(append(mb.encoded[:0], stored...), delivery...)
 	mb.rows.Put(row, mb.encoded)
 }
 

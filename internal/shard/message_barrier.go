@@ -143,7 +143,7 @@ func (b *mailbox) shortenAwaitedOffer(t *record.Subscription, first, last uint64
 	case last < first:
 		b.AwaitedOffers = slices.Delete(b.AwaitedOffers, n, n+1)
 	default:
-		b.AwaitedOffers[n].Last = last
+		b.AwaitedOffers[n].Last = min(last, b.AwaitedOffers[n].Last) // After a loss, the answer may be to a longer run.
 	}
 }
 
