@@ -29,8 +29,9 @@ type backups struct {
 
 const noBackupDir = "it has no --backup-dir: give one to every node"
 
-func (b *backups) backupFolder(id uint64) backup.Folder {
-	return backup.In(b.place, b.catalog.Map().Cluster, id)
+// backupFolder goes by a backup's stamp, because a backup that the catalog has lost may have had the same id.
+func (b *backups) backupFolder(stamp uint64) backup.Folder {
+	return backup.In(b.place, b.catalog.Map().Cluster, stamp)
 }
 
 // createPart returns what a replica calls to write some slots. That is safe on any loop.
@@ -39,7 +40,7 @@ func (b *backups) createPart(slots keys.Range) func(stamp uint64) (*backup.Write
 		if b.place == nil {
 			return nil, errors.New(noBackupDir)
 		}
-		return b.backupFolder(catalog.VersionOf(stamp)).CreatePart(slots, b.self)
+		return b.backupFolder(stamp).CreatePart(slots, b.self)
 	}
 }
 
@@ -82,7 +83,7 @@ func (b *backups) saveCatalogBy(deadline time.Duration, m *catalog.Map, id uint6
 }
 
 func (b *backups) saveCatalog(m *catalog.Map, id uint64) *api.Response {
-	folder := b.backupFolder(id)
+	folder := b.backupFolder(m.StampOf(id))
 	if err := folder.WriteCatalog(id, b.catalog.Change, b.self); err != nil {
 		return api.Failure(api.Code_UNKNOWN, "backup %d has begun, but lacks its catalog: mend node %d's --backup-dir, and repeat this with the same request id: %v", id, b.self, err)
 	}
@@ -137,7 +138,7 @@ func (b *backups) status(id uint64, done func(*api.Response)) {
 	case id < m.LastBackup:
 		done(api.Failure(api.Code_INVALID_STATE, "backup %d has taken the place of backup %d: `millrace backup verify` says whether its folder is whole", m.LastBackup, id))
 	default:
-		q := &backupStatus{core: b.core, stamp: m.LastBackupStamp, backup: &api.Backup{Id: id, Name: b.backupFolder(id).Name}, deadline: b.runtime.Now() + backupStatusTimeout, done: done}
+		q := &backupStatus{core: b.core, stamp: m.LastBackupStamp, backup: &api.Backup{Id: id, Name: b.backupFolder(m.LastBackupStamp).Name}, deadline: b.runtime.Now() + backupStatusTimeout, done: done}
 		q.awaited++
 		for _, p := range m.Shards {
 			q.ask(catalog.Slots(p))

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"math"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -24,8 +25,18 @@ func (m *Map) stamp(version uint64) uint64 { return uint64(m.era)<<32 | version 
 // Stamp returns the stamp of m's version.
 func (m *Map) Stamp() uint64 { return m.stamp(m.Version()) }
 
-// VersionOf returns the version in a stamp.
-func VersionOf(stamp uint64) uint64 { return stamp & math.MaxUint32 }
+// StampOf returns the stamp of one of m's versions.
+func (m *Map) StampOf(version uint64) uint64 {
+	for _, c := range slices.Backward(m.Changes[:version]) {
+		if c.Era != 0 {
+			return uint64(c.Era)<<32 | version
+		}
+	}
+	return version
+}
+
+// versionOf returns the version in a stamp.
+func versionOf(stamp uint64) uint64 { return stamp & math.MaxUint32 }
 
 // nextEra goes by the time in seconds, since the changes that are lost may have begun an era too.
 func (m *StateMachine) nextEra() uint32 {

@@ -25,7 +25,7 @@ func (m *Map) StartEvents(slots keys.Range, has uint64) (update *record.StartEve
 	isWhole = has < m.stamp(0)
 	changes := m.Changes
 	if !isWhole {
-		changes = changes[VersionOf(has):]
+		changes = changes[versionOf(has):]
 	}
 	messages, signals := m.namesIn(changes)
 	for _, name := range messages {

@@ -46,14 +46,15 @@ func (w *world) commandVia(via *node, req *api.Request) *api.Response {
 	return w.sendUntilAnswered(req, via)
 }
 
-func (w *world) nameOnShardFollowedBy(n *node) string {
+func (w *world) nameOnShardFollowedBy(nodes ...*node) string {
 	for range 1000 {
 		name := w.fresh("name")
-		if g := w.shardOfBox(name); slices.Contains(g.nodes, n) && !n.replica(g.id).Leading {
+		g := w.shardOfBox(name)
+		if !slices.ContainsFunc(nodes, func(n *node) bool { return !slices.Contains(g.nodes, n) || n.replica(g.id).Leading }) {
 			return name
 		}
 	}
-	panic("the node follows no shard")
+	panic("the nodes follow no shard")
 }
 
 func suspending(processID string) *api.Request {
@@ -86,9 +87,7 @@ var lostVersionScripts = map[string]func(w *world){
 		mustAnswerStarts("after", api.Code_INVALID_STATE)
 	},
 	"backups": func(w *world) {
-		w.loseChangesThatShardsKeep(func(string) *api.Request {
-			return &api.Request{Op: &api.Request_BeginBackup{BeginBackup: new(api.BeginBackup)}}
-		})
+		w.loseChangesThatShardsKeep(beginningBackup)
 		taken := w.awaitBackup(w.beginBackup())
 		_, err := backup.Open(backup.OnDisk(w.archive, backupDir+"/"+taken.Name))
 		w.must(err == nil, "the backup %v is not whole: %v", taken, err)
@@ -137,4 +136,32 @@ func TestShardsThatHaveLostVersionsOfTheCatalogFollowItsNewOnes(t *testing.T) {
 			mustRecover(t, reliablePlan(seed, 4), script)
 		})
 	}
+}
+
+func beginningBackup(string) *api.Request {
+	return &api.Request{Op: &api.Request_BeginBackup{BeginBackup: new(api.BeginBackup)}}
+}
+
+func TestABackupWithTheIDOfALostOneGetsItsOwnFolder(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 4), func(w *world) {
+			var lostID uint64
+			w.loseChangesThatShardsKeep(func(name string) *api.Request {
+				lostID = w.catalog().Version() + 1
+				return beginningBackup(name)
+			})
+			w.sleep(5 * time.Second)
+			lost, err := w.archive.List(backupDir)
+			w.must(err == nil && len(lost) == 1, "the lost backup has left the folders %v: %v", lost, err)
+			for w.catalog().Version()+1 < lostID {
+				w.deploy(sketched(w.fresh("filler"), "start -> end"))
+			}
+			taken := w.awaitBackup(w.beginBackup())
+			w.must(taken.Id == lostID, "the backups have the ids %d and %d", lostID, taken.Id)
+			w.must(taken.Name != lost[0], "both backups are in the folder %s", taken.Name)
+			_, err = backup.Open(backup.OnDisk(w.archive, backupDir+"/"+taken.Name))
+			w.must(err == nil, "the backup %v is not whole: %v", taken, err)
+		})
+	})
 }
