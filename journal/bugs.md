@@ -160,6 +160,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [loop-starves-inbox](2027-01-02-bug-loop-starves-inbox.md) | An endless loop kept an acknowledged message from its wait |
 | [loss-strands-throw](2027-01-02-bug-loss-strands-throw.md) | After `recover`, an error or an escalation that was on its way to a parent could wait for ever |
 | [lost-backup-shares-folder](2027-01-02-bug-lost-backup-shares-folder.md) | After the catalog had lost a backup, a later one could write into its folder |
+| [lost-backup-stops-schedule](2027-01-02-bug-lost-backup-stops-schedule.md) | After the catalog had lost a backup, the one before it never ended |
 | [lost-envelope-waits](2027-01-02-bug-lost-envelope-waits.md) | Each lost envelope cost half a second, so a publication beside a flapping leader got 504 |
 | [lost-offer-holds-mailbox](2027-01-02-bug-lost-offer-holds-mailbox.md) | After `recover`, a message could stay on offer to a lost instance while another waited for it |
 | [lost-signal-twice](2027-01-02-bug-lost-signal-twice.md) | After `recover`, the repeat of a lost signal reached a catch twice |

@@ -158,13 +158,21 @@ func (q *backupStatus) ask(slots keys.Range) {
 	req.Done = func(reply *wire.Reply) {
 		defer q.answered()
 		state := reply.GetControlState()
-		shard := q.core.catalog.Map().Placement(req.Group())
-		if shard == nil || state.GetBackup() != q.stamp || !state.Ended {
+		m := q.core.catalog.Map()
+		shard := m.Placement(req.Group())
+		hasLostBackup := state.GetBackup() > q.stamp && m.IsOfEarlierEra(state.Backup)
+		switch {
+		case shard == nil:
 			return
-		}
-		if state.Failure == "" {
+		case hasLostBackup && m.LastWholeBackup == q.backup.Id:
 			q.backup.ShardsDone++
-		} else {
+		case hasLostBackup:
+			q.backup.Failure = fmt.Sprintf("shard %d has gone on to a backup that the catalog has lost: `millrace backup verify` says whether this one is whole", shard.Id)
+		case state.GetBackup() != q.stamp || !state.Ended:
+			return
+		case state.Failure == "":
+			q.backup.ShardsDone++
+		default:
 			q.backup.Failure = fmt.Sprintf("shard %d was not written by %s", shard.Id, state.Failure)
 		}
 		if shard.LastSlot < slots.Last { // It has split meanwhile.

@@ -35,6 +35,9 @@ func (m *Map) StampOf(version uint64) uint64 {
 	return version
 }
 
+// IsOfEarlierEra reports whether a stamp is from before the catalog's latest loss.
+func (m *Map) IsOfEarlierEra(stamp uint64) bool { return stamp < m.stamp(0) }
+
 // versionOf returns the version in a stamp.
 func versionOf(stamp uint64) uint64 { return stamp & math.MaxUint32 }
 

@@ -22,7 +22,7 @@ func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
 // deployed. After a stamp of an earlier era anything may have changed. Then isWhole is set, and the shard must drop all other names.
 func (m *Map) StartEvents(slots keys.Range, has uint64) (update *record.StartEvents, isWhole bool) {
 	update = &record.StartEvents{CatalogVersion: m.startEventsVersion, BarrierPaths: m.barrierPaths, ProcessSettings: m.processSettings}
-	isWhole = has < m.stamp(0)
+	isWhole = m.IsOfEarlierEra(has)
 	changes := m.Changes
 	if !isWhole {
 		changes = changes[versionOf(has):]

@@ -165,3 +165,16 @@ func TestABackupWithTheIDOfALostOneGetsItsOwnFolder(t *testing.T) {
 		})
 	})
 }
+
+// The schedule begins no backup until the catalog's latest has ended.
+func TestABackupEndsIfALostOneHasTakenItsPlace(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 4), func(w *world) {
+			kept := w.awaitBackup(w.beginBackup())
+			w.loseChangesThatShardsKeep(beginningBackup)
+			w.sleep(5 * time.Second)
+			w.awaitBackup(kept.Id)
+		})
+	})
+}
