@@ -164,6 +164,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [lost-envelope-waits](2027-01-02-bug-lost-envelope-waits.md) | Each lost envelope cost half a second, so a publication beside a flapping leader got 504 |
 | [lost-offer-holds-mailbox](2027-01-02-bug-lost-offer-holds-mailbox.md) | After `recover`, a message could stay on offer to a lost instance while another waited for it |
 | [lost-signal-twice](2027-01-02-bug-lost-signal-twice.md) | After `recover`, the repeat of a lost signal reached a catch twice |
+| [lost-start-outlives-deployment](2027-01-02-bug-lost-start-outlives-deployment.md) | After `recover`, a shard that was cut off started a lost version that a deployment had replaced |
 | [many-flows](2027-01-02-bug-many-flows.md) | The cost of due timers grew with the square of the number of processes |
 | [many-headers](2027-01-02-bug-many-headers.md) | A stranger without a token killed a node with HTTP headers |
 | [many-job-types](2027-01-02-bug-many-job-types.md) | A process with many job types starved other workers, and kept a new leader from serving |

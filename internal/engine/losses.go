@@ -120,23 +120,32 @@ func (l *losses) forgetRecorded() {
 }
 
 // watch reports the unrecorded losses again, and on the catalog's leader follows the repair of the latest.
+// It likewise follows the shards into the era that a loss in the catalog has begun.
 func (l *losses) watch() {
 	l.forgetRecorded()
 	for _, loss := range l.unrecorded {
 		l.report(loss)
 	}
 	m := l.catalog.Map()
-	version := m.UnrepairedLoss()
-	if version == 0 || l.host.Leader(m.Catalog.Id) != l.self {
-		return
-	}
-	l.once("repair", func(done func()) {
-		l.awaitLossRepair(version, l.runtime.Now()+router.Timeout, func(behind []uint64) {
-			if len(behind) > 0 {
-				done()
-			} else {
-				l.tell(&record.CatalogCommand{Repaired: version}, done)
-			}
+	deadline := l.runtime.Now() + router.Timeout
+	if version := m.UnrepairedLoss(); version != 0 && l.host.Leader(m.Catalog.Id) == l.self {
+		l.once("repair", func(done func()) {
+			l.awaitLossRepair(version, deadline, l.tellUnlessBehind(&record.CatalogCommand{Repaired: version}, done))
 		})
-	})
+	}
+	if rollout := m.EraRollout(); rollout != nil && l.host.Leader(m.Catalog.Id) == l.self {
+		l.once("era", func(done func()) {
+			l.awaitRollout(rollout, deadline, l.tellUnlessBehind(&record.CatalogCommand{EraReached: rollout.CatalogVersion}, done))
+		})
+	}
+}
+
+func (l *losses) tellUnlessBehind(cmd *record.CatalogCommand, done func()) func(behind []uint64) {
+	return func(behind []uint64) {
+		if len(behind) > 0 {
+			done()
+		} else {
+			l.tell(cmd, done)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -14,7 +15,8 @@ import (
 //
 // So each loss begins an era, and the versions that shards get are stamps, which have the era in their upper half.
 // The change that begins an era also counts as a change of the start events and the process settings, so every
-// shard replaces those that it has.
+// shard replaces those that it has. Until the catalog has heard that all have, any process may have a lost start event
+// on any shard, so each deployment and deletion waits for them all.
 
 // maxEraByClock leaves room for more eras after one that began under a wrong clock.
 const maxEraByClock = math.MaxUint32 - 1<<20
@@ -55,4 +57,21 @@ func (m *Map) beginEra(era uint32, version uint64) {
 	}
 	m.processSettings = settings
 	m.startEventsVersion = settings.Version
+	m.unreachedEra = settings.Version
+}
+
+// EraRollout returns the rollout after which no shard has lost start events, or nil if that is known to be over.
+func (m *Map) EraRollout() *record.Rollout {
+	if m.unreachedEra == 0 {
+		return nil
+	}
+	return &record.Rollout{CatalogVersion: m.unreachedEra, AllSlots: true}
+}
+
+// recordEraReached ignores a repeat, and any era but the present one.
+func (m *StateMachine) recordEraReached(stamp uint64) *api.Response {
+	if stamp == m.current.unreachedEra {
+		m.commit(&record.Change{EraReached: stamp})
+	}
+	return &api.Response{Key: m.current.Version()}
 }

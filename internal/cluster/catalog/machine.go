@@ -107,6 +107,8 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 			response = m.recordLoss(cmd.Loss)
 		case cmd.Repaired != 0:
 			response = m.recordRepair(cmd.Repaired)
+		case cmd.EraReached != 0:
+			response = m.recordEraReached(cmd.EraReached)
 		case cmd.Join != nil:
 			response = m.join(cmd.Join)
 		case cmd.Gone != 0:

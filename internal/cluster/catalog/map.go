@@ -74,6 +74,8 @@ type Map struct {
 	keyFloor, lastSkip uint64
 	// era is zero until such a loss; see eras.go.
 	era uint32
+	// unreachedEra is the era's first stamp until all shards are known to have logged it, and then zero.
+	unreachedEra uint64
 }
 
 // A Definition is one version of a process.
@@ -141,6 +143,9 @@ func (m *Map) apply(c *record.Change, version uint64) {
 	}
 	if c.Era != 0 {
 		m.beginEra(c.Era, version)
+	}
+	if c.EraReached == m.unreachedEra {
+		m.unreachedEra = 0
 	}
 	m.ClusterVersion = max(m.ClusterVersion, c.ClusterVersion)
 	m.LastWholeBackup = max(m.LastWholeBackup, c.WholeBackup)

@@ -70,7 +70,9 @@ type Change struct {
 	// The processes that may from now on wait for further message names. See catalog/catchers.go.
 	Catchers []*Catcher `protobuf:"bytes,89,rep,name=catchers,proto3" json:"catchers,omitempty"`
 	// An era begins, because the catalog may have lost changes. See catalog/eras.go.
-	Era           uint32 `protobuf:"varint,91,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint32 `protobuf:"varint,91,opt,name=era,proto3" json:"era,omitempty"`
+	// All shards have logged the start events of this stamp, which is the first of the present era.
+	EraReached    uint64 `protobuf:"varint,92,opt,name=era_reached,json=eraReached,proto3" json:"era_reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *Change) GetCatchers() []*Catcher {
 func (x *Change) GetEra() uint32 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *Change) GetEraReached() uint64 {
+	if x != nil {
+		return x.EraReached
 	}
 	return 0
 }
@@ -962,6 +971,7 @@ type CatalogCommand struct {
 	// As in Change.
 	Loss          *Loss  `protobuf:"bytes,86,opt,name=loss,proto3" json:"loss,omitempty"`
 	Repaired      uint64 `protobuf:"varint,87,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	EraReached    uint64 `protobuf:"varint,92,opt,name=era_reached,json=eraReached,proto3" json:"era_reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1125,6 +1135,13 @@ func (x *CatalogCommand) GetLoss() *Loss {
 func (x *CatalogCommand) GetRepaired() uint64 {
 	if x != nil {
 		return x.Repaired
+	}
+	return 0
+}
+
+func (x *CatalogCommand) GetEraReached() uint64 {
+	if x != nil {
+		return x.EraReached
 	}
 	return 0
 }
@@ -1346,7 +1363,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xc2\a\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xe3\a\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1375,7 +1392,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"skips_keys\x18X \x01(\bR\tskipsKeys\x127\n" +
 	"\bcatchers\x18Y \x03(\v2\x1b.millrace.record.v1.CatcherR\bcatchers\x12\x10\n" +
-	"\x03era\x18[ \x01(\rR\x03era\">\n" +
+	"\x03era\x18[ \x01(\rR\x03era\x12\x1f\n" +
+	"\vera_reached\x18\\ \x01(\x04R\n" +
+	"eraReached\">\n" +
 	"\aCatcher\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\tR\tprocessId\x12\x14\n" +
@@ -1440,7 +1459,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\x12\x19\n" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\"\xb8\x06\n" +
+	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\"\xd9\x06\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1462,7 +1481,9 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"term_start\x18T \x01(\v2\x1d.millrace.record.v1.TermStartR\ttermStart\x125\n" +
 	"\x05relog\x18U \x01(\v2\x1f.millrace.record.v1.ArrangementR\x05relog\x12,\n" +
 	"\x04loss\x18V \x01(\v2\x18.millrace.record.v1.LossR\x04loss\x12\x1a\n" +
-	"\brepaired\x18W \x01(\x04R\brepaired\"W\n" +
+	"\brepaired\x18W \x01(\x04R\brepaired\x12\x1f\n" +
+	"\vera_reached\x18\\ \x01(\x04R\n" +
+	"eraReached\"W\n" +
 	"\vArrangement\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x122\n" +
 	"\x06change\x18\x02 \x01(\v2\x1a.millrace.record.v1.ChangeR\x06change\"Q\n" +

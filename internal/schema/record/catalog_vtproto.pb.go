@@ -122,6 +122,13 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.EraReached != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EraReached))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
 		i--
@@ -1081,6 +1088,13 @@ func (m *CatalogCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.EraReached != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EraReached))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Repaired != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Repaired))
 		i--
@@ -1507,6 +1521,9 @@ func (m *Change) SizeVT() (n int) {
 	if m.Era != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
 	}
+	if m.EraReached != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EraReached))
+	}
 	if len(m.Suspended) > 0 {
 		l = 0
 		for _, e := range m.Suspended {
@@ -1853,6 +1870,9 @@ func (m *CatalogCommand) SizeVT() (n int) {
 	}
 	if m.Repaired != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Repaired))
+	}
+	if m.EraReached != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EraReached))
 	}
 	if m.Suspend != nil {
 		l = m.Suspend.SizeVT()
@@ -2584,6 +2604,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EraReached", wireType)
+			}
+			m.EraReached = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EraReached |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4924,6 +4963,25 @@ func (m *CatalogCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Repaired |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EraReached", wireType)
+			}
+			m.EraReached = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EraReached |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

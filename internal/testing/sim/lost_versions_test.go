@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -175,6 +176,55 @@ func TestABackupEndsIfALostOneHasTakenItsPlace(t *testing.T) {
 			w.loseChangesThatShardsKeep(beginningBackup)
 			w.sleep(5 * time.Second)
 			w.awaitBackup(kept.Id)
+		})
+	})
+}
+
+// The two nodes outside the catalog are the majority of a shard. They are cut off just as the catalog goes on.
+func TestADeploymentWaitsForAShardThatMayHaveLostStartEvents(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 5), func(w *world) {
+			keepers := w.groups()[0].nodes
+			slices.Reverse(keepers) // The last is down during the deployment, and so cannot lead that shard.
+			outsiders := w.others(keepers...)
+			var key string
+			var restart func()
+			w.loseWrites(keepers, func() {
+				for _, n := range outsiders {
+					n.process.loopsOf(loop.Sync)[0].stall(time.Hour)
+				}
+				w.sleep(5 * time.Second)
+				key = w.nameOnShardFollowedBy(outsiders...)
+				w.exchange(keepers[0], deploying("orders", "start: startEvent; message order\nstart -> end"))
+				restart = w.stopAll(record.Kill, outsiders...)
+			})
+			restart()
+			w.sleep(5 * time.Second)
+			w.orderRecovery(firstCatalog)
+			heal := sync.OnceFunc(w.sever(keepers, outsiders))
+			w.recoverGroups(firstCatalog)
+			w.sleep(5 * time.Second)
+
+			replacement := deploying("orders", "start -> end")
+			replacement.RequestId = "replacement"
+			if _, response := w.exchange(keepers[0], replacement); response.Code != api.Code_OK {
+				heal()
+				w.recoverGroups(anyGroup)
+				w.command(replacement)
+			}
+			message := w.commandVia(outsiders[0], publication("order", key, 0)).Key
+			heal()
+			w.recoverGroups(anyGroup)
+			takers := w.takersOf(message)
+			w.must(len(takers) == 0, "after the deployment, the message has started %v", takers)
+
+			// Once all shards have caught up, such a deployment needs none of them.
+			w.sleep(15 * time.Second)
+			heal = w.sever(keepers, outsiders)
+			_, response := w.exchange(keepers[0], deploying("later", "start -> end"))
+			w.must(response.Code == api.Code_OK, "a later deployment gets %v", response)
+			heal()
 		})
 	})
 }

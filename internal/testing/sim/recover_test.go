@@ -342,11 +342,20 @@ func TestTheCatalogGetsBackFromTheCachesWhatItHasLost(t *testing.T) {
 	})
 }
 
+// isStored reports whether the catalog has a deployment. A recovered catalog acknowledges none while a shard is still down.
+func isStored(c *record.Call) bool {
+	return c.OK() || strings.HasPrefix(c.Detail, "this change is stored")
+}
+
 // freshKeyDeployer returns a function that deploys a new revision, whose key no earlier call must have had.
 func (w *world) freshKeyDeployer() func() {
+	return w.freshKeyDeployerBy(func(request record.Request) { w.insist(request) })
+}
+
+func (w *world) freshKeyDeployerBy(send func(record.Request)) func() {
 	used := map[uint64]bool{}
 	return func() {
-		w.insist(w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: 1 + len(used)}))
+		send(w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: 1 + len(used)}))
 		key := w.catalog().Process(revised, 0).Definition.Key
 		w.must(!used[key], "the definition key %d is used again", key)
 		used[key] = true
@@ -441,8 +450,10 @@ func TestARecoveredCatalogUsesNoKeyAgainWithAReplicaThatMissedTheOrder(t *testin
 	for i := range 3 {
 		eachSeed(t, fmt.Sprint("away-", i), func(t *testing.T, seed uint64) {
 			mustRecover(t, reliablePlan(seed, 3), func(w *world) {
-				deploy := w.freshKeyDeployer()
 				rest := w.others(w.nodes[i])
+				deploy := w.freshKeyDeployerBy(func(request record.Request) {
+					w.must(w.eventually(5*time.Minute, func() bool { return isStored(w.call(rest[0], request)) }), "a deployment is never stored")
+				})
 				older := []*inode{rest[0].backUp(), rest[1].backUp()}
 				heal := w.sever([]*node{w.nodes[i]}, rest)
 				deploy()
@@ -647,7 +658,8 @@ func TestANodeWithAChangeThatTheCatalogHasReplacedStops(t *testing.T) {
 				})
 				w.recoverGroups(firstCatalog, away)
 				for revision := range later {
-					w.revise(rest[1], 3+revision)
+					c := w.call(rest[1], w.identify(record.Request{Op: record.Deploy, Process: revised, Revision: 3 + revision}))
+					w.must(isStored(c), "a deployment got %s", c.Exchange)
 				}
 				heal()
 				w.sleep(10 * time.Second)
