@@ -40,6 +40,11 @@ func (b *backups) createPart(slots keys.Range) func(stamp uint64) (*backup.Write
 		if b.place == nil {
 			return nil, errors.New(noBackupDir)
 		}
+		// The shard may have lost this barrier and logged it again. Its rows then do not fit the other parts, and
+		// would replace a part that has the lost writes.
+		if b.catalog.Map().HasLostSince(stamp, slots) {
+			return nil, errors.New("it has lost writes since the backup began: `millrace backup verify` says whether it had written its part by then")
+		}
 		return b.backupFolder(stamp).CreatePart(slots, b.self)
 	}
 }
@@ -164,7 +169,7 @@ func (q *backupStatus) ask(slots keys.Range) {
 		switch {
 		case shard == nil:
 			return
-		case hasLostBackup && m.LastWholeBackup == q.backup.Id:
+		case m.LastWholeBackup == q.backup.Id: // After a loss, the shard may no longer know that.
 			q.backup.ShardsDone++
 		case hasLostBackup:
 			q.backup.Failure = fmt.Sprintf("shard %d has gone on to a backup that the catalog has lost: `millrace backup verify` says whether this one is whole", shard.Id)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -16,6 +17,13 @@ func (m *Map) Losses() *record.Losses { return m.losses }
 // HasLoss reports whether the loss with an id is recorded.
 func (m *Map) HasLoss(id uint64) bool {
 	return slices.ContainsFunc(m.losses.GetAccepted(), func(loss *record.Loss) bool { return loss.Id == id })
+}
+
+// HasLostSince reports whether a loss in any of some slots has been recorded after a stamp.
+func (m *Map) HasLostSince(stamp uint64, slots keys.Range) bool {
+	return slices.ContainsFunc(m.losses.GetAccepted(), func(loss *record.Loss) bool {
+		return loss.Version > stamp && loss.FirstSlot <= slots.Last && loss.LastSlot >= slots.First
+	})
 }
 
 // UnrepairedLoss returns the stamp of the latest loss, or zero if all are repaired.

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"io"
 	"slices"
 	"sync"
 	"testing"
@@ -227,4 +229,64 @@ func TestADeploymentWaitsForAShardThatMayHaveLostStartEvents(t *testing.T) {
 			heal()
 		})
 	})
+}
+
+// The shard's last replica lacks the barrier, and the catalog still names the backup as its latest.
+func TestAShardThatHasLostWritesLeavesItsPartOfABackupAlone(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 4), func(w *world) {
+			w.deploy(sketched("order", "start -> end"))
+			var folder string
+			var before map[string]string
+			w.loseWrites(w.groups()[0].nodes, func() {
+				for range 20 {
+					w.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "order"}}})
+				}
+				folder = backupDir + "/" + w.awaitBackup(w.beginBackup()).Name
+				before = w.filesOfBackup(folder)
+			})
+			w.recoverGroups(anyGroup)
+			w.awaitReady()
+			w.sleep(5 * time.Second)
+			for name, content := range w.filesOfBackup(folder) {
+				w.must(content == before[name], "the file %s had %d bytes, and now has %d", name, len(before[name]), len(content))
+			}
+			next := w.awaitBackup(w.beginBackup())
+			w.must(next.Failure == "", "the next backup fails: %s", next.Failure)
+		})
+	})
+}
+
+// The test removes the parts, as if none had been written when the writes were lost.
+func TestAShardThatHasLostWritesAddsNoPartToAnEarlierBackup(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 4), func(w *world) {
+			var taken *api.Backup
+			w.loseWrites(w.groups()[0].nodes, func() { taken = w.awaitBackup(w.beginBackup()) })
+			folder := backupDir + "/" + taken.Name
+			w.must(w.archive.RemoveAll(folder) == nil, "%s cannot be removed", folder)
+			w.recoverGroups(anyGroup)
+			w.awaitReady()
+			w.sleep(5 * time.Second)
+			parts, _ := w.archive.List(folder)
+			w.must(len(parts) == 0, "the backup has got the parts %v from after the loss", parts)
+			w.must(w.awaitBackup(taken.Id).Failure != "", "the backup reads as whole")
+		})
+	})
+}
+
+func (w *world) filesOfBackup(folder string) map[string]string {
+	names, err := w.archive.List(folder)
+	w.must(err == nil, "%v", err)
+	files := map[string]string{}
+	for _, name := range names {
+		file, err := w.archive.Open(folder + "/" + name)
+		w.must(err == nil, "%v", err)
+		content, err := io.ReadAll(file)
+		w.must(errors.Join(err, file.Close()) == nil, "%s is unreadable", name)
+		files[name] = string(content)
+	}
+	return files
 }
