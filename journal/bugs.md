@@ -210,6 +210,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [recover-leaves-shards-ahead](2027-01-02-bug-recover-leaves-shards-ahead.md) | After the catalog had lost changes, a shard that had logged them ignored later ones |
 | [recover-mutes-signals](2027-01-02-bug-recover-mutes-signals.md) | After `recover` on a shard, new signals and messages missed open waits |
 | [recover-never-ends](2027-01-02-bug-recover-never-ends.md) | `recover` reported success, but could not revive a shard that had moved and lost every copy |
+| [recover-overwrites-backup](2027-01-02-bug-recover-overwrites-backup.md) | `recover` overwrote the latest backup with what was left after the loss |
 | [recover-reuses-definition-keys](2027-01-02-bug-recover-reuses-definition-keys.md) | A recovered catalog gave the key of a lost definition to another |
 | [recover-strands-absent-nodes](2027-01-02-bug-recover-strands-absent-nodes.md) | Recovering the catalog out of reach of other nodes could cost their shards |
 | [recover-without-catalog](2027-01-02-bug-recover-without-catalog.md) | A shard that was recovered while the catalog was down acknowledged signals that missed waits |

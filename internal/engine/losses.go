@@ -22,6 +22,7 @@ const (
 //
 //  1. The node asks the catalog to record the loss, and only then lets its replica go on. Until the shard has
 //     heard of its loss, it would hand out keys again, and let signals miss the subscribers that it has forgotten.
+//     It would also write a part of an earlier backup. So the peers that may come to lead it must have heard as well.
 //  2. While the catalog is down, the node goes on asking. The order lapses if the node stops or the wait ends.
 //  3. The catalog's leader asks all shards how far they are, and records when all have registered again.
 type losses struct {
@@ -64,7 +65,7 @@ func (l *losses) accept(group uint64, gone []uint64, done func(silent []uint64, 
 	}
 	loss := &record.Loss{Id: l.rand.Uint64(), FirstSlot: m.Placement(group).FirstSlot, LastSlot: m.Placement(group).LastSlot}
 	l.unrecorded = append(l.unrecorded, loss)
-	l.host.AcceptLossWhen(group, func() bool { return l.catalog.Map().HasLoss(loss.Id) })
+	l.host.AcceptLossWhen(group, func(kept []uint64) bool { return l.gossip.AllKnowOfLoss(loss.Id, kept) })
 	l.awaitRecord(loss, func() { done(append(slices.Clip(wait.GivenUp()), absent...), nil) })
 }
 

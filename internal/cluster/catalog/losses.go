@@ -6,6 +6,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
 )
 
 // This file is the catalog's record of the losses that operators have accepted. Every shard has to
@@ -17,6 +18,23 @@ func (m *Map) Losses() *record.Losses { return m.losses }
 // HasLoss reports whether the loss with an id is recorded.
 func (m *Map) HasLoss(id uint64) bool {
 	return slices.ContainsFunc(m.losses.GetAccepted(), func(loss *record.Loss) bool { return loss.Id == id })
+}
+
+// AllKnowOfLoss reports whether the caches of this node and of some others have the loss with an id. It asks those that may not.
+func (g *Gossip) AllKnowOfLoss(id uint64, nodes []uint64) bool {
+	accepted := g.Cache.Map().losses.GetAccepted()
+	at := slices.IndexFunc(accepted, func(loss *record.Loss) bool { return loss.Id == id })
+	if at < 0 {
+		return false
+	}
+	all := true
+	for _, node := range nodes {
+		if g.versions[node] < versionOf(accepted[at].Version) {
+			all = false
+			g.sendVersion(node, mesh.Batched, true)
+		}
+	}
+	return all
 }
 
 // HasLostSince reports whether a loss in any of some slots has been recorded after a stamp.

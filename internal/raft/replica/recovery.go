@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -463,7 +464,7 @@ func (h *Host) AcceptLoss(id uint64, gone []uint64) ([]uint64, error) {
 
 // A deferredOrder is an operator's order to accept a loss, which is to take effect once due returns true.
 type deferredOrder struct {
-	due func() bool
+	due func(kept []uint64) bool
 	// holders are the Wait.Holders that the operator has given up.
 	holders []uint64
 	// keptLogs has the ends of the logs of the peers that the operator did not mean to give up.
@@ -487,9 +488,9 @@ func (r *Replica) peersToKeep() (peers []uint64) {
 }
 
 // AcceptLossWhen is AcceptLoss for a replica that waits, as soon as due returns true. The order lapses if the wait ends
-// first, and is suspended while it would give up more than it does now.
+// first, and is suspended while it would give up more than it does now. due is told the peers whose logs are kept.
 // The operator must have named the wait's Holders and the AbsentPeers.
-func (h *Host) AcceptLossWhen(id uint64, due func() bool) {
+func (h *Host) AcceptLossWhen(id uint64, due func(kept []uint64) bool) {
 	r := h.byID[id]
 	order := &deferredOrder{due: due, holders: r.wait().Holders, keptLogs: map[uint64]recovery.Position{}}
 	for _, peer := range r.peersToKeep() {
@@ -507,7 +508,7 @@ func (r *Replica) obeyDeferredOrder() {
 	switch {
 	case r.wait().Reason == "":
 		r.deferredOrder = nil
-	case r.orderStands() && r.deferredOrder.due():
+	case r.orderStands() && r.deferredOrder.due(slices.Sorted(maps.Keys(r.deferredOrder.keptLogs))):
 		holders := r.deferredOrder.holders
 		r.deferredOrder = nil
 		_, _ = r.host.AcceptLoss(r.ID, holders) // It fails only if the wait has ended.

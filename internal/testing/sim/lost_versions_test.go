@@ -290,3 +290,25 @@ func (w *world) filesOfBackup(folder string) map[string]string {
 	}
 	return files
 }
+
+// The replica with the longest log comes to lead, and its node is slow to save the news of the loss.
+func TestAShardGoesOnOnlyUnderALeaderThatKnowsOfItsLoss(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 4), func(w *world) {
+			var taken *api.Backup
+			keepers := w.groups()[0].nodes
+			w.loseWrites(keepers, func() { taken = w.awaitBackup(w.beginBackup()) })
+			folder := backupDir + "/" + taken.Name
+			w.must(w.archive.RemoveAll(folder) == nil, "%s cannot be removed", folder)
+			w.recoverGroups(firstCatalog)
+			w.sleep(3 * time.Second)
+			keepers[2].process.loopsOf(loop.Sync)[0].stall(20 * time.Second)
+			w.recoverGroups(anyGroup)
+			w.awaitReady()
+			w.sleep(25 * time.Second)
+			parts, _ := w.archive.List(folder)
+			w.must(len(parts) == 0, "the backup has got the parts %v from after the loss", parts)
+		})
+	})
+}
