@@ -2,7 +2,9 @@ package catalog
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,6 +76,129 @@ func TestUpdatesLeaveAShardWithTheStartEventsOfTheCatalog(t *testing.T) {
 				require.Equal(t, c.catchers[name], message.GetCatchers())
 				hasRow := len(c.StartedBy(name)) > 0 || c.Caught(name)
 				require.Equal(t, hasRow && len(c.Catchers(name)) > 0, message.GetCaught())
+			}
+		}
+	}
+}
+
+// A followingShard keeps start events by the rules of package shard.
+type followingShard struct {
+	slots      keys.Range
+	rows       map[string]*record.StartEvent
+	has, begun uint64
+}
+
+func rowName(event *record.StartEvent) string { return fmt.Sprint(event.Signal, " ", event.Name) }
+
+// follow logs what a leader's cache has for the shard, or a random part of it.
+func (s *followingShard) follow(m *Map, random *rand.Rand) {
+	if stamp := m.StartEventsVersion(); stamp <= s.has || stamp < s.begun {
+		return
+	}
+	update, isWhole := m.StartEvents(s.slots, s.has)
+	events := update.Events
+	for _, name := range slices.Sorted(maps.Keys(s.rows)) {
+		if isWhole && !slices.ContainsFunc(update.Events, func(event *record.StartEvent) bool { return rowName(event) == name }) {
+			events = append(events, &record.StartEvent{Signal: s.rows[name].Signal, Name: s.rows[name].Name})
+		}
+	}
+	s.begun = update.CatalogVersion
+	if random.IntN(3) == 0 {
+		events = events[:random.IntN(len(events)+1)]
+	} else {
+		s.has = s.begun
+	}
+	for _, event := range events {
+		s.rows[rowName(event)] = event
+	}
+	maps.DeleteFunc(s.rows, func(_ string, event *record.StartEvent) bool { return len(event.Definitions)+len(event.Catchers) == 0 })
+}
+
+// split gives the upper half of the slots to a new shard.
+func (s *followingShard) split(salt keys.Salt) *followingShard {
+	upper := *s
+	upper.rows = maps.Clone(s.rows)
+	s.slots.Last = (s.slots.First + s.slots.Last) / 2
+	upper.slots.First = s.slots.Last + 1
+	for _, half := range []*followingShard{s, &upper} {
+		maps.DeleteFunc(half.rows, func(_ string, event *record.StartEvent) bool {
+			return event.Signal && !half.slots.Contains(keys.SlotOf(salt, event.Name))
+		})
+	}
+	return &upper
+}
+
+// mustMatch compares the shard with all that a map says.
+func (s *followingShard) mustMatch(t *testing.T, m *Map) {
+	describe := func(definitions []uint64, catchers []string, caught bool) string {
+		return fmt.Sprint(definitions, catchers, caught)
+	}
+	want := map[string]string{}
+	got := map[string]string{}
+	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(m.byMessage)), maps.Keys(m.catchers)) {
+		want["false "+name] = describe(m.byMessage[name], m.catchers[name], len(m.Catchers(name)) > 0)
+	}
+	for name, definitions := range m.bySignal {
+		if s.slots.Contains(keys.SlotOf(m.Salt, name)) {
+			want["true "+name] = describe(definitions, nil, false)
+		}
+	}
+	for name, event := range s.rows {
+		got[name] = describe(event.Definitions, event.Catchers, event.Caught)
+	}
+	require.Equal(t, want, got)
+}
+
+func TestShardsFollowTheCatalogThroughOlderCachesSplitsLossesAndRestores(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		some := func(odds int) (names []string) {
+			for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
+				if random.IntN(odds) == 0 {
+					names = append(names, name)
+				}
+			}
+			return names
+		}
+		history := []*Map{new(Map).With(founding())}
+		shards := []*followingShard{{slots: keys.Range{Last: keys.Slots - 1}, rows: map[string]*record.StartEvent{}}}
+		// Every cache has at least the map at oldest.
+		oldest := 0
+		for step := range uint32(100) {
+			m := history[len(history)-1]
+			process := fmt.Sprint("p", random.IntN(6))
+			switch kind := random.IntN(20); {
+			case kind == 0:
+				oldest += random.IntN(len(history) - oldest)
+				history = history[:oldest+1]
+				m = history[oldest].With(&record.Change{Era: 1 + step})
+			case kind == 1:
+				first := founding()
+				first.Cluster += uint64(step) + 1
+				Refound(first, "backup", m, []keys.Range{{Last: keys.Slots - 1}})
+				m = new(Map).With(append([]*record.Change{first}, m.ResourceChanges()...)...)
+				history = nil
+				oldest = 0
+			case kind == 2:
+				shards = append(shards, shards[random.IntN(len(shards))].split(m.Salt))
+			case kind == 3:
+				m = m.With(&record.Change{Catchers: []*record.Catcher{{ProcessId: process, Names: [][]string{{""}, some(6), some(6)}[random.IntN(3)]}}})
+			case kind < 9 && m.latest(process) != nil:
+				m = m.With(&record.Change{Deleted: m.latest(process).Definition.Key})
+			default:
+				s := source("", process, some(6)...)
+				s.Processes[0].Definition.Key = 1 + uint64(step)
+				s.Processes[0].SignalStarts = some(6)
+				m = m.With(&record.Change{Sources: []*record.Source{s}})
+			}
+			history = append(history, m)
+			for _, s := range shards {
+				if random.IntN(2) == 0 {
+					s.follow(history[max(oldest, len(history)-1-random.IntN(4))], random)
+				}
+				if s.has == m.StartEventsVersion() && s.begun == s.has {
+					s.mustMatch(t, m)
+				}
 			}
 		}
 	}
