@@ -14,4 +14,6 @@ In the same run, all twenty models were then acknowledged within 1.6 s each, and
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** No missed difference was found. The count fails without the fix. `TestShardsFollowTheCatalogThroughOlderCachesSplitsLossesAndRestores` compares shards with the whole catalog in 200 random histories
+of deployments, deletions, catchers, partial updates, older caches, splits, restores and eras. Its shards are a model of the table's rules. It fails if an era, a deletion, an expression or one change is passed over.
+A difference is no longer put right by the next update, so the order of updates was read as well: a leader has one in flight, begins after all earlier entries, and logs a backup's barrier before any later version.

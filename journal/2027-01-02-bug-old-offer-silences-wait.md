@@ -10,4 +10,4 @@
 
 **Cost.** Those few answers are larger.
 
-**Review.** None yet.
+**Review.** The test fails without the fix. Without a loss, both numbers in the new condition are zero, so the answer is as it was. Nothing was found.

@@ -10,4 +10,5 @@
 
 **Cost.** The shard cannot tell which of those children have lost their call. If a parent still waits for one that is cancelled, it gets an incident, whose resolution calls again. One new field in the shard's meta row.
 
-**Review.** None yet.
+**Review.** The test fails without the fix. Without a loss the noted time is zero, so every child that was started after 1970 refuses as before.
+A batch that cancels instances goes the same way as a single request. So if its filter takes children from before a loss, it now cancels them, and their parents get incidents.

@@ -10,7 +10,7 @@ So the shard took new changes for old ones, and confirmed their rollouts. A sche
 That change counts as one of the start events and the settings, so every shard replaces its own. A shard's leader also ends each schedule that the catalog does not list.
 An era is the time in seconds, or one more than the last era if that is later. So it follows even an era that is lost too, unless a wrong clock set that one.
 
-The lost changes stay in force on a shard until its leader has heard of the new era, which takes one round of gossip unless that shard is cut off. `recover` does not wait for that.
+The lost changes stay in force on a shard until its leader has heard of the new era, which takes one round of gossip unless that shard is cut off. `recover` does not wait for that, but [deployments do](2027-01-02-bug-lost-start-outlives-deployment.md).
 
 **Test.** Each of the five scripts of `TestShardsThatHaveLostVersionsOfTheCatalogFollowItsNewOnes` in `internal/testing/sim/lost_versions_test.go` fails without the fix.
 So does `TestWhatFollowsALossIsLaterThanAllThatWasLost` in package `catalog`, which covers indexes, a lost record of a loss, a lost era, a restore and wrong clocks.
@@ -18,4 +18,8 @@ So does `TestWhatFollowsALossIsLaterThanAllThatWasLost` in package `catalog`, wh
 **Cost.** Changes of the catalog have a new field. After a recovery of the catalog every shard logs one more entry, and rebuilds its view if an operator has declared an index.
 A leader reads its shard's schedules once more for each change of the catalog.
 
-**Review.** None yet.
+**Review.** The five scripts fail when no era begins. Every use of a stamp was read, in backups, views, schedules, loss repair, the mesh's frames and the answers to users, and none is compared with a plain version or cut short.
+Three real nodes recovered their catalog, and then took message and timer starts, a suspension, an index and a backup. The same held in a cluster restored from that backup, and after a further loss there, also for scheduled backups.
+In those runs no shard was ahead of the catalog; only the simulation has shown that case.
+The review found four bugs nearby, which are fixed: a [lost start event outlived a deployment](2027-01-02-bug-lost-start-outlives-deployment.md), a backup [shared a lost one's folder](2027-01-02-bug-lost-backup-shares-folder.md),
+a lost backup [stopped the schedule](2027-01-02-bug-lost-backup-stops-schedule.md), and `recover` [overwrote the latest backup](2027-01-02-bug-recover-overwrites-backup.md).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** The test fails without the fix. Without a loss, the subscription that is found has the time of the one that is asked for, so the key is the same as before. Nothing was found.

@@ -10,4 +10,4 @@
 
 **Cost.** None. The second child repeats the work of the lost one, as it did before.
 
-**Review.** None yet.
+**Review.** The test fails without the fix. Without a loss a call has one child, and both updates and throws name that child, so the new branch is never taken. A late update of the lost child has a lower block, and cannot take the call back. Nothing was found.
