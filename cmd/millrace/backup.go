@@ -50,7 +50,7 @@ func takeBackup(ctx context.Context, r *remote, _ []string) error {
 		return err
 	}
 	if b.State == rest.BackupFailed {
-		return fmt.Errorf("%s\nDelete the folder %s, and take another backup", b.Failure, b.Name)
+		return fmt.Errorf("%s\nTake another backup. Delete the folder %s unless `millrace backup verify` finds it whole", b.Failure, b.Name)
 	}
 	return r.report(b, func(w io.Writer) {
 		fmt.Fprintf(w, "Backed up %d shards to the folder %s under --backup-dir.\n", b.Shards, b.Name)
