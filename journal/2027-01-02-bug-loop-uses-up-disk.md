@@ -26,10 +26,12 @@ Refusing those starts would let one disk stop all starts of a small cluster. The
 and its incident was resolved. The incident does not resolve itself. On low disks, a variable of 500 KB, a timer that loops each second for five minutes, and a sequential multi-instance of 1,000 items got no incident.
 One of 3,000 items was accepted and then **did get one**, although it would have ended. That is the cost above, and loses nothing, so the fix stays. The test fails without the fix. This review used no real disks.
 
-A third person attacked the watch on followers' disks in the simulation, saw its tests fail without it, and mended three faults. The five other tests in `followers_disks_test.go` fail without those changes, which nobody else has yet attacked.
+A third person attacked the watch on followers' disks in the simulation, saw its tests fail without it, and mended three faults. The five other tests in `followers_disks_test.go` fail without those changes.
 
 - A node that came back with a new disk stopped instances, because its last report counted again before its replica had sent another.
 - A dead disk went on stopping instances if it had been low, and otherwise counted as room for the quorum.
 - Writes for live instances could fill the disks of both followers, which stops the shard.
 
 A follower's full disk still stops instances that grow quickly for as long as its log can be written. Stopping that node ends that.
+
+A fourth person saw those five tests fail without the three changes, and found no fault by reading them. While no disk is short of room, nothing is refused or stopped, and a report that is missing or old refuses nothing. They used no real disks.

@@ -19,3 +19,4 @@ A third person checked the change to `internal/engine/admission_test.go`: its ca
 A fourth person attacked the queue. Nothing bounded it, because a gRPC call that is past its deadline gives its memory back while its request is still queued. It now has a bound of its own, without which `TestRequestsBeyondTheBoundOfTheQueueAreRefused` fails.
 `TestEachStreamKeepsItsOrderWhileTheQueueIsReleased` passes under the race detector. By reading, each request is answered once, only reads are given up with 503, and a node that stops in good order opens first.
 The two rewritten tests in `opening_test.go` assert the same times as before and further ones, so they are as strict. The moment before the port is served breaks no promise, since the 7 s are those for which a running node tries.
+A fifth person saw the bound's test fail without it, and found no fault by reading: a refused request never reaches the engine, and none is refused once the node has opened.

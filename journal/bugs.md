@@ -34,6 +34,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [night-misses-5s](2027-01-02-bug-night-misses-5s.md) | A storm that is too large for the remaining machines makes timers late |
 | [reboot-beside-dead](2027-01-02-bug-reboot-beside-dead.md) | A rebooted replica waits for a dead third one, although a majority is up |
 | [result-overtakes-condition](2027-01-02-bug-result-overtakes-condition.md) | In a paused instance, a later result could overtake a conditional event |
+| [setback-overwrites-backup](2027-01-02-bug-setback-overwrites-backup.md) | After all disks are set back, a backup can take the folder of an earlier one |
 | [signal-id-reused](2027-01-02-bug-signal-id-reused.md) | A signal id that was reused during an outage got 504 for good |
 | [slow-pair-late](2027-01-02-bug-slow-pair-late.md) | Two replicas that are far apart fire timers late, and leave writes unknown |
 | [slow-to-count-again](2027-01-02-bug-slow-to-count-again.md) | A restarted replica did not count within 10 s, as the second to need a snapshot or after a flood |

@@ -77,11 +77,6 @@ type diskUpload struct {
 func (u diskUpload) Commit() error {
 	fs := u.place.fs
 	err := errors.Join(u.Sync(), u.Close())
-	if _, absent := fs.Stat(u.path); absent == nil {
-		// A second writer has either the same content, or that of a shard which has lost writes since.
-		_ = fs.Remove(u.tempPath)
-		return folder.Sync(fs, u.place.dir)
-	}
 	if err == nil {
 		err = fs.Rename(u.tempPath, u.path)
 	}
