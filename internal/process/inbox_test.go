@@ -121,8 +121,8 @@ func TestAPublishedMessageGoesToNoWaitThatAPostponedResultWillEnd(t *testing.T) 
 	knownissue.Expect(t, "message-goes-to-ending-wait", func(t testing.TB) { require.Equal(t, `{"route":["B"]}`, route) })
 }
 
-// The first b would be for the wait beside the subprocess, which the second has ended by then.
-func TestAMessageDoesNotReturnBehindALaterOneOfItsName(t *testing.T) {
+// The first b is for the wait beside the subprocess, which the second has ended by then.
+func TestAMessageWhoseWaitEndsTakesTheWaitOfTheNextOne(t *testing.T) {
 	h, _ := started(t, endedTrip+`
 first: task
 second: task
@@ -134,11 +134,23 @@ start -> first -> second -> beside -> note`, `{"route":[]}`)
 	h.must(send("a", ""))
 	h.must(send("b", `{"depot":"Leeds"}`))
 	h.must(send("b", `{"depot":"Hull"}`))
-	route := h.finalVariables("route")
-	require.NotEqual(t, `{"route":["Hull","Leeds"]}`, route)
-	require.Empty(t, h.live.inbox)
-	require.NotNil(t, h.waitAt("b"))
-	knownissue.Expect(t, "message-goes-to-ending-wait", func(t testing.TB) { require.Equal(t, `{"route":["Leeds","Hull"]}`, route) })
+	require.Equal(t, `{"route":["Leeds","Hull"]}`, h.finalVariables("route"))
+	h.checkHistory()
+}
+
+func TestAMessageWhoseVariablesAreOnDiskReturns(t *testing.T) {
+	h, _ := started(t, endedTrip+"\nwork: serviceTask; job work\nscan: boundaryEvent; on work; message d k; non-interrupting\nstart -> trip\nstart -> work", `{"route":[]}`)
+	h.must(suspend(false))
+	h.must(send("a", ""))
+	large := func(depot string) string {
+		return fmt.Sprintf(`{"depot":%q,"notes":%q}`, depot, strings.Repeat("x", 900<<10))
+	}
+	for i := range 4 {
+		h.must(send("d", large(fmt.Sprint(i))))
+	}
+	h.must(send("b", large("B")))
+	require.Equal(t, toBacklogOnDisk, h.live.backlog.results[4].destination)
+	require.Equal(t, `{"route":["B"]}`, h.finalVariables("route"))
 }
 
 func TestMessagesFromTheInboxKeepTheirVariablesAtAFork(t *testing.T) {
@@ -459,4 +471,82 @@ scan -> log`+logDepot, `{"route":[]}`)
 	h.must(send("c", ""))
 	h.answerAll()
 	require.Equal(t, `["Hull"]`, h.route())
+}
+
+// If the first b moved to the boundary event, the second would return, and find that c has closed that wait.
+func TestAMessageDoesNotDisplaceALaterOneFromANonInterruptingEvent(t *testing.T) {
+	h, _ := started(t, endedTrip+`
+first: task
+second: task
+rest: receiveTask; message c k
+scan: boundaryEvent; on rest; message b k; non-interrupting
+note: scriptTask; script route =append(route, depot)
+start -> trip
+start -> first -> second -> rest
+scan -> note`, `{"route":[]}`)
+	h.must(suspend(false))
+	h.must(send("a", ""))
+	h.must(send("b", `{"depot":"Leeds"}`))
+	h.must(send("b", `{"depot":"Hull"}`))
+	h.must(send("c", ""))
+	route := h.finalVariables("route")
+	require.Contains(t, route, "Hull")
+	require.Empty(t, h.live.inbox)
+	require.NotNil(t, h.waitAt("b"), "without a pause, neither message gets there")
+	knownissue.Expect(t, "message-goes-to-ending-wait", func(t testing.TB) { require.Equal(t, `{"route":["Leeds","Hull"]}`, route) })
+}
+
+// Each message moves to the next entry of the backlog, so the entries no longer name the tokens that are to end.
+func TestAMessageForAnEventSubprocessThatIsTakenBackGoesToTheWaitOfTheNextOne(t *testing.T) {
+	h, _ := started(t, `
+trip: subProcess
+  a: receiveTask; message a k
+  scans: eventSubProcess
+    scan: startEvent; message b k; non-interrupting
+    during: scriptTask; script route =append(route, "during")
+    scan -> during
+  inner-start -> a -> inner-end
+stop: boundaryEvent; on trip; message d k
+c: receiveTask; message c k
+b: receiveTask; message b k`+logDepot+"start -> trip\nstart -> c -> b -> log -> b", `{"route":[]}`)
+	h.must(send("c", ""))
+	h.must(suspend(false))
+	h.must(send("a", ""))
+	h.must(send("b", `{"depot":"Leeds"}`))
+	h.must(send("d", "")) // It comes too late to interrupt, but closes the wait of the event subprocess.
+	h.must(send("b", `{"depot":"Hull"}`))
+	require.Equal(t, `{"route":["Leeds","Hull"]}`, h.finalVariables("route"))
+	h.checkHistory()
+}
+
+// Each return moves all the later messages, which must count as work.
+func TestAStepMovesOnlySoManyMessages(t *testing.T) {
+	const waits = 1000
+	each := fmt.Sprintf("receiveTask; message b k; each x =for i in 1..%d return i", waits)
+	model := strings.Replace(endedTrip, "early: receiveTask; message b k", "early: "+each, 1)
+	r := NewRunner(quietHost{})
+	c := Cause{Time: epoch}
+	inst := New(testKey, sketch(t, model+"\nc: receiveTask; message c k\nlate: "+each+"\nstart -> trip\nstart -> c -> late"))
+	returned := 0
+	catchUp := func() {
+		for inst.paused() {
+			from := inst.Version + 1
+			events, err := inst.Events(r.FireTimer(inst, c, inst.pause.ID), from)
+			require.NoError(t, err)
+			returned += count(events, "MESSAGE_RETURNED")
+		}
+	}
+	r.Start(inst, testDefinition, c, &api.Start{})
+	catchUp()
+	send("c", "")(r, inst, c)
+	catchUp()
+	suspend(false)(r, inst, c)
+	send("a", "")(r, inst, c)
+	for range 2 * waits {
+		send("b", "")(r, inst, c)
+	}
+	suspend(true)(r, inst, c)
+	catchUp()
+	require.Positive(t, returned)
+	require.LessOrEqual(t, returned*waits, 100_000, "the number of moves")
 }

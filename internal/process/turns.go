@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // A message that is sent to an instance's key has its turn in the order of the journal, like any other result.
@@ -22,7 +23,8 @@ import (
 //     backlog at the place that it has by its arrival.
 //  3. If earlier work terminates the element at which a postponed message is, or ends the activity on whose boundary it is, or all else in
 //     the subprocess in which it starts an event subprocess, then without the pause the message would not have gone there.
-//     It returns to the inbox, and is early again.
+//     It returns to the inbox, and is early again. If other waits have taken later messages of its name, each of those
+//     waits gets the message before its own, and the last message returns.
 //  4. A step can pause before an open wait has taken its message. An event that would end that wait then waits for its turn, as an interruption.
 
 const (
@@ -264,14 +266,22 @@ func (r *Runner) returnFromEventSubprocesses(scope *token) {
 // tokensOfReturned calls returnMessages, and returns the IDs of the tokens that have lost their message. The caller terminates them.
 func (r *Runner) tokensOfReturned(versions []uint64) (ids []uint64) {
 	b := &r.inst.backlog
+	// A return can move the entries of the backlog to other tokens.
+	tokens := make([]uint64, len(versions))
+	for i, version := range versions {
+		tokens[i] = b.results[b.indexOf(version)].token
+	}
 	kept := r.returnMessages(slices.Clone(versions))
-	for _, version := range versions {
+	for i, version := range versions {
 		if _, isKept := slices.BinarySearch(kept, version); !isKept {
-			ids = append(ids, b.results[b.indexOf(version)].token)
+			ids = append(ids, tokens[i])
 		}
 	}
 	return ids
 }
+
+// moveWork is the work of moving one message to the wait of the next, which looks up their tokens.
+const moveWork = 10
 
 // returnMessages is given the versions of the results that earlier work is about to cut off, in order. It puts
 // messages among them back into the inbox, the latest first, and returns the other versions. Its work is bounded like that of one element.
@@ -284,16 +294,26 @@ func (r *Runner) returnMessages(versions []uint64) []uint64 {
 	later := b.results[b.indexOf(versions[first]):]
 	r.earlierWork += len(later)
 	work := r.work
-	// Messages of one name are taken in order, so none returns if a later one stays taken.
-	staysTaken := map[string]bool{}
+	// Messages of one name are taken in order. So the latest one that is taken returns, and each of the others moves to the wait of the next.
+	taken := map[string][]postponed{}
+	isStuck := map[string]bool{}
 	returned := map[uint64]bool{}
 	for _, p := range slices.Backward(later) {
-		if p.sent == "" || r.inst.hasLapsed(p) || r.inst.token(p.token).postponedAt == 0 {
+		if !r.inst.isTaken(p) || isStuck[p.sent] {
 			continue
 		}
-		_, isCutOff := slices.BinarySearch(versions, p.version)
-		returned[p.version] = isCutOff && !staysTaken[p.sent] && r.work-work < maxWork && r.returnMessage(p)
-		staysTaken[p.sent] = !returned[p.version]
+		taken[p.sent] = append(taken[p.sent], p)
+		if _, isCutOff := slices.BinarySearch(versions, p.version); !isCutOff {
+			// A non-interrupting event would have taken the earlier message as well as its own, so none moves there.
+			isStuck[p.sent] = takesManyMessages(p.element)
+			continue
+		}
+		latest := taken[p.sent][0]
+		r.work += moveWork * (b.indexOf(latest.version) - b.indexOf(p.version))
+		mayMove := latest.version == p.version || b.mayReturn(p)
+		returned[p.version] = mayMove && r.work-work < maxWork && r.returnMessage(latest, p.token)
+		isStuck[p.sent] = !returned[p.version]
+		taken[p.sent] = taken[p.sent][1:]
 	}
 	// Neither the results that stay nor the step's later expressions must run out of budget for this.
 	r.earlierWork += r.work - work
@@ -301,25 +321,55 @@ func (r *Runner) returnMessages(versions []uint64) []uint64 {
 	return slices.DeleteFunc(versions, func(version uint64) bool { return returned[version] })
 }
 
-// returnMessage reports false, and does nothing, if the message has to stay taken.
-func (r *Runner) returnMessage(p postponed) bool {
+// isTaken reports whether a result is a message that waits for its turn at an element.
+func (inst *Instance) isTaken(p postponed) bool {
+	return p.sent != "" && !inst.hasLapsed(p) && inst.token(p.token).postponedAt == p.version
+}
+
+// returnMessage returns p, because the token cutOff is about to end. It reports false, and does nothing, if the message has to stay taken.
+func (r *Runner) returnMessage(p postponed, cutOff uint64) bool {
 	inst := r.inst
 	// A loop could take a message and return it for ever, although the message's variables would end that loop.
 	isCircling := p.backdated && inst.backlog.turns >= maxWaitedTurns
-	if !inst.backlog.mayReturn(p) || isCircling || p.destination == toBacklogOnDisk || !inst.hasRoom(inboxSize(p.sent, p.doc)) {
+	// Variables on disk can be read only once, so they count as the largest possible.
+	size := inboxSize(p.sent, p.doc) + api.MaxRequestVariables*int(bit(p.destination == toBacklogOnDisk))
+	if !inst.backlog.mayReturn(p) || isCircling || !inst.hasRoom(size) {
 		return false
 	}
+	e := event{kind: messageReturned, name: p.sent, number: p.version, variables: r.variablesOf(p), destination: nowhere}
 	r.work += len(inst.inbox[p.sent]) // These have to be moved.
-	r.emitAbout(inst.token(p.token), &event{kind: messageReturned, name: p.sent, number: p.version, variables: p.doc, destination: nowhere})
+	r.emitAbout(inst.token(cutOff), &e)
 	r.inboxDue = true
 	return true
+}
+
+// moveMessagesUp is given the indexes of two messages of one name in the backlog. Each taken message
+// of that name from the first on gets the element of the next, and the last gets that of the first.
+func (inst *Instance) moveMessagesUp(first, last int) {
+	results := inst.backlog.results
+	for i := first + 1; i <= last; i++ {
+		p := &results[first]
+		next := &results[i]
+		if next.sent != p.sent || !inst.isTaken(*next) {
+			continue
+		}
+		p.token, next.token = next.token, p.token
+		p.element, next.element = next.element, p.element
+		p.listener, next.listener = next.listener, p.listener
+		inst.token(p.token).postponedAt = p.version
+		first = i
+	}
 }
 
 // applyReturn puts a message at the front of the inbox. Its entry in the backlog lapses when its token is terminated.
 func (inst *Instance) applyReturn(e *event) bool {
 	b := &inst.backlog
 	i := b.indexOf(e.number)
-	if i == len(b.results) || inst.token(e.subject) == nil || b.results[i].token != e.subject || b.results[i].sent != e.name {
+	if i == len(b.results) || inst.token(e.subject) == nil || b.results[i].sent != e.name {
+		return false
+	}
+	inst.moveMessagesUp(b.indexOf(inst.token(e.subject).postponedAt), i)
+	if b.results[i].token != e.subject {
 		return false
 	}
 	m := inboxMessage{version: e.number, variables: e.variables}
