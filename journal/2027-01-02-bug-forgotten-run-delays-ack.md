@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** The test fails without either part. Without a loss, no answer is longer than its offer, so nothing changes. One flaw was found and fixed: the answer is also longer when an offer has been repeated with a shorter run, and its last messages were then acknowledged too early; see [shorter-repeat-acknowledges-early](2027-01-02-bug-shorter-repeat-acknowledges-early.md).

@@ -10,4 +10,5 @@
 
 **Cost.** A throw's receipt and its answer now hold its code. A catch that the parent loses after the thrower has gone on is among the lost writes. A thrower that has gone back, and throws the same code under the same id, counts as repeating its throw, whatever the variables.
 
-**Review.** None yet.
+**Review.** All five tests fail without the fix. Without a loss, every throw has the number zero, so a receipt stops each repeat as before and `disown` sends nothing. The receipt is now written after the catch, which is safe because only a later sweep deletes an instance's rows.
+Two assertions held in all the tests of `internal/shard`, and in some 250 random runs with migrations, suspensions and splits: until a loss, an answer has the code of its wait, and the event before a throw's wait is one that `throwAgain` can read. No flaw was found. A split during the repair was not tried.

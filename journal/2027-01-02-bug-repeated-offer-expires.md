@@ -10,4 +10,4 @@
 
 **Cost.** At most one more row is read for each repeated offer.
 
-**Review.** None yet.
+**Review.** The test fails without the fix, and the code runs only after a loss. From reading alone: if the offered message has left its position in the buffer, as after a second renewal, the repeat carries the time to live of the next message. That is no shorter than the zero that it carried before.

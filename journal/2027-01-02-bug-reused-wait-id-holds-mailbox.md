@@ -10,4 +10,5 @@
 
 **Cost.** None without a loss. After one, those answers are a few bytes larger, and a forgotten wait stays in its mailbox until it has declined an offer.
 
-**Review.** None yet.
+**Review.** Three of the test's four cases fail without the fix. The main question was whether one wait can have two times without a loss. It cannot: only `openWait` sets the time, a snapshot keeps it, a wait that is opened again gets a new id, and every subscription copies both.
+Two waits of one millisecond differ in their ids. An assertion that equal ids have equal times until a loss held in all the tests of `internal/shard`, and in some 250 random runs with migrations, modifications, suspensions and splits. Without a loss, the outbox keys are as before. No flaw was found.

@@ -232,6 +232,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [second-child-ignored](2027-01-02-bug-second-child-ignored.md) | After `recover`, a parent could wait for ever for a child that had been replaced |
 | [seeds-found-second-cluster](2027-01-02-bug-seeds-found-second-cluster.md) | Wiped seed nodes founded a second cluster beside their own |
 | [short-dedup-window](2027-01-02-bug-short-dedup-window.md) | With a short dedup window, a node's own retry made one call take effect twice |
+| [shorter-repeat-acknowledges-early](2027-01-02-bug-shorter-repeat-acknowledges-early.md) | After `recover`, a message that a repeated offer left out could be acknowledged early |
 | [sign-in-starved](2027-01-02-bug-sign-in-starved.md) | A stranger kept everybody from signing in to the console |
 | [signal-overtaken](2027-01-02-bug-signal-overtaken.md) | Requests that were sent after a signal's acknowledgement overtook its deliveries |
 | [signal-reaches-own-start](2027-01-02-bug-signal-reaches-own-start.md) | A signal reached the wait of the instance that it had started |

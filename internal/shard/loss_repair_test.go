@@ -768,3 +768,44 @@ func TestAPublicationDoesNotWaitForAnOfferThatNeverCarriedIt(t *testing.T) {
 	require.True(t, c.acknowledged("fourth", publish("item", "k2", hour, nil)))
 	c.mustLeaveNothing()
 }
+
+// A second wait has come to the mailbox, so the repeat leaves out the last message. The instance has taken that with the first copy.
+func TestAMessageThatARepeatedOfferLeavesOutIsAcknowledgedWithTheRestOfItsRun(t *testing.T) {
+	c := newLosingCluster(t, takesNotes+"\nwait: intermediateCatchEvent; signal s2\nnote -> wait -> end")
+	key := c.begin("notes")
+	mailbox := c.shards[1]
+	deliverAll := func(from *replica, wanted func(*record.Envelope) bool) {
+		for _, m := range from.outbox() {
+			if wanted(m) {
+				c.deliver(m)
+			}
+		}
+	}
+	isOffer := func(m *record.Envelope) bool { return m.Offer != nil }
+	isUpdateOf := func(instance uint64) func(*record.Envelope) bool {
+		return func(m *record.Envelope) bool { return m.Wait.GetSubscription().GetInstance() == instance }
+	}
+	var last uint64
+	for _, id := range []string{"alone", "first", "second", "last"} {
+		last = c.must(id, "", publish("item", "k2", hour, nil))
+	}
+	deliverAll(mailbox, isOffer)
+	deliverAll(c.shards[0], isUpdateOf(key))
+	deliverAll(mailbox, isOffer)
+	require.Contains(t, c.messagesTakenBy(key), last)
+	deliverAll(c.shards[0], isUpdateOf(c.must("other", "k1", start("p", "", nil))))
+	c.lose(3, func() {})
+	c.workOff()
+	deliverAll(c.shards[0], isUpdateOf(key))
+	require.False(t, c.acknowledged("last", publish("item", "k2", hour, nil)), "the signal wait is not in place")
+
+	woken := false
+	log := c.committed
+	c.committed = func(r *replica, e entry, results []Result, effects *Effects) {
+		log(r, e, results, effects)
+		woken = woken || slices.Contains(effects.Released, last) && !r.HasBarrier(last)
+	}
+	c.settle()
+	require.True(t, woken)
+	c.mustLeaveNothing()
+}

@@ -122,35 +122,48 @@ func (mb *mailboxTable) releasePublications(b *mailbox, consumer *record.Consume
 	consumer.BarrierFrom = 0
 }
 
-// awaitOffer makes the barriers of an offer's messages stand until it is confirmed.
-func (b *mailbox) awaitOffer(o *record.Offer) {
+// awaitOffer makes the barriers of an offer's messages stand until it is confirmed. So do those up to replacedLast.
+func (b *mailbox) awaitOffer(o *record.Offer, replacedLast uint64) {
 	o.Awaited = true
-	awaited := &record.AwaitedOffer{Instance: o.Subscription.Instance, Wait: o.Subscription.Wait, First: o.Position, Last: o.Position}
+	b.AwaitedOffers = append(b.AwaitedOffers, &record.AwaitedOffer{
+		Instance: o.Subscription.Instance, Wait: o.Subscription.Wait, First: o.Position, Last: max(lastPosition(o), replacedLast),
+	})
+}
+
+func lastPosition(o *record.Offer) uint64 {
 	if n := len(o.Following); n > 0 {
-		awaited.Last = o.Following[n-1].Position
+		return o.Following[n-1].Position
 	}
-	b.AwaitedOffers = append(b.AwaitedOffers, awaited)
+	return o.Position
 }
 
 // shortenAwaitedOffer leaves only the messages up to a position in the offer that began at first. It forgets
-// the offer if none is left.
-func (b *mailbox) shortenAwaitedOffer(t *record.Subscription, first, last uint64) {
+// the offer if none is left. It returns the position at which the offer ended before, or zero if it was not awaited.
+func (b *mailbox) shortenAwaitedOffer(t *record.Subscription, first, last uint64) (formerLast uint64) {
 	n := slices.IndexFunc(b.AwaitedOffers, func(o *record.AwaitedOffer) bool {
 		return o.Instance == t.Instance && o.Wait == t.Wait && o.First == first
 	})
-	switch {
-	case n < 0:
-	case last < first:
-		b.AwaitedOffers = slices.Delete(b.AwaitedOffers, n, n+1)
-	default:
-		b.AwaitedOffers[n].Last = min(last, b.AwaitedOffers[n].Last) // After a loss, the answer may be to a longer run.
+	if n < 0 {
+		return 0
 	}
+	formerLast = b.AwaitedOffers[n].Last
+	if last < first {
+		b.AwaitedOffers = slices.Delete(b.AwaitedOffers, n, n+1)
+	} else {
+		b.AwaitedOffers[n].Last = min(last, formerLast) // After a loss, the answer may be to a longer run.
+	}
+	return formerLast
 }
 
 // onOfferConfirmed ends what awaitOffer began.
 func (mb *mailboxTable) onOfferConfirmed(o *record.Offer) {
 	b := mb.load(keys.Slot(o.Message), o.Name, o.CorrelationKey, "")
-	b.shortenAwaitedOffer(o.Subscription, o.Position, 0)
+	if last := b.shortenAwaitedOffer(o.Subscription, o.Position, 0); last > lastPosition(o) { // It has replaced a longer one.
+		mb.scanBuffer(b, lastPosition(o), func(buffered *record.BufferedMessage) bool {
+			mb.effects.Released = append(mb.effects.Released, buffered.Message)
+			return buffered.Position < last
+		})
+	}
 	mb.save(b)
 	mb.effects.Released = append(mb.effects.Released, o.Message)
 	for _, next := range o.Following {

@@ -53,9 +53,10 @@ func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, next match)
 	if t.Returns || t.StaysOpen {
 		mb.addFollowing(b, consumer, m)
 	}
-	b.shortenAwaitedOffer(t, buffered.Position, 0) // After a loss, this replaces the same offer.
+	// After a loss, this replaces the same offer. That may have had a longer run, which the instance may have taken.
+	replacedLast := b.shortenAwaitedOffer(t, buffered.Position, 0)
 	if consumer.BarrierFrom != 0 || b.AwaitsOffers {
-		b.awaitOffer(m.Offer)
+		b.awaitOffer(m.Offer, replacedLast)
 	}
 	mb.outbox.send(m)
 }
