@@ -118,6 +118,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [extended-behind-others](2027-01-02-bug-extended-behind-others.md) | An extended message was not offered to its instance behind 128 others |
 | [false-incident](2027-01-02-bug-false-incident.md) | After a wide termination, the expression `=true` took "too long" |
 | [feed-across-loss](2027-01-02-bug-feed-across-loss.md) | A reader of the feed skipped events that were acknowledged after `recover` |
+| [feed-reports-false-loss](2027-01-02-bug-feed-reports-false-loss.md) | The feed told a consumer of a loss that had not touched it |
 | [feed-step-too-large](2027-01-02-bug-feed-step-too-large.md) | One wide step could stop the change feed for good |
 | [feel-silent-differences](2027-01-02-bug-feel-silent-differences.md) | A name with a keyword in it gave null, and some cases of the DMN TCK differed from Camunda's library |
 | [first-reading-confirms-jump](2027-01-02-bug-first-reading-confirms-jump.md) | A clock that was read for the first time confirmed a jump of all clocks |

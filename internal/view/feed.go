@@ -68,13 +68,18 @@ func (r *FeedRead) Begun() bool { return r.page != nil }
 
 // Answer returns the page. It may be called as soon as the read has Begun, to cut it short.
 func (r *FeedRead) Answer() *api.Response {
-	if _, wentBack := r.setback(); wentBack && !r.req.AcceptLoss {
+	_, wentBack := r.setback()
+	if wentBack && !r.req.AcceptLoss {
 		return api.Failure(api.Code_INVALID_STATE,
 			"this cursor has passed events whose loss an operator has accepted: send acceptLoss=true to go on from the last that was kept")
 	}
 	if r.page.Lost && !r.req.AcceptLoss {
 		return api.Failure(api.Code_INVALID_STATE,
 			"retention has passed this cursor, and events after it are gone: send acceptLoss=true to go on from what is left, and raise --retention or read sooner")
+	}
+	if !wentBack || r.page.Lost {
+		// The shard may have logged a loss between two steps. All that the page has is from after the loss itself.
+		r.page.Next.Setbacks = uint32(len(r.view.shard.Setbacks()))
 	}
 	r.page.CaughtUp = r.page.Next.Progress.Change == r.view.shard.LastChange()
 	return &api.Response{Result: &api.Response_Feed{Feed: r.page}}

@@ -186,3 +186,21 @@ func TestAStepThatIsTooLargeForAPageIsDivided(t *testing.T) {
 		require.EqualValues(t, n+1, e.Version)
 	}
 }
+
+func TestALossThatIsLoggedDuringAReadDoesNotSpoilItsCursor(t *testing.T) {
+	f := newFixture(t)
+	for range 100 {
+		f.startOrders(1)
+	}
+	read := f.ReadFeed(&api.ReadFeed{Cursor: beginning(), Limit: 100_000})
+	require.Nil(t, read.Step(), "the page is to take several steps")
+	f.commit(&record.Command{Losses: &record.Losses{Accepted: []*record.Loss{{Version: 1, LastSlot: keys.Slots - 1}}}})
+	f.startOrders(1)
+	var response *api.Response
+	for response == nil {
+		response = read.Step()
+	}
+	require.True(t, response.GetFeed().GetCaughtUp())
+	require.Len(t, f.shard.Setbacks(), 1)
+	require.True(t, f.feed(&api.ReadFeed{Cursor: response.GetFeed().Next, Limit: 100}).GetFeed().GetCaughtUp())
+}
