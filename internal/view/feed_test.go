@@ -202,5 +202,8 @@ func TestALossThatIsLoggedDuringAReadDoesNotSpoilItsCursor(t *testing.T) {
 	}
 	require.True(t, response.GetFeed().GetCaughtUp())
 	require.Len(t, f.shard.Setbacks(), 1)
-	require.True(t, f.feed(&api.ReadFeed{Cursor: response.GetFeed().Next, Limit: 100}).GetFeed().GetCaughtUp())
+	cursor := response.GetFeed().Next
+	cursor.Cluster = 1 // The node adds this. Without it, a cursor counts as one that the client has made.
+	next := f.feed(&api.ReadFeed{Cursor: cursor, Limit: 100})
+	require.Equal(t, api.Code_OK, next.Code, next.Detail)
 }
