@@ -13,4 +13,4 @@ Until it had ended, or for good if it failed or the shards had split, the folder
 
 **Review.** A second person saw the test fail at each seed without the fix. By reading, no name changes until the catalog is recovered, and nothing parses the number: verifying and restoring take the name from the catalog's file.
 `TestARecoveredClusterCanBeRestoredAndBackedUpAgain` verifies and restores folders with the long names, over two generations. The command line and S3 were not run with such names.
-A name can still be used twice if [all disks are set back](2027-01-02-bug-setback-overwrites-backup.md), since that begins no era.
+A name can still be used twice if [all disks are set back](2027-01-02-bug-setback-overwrites-backup.md), and the node cannot list the earlier backup.

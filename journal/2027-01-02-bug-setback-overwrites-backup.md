@@ -7,12 +7,17 @@ It read as whole, but its folder kept the files of the earlier one, so it lacked
 A [guard](2027-01-02-bug-recover-overwrites-backup.md) kept any file in a folder on a disk from being replaced, and reported success without writing.
 
 **Fix.** The guard is removed, so a backup that reads as whole has been written, as it always was in S3.
+Before it begins a backup, a node also lists `--backup-dir`, and tells the catalog the highest number among this cluster's folders.
+If the catalog has not got that far, it has lost changes, and begins an era so that the new number is higher. Otherwise names are as they were.
 
-**Still open.** The later backup replaces the earlier one, which may be the only copy of the writes that were set back. If it fails, the folder can hold parts of both (`setback-overwrites-backup`).
-Refusing to replace a file would fail a sound backup whenever a new leader writes a part again. The name should include the id of the catalog's change, which the barrier does not carry yet. That was not built.
+**Still open.** The node must be able to see the earlier backup. If the listing fails, or if the nodes have separate folders and this node's lacks that backup,
+the later one can still replace it (`setback-overwrites-backup`). A failed listing only logs a warning, because a node that may only write would otherwise take no backups at all.
+To close this, the name should include the id of the catalog's change, which the barrier does not carry. That was not built.
 
-**Test.** `TestABackupIsWrittenAlthoughAllDisksWereSetBack` in `internal/testing/sim/lost_backups_test.go` fails with the guard. `TestABackupIsKeptAlthoughAllDisksWereSetBack` is expected to fail.
+**Test.** In `internal/testing/sim/lost_backups_test.go`, `TestABackupIsWrittenAlthoughAllDisksWereSetBack` fails with the guard, and `TestABackupIsKeptAlthoughAllDisksWereSetBack` without the listing.
+`TestABackupThatCannotBeListedIsKeptAlthoughAllDisksWereSetBack` is expected to fail. `TestTheHighestBackupOfAClusterIsFoundInS3` in `e2e` covers a bucket.
 
-**Cost.** None beyond what is still open.
+**Cost.** One listing for each backup, and a new field in the catalog's command. While the storage of the node that is asked hangs, the backup does not begin; it used to begin and lack its catalog.
+The era makes folders' numbers longer, and each shard rebuilds its view if an operator has declared an index.
 
 **Review.** None yet.

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
@@ -25,6 +26,7 @@ type backups struct {
 	place backup.Place
 	// archive runs a function on the loop that writes backups.
 	archive func(func())
+	logger  *slog.Logger
 }
 
 const noBackupDir = "it has no --backup-dir: give one to every node"
@@ -55,7 +57,39 @@ func (f *frontend) beginBackup(cmd *record.Command, deadline time.Duration, done
 		done(api.Failure(api.Code_INVALID_STATE, "node %d cannot begin a backup, since %s", b.self, noBackupDir))
 		return
 	}
-	f.changeResources(cmd, &record.CatalogCommand{Backup: true}, deadline, func(response *api.Response) {
+	b.findHighestBy(deadline, done, func(highest uint64) { f.beginBackupAfter(highest, cmd, deadline, done) })
+}
+
+// findHighestBy passes on the highest stamp that has a folder, which the catalog does not know if all disks were set back.
+// If the storage hangs, it fails by the deadline instead.
+func (b *backups) findHighestBy(deadline time.Duration, fail func(*api.Response), found func(stamp uint64)) {
+	ended := false
+	b.loop.After(deadline-b.runtime.Now(), func() {
+		if !ended {
+			ended = true
+			fail(api.Failure(api.Code_UNKNOWN, "node %d's --backup-dir has not listed its backups yet: repeat this with the same request id", b.self))
+		}
+	})
+	b.archive(func() {
+		if b.runtime.Now() >= deadline { // It has waited behind storage that hung.
+			return
+		}
+		highest, err := backup.Highest(b.place, b.catalog.Map().Cluster)
+		if err != nil { // A node may be allowed to write only, and must still take backups.
+			b.logger.Warn("cannot list the earlier backups, so cannot make sure that the new one replaces none", "error", err)
+		}
+		b.loop.Post(func() {
+			if !ended {
+				ended = true
+				found(highest)
+			}
+		})
+	})
+}
+
+func (f *frontend) beginBackupAfter(stamp uint64, cmd *record.Command, deadline time.Duration, done func(*api.Response)) {
+	b := f.backups
+	f.changeResources(cmd, &record.CatalogCommand{Backup: true, BackupAfter: stamp}, deadline, func(response *api.Response) {
 		id := response.Key
 		m := b.catalog.Map()
 		switch {

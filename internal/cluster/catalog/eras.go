@@ -48,6 +48,14 @@ func (m *StateMachine) nextEra() uint32 {
 	return max(m.current.era+1, uint32(min(max(0, m.now/1000), maxEraByClock)))
 }
 
+// goBeyond makes the next stamp higher than one that was found on a backup's folder. It is so already, unless the
+// catalog has lost changes unawares, as when all disks were set back. A stamp that leaves no room for eras is ignored.
+func (m *StateMachine) goBeyond(stamp uint64) {
+	if era := uint32(stamp >> 32); stamp > m.current.Stamp() && era < maxEraByClock {
+		m.commit(&record.Change{Era: max(m.nextEra(), era+1)})
+	}
+}
+
 // beginEra declares each index anew, because a lost change may have had the shards drop it.
 func (m *Map) beginEra(era uint32, version uint64) {
 	m.era = era

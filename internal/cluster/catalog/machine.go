@@ -202,6 +202,7 @@ func (m *StateMachine) changeResources(cmd *record.CatalogCommand, now int64) *a
 func (m *StateMachine) carryOut(cmd *record.CatalogCommand, change *record.Change) (*api.Deployment, *api.Response) {
 	switch {
 	case cmd.Backup:
+		m.goBeyond(cmd.BackupAfter)
 		change.Backup = true
 		m.commit(change)
 		return &api.Deployment{Key: m.current.Version()}, nil

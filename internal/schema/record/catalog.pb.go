@@ -952,9 +952,11 @@ type CatalogCommand struct {
 	Deploy      []*Source              `protobuf:"bytes,4,rep,name=deploy,proto3" json:"deploy,omitempty"`
 	Delete      uint64                 `protobuf:"varint,30,opt,name=delete,proto3" json:"delete,omitempty"`
 	Backup      bool                   `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
-	Suspend     *api.SuspendProcess    `protobuf:"bytes,170,opt,name=suspend,proto3" json:"suspend,omitempty"`
-	Index       *api.IndexVariable     `protobuf:"bytes,171,opt,name=index,proto3" json:"index,omitempty"`
-	Actor       string                 `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
+	// With backup: the highest stamp that has a folder already. The new backup gets a higher one.
+	BackupAfter uint64              `protobuf:"varint,181,opt,name=backup_after,json=backupAfter,proto3" json:"backup_after,omitempty"`
+	Suspend     *api.SuspendProcess `protobuf:"bytes,170,opt,name=suspend,proto3" json:"suspend,omitempty"`
+	Index       *api.IndexVariable  `protobuf:"bytes,171,opt,name=index,proto3" json:"index,omitempty"`
+	Actor       string              `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
 	// The id of a backup that has been written whole.
 	WholeBackup uint64 `protobuf:"varint,173,opt,name=whole_backup,json=wholeBackup,proto3" json:"whole_backup,omitempty"`
 	// Those of the deployment with this request id, which will follow once every shard has them.
@@ -1046,6 +1048,13 @@ func (x *CatalogCommand) GetBackup() bool {
 		return x.Backup
 	}
 	return false
+}
+
+func (x *CatalogCommand) GetBackupAfter() uint64 {
+	if x != nil {
+		return x.BackupAfter
+	}
+	return 0
 }
 
 func (x *CatalogCommand) GetSuspend() *api.SuspendProcess {
@@ -1459,7 +1468,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\x12\x19\n" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\"\xd9\x06\n" +
+	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\"\xfd\x06\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1467,7 +1476,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x122\n" +
 	"\x06deploy\x18\x04 \x03(\v2\x1a.millrace.record.v1.SourceR\x06deploy\x12\x16\n" +
 	"\x06delete\x18\x1e \x01(\x04R\x06delete\x12\x16\n" +
-	"\x06backup\x18P \x01(\bR\x06backup\x126\n" +
+	"\x06backup\x18P \x01(\bR\x06backup\x12\"\n" +
+	"\fbackup_after\x18\xb5\x01 \x01(\x04R\vbackupAfter\x126\n" +
 	"\asuspend\x18\xaa\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessR\asuspend\x121\n" +
 	"\x05index\x18\xab\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x12\x15\n" +
 	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\x12\"\n" +

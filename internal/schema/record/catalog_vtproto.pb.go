@@ -1034,6 +1034,13 @@ func (m *CatalogCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupAfter))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.Catchers) > 0 {
 		for iNdEx := len(m.Catchers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Catchers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1894,6 +1901,9 @@ func (m *CatalogCommand) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BackupAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5143,6 +5153,25 @@ func (m *CatalogCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupAfter", wireType)
+			}
+			m.BackupAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,7 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -32,6 +35,22 @@ type Folder struct {
 func In(root Place, cluster, id uint64) Folder {
 	name := fmt.Sprintf("%016x-%06d", cluster, id)
 	return Folder{root.Sub(name), name}
+}
+
+// Highest returns the highest id for which a cluster has a folder under root, or 0.
+func Highest(root Place, cluster uint64) (highest uint64, err error) {
+	names, err := root.List()
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	prefix := fmt.Sprintf("%016x-", cluster)
+	for _, name := range names {
+		number, isOurs := strings.CutPrefix(strings.TrimSuffix(name, "/"), prefix) // A bucket lists a folder with a slash.
+		if id, err := strconv.ParseUint(number, 10, 64); isOurs && err == nil {
+			highest = max(highest, id)
+		}
+	}
+	return highest, err
 }
 
 func partName(slots keys.Range) string { return fmt.Sprintf(partLayout, slots.First, slots.Last) }

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"io/fs"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/platform/loop"
@@ -17,8 +19,8 @@ import (
 
 // backUpAroundASetback takes a backup, sets all disks back together, which no node can tell, and takes another.
 // It returns the files of the first as they were and as they are, and those of the second.
-func backUpAroundASetback(t *testing.T) (first, firstNow, second map[string]string) {
-	mustRecover(t, reliablePlan(1, 3), func(w *world) {
+func backUpAroundASetback(t *testing.T, p plan) (first, firstNow, second map[string]string) {
+	mustRecover(t, p, func(w *world) {
 		w.deploy(sketched("order", "start -> end"))
 		w.sleep(5 * time.Second)
 		var older []*inode
@@ -42,7 +44,7 @@ func backUpAroundASetback(t *testing.T) (first, firstNow, second map[string]stri
 
 func TestABackupIsWrittenAlthoughAllDisksWereSetBack(t *testing.T) {
 	t.Parallel()
-	first, _, second := backUpAroundASetback(t)
+	first, _, second := backUpAroundASetback(t, reliablePlan(1, 3))
 	require.Len(t, second, len(first))
 	for name, content := range second {
 		require.False(t, content == first[name], "the backup reads as whole, but its file %s is that of the earlier one", name)
@@ -51,7 +53,25 @@ func TestABackupIsWrittenAlthoughAllDisksWereSetBack(t *testing.T) {
 
 func TestABackupIsKeptAlthoughAllDisksWereSetBack(t *testing.T) {
 	t.Parallel()
-	first, firstNow, _ := backUpAroundASetback(t)
+	first, firstNow, _ := backUpAroundASetback(t, reliablePlan(1, 3))
+	require.True(t, maps.Equal(first, firstNow))
+}
+
+// unlistable is storage that does not tell which backups it has.
+type unlistable struct{ vfs.FS }
+
+func (u unlistable) List(dir string) ([]string, error) {
+	if dir == backupDir {
+		return nil, fs.ErrPermission
+	}
+	return u.FS.List(dir)
+}
+
+func TestABackupThatCannotBeListedIsKeptAlthoughAllDisksWereSetBack(t *testing.T) {
+	t.Parallel()
+	p := reliablePlan(1, 3)
+	p.archive = unlistable{p.archive}
+	first, firstNow, _ := backUpAroundASetback(t, p)
 	knownissue.Expect(t, "setback-overwrites-backup", func(t testing.TB) { require.True(t, maps.Equal(first, firstNow)) })
 }
 
