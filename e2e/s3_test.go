@@ -57,7 +57,7 @@ func TestTheHighestBackupOfAClusterIsFoundInS3(t *testing.T) {
 	for _, folder := range []backup.Folder{backup.In(place, 7, 999999), backup.In(place, 7, 1<<32), backup.In(place, 8, 1<<33)} {
 		require.NoError(t, folder.WriteCatalog(0, nil, 1))
 	}
-	highest, err := backup.Highest(place, 7)
+	highest, err := backup.Highest(place, 7, 1<<40)
 	require.NoError(t, err)
 	require.Equal(t, uint64(1<<32), highest)
 }

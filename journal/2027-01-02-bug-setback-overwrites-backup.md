@@ -20,4 +20,8 @@ To close this, the name should include the id of the catalog's change, which the
 **Cost.** One listing for each backup, and a new field in the catalog's command. While the storage of the node that is asked hangs, the backup does not begin; it used to begin and lack its catalog.
 The era makes folders' numbers longer, and each shard rebuilds its view if an operator has declared an index.
 
-**Review.** None yet.
+**Review.** The test of the listing fails without the new era. One flaw was found and fixed: a stray folder whose number left no room for eras hid all the others, so the earlier backup was replaced.
+Such names are now skipped (`TestAStrayFolderDoesNotHideTheBackupFromBeforeASetback`, at no cost). A name that is forged to lie just under that limit still ends the protection, but whoever can create it can write among the backups anyway.
+`TestAnEraThatAStrayFolderBeginsChangesNothingElse` shows that an era without a loss keeps suspensions, message starts and schedules, that a repeated request gets the same folder, and that the next backup begins no further era.
+By reading, concurrent backups begin no era, since a folder appears only after its change is committed. The two changed tests are as strict as before: the old case of hanging storage is now the subtest `listing`. S3, indexes and restored clusters were not run in this review.
+The remainder has no small safe fix. Refusing a backup after a failed listing would leave a node that may only write without backups, and separate folders would need an answer from every node, so that one dead node would stop all backups.

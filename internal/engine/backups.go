@@ -74,7 +74,7 @@ func (b *backups) findHighestBy(deadline time.Duration, fail func(*api.Response)
 		if b.runtime.Now() >= deadline { // It has waited behind storage that hung.
 			return
 		}
-		highest, err := backup.Highest(b.place, b.catalog.Map().Cluster)
+		highest, err := backup.Highest(b.place, b.catalog.Map().Cluster, catalog.StampLimit)
 		if err != nil { // A node may be allowed to write only, and must still take backups.
 			b.logger.Warn("cannot list the earlier backups, so cannot make sure that the new one replaces none", "error", err)
 		}

@@ -21,6 +21,9 @@ import (
 // maxEraByClock leaves room for more eras after one that began under a wrong clock.
 const maxEraByClock = math.MaxUint32 - 1<<20
 
+// StampLimit is the first stamp that leaves no room for eras, so the catalog cannot be asked to go beyond it.
+const StampLimit uint64 = maxEraByClock << 32
+
 // stamp returns what shards are told in place of a version of the present era. Until a loss, that is the version itself.
 func (m *Map) stamp(version uint64) uint64 { return uint64(m.era)<<32 | version }
 
@@ -49,10 +52,10 @@ func (m *StateMachine) nextEra() uint32 {
 }
 
 // goBeyond makes the next stamp higher than one that was found on a backup's folder. It is so already, unless the
-// catalog has lost changes unawares, as when all disks were set back. A stamp that leaves no room for eras is ignored.
+// catalog has lost changes unawares, as when all disks were set back.
 func (m *StateMachine) goBeyond(stamp uint64) {
-	if era := uint32(stamp >> 32); stamp > m.current.Stamp() && era < maxEraByClock {
-		m.commit(&record.Change{Era: max(m.nextEra(), era+1)})
+	if m.current.Stamp() < stamp && stamp < StampLimit {
+		m.commit(&record.Change{Era: max(m.nextEra(), uint32(stamp>>32)+1)})
 	}
 }
 

@@ -37,8 +37,8 @@ func In(root Place, cluster, id uint64) Folder {
 	return Folder{root.Sub(name), name}
 }
 
-// Highest returns the highest id for which a cluster has a folder under root, or 0.
-func Highest(root Place, cluster uint64) (highest uint64, err error) {
+// Highest returns the highest id below a limit for which a cluster has a folder under root, or 0.
+func Highest(root Place, cluster, limit uint64) (highest uint64, err error) {
 	names, err := root.List()
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
@@ -46,7 +46,7 @@ func Highest(root Place, cluster uint64) (highest uint64, err error) {
 	prefix := fmt.Sprintf("%016x-", cluster)
 	for _, name := range names {
 		number, isOurs := strings.CutPrefix(strings.TrimSuffix(name, "/"), prefix) // A bucket lists a folder with a slash.
-		if id, err := strconv.ParseUint(number, 10, 64); isOurs && err == nil {
+		if id, err := strconv.ParseUint(number, 10, 64); isOurs && err == nil && id < limit {
 			highest = max(highest, id)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,6 +56,66 @@ func TestABackupIsKeptAlthoughAllDisksWereSetBack(t *testing.T) {
 	t.Parallel()
 	first, firstNow, _ := backUpAroundASetback(t, reliablePlan(1, 3))
 	require.True(t, maps.Equal(first, firstNow))
+}
+
+// withStrayFolder is storage that lists, beside each backup, a folder of the same cluster with some other number.
+type withStrayFolder struct {
+	vfs.FS
+	number string
+}
+
+func (s withStrayFolder) List(dir string) ([]string, error) {
+	names, err := s.FS.List(dir)
+	for _, name := range names {
+		if cluster, _, found := strings.Cut(name, "-"); found && dir == backupDir {
+			names = append(names, cluster+"-"+s.number)
+		}
+	}
+	return names, err
+}
+
+func TestAStrayFolderDoesNotHideTheBackupFromBeforeASetback(t *testing.T) {
+	t.Parallel()
+	for _, number := range []string{"20270102", "10000000000000000000", "18446744073709551615", "99999999999999999999", "copy"} {
+		p := reliablePlan(1, 3)
+		p.archive = withStrayFolder{p.archive, number}
+		first, firstNow, _ := backUpAroundASetback(t, p)
+		require.True(t, maps.Equal(first, firstNow), number)
+	}
+}
+
+func TestAnEraThatAStrayFolderBeginsChangesNothingElse(t *testing.T) {
+	t.Parallel()
+	p := reliablePlan(1, 3)
+	p.archive = withStrayFolder{p.archive, "20270102"}
+	mustRecover(t, p, func(w *world) {
+		w.deploy(sketched("paused", "start -> end"), sketched("listening", "start: startEvent; message order\nstart -> end"),
+			sketched("once", "start: startEvent; cycle R1/PT1S\nstart -> end"))
+		once := w.catalog().Process("once", 0).Definition.Key
+		ticker := w.deployTicker("ticker")
+		w.command(suspending("paused"))
+		first := w.awaitBackup(w.beginBackup())
+		w.sleep(5 * time.Second)
+
+		req := &api.Request{RequestId: "second", Op: &api.Request_BeginBackup{BeginBackup: new(api.BeginBackup)}}
+		second := w.sendUntilAnswered(req, w.nodes[0]).GetBackup()
+		w.must(len(second.Name) > len(first.Name), "no era has begun before %v", second)
+		w.must(w.awaitBackup(second.Id).Failure == "", "the second backup fails")
+		repeated := w.sendUntilAnswered(req, w.nodes[1]).GetBackup()
+		w.must(repeated.Name == second.Name, "the repeat of %v is %v", second, repeated)
+		third := w.awaitBackup(w.beginBackup())
+		w.must(w.catalog().StampOf(third.Id)>>32 == w.catalog().StampOf(second.Id)>>32, "the folder has begun another era")
+
+		before := w.completedInstances()
+		w.sleep(5 * time.Second)
+		after := w.completedInstances()
+		w.must(after[once] == 1 && after[ticker] > before[ticker], "the completed instances were %v and are %v", before, after)
+		code := w.codeOf(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "paused"}}})
+		w.must(code == api.Code_INVALID_STATE, "a start of the suspended process gets %v", code)
+		takers := w.takersOf(w.command(publication("order", "key", 0)).Key)
+		w.must(slices.Equal(takers, []string{"listening"}), "the message has started %v", takers)
+		w.must(w.catalog().EraRollout() == nil, "deployments still need every shard")
+	})
 }
 
 // unlistable is storage that does not tell which backups it has.
