@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Review.** None yet.
+**Review.** The test fails without the fix. By reading, it hides no loss. Whether a cursor has passed lost commits is decided by the cursor that the client sent, both at the first step and at the answer, and the count is raised only if it has not, or if the page says `lost`.
+A loss that is logged during a read keeps every commit that the shard has at that moment, and so all that the page holds. The cursor for the other half of a split keeps its old count. No flaw was found.

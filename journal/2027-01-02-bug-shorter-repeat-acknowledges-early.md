@@ -10,4 +10,5 @@
 
 **Cost.** None without a loss. After one, the confirmation of such a repeat reads the messages that it left out.
 
-**Review.** None yet.
+**Review.** The test fails if the repeat is awaited only for its own run. By reading, nothing changes without a loss, because no offer is replaced then.
+The scan at the confirmation can name one message beyond the run, which is harmless: the leader checks that a barrier has ended before it answers. No flaw was found.
