@@ -139,6 +139,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [ignored-attributes](2027-01-02-bug-ignored-attributes.md) | Attributes that change a model's meaning were silently skipped |
 | [ignored-members](2027-01-02-bug-ignored-members.md) | Members that ask for uniqueness or for fencing were accepted and ignored |
 | [inbox-beside-endless-loop](2027-01-02-bug-inbox-beside-endless-loop.md) | A message that went to the inbox beside an endless loop was never acknowledged |
+| [inbox-look-fills-step](2027-01-02-bug-inbox-look-fills-step.md) | An instance with a very long backlog never caught up |
 | [inclusive-join-deadlock](2027-01-02-bug-inclusive-join-deadlock.md) | An inclusive join inside a loop deadlocked an ordinary model, with no incident |
 | [inclusive-join-late](2027-01-02-bug-inclusive-join-late.md) | An inclusive join opened late behind an interrupting event with a listener |
 | [input-mapped-twice](2027-01-02-bug-input-mapped-twice.md) | Resolving an incident applied input mappings twice, so 5 euros became 50,000 cents |

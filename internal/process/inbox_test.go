@@ -550,3 +550,37 @@ func TestAStepMovesOnlySoManyMessages(t *testing.T) {
 	require.Positive(t, returned)
 	require.LessOrEqual(t, returned*waits, 100_000, "the number of moves")
 }
+
+// Each step begins with a look into the inbox, which passes over the whole backlog if that has an interruption.
+func TestALookIntoTheInboxDoesNotUseUpEveryStep(t *testing.T) {
+	r := NewRunner(quietHost{})
+	c := Cause{Time: epoch}
+	inst := New(testKey, sketch(t, `
+c: receiveTask; message c k
+d: receiveTask; message d k
+trip: subProcess
+  travel: serviceTask; job travel
+  inner-start -> travel
+stop: boundaryEvent; on trip; message b k
+start -> c -> end
+start -> d
+start -> trip`))
+	must := func(in input) {
+		_, _, refusal := in(r, inst, c)
+		require.Nil(t, refusal)
+	}
+	r.Start(inst, testDefinition, c, &api.Start{})
+	must(suspend(false))
+	must(send("c", ""))
+	must(send("b", ""))
+	for i := range stepWork {
+		must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: testKey, Variables: fmt.Appendf(nil, `{"a":%d}`, i%2)}))
+	}
+	require.Greater(t, len(inst.backlog.results), stepWork)
+	must(suspend(true))
+	for range 10 {
+		results := len(inst.backlog.results)
+		r.FireTimer(inst, c, inst.pause.ID)
+		require.Less(t, len(inst.backlog.results), results)
+	}
+}

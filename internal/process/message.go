@@ -121,6 +121,8 @@ func (r *Runner) drainInbox() {
 func (r *Runner) drainInboxAtRest() {
 	b := &r.inst.backlog
 	switch w, name, m := r.lookIntoInbox(); {
+	case w == nil && r.mayResumeResult():
+		r.resumeResult() // The look may have used up the step's budget, and the next step would begin with it again.
 	case w == nil:
 	case w.StaysOpen() && b.load > r.inst.loadLimit()/10 && b.hasResultBefore(m.version) && r.mayResumeResult():
 		r.inboxDue = true
