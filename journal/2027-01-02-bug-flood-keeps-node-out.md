@@ -12,4 +12,4 @@
 
 **Cost.** Strangers who are both at a node's host and elsewhere can hold twice as many handshakes, and as many turns as there are threads.
 
-**Review.** None yet.
+**Review.** A second person read the fix and its tests, and found no fault. Nobody has attacked it with real nodes.

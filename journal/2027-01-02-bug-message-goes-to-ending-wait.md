@@ -19,6 +19,7 @@ An instance that is behind cannot judge a time to live by the clock, and a kept 
 A sent message does not return if a later one of its name is at a non-interrupting event or cannot return itself, because the two would change their order. Nor does it if a modification or the resolution of an incident has come since,
 whose paths run ahead of it, if the inbox has no room, or if it came from the inbox and a loop has made 32 turns since. Variables on disk count as 1 MiB. The return was tried without the limits for repairs and loops, and their tests show what broke. One element returns only the latest 1,400 or so messages, and fewer if the inbox is long or many later messages have to move.
 Event subprocesses are taken back only if there are at most 100 of them, and not from the process itself or an ad-hoc subprocess. And a wait that a later input has closed is not opened again for a message that returns.
+An event-based gateway is journalled as completed when its wait takes the message, and an entry never changes. So it stays completed if the message returns, although its path does not run.
 
 Holding back a timer while an earlier message may still return was also left out, because a message that was published after the deadline then took the wait.
 Closing the wait to published messages alone would mend that, and has not been tried.
@@ -26,7 +27,7 @@ Closing the wait to published messages alone would mend that, and has not been t
 **Test.** In `internal/process/inbox_test.go`, `TestAnOpenWaitTakesNoMessageIfAPostponedResultWillEndIt`, `TestAMessageFromTheInboxGoesToNoWaitThatAnEarlierOneWillEnd` and `TestAMessageBeginsNoPathOnAnActivityThatAnEarlierOneWillEnd` fail without the fix.
 `TestALaterRepairTakesNoMessageAwayFromItsWait`, `TestALoopDoesNotReturnAMessageForEver` and `TestATimerDoesNotBeatAnEarlyMessageBehindAnInterruptingOneOfItsName` each fail without one of its limits.
 `TestAMessageWhoseWaitEndsTakesTheWaitOfTheNextOne` and `TestAMessageWhoseVariablesAreOnDiskReturns` each fail without their part of the fix.
-`TestAPublishedMessageGoesToNoWaitThatAPostponedResultWillEnd` and `TestAMessageDoesNotDisplaceALaterOneFromANonInterruptingEvent` are expected to fail.
+`TestAPublishedMessageGoesToNoWaitThatAPostponedResultWillEnd`, `TestAMessageDoesNotDisplaceALaterOneFromANonInterruptingEvent` and `TestAGatewayWhoseMessageReturnsIsJournalledAsTerminated` are expected to fail.
 
 On 24,000 random models that are dense with messages, a pause changed the outcome of 9,284 before the fix and of 68 after it. Without a pause, no outcome changed.
 

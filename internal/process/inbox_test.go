@@ -61,6 +61,31 @@ func TestAMessageFromTheInboxGoesToNoWaitThatAnEarlierOneWillEnd(t *testing.T) {
 	})
 }
 
+func TestAGatewayWhoseMessageReturnsIsJournalledAsTerminated(t *testing.T) {
+	racedTrip := strings.NewReplacer(
+		"early: receiveTask; message b k", "race: eventBasedGateway\n  early: intermediateCatchEvent; message b k\n  other: intermediateCatchEvent; message c k",
+		"inner-start -> early", "inner-start -> race -> early\n  race -> other",
+	).Replace(endedTrip)
+	stateOfGateway := func(suspends bool) string {
+		h, _ := started(t, racedTrip+"\nstart -> trip", `{"route":[]}`)
+		if suspends {
+			h.must(suspend(false))
+		}
+		sendEach(func(in input) { h.must(in) }, "ab")
+		if suspends {
+			h.must(suspend(true))
+		}
+		h.catchUp()
+		require.Equal(t, `["B"]`, h.route())
+		records, err := h.live.History(api.Search_ELEMENTS, [][]byte{h.journal})
+		require.NoError(t, err)
+		return records[slices.IndexFunc(records, func(r *Record) bool { return r.Item.Element.ElementId == "race" })].Item.State
+	}
+	require.Equal(t, "TERMINATED", stateOfGateway(false))
+	suspended := stateOfGateway(true)
+	knownissue.Expect(t, "message-goes-to-ending-wait", func(t testing.TB) { require.Equal(t, "TERMINATED", suspended) })
+}
+
 // scannedTrip ends when it has the message a. Until then each b begins a path that logs "during".
 const scannedTrip = `
 trip: subProcess
