@@ -1,14 +1,15 @@
-# After `recover`, nobody could cancel a child whose call was lost
+# After `recover`, nobody can cancel a child whose call is lost
 
 **How it showed.** In a random run of three shards, with random models, repairs and accepted losses. A child whose parent had lost the call, or had been lost itself, refused every cancellation. If it waited or looped for ever, only a modification that led it to an end event could stop it.
 
 **Cause.** Only its parent ends a child, and that knew nothing of it.
 
-**Fix.** A shard notes when it has heard of a loss. A child that was started by then accepts a cancellation. See `mayBeOrphan` in `internal/shard/loss_repair.go`.
+**Still open.** A fix was built, and undone. It let any child from before a loss accept a cancellation, because its shard cannot tell which of them have lost their call.
+But then a child whose call was still open could be terminated too, and a batch could do that to many. The aimed schedule of `millrace verify` showed it at seed 16103, against the promise that only its call ends a child.
+That is worse than a child that needs a modification to stop. A safe fix must ask the parent's shard first, and has not been built.
 
-**Test.** `TestAChildWhoseCallMayBeLostCanBeCancelled` in `internal/shard/loss_repair_test.go` fails without the fix. `TestAChildThatIsCalledAfterALossRefusesACancellation` shows the limit.
+**Test.** `TestAChildWhoseCallIsLostCanBeCancelled` in `internal/shard/loss_repair_test.go` is expected to fail. `TestAChildWhoseCallHasOutlivedALossRefusesACancellation` has the case that the fix broke.
 
-**Cost.** The shard cannot tell which of those children have lost their call. If a parent still waits for one that is cancelled, it gets an incident, whose resolution calls again. One new field in the shard's meta row.
+**Cost.** None.
 
-**Review.** The test fails without the fix. Without a loss the noted time is zero, so every child that was started after 1970 refuses as before.
-A batch that cancels instances goes the same way as a single request. So if its filter takes children from before a loss, it now cancels them, and their parents get incidents.
+**Review.** The independent check of the promises found the harm of the fix.

@@ -32,6 +32,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [message-goes-to-ending-wait](2027-01-02-bug-message-goes-to-ending-wait.md) | In a pause, a message went to a wait that an earlier event would end |
 | [models-outgrow-cache](2027-01-02-bug-models-outgrow-cache.md) | Instances of more large models than the cache holds got another process's starts refused |
 | [night-misses-5s](2027-01-02-bug-night-misses-5s.md) | A storm that is too large for the remaining machines makes timers late |
+| [orphan-cannot-be-cancelled](2027-01-02-bug-orphan-cannot-be-cancelled.md) | After `recover`, nobody can cancel a child whose call is lost |
 | [reboot-beside-dead](2027-01-02-bug-reboot-beside-dead.md) | A rebooted replica waits for a dead third one, although a majority is up |
 | [result-overtakes-condition](2027-01-02-bug-result-overtakes-condition.md) | In a paused instance, a later result could overtake a conditional event |
 | [setback-overwrites-backup](2027-01-02-bug-setback-overwrites-backup.md) | After all disks are set back, a backup can take the folder of an earlier one |
@@ -190,7 +191,6 @@ The README describes these as [known issues](../README.md#known-issues).
 | [openapi-omits-roles](2027-01-02-bug-openapi-omits-roles.md) | The OpenAPI document showed four routes as open that need a token |
 | [opening-not-counted](2027-01-02-bug-opening-not-counted.md) | A node that had just started took more than 7 s to give up a write |
 | [orders-without-actor](2027-01-02-bug-orders-without-actor.md) | Some of an operator's orders were recorded under nobody's name |
-| [orphan-cannot-be-cancelled](2027-01-02-bug-orphan-cannot-be-cancelled.md) | After `recover`, nobody could cancel a child whose call was lost |
 | [outbox-window-stalls](2027-01-02-bug-outbox-window-stalls.md) | Offers that waited at barriers blocked the envelopes that would have released them |
 | [overdue-timers-reordered](2027-01-02-bug-overdue-timers-reordered.md) | After an outage or a suspension, a later timer beat and cancelled earlier ones |
 | [oversized-reply](2027-01-02-bug-oversized-reply.md) | A wide instance could be read only through its leader's node |

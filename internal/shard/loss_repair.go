@@ -88,7 +88,6 @@ func (lr *lossRepair) note(loss *record.Loss) {
 	repair := cmp.Or(lr.meta.Losses, new(record.LossRepair))
 	lr.meta.Losses = repair
 	repair.Latest = loss.Version
-	repair.HeardAt = lr.meta.Now
 	concerned := &record.Span{First: loss.FirstSlot, Last: loss.LastSlot}
 	if loss.FirstSlot <= lr.Slots.Last && loss.LastSlot >= lr.Slots.First {
 		lr.meta.Block += lossBlockGap
@@ -345,12 +344,6 @@ func (ct *callTable) onOrphanedThrow(t *record.Throw) {
 	if i := ct.instances.activeAndCaughtUp(t.Orphan); i != nil && !i.Terminating() {
 		ct.outbox.send(returnOf(t, i.Key))
 	}
-}
-
-// mayBeOrphan reports whether an instance is a running child whose parent may have lost the call, and so would never end it.
-func (s *state) mayBeOrphan(inst *process.Instance) bool {
-	isRunningChild := inst.Caller.Instance != 0 && inst.State == api.State_ACTIVE && !inst.Terminating()
-	return isRunningChild && inst.StartedAt <= s.meta.Losses.GetHeardAt()
 }
 
 // willAnswer reports whether a call's child, which may be zero, has yet to end or to have that confirmed by its parent.

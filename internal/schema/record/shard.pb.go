@@ -538,9 +538,7 @@ type LossRepair struct {
 	// Its message waits at the mailboxes of these slots are still being announced again.
 	Unannounced *Span `protobuf:"bytes,4,opt,name=unannounced,proto3" json:"unannounced,omitempty"`
 	// For each loss of this shard's own, the last row of the change log that it kept.
-	Setbacks []uint64 `protobuf:"varint,5,rep,packed,name=setbacks,proto3" json:"setbacks,omitempty"`
-	// The shard's time when it heard of the latest.
-	HeardAt       int64 `protobuf:"varint,6,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Setbacks      []uint64 `protobuf:"varint,5,rep,packed,name=setbacks,proto3" json:"setbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,13 +606,6 @@ func (x *LossRepair) GetSetbacks() []uint64 {
 		return x.Setbacks
 	}
 	return nil
-}
-
-func (x *LossRepair) GetHeardAt() int64 {
-	if x != nil {
-		return x.HeardAt
-	}
-	return 0
 }
 
 // DiskState is what a leader has found out about its disk.
@@ -6864,7 +6855,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\"Z\n" +
 	"\x06Losses\x124\n" +
 	"\baccepted\x18\x01 \x03(\v2\x18.millrace.record.v1.LossR\baccepted\x12\x1a\n" +
-	"\brepaired\x18\x02 \x01(\x04R\brepaired\"\xd3\x01\n" +
+	"\brepaired\x18\x02 \x01(\x04R\brepaired\"\xb8\x01\n" +
 	"\n" +
 	"LossRepair\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x04R\x06latest\x12\x1a\n" +
@@ -6873,8 +6864,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"registered\x18\x03 \x01(\x04R\n" +
 	"registered\x12:\n" +
 	"\vunannounced\x18\x04 \x01(\v2\x18.millrace.record.v1.SpanR\vunannounced\x12\x1a\n" +
-	"\bsetbacks\x18\x05 \x03(\x04R\bsetbacks\x12\x19\n" +
-	"\bheard_at\x18\x06 \x01(\x03R\aheardAt\">\n" +
+	"\bsetbacks\x18\x05 \x03(\x04R\bsetbacks\">\n" +
 	"\tDiskState\x12\x1f\n" +
 	"\vnearly_full\x18\x01 \x01(\bR\n" +
 	"nearlyFull\x12\x10\n" +

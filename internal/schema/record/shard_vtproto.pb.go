@@ -485,11 +485,6 @@ func (m *LossRepair) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HeardAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardAt))
-		i--
-		dAtA[i] = 0x30
-	}
 	if len(m.Setbacks) > 0 {
 		var pksize2 int
 		for _, num := range m.Setbacks {
@@ -6314,9 +6309,6 @@ func (m *LossRepair) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.HeardAt != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeardAt))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9824,25 +9816,6 @@ func (m *LossRepair) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Setbacks", wireType)
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeardAt", wireType)
-			}
-			m.HeardAt = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HeardAt |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		default:
 			iNdEx = preIndex
