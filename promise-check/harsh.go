@@ -186,3 +186,27 @@ func (m *nemesis) putBack(n *node) {
 	must(shell("sync", "-f", n.data())) // or a later loss of power would damage the copy
 	m.revive([]*node{n}, "baddisk")()
 }
+
+// cutFarPair slows the links of a shard's followers, and then cuts their leader off in one direction to each, in all four ways.
+func (m *nemesis) cutFarPair(delay time.Duration) {
+	for _, shape := range []string{"deaf", "mute", "crossed", "crossed back"} {
+		t := m.trio()
+		e := m.episode(fmt.Sprintf("far-cut: n%d is %s, and n%d and n%d are %v apart", t[0].i, shape, t[1].i, t[2].i, delay))
+		say("fault: %s", e.What)
+		m.net.change(func() {
+			for _, way := range ways(t[1:2], m.nodes, true) {
+				m.net.delay[way] = delay
+			}
+		})
+		time.Sleep(m.between(2, 4))
+		heal := m.cut(map[string][][2]int{"deaf": ways(t[1:3], t[:1], false), "mute": ways(t[:1], t[1:3], false),
+			"crossed": {{t[0].i, t[1].i}, {t[2].i, t[0].i}}, "crossed back": {{t[1].i, t[0].i}, {t[0].i, t[2].i}}}[shape])
+		time.Sleep(*duration)
+		heal("reset")
+		m.net.change(func() { clear(m.net.delay) })
+		if !m.recover(e) {
+			return
+		}
+		time.Sleep(5 * time.Second)
+	}
+}

@@ -108,7 +108,7 @@ func main() {
 	}
 	v := check(rec)
 	v.print()
-	if *plant && !planted(rec, v) || v.broken() {
+	if *plant && rec.Journals != nil && !planted(rec, v) || v.broken() {
 		exit(1)
 	}
 	exit(0)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -97,12 +98,17 @@ func (x *mixture) work(kind string) {
 // cpu is the seconds of processor time that the nodes have used.
 func (c *cluster) cpu() (seconds float64) {
 	for _, n := range c.members() {
-		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.pid.Load()))
-		if fields := strings.Fields(string(stat)); len(fields) > 14 {
-			for _, field := range fields[13:15] {
-				ticks, _ := strconv.ParseFloat(field, 64)
-				seconds += ticks / 100
-			}
+		seconds += n.cpu()
+	}
+	return
+}
+
+func (n *node) cpu() (seconds float64) {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.pid.Load()))
+	if fields := strings.Fields(string(stat)); len(fields) > 14 {
+		for _, field := range fields[13:15] {
+			ticks, _ := strconv.ParseFloat(field, 64)
+			seconds += ticks / 100
 		}
 	}
 	return
@@ -184,4 +190,32 @@ func (l *load) mix() bool {
 	say("%d starts were accepted and %d left unknown. %d sampled timers were late by %s. %s", x.accepted.Load(), x.unknown.Load(), len(lateness), spread(lateness), unfinished)
 	say("their instances had moved on after %s. %d messages and results for live instances were refused.", spread(onward), x.turnedAway.Load())
 	return unfinished == "" && len(lateness) > 0 && lateness[0] >= 0 && onward[len(onward)-1] <= 5*sec && x.turnedAway.Load() == 0
+}
+
+// shares measures what each node receives from its peers and how much processor time it uses, under the steady load.
+// A node that saw all the traffic would stand out more and more as the cluster grows.
+func (m *nemesis) shares() {
+	measure := func() (received, cpu []float64) {
+		for _, n := range m.members() {
+			m.net.change(func() { received = append(received, float64(m.net.received[n.i])) })
+			cpu = append(cpu, n.cpu())
+		}
+		return
+	}
+	receivedBefore, cpuBefore := measure()
+	time.Sleep(*duration)
+	received, cpu := measure()
+	judge := func(what string, before, after []float64, unit float64) {
+		var sum float64
+		for i := range after {
+			after[i] = (after[i] - before[i]) / duration.Seconds() / unit
+			sum += after[i]
+		}
+		mean, most := sum/float64(len(after)), slices.Max(after)
+		if say("%s: %.1f at the mean node, and %.1f at the busiest, which is %.1f%% of all", what, mean, most, 100*most/sum); most > 2*mean {
+			m.trouble("choke-point", "%s: one node has %.1f times the mean", what, most/mean)
+		}
+	}
+	judge("KB a second from peers", receivedBefore, received, 1000)
+	judge("percent of a core", cpuBefore, cpu, 0.01)
 }

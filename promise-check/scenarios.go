@@ -404,6 +404,24 @@ func (m *nemesis) play(script string) {
 		return
 	case "overdue": // needs -rate 0: so many instances have a message in the inbox beside an endless loop; a second number of 1 makes its sender patient, and a third adds a fork
 		m.overdue(number(1, 8), number(2, 0) == 1, number(3, 0) == 1)
+	case "new-name": // needs six nodes: so many times, waits for new message names are deployed while half of the cluster is cut off, or up to so many ms before that
+		e.Healed = now()
+		m.deployAcrossCut(number(1, 6), time.Duration(number(2, 0))*time.Millisecond)
+		return
+	case "echo": // so many pairs of instances answer each other's signals for ever
+		m.echo(number(1, 4))
+	case "recover-catalog": // needs -rate 0: two of the catalog's nodes are wiped, with a reboot if the second number is 1, and the third dies so many ms after their return
+		if m.recoverCatalog(time.Duration(number(1, 3000))*time.Millisecond, number(2, 0) == 1); m.stuck {
+			return
+		}
+	case "far-cut": // a shard's followers are so many ms apart, and their leader loses one direction to each
+		e.Healed = now()
+		m.cutFarPair(time.Duration(number(1, 400)) * time.Millisecond)
+		return
+	case "shares": // no fault: no node may have more than twice the mean share of the work
+		e.Healed = now()
+		m.shares()
+		return
 	case "runaway": // needs -rate 0: one instance loops until it has so many thousand events, and is then erased
 		m.runaway(1000 * int64(number(1, 3000)))
 	case "storm": // so many timers fall due as a leader is frozen

@@ -1074,6 +1074,8 @@ func init() {
 	maps.Copy(storyKinds, consequenceKinds)
 	maps.Copy(storyKinds, belatedKinds)
 	maps.Copy(storyKinds, variableKinds)
+	maps.Copy(storyKinds, relayKinds)
+	maps.Copy(storyKinds, mirrorKinds)
 }
 
 // alone wants no two instances that the story's messages started to be active at once.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -19,6 +20,7 @@ type Story struct {
 	Began, Ended      int64
 	Numbers           map[string]int64
 	Calls             []*Call
+	Outline           string // of a script that was drawn at random
 
 	l *load
 }
@@ -42,7 +44,7 @@ type Poll struct {
 }
 
 type storyKind struct {
-	weight   float64
+	weight   float64 // 0 if it is played only by name
 	variants string
 	play     func(*Story)
 	judge    func(*verdict, *Story)
@@ -260,7 +262,12 @@ func (l *load) tell(perSecond float64, named string) {
 	}
 	chosen := strings.Split(named, ",")
 	if named == "all" {
-		chosen = slices.Collect(maps.Keys(storyKinds))
+		chosen = slices.DeleteFunc(slices.Collect(maps.Keys(storyKinds)), func(name string) bool { return storyKinds[name].weight == 0 })
+	}
+	for name, models := range map[string]func() string{"relay": relayModels, "mirror": mirrorModels} {
+		if strings.Contains(named, name) {
+			l.deploy(0, models())
+		}
 	}
 	total := 0.0
 	for _, name := range chosen {
@@ -268,7 +275,7 @@ func (l *load) tell(perSecond float64, named string) {
 		if storyKinds[name].play == nil {
 			must(fmt.Errorf("no story %q", name))
 		}
-		total += storyKinds[name].weight
+		total += cmp.Or(storyKinds[name].weight, 1)
 	}
 	for _, name := range chosen {
 		name, variant, _ := strings.Cut(name, ":")
@@ -276,11 +283,8 @@ func (l *load) tell(perSecond float64, named string) {
 		if variant == "" {
 			variant = kind.variants
 		}
-		l.every(perSecond*kind.weight/total, func() {
-			s := &Story{ID: fmt.Sprint("x", name, l.serial.Add(1)), Kind: name, Variant: pick(strings.Split(variant, " ")), Began: now(), Numbers: map[string]int64{}, l: l}
-			l.rec.do(func() { l.rec.Stories = append(l.rec.Stories, s) })
-			kind.play(s)
-			l.rec.do(func() { s.Ended = now() })
+		l.every(perSecond*cmp.Or(kind.weight, 1)/total, func() {
+			l.narrate(name, pick(strings.Split(variant, " ")), kind.play)
 		})
 	}
 	for range 3 {
