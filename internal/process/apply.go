@@ -272,6 +272,9 @@ func (inst *Instance) applyCompletion(t *token, e *event) bool {
 			inst.addArrival(scope, flow)
 		}
 	}
+	if t.element.Kind == bpmn.TerminateEnd && scope.parent == nil {
+		inst.interrupt(scope) // The instance completes only when it has no work left, and until then its inbox is drained.
+	}
 	if t.undo != nil || t.element.Undo != nil {
 		t.noteUndoable()
 	}

@@ -609,3 +609,59 @@ start -> trip`))
 		require.Less(t, len(inst.backlog.results), results)
 	}
 }
+
+// watchedProcess starts an event subprocess for each b, until a ends the process.
+const watchedProcess = `
+a: receiveTask; message a k
+stop: endEvent; terminate%s
+trip: subProcess
+  travel: serviceTask; job travel
+  inner-start -> travel
+abort: boundaryEvent; on trip; message b k
+watch: eventSubProcess
+  on: startEvent; message b k; non-interrupting
+  note: serviceTask; job note
+  on -> note
+start -> a -> stop
+start -> trip`
+
+// The message b comes too late to interrupt the subprocess, and so stays in the inbox.
+func TestNoEventSubprocessStartsAfterATerminateEndEvent(t *testing.T) {
+	h, _ := started(t, fmt.Sprintf(watchedProcess, ""), `{}`)
+	h.must(suspend(false))
+	h.must(send("a", ""))
+	abort := h.waitAt("abort")
+	h.must(func(r *Runner, inst *Instance, c Cause) (*Instance, []byte, *Refusal) {
+		return inst, r.Correlate(inst, c, abort.ID, Message{Key: 5, Name: "b", CorrelationKey: "k", TimeToLive: 60_000}), nil
+	})
+	h.must(suspend(true))
+	h.catchUp()
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+	h.checkHistory()
+}
+
+func TestNoEventSubprocessStartsDuringTheListenerOfATerminateEndEvent(t *testing.T) {
+	h, _ := started(t, fmt.Sprintf(watchedProcess, "; listen end audit"), `{}`)
+	h.must(send("a", ""))
+	h.must(send("b", ""))
+	h.must(end(h.waitAt("stop"), nil))
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+	h.checkHistory()
+}
+
+// Terminating so many elements uses up the step, so the instance pauses before it completes.
+func TestAModificationDoesNotReviveAProcessWhoseEventSubprocessesHaveStopped(t *testing.T) {
+	h, _ := started(t, fmt.Sprintf(watchedProcess, "")+"\nmany: serviceTask; job many; each item =for i in 1..1000 return i\nstart -> many", `{}`)
+	h.catchUp()
+	h.must(suspend(false))
+	h.must(send("a", ""))
+	h.must(send("c", ""))
+	h.must(suspend(true))
+	for h.live.root.children > 0 {
+		h.resume()
+	}
+	require.Equal(t, api.State_ACTIVE, h.live.State)
+	_, refusal := h.do(request((*Runner).Modify, &api.Modify{Activate: []*api.Activation{{ElementId: "a"}}}))
+	require.NotNil(t, refusal)
+	require.Equal(t, api.Code_INVALID_STATE, refusal.Code)
+}

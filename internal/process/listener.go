@@ -145,7 +145,7 @@ func (inst *Instance) applyListenerJob(t *token, e *event, now int64) bool {
 		inst.finish(t)
 		inst.put(t, toHeld, nil) // The result has been written by now.
 	}
-	if at == endingProcess {
+	if at == endingProcess || at == ending && t.element.Kind == bpmn.TerminateEnd {
 		inst.interrupt(t.parent)
 	}
 	t.job = job{key: e.key, kind: e.name, retries: e.retries, created: inst.Version}

@@ -208,13 +208,13 @@ func (r *Runner) place(a *api.Activation) *Refusal {
 }
 
 // isEndingUnheard reports whether a scope's event subprocesses have stopped listening because the scope is about
-// to complete: its end listeners have begun, or a terminate end event waits for canceling listeners.
+// to complete: its end listeners have begun, a terminate end event waits for listeners, or the process has nothing left.
 func (inst *Instance) isEndingUnheard(scope *token) bool {
 	isStart := func(e *bpmn.Element) bool { return e.Kind == bpmn.StartEvent }
 	if !scope.interrupted || !slices.ContainsFunc(scope.element.Catches, isStart) && !slices.ContainsFunc(scope.element.Handlers, isStart) {
 		return false
 	}
-	return inst.hasChild(scope, (*token).isEndingScope)
+	return scope.parent == nil && scope.children == 0 || inst.hasChild(scope, (*token).isEndingScope)
 }
 
 func mayActivate(e *bpmn.Element, variables []*api.ScopedVariables, model *bpmn.Process) *Refusal {
