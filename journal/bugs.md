@@ -246,6 +246,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [slow-pair-no-time](2027-01-02-bug-slow-pair-no-time.md) | Two replicas that were 750 ms apart passed the lead to and fro, and fired no timer |
 | [slow-refusals](2027-01-02-bug-slow-refusals.md) | Under overload, some refusals took seconds |
 | [sorted-pages-skip](2027-01-02-bug-sorted-pages-skip.md) | Sorted pages skipped and repeated items, and long values were not sorted |
+| [stale-subscription-hides-message](2027-01-02-bug-stale-subscription-hides-message.md) | A stale subscription of a migrated instance kept a message from other instances |
 | [start-overtakes-buffered](2027-01-02-bug-start-overtakes-buffered.md) | An instance took a message that was older than the one which had started it |
 | [statistics-evict-themselves](2027-01-02-bug-statistics-evict-themselves.md) | The statistics of an instance with a very long journal closed the connection with no answer |
 | [strangers-connections](2027-01-02-bug-strangers-connections.md) | Strangers' connections took memory that no budget bounded |

@@ -50,9 +50,18 @@ func (mb *mailboxTable) nextMatch(b *mailbox, consumer *record.Consumer) match {
 	}
 
 	searchedAfter := max(last, consumer.Cursor)
-	buffered, msg := mb.walk(b, searchedAfter, c, c.wants, func(position uint64, expiredAt int64) {
+	// A message that the instance has taken under another process is skipped too, and left to the other subscriptions.
+	var isLeftToOthers bool
+	wants := func(msg *record.Message) bool {
+		isLeftToOthers = !c.wants(msg) && !takenBy(msg, consumer.ProcessId)
+		return c.wants(msg)
+	}
+	buffered, msg := mb.walk(b, searchedAfter, c, wants, func(position uint64, expiredAt int64) {
 		if expiredAt != 0 {
 			noteSkipped(consumer, position)
+		} else if isLeftToOthers {
+			noteSkipped(consumer, position)
+			searchedAfter = position
 		}
 	})
 	if buffered == nil || buffered.Position > consumer.SkippedThrough {

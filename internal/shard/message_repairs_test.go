@@ -431,3 +431,26 @@ func TestTheDeletionOfALaterMessageHidesNoOlderOne(t *testing.T) {
 		c.mustLeaveNothing()
 	})
 }
+
+// A late copy of an opening queues a stale subscription under the instance's former process.
+func TestAStaleSubscriptionOfAMigratedInstanceKeepsNoMessageFromOthers(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	c.deploy("q", "take: receiveTask; message item k2\nstart -> take -> take")
+	moves := c.must("moves", "k1", start("p", "", nil))
+	opening := c.home(moves).outbox()[0]
+	c.settle()
+	c.must("migrate", "", c.migrationTo("q", moves, "take"))
+	c.settle()
+	brief := c.publishMany("brief", 1, second)
+	sent := c.publishMany("m", 1, hour)
+	c.settle()
+	c.deliver(opening)
+
+	c.now += 5 * second
+	other := c.must("other", "k1", start("p", "", nil))
+	c.settle()
+	require.Equal(t, append(brief, sent...), c.messagesTakenBy(moves))
+	require.Equal(t, sent, c.messagesTakenBy(other))
+	c.mustLeaveNothing()
+}
