@@ -177,6 +177,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [messages-fill-disk](2027-01-02-bug-messages-fill-disk.md) | Buffered messages filled the disks to the last byte, and the space never came back |
 | [metrics-scrapes](2027-01-02-bug-metrics-scrapes.md) | Many scrapes of `/metrics` made timers late |
 | [migrated-listener-hidden](2027-01-02-bug-migrated-listener-hidden.md) | After a migration, searches by state missed open jobs and tasks |
+| [migration-delays-publication](2027-01-02-bug-migration-delays-publication.md) | After a migration, a publication was answered 2 s late |
 | [migration-drops-result](2027-01-02-bug-migration-drops-result.md) | A migration dropped a job's acknowledged result |
 | [migration-repeats-messages](2027-01-02-bug-migration-repeats-messages.md) | An instance that was migrated to another process took its messages a second time |
 | [model-parsing-unmetered](2027-01-02-bug-model-parsing-unmetered.md) | Models were parsed on the apply loop with no meter, which made all timers half a minute late |

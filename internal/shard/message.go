@@ -411,7 +411,10 @@ func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 			return
 		}
 	}
-	consumer.BarrierFrom = 0 // The process has taken all the messages whose acknowledgements were delayed.
+	if consumer.BarrierFrom != 0 && consumer.Cursor < b.Last && !consumer.Searching {
+		mb.releasePublications(b, consumer) // Its waits have overtaken the messages that are left.
+	}
+	consumer.BarrierFrom = 0 // The process has taken all that it may of the messages whose acknowledgements were delayed.
 	if consumer.Startable {
 		mb.startInstances(b, consumer)
 	}

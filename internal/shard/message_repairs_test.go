@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -452,5 +453,55 @@ func TestAStaleSubscriptionOfAMigratedInstanceKeepsNoMessageFromOthers(t *testin
 	c.settle()
 	require.Equal(t, append(brief, sent...), c.messagesTakenBy(moves))
 	require.Equal(t, sent, c.messagesTakenBy(other))
+	c.mustLeaveNothing()
+}
+
+// The message is on offer to a slow instance of p, and has expired for q, when another instance moves from p to q.
+func TestAMigrationHoldsNoPublicationThatItsNewProcessHasSkipped(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	c.deploy("q", workingLoop)
+	slow := c.must("slow", "k1", start("p", "", nil))
+	c.settle()
+	skipped := c.publishMany("skipped", 1, second)[0]
+	c.now += 5 * second
+	moves := c.must("moves", "k2", start("p", "", nil))
+	native := c.must("native", "k3", start("q", "", nil))
+	c.deliver(c.home(native).outbox()[0])
+	c.publishMany("later", 1, hour)
+	c.must("migrate", "", c.migrationTo("q", moves, "take"))
+	require.True(t, c.home(skipped).HasBarrier(skipped))
+
+	isAnswered := false
+	c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
+		isAnswered = isAnswered || slices.Contains(effects.Released, skipped) && !r.HasBarrier(skipped)
+	}
+	c.settleWithout(c.home(native))
+	c.settle()
+	require.Equal(t, []uint64{skipped}, c.messagesTakenBy(slow))
+	require.True(t, isAnswered)
+	c.mustLeaveNothing()
+}
+
+// The slow instance of p ends. The other has come from q, where it has taken both messages.
+func TestAPublicationIsAnsweredWhenNoWaitThatIsLeftMayTakeIt(t *testing.T) {
+	const loop = "take: receiveTask; message item k2\nstart -> take -> take"
+	c := newDayLongCluster(t)
+	c.deploy("p", loop)
+	c.deploy("q", loop)
+	slow := c.must("slow", "k1", start("p", "", nil))
+	moves := c.must("moves", "k2", start("q", "", nil))
+	c.settle()
+	last := c.publishMany("m", 2, hour)[1]
+	c.must("migrate", "", c.migrationTo("p", moves, "take"))
+	c.must("cancel", "", cancel(slow))
+	require.True(t, c.home(last).HasBarrier(last))
+
+	isAnswered := false
+	c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
+		isAnswered = isAnswered || slices.Contains(effects.Released, last) && !r.HasBarrier(last)
+	}
+	c.settle()
+	require.True(t, isAnswered)
 	c.mustLeaveNothing()
 }
