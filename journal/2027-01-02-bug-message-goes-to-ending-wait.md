@@ -42,3 +42,4 @@ A third review read those mends and ran about 130,000 random models that are den
 It checked the order and the counts of the backlog after every step, and the replayed state at the end. About 5,000 of the models also had snapshots and paging checked at every step, and 1,500 more ran through shards.
 Nothing panicked, and no replay differed. It found no fault in this fix, and [an older one](2027-01-02-bug-inbox-look-fills-step.md) beside it.
 A few messages never wrote their variables. In those that were read, the message's event held them until a listener or a termination was done, which does not depend on a pause.
+A result that has output mappings, or that is partly for an inner scope, is written when its element is left. These events were terminated before that, and the journal keeps their variables.
