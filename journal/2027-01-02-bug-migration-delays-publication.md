@@ -12,4 +12,5 @@ In a second case, the only wait that was left had overtaken the message. Its con
 
 **Cost.** The second case costs a bounded scan of the buffer.
 
-**Review.** None yet.
+**Review.** A reviewer who did not write the fix saw both tests fail without it, and found no fault by reading or in short random runs with repeated envelopes, migrations and splits.
+The added announcement cannot answer a publication early, because the leader checks the barrier again before it replies. `handOver` leaves out only the messages before the position from which the new wait's search begins.

@@ -12,4 +12,5 @@ It stayed so until the next message came, or until the review of stale subscript
 
 **Cost.** That case costs a search of the queue.
 
-**Review.** None yet.
+**Review.** A reviewer who did not write the fix saw the test fail without it, and found no fault by reading or in short random runs with repeated envelopes, migrations and splits.
+The new branch needs a message that the first subscription's instance has taken under another process. It widens the search and moves no cursor, and each subscription that is found must still have its own claim.

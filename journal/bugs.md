@@ -42,6 +42,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [small-writes-fill-disk](2027-01-02-bug-small-writes-fill-disk.md) | Small signals filled the disks to the last byte, and erasing their instances gave no space back |
 | [steps-after-timers-late](2027-01-02-bug-steps-after-timers-late.md) | A timer is journalled in time, but its instance moves on much later |
 | [strangers-crowd-out-callers](2027-01-02-bug-strangers-crowd-out-callers.md) | Strangers who keep connecting get new connections with a token refused |
+| [subprocess-outlives-terminate](2027-01-02-bug-subprocess-outlives-terminate.md) | An event subprocess started after a terminate end event |
 | [taken-after-time-to-live](2027-01-02-bug-taken-after-time-to-live.md) | A loop takes messages at waits that opened after their time to live |
 | [throttled-circle-stalls](2027-01-02-bug-throttled-circle-stalls.md) | A burst of signals that start their own throwers stands still |
 | [thrown-signal-chain](2027-01-02-bug-thrown-signal-chain.md) | A request did not wait for all that its thrown signal led to |
@@ -254,7 +255,6 @@ The README describes these as [known issues](../README.md#known-issues).
 | [stream-flood](2027-01-02-bug-stream-flood.md) | A flood of searches or polls on the stream stopped the cluster |
 | [stuck-backup-blocks-stop](2027-01-02-bug-stuck-backup-blocks-stop.md) | Backup storage that hung kept a node from stopping |
 | [stuttering-far-leader](2027-01-02-bug-stuttering-far-leader.md) | A leader that stuttered behind slow links gave up the lead too late |
-| [subprocess-outlives-terminate](2027-01-02-bug-subprocess-outlives-terminate.md) | An event subprocess started after a terminate end event |
 | [termination-never-ends](2027-01-02-bug-termination-never-ends.md) | A termination never ended beside a canceling listener and a token at a join |
 | [thrown-id-taken](2027-01-02-bug-thrown-id-taken.md) | A client's signal id could suppress a signal that an instance throws |
 | [thrown-signals-reread](2027-01-02-bug-thrown-signals-reread.md) | A step that threw signals with large variables took twenty times an entry's budget |

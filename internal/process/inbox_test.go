@@ -649,6 +649,17 @@ func TestNoEventSubprocessStartsDuringTheListenerOfATerminateEndEvent(t *testing
 	h.checkHistory()
 }
 
+func TestNoEventSubprocessOutlivesATerminateEndEventWithAnIncident(t *testing.T) {
+	h, _ := started(t, fmt.Sprintf(watchedProcess, "; listen end =kind"), `{}`)
+	h.must(send("a", ""))
+	incident := h.live.newestToken().incident.key
+	h.must(send("b", ""))
+	h.must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: testKey, Variables: []byte(`{"kind":"audit"}`)}))
+	h.must(request((*Runner).ResolveIncident, &api.ResolveIncident{IncidentKey: incident}))
+	h.must(end(h.waitAt("stop"), nil))
+	knownissue.Expect(t, "subprocess-outlives-terminate", func(t testing.TB) { require.Equal(t, api.State_COMPLETED, h.live.State) })
+}
+
 // Terminating so many elements uses up the step, so the instance pauses before it completes.
 func TestAModificationDoesNotReviveAProcessWhoseEventSubprocessesHaveStopped(t *testing.T) {
 	h, _ := started(t, fmt.Sprintf(watchedProcess, "")+"\nmany: serviceTask; job many; each item =for i in 1..1000 return i\nstart -> many", `{}`)
