@@ -38,6 +38,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [setback-overwrites-backup](2027-01-02-bug-setback-overwrites-backup.md) | After all disks are set back, a backup can take the folder of an earlier one |
 | [signal-id-reused](2027-01-02-bug-signal-id-reused.md) | A signal id that was reused during an outage got 504 for good |
 | [slow-pair-late](2027-01-02-bug-slow-pair-late.md) | Two replicas that are far apart fire timers late, and leave writes unknown |
+| [slow-relays-delay-election](2027-01-02-bug-slow-relays-delay-election.md) | Among many slow and dead relays, a change of leader makes a timer late |
 | [slow-to-count-again](2027-01-02-bug-slow-to-count-again.md) | A restarted replica did not count within 10 s, as the second to need a snapshot or after a flood |
 | [small-writes-fill-disk](2027-01-02-bug-small-writes-fill-disk.md) | Small signals filled the disks to the last byte, and erasing their instances gave no space back |
 | [steps-after-timers-late](2027-01-02-bug-steps-after-timers-late.md) | A timer is journalled in time, but its instance moves on much later |

@@ -66,6 +66,14 @@ func TestSeedsWithSlowRelays(t *testing.T) {
 	runSeeds(t, func(seed uint64) plan { return withSlowLinks(drawRelayingPlan(seed)) }, max(1, *seedCount/50))
 }
 
+// A sweep found this run. Any change of the engine's timing can make it another, and the case then needs a new seed.
+func TestAnElectionAmongManySlowAndDeadRelaysMakesNoTimerLate(t *testing.T) {
+	t.Parallel()
+	w := simulate(t, withSlowLinks(drawRelayingPlan(1008401503)), logs(), (*world).storm)
+	details := w.judge().details
+	knownissue.Expect(t, "slow-relays-delay-election", func(t testing.TB) { require.NotContains(t, details, "timer-within-5s") })
+}
+
 // withSlowLinks makes every third fault a node behind slow links.
 func withSlowLinks(p plan) plan {
 	slow := fault{strike: func(w *world) {
