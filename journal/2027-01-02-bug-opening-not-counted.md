@@ -11,6 +11,8 @@ A held read is answered with 503 when its 7 s are over, unless it is a wait for 
 **Test.** `TestAWriteThatWasHeldIsGivenUpWithinSevenSecondsInAll` in `internal/testing/sim/failover_test.go` fails if the engine ignores that time, and `TestTheEngineLearnsHowLongARequestWasHeld` if the node does not pass it on. The hour has not been repeated.
 `TestTheEngineLearnsHowLongARequestWaitedBehindAHeldOne` fails if the caller is blocked, and `TestAReadThatWasHeldIsGivenUpWithinSevenSecondsInAll` if reads ignore the time.
 
+The hour of `verify` that had shown it held when it was repeated with its seed.
+
 **Cost.** A held write is tried for as little as 2 s. A deployment keeps 2 s for its announcement, so one that was held for nearly 5 s has almost no time left. A search that was held for over 3 s beside a dead shard gets 503, where it got an answer without that shard. Requests that find the queue full are refused.
 
 **Review.** A second person restarted one of three real nodes alone, and stretched its opening to 0.5, 1, 3 and 4.7 s. A publication got its 503 after 7.6 to 11.8 s without the fix, and after 7.0 to 7.1 s with it.
