@@ -28,3 +28,4 @@ A message that stood behind an interrupting one of its name could also lose a ra
 
 A timer can be later than before the fix, as the cost says. But it waits no longer than if the same message had met an open wait, and letting it pass would bring back the wrong variables or let it beat the message.
 That is [a known issue](2027-01-02-bug-timer-waits-for-decision.md). On three real nodes, 29 of 602 suspended instances had ended otherwise than their twins. With the fix 1 of 646 did: its subprocess began only after the date of a non-interrupting timer, which then fired. After the mends, none of 622 did.
+Another person found `TestMessagesFromTheInboxKeepTheirVariablesAtAFork` stricter than before. Its old case must now pass, in both orders and in each kind of pause.

@@ -13,3 +13,4 @@ That is worse than a child that needs a modification to stop. A safe fix must as
 **Cost.** None.
 
 **Review.** The independent check of the promises found the harm of the fix.
+Another person compared the undoing with the fix, and found nothing left of it in the code or the formats. One sentence in the list of promises still allowed the cancellation, and is corrected. `TestAModificationEndsAChildWhoseCallIsLost` shows that the advice in the README works.

@@ -42,3 +42,4 @@ A third person healed the link and then killed either replica, in case the old d
 A fourth person checked the last change to `internal/testing/verify/check/liveness.go`: it rewords the comment on `slowPairLag`, whose 600 ms and whose use are unchanged, so the checker is as strict as it was.
 A fifth person ran the cuts in one direction with the rule about old echoes and without it. The latest timer was the same at 1, 50, 300 and 1,200 ms each way, and at 700 ms it was 9.7 s late instead of 27.5 s.
 The tests of failover and of slow links pass with the rule, and its own test fails without it. They found no fault.
+A sixth person found `TestADistantPairKeepsALeaderThroughOneWayCuts` stricter than before: it has the same faults and the same limit, and must now pass.

@@ -41,3 +41,4 @@ On three nodes, loops with a job or a timer and a throw in each turn were answer
 Beside a ring of 40 names that doubled at each link, other timers were at most 0.5 s late over two minutes, memory was about as before, and an operator stopped it in 6 s. The independent check lost none of 87 messages behind relays, where it had lost 18.
 `FuzzEntryIsBounded` passes on seed 42, in about 20 s before the change and after it. With `-fuzz`, Go ends any input after 10 s, so such a seed can fail `make fuzz`, but not `make test`.
 The attack also found that [a burst of circles stands still](2027-01-02-bug-throttled-circle-stalls.md), as it did before.
+A fourth person checked the change to `barrier_rounds_test.go`. Its network now holds a reply at its depth, as a leader does. No assertion, load or seed has changed, so its tests are as strict as before.

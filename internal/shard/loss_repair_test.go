@@ -481,6 +481,20 @@ func TestAChildWhoseCallIsLostCanBeCancelled(t *testing.T) {
 	knownissue.Expect(t, "orphan-cannot-be-cancelled", func(t testing.TB) { require.Equal(t, "INSTANCE_TERMINATED", c.lastEvent(child).Type) })
 }
 
+func TestAModificationEndsAChildWhoseCallIsLost(t *testing.T) {
+	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+	parent, childShard := c.beginCall()
+	c.lose(1, func() { c.finishJob(parent) })
+	child := c.shards[childShard-1].listAll()[0]
+	c.must("stop", "", &api.Request{Op: &api.Request_Modify{Modify: &api.Modify{
+		InstanceKey: child, Activate: []*api.Activation{{ElementId: "end"}}, Terminate: []*api.Termination{{ElementId: "work"}},
+	}}})
+	c.settle()
+	require.Equal(t, "INSTANCE_COMPLETED", c.lastEvent(child).Type)
+	require.Equal(t, "JOB_CREATED", c.lastEvent(parent).Type)
+	c.mustLeaveNothing()
+}
+
 func TestAChildWhoseCallHasOutlivedALossRefusesACancellation(t *testing.T) {
 	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
 	parent, childShard := c.beginCall()

@@ -279,6 +279,24 @@ func TestANodeThatRestartsAtAKnownHostGetsPastStrangers(t *testing.T) {
 	}
 }
 
+// A link that kept its place would be closed as the oldest handshake, once enough strangers had come.
+func TestALinkKeepsNeitherAPlaceNorATurnInARoom(t *testing.T) {
+	ours, err := certs.OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	member := issue(t, ours, "127.0.0.1", time.Hour)
+	to := listenWithTLS(t, "127.0.0.1", member)
+	// The first link makes the host known, so the second passes through the other room.
+	for _, r := range []*room{&to.inbound.strangers, &to.inbound.acquaintances} {
+		from := listenWithTLS(t, "127.0.0.1", member)
+		sendUntilHeard(t, from, to.Address(), to, []byte(from.Address()))
+		require.Eventually(t, func() bool {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			return len(r.handshakes) == 0 && len(r.turns) == 0
+		}, hang, time.Millisecond)
+	}
+}
+
 func TestANodeAtANewHostGetsPastStrangers(t *testing.T) {
 	ours, err := certs.OpenAuthority(t.TempDir())
 	require.NoError(t, err)
