@@ -22,7 +22,8 @@ var (
 	program      = flag.String("bin", os.Getenv("MILLRACE_BIN"), "the millrace binary (default $MILLRACE_BIN)")
 	upgrade      = flag.String("upgrade", "", "a second binary of the same formats, which the operation roll puts in the place of the first")
 	python       = flag.String("python", "", "a Python that has pyzeebe, which then carries much of the steady load over gRPC")
-	withTokens   = flag.Bool("tokens", false, "make the nodes require tokens; not with -python")
+	nodeSDK      = flag.String("node-sdk", "", "a folder in which npm has installed @camunda8/sdk, which then takes the part of pyzeebe")
+	withTokens   = flag.Bool("tokens", false, "make the nodes require tokens; not with -python or -node-sdk")
 	seed         = flag.Uint64("seed", 1, "draws the faults; the threads' timing is not replayed")
 	duration     = flag.Duration("duration", 2*time.Minute, "of load and faults")
 	founders     = flag.Int("nodes", 7, "nodes at the start")
@@ -147,7 +148,7 @@ func run() *Record {
 	if *mixed > 0 {
 		exit(map[bool]int{true: 0, false: 1}[l.mix()])
 	}
-	if *python != "" {
+	if *python != "" || *nodeSDK != "" {
 		l.stock = c.startStock()
 	}
 	l.deploy(0, models)

@@ -410,6 +410,10 @@ func (m *nemesis) play(script string) {
 		return
 	case "echo": // so many pairs of instances answer each other's signals for ever
 		m.echo(number(1, 4))
+	case "recover-calls": // needs -nodes 3 -rate 0: so many calls are open while two nodes are wiped and recovered, with a real loss if the second number is 1
+		if m.recoverCalls(t, number(1, 200), number(2, 0) == 1); m.stuck {
+			return
+		}
 	case "recover-catalog": // needs -rate 0: two of the catalog's nodes are wiped, with a reboot if the second number is 1, and the third dies so many ms after their return
 		if m.recoverCatalog(time.Duration(number(1, 3000))*time.Millisecond, number(2, 0) == 1); m.stuck {
 			return

@@ -15,9 +15,12 @@ import (
 )
 
 //go:embed stock.py
-var stockDriver string
+var pythonDriver string
 
-// A stockClient is pyzeebe in a process of its own. It carries some attempts of the steady load over gRPC,
+//go:embed stock.js
+var nodeDriver string
+
+// A stockClient is pyzeebe, or Camunda's client for Node.js, in a process of its own. It carries some attempts of the steady load over gRPC,
 // so one request id can be tried over both protocols, and the usual rules judge them together.
 type stockClient struct {
 	mu      sync.Mutex
@@ -37,11 +40,15 @@ type stockReply struct {
 }
 
 func (c *cluster) startStock() *stockClient {
-	args := []string{"-c", stockDriver}
+	args := []string{*python, "-c", pythonDriver}
+	if *nodeSDK != "" {
+		args = []string{"node", "-e", nodeDriver}
+	}
 	for _, n := range c.nodes {
 		args = append(args, c.addr(n.i, 1))
 	}
-	cmd := exec.Command(*python, args...)
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Dir = *nodeSDK
 	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	input, err := cmd.StdinPipe()
 	must(err)
@@ -65,7 +72,11 @@ func (c *cluster) startStock() *stockClient {
 }
 
 // carries draws whether the stock client makes this attempt. It knows no business ids and no messages to an instance's key.
+// The client for Node.js cannot give a cancellation an id.
 func (s *stockClient) carries(r *Request) bool {
+	if *nodeSDK != "" && r.Kind == "cancel" {
+		return false
+	}
 	return s != nil && r.Kind != "direct" && !strings.Contains(r.body, `"businessId"`) && chance(0.7)
 }
 
