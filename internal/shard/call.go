@@ -216,6 +216,7 @@ func (ct *callTable) childEnded(child *instance) {
 	if sample := ct.treeSampleKey(child.Key, child.Caller.Top); sample != nil {
 		ct.rows.Delete(sample)
 	}
+	ct.forgetOrphan(child.Key)
 	update := &record.ChildUpdate{Caller: ct.callOf(child), Child: child.Key, Completed: child.State == api.State_COMPLETED}
 	if update.Completed {
 		update.Variables = bytes.Clone(child.Variables(nil))

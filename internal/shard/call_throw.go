@@ -35,6 +35,10 @@ func (ct *callTable) throwUp(from *instance, t *record.Throw) {
 func (ct *callTable) onThrow(t *record.Throw) {
 	switch {
 	case t.Echo:
+	case t.AboutCall && t.To != nil:
+		ct.onQuestionAboutCall(t)
+	case t.AboutCall:
+		ct.markOrphan(t)
 	case t.Orphan != 0:
 		ct.onOrphanedThrow(t)
 	case t.To == nil:

@@ -81,6 +81,7 @@ const (
 	annexResult       = 'z' // → what an awaited start is told once the journal has gone
 	annexTook         = 't' // wait → its answer to the last offer that it accepted, while it stays open
 	annexThrow        = 'e' // thrower, wait → ThrowReceipt
+	annexOrphan       = 'o' // → the loss after which its parent had no call for it, while it runs
 	annexBarriers     = 'h' // → its barrierRow
 	annexSetAside     = 'q' // → the instance's row, once an operator has set it aside
 	annexTask         = 'u' // user task → the task as it ended

@@ -29,7 +29,8 @@ import (
 //     A mailbox holds messages for waits that it hears of late, so nothing has to wait for this.
 //  4. Each shard goes through its mailboxes, and repeats the unanswered offers from before the loss, since those or their answers may be gone.
 //  5. The walk of step 3 also asks about each open call. One whose child or result is gone gets an incident.
-//     It repeats each error and escalation whose thrower is waiting, too.
+//     It repeats each error and escalation whose thrower is waiting, too. And each child asks whether its call is still open.
+//     One that is told no may be cancelled by its own key, since no parent is going to end it.
 //  6. A broadcast from before the loss asks again for its shards' results when it is repeated, since those may be gone.
 //  7. The repeat of a broadcast that is gone gets a new key. The shards that had the first do not deliver it again.
 //
@@ -183,6 +184,9 @@ func (lr *lossRepair) announceAgain(cursor []byte) int {
 // the last that it has announced.
 func (lr *lossRepair) announceWaits(key, after uint64) (stoppedAt uint64) {
 	i := lr.instances.get(key)
+	if after == 0 && i != nil && isRunningChild(i.Instance) {
+		lr.calls.askAboutCall(i)
+	}
 	if i == nil || !i.Awaits(process.MessageWait) && !i.Awaits(process.ChildWait) && !i.Awaits(process.ParentWait) {
 		return 0
 	}
@@ -344,6 +348,52 @@ func (ct *callTable) onOrphanedThrow(t *record.Throw) {
 	if i := ct.instances.activeAndCaughtUp(t.Orphan); i != nil && !i.Terminating() {
 		ct.outbox.send(returnOf(t, i.Key))
 	}
+}
+
+func isRunningChild(inst *process.Instance) bool {
+	return inst.Caller.Instance != 0 && inst.State == api.State_ACTIVE && !inst.Terminating()
+}
+
+// askAboutCall asks a child's parent whether it still has the call. It does so whichever slots were lost, because an
+// answer holds only until the next loss.
+func (ct *callTable) askAboutCall(child *instance) {
+	ct.outbox.send(&record.Envelope{Slot: keys.Slot(child.Caller.Instance), Throw: &record.Throw{
+		Thrower: child.Key, From: child.Key, To: ct.callOf(child), AfterLoss: ct.latestLoss(), AboutCall: true,
+	}})
+}
+
+// onQuestionAboutCall tells a child if its parent neither waits for it nor is about to end it. It does not move the parent.
+func (ct *callTable) onQuestionAboutCall(t *record.Throw) {
+	if parent := ct.instances.activeAndCaughtUp(t.To.Instance); parent != nil {
+		w := parent.Wait(t.To.Wait)
+		if awaitsChild(w, t.From) && !areOtherCalls(t.To.OpenedAt, w.OpenedAt) || replacesLostChild(w, t.To, t.From) {
+			return
+		}
+	}
+	if !ct.pendingCall(t.To).GetCall().GetCancelled() {
+		ct.outbox.send(&record.Envelope{Slot: keys.Slot(t.From), Throw: &record.Throw{
+			Thrower: t.From, From: t.To.Instance, Orphan: t.From, AfterLoss: t.AfterLoss, AboutCall: true,
+		}})
+	}
+}
+
+// markOrphan notes that a child has no call, unless a later loss may have brought that back.
+func (ct *callTable) markOrphan(t *record.Throw) {
+	if i := ct.instances.get(t.Orphan); i != nil && isRunningChild(i.Instance) && t.AfterLoss == ct.latestLoss() {
+		ct.rows.Put(annex(i.Key, annexOrphan), rows.NumberValue(t.AfterLoss))
+	}
+}
+
+// forgetOrphan deletes the mark of a child that has ended, if it has one.
+func (ct *callTable) forgetOrphan(child uint64) {
+	if key := annex(child, annexOrphan); ct.latestLoss() != 0 && ct.rows.Get(key) != nil {
+		ct.rows.Delete(key)
+	}
+}
+
+// isOrphan reports whether an instance is a running child whose parent has said, since the latest loss, that it has no call for it.
+func (s *state) isOrphan(inst *process.Instance) bool {
+	return isRunningChild(inst) && bytes.Equal(s.rows.Get(annex(inst.Key, annexOrphan)), rows.NumberValue(s.latestLoss()))
 }
 
 // willAnswer reports whether a call's child, which may be zero, has yet to end or to have that confirmed by its parent.

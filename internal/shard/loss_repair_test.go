@@ -10,7 +10,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const (
@@ -470,15 +469,93 @@ func TestAnOfferFromBeforeALossDoesNotSilenceAWaitThatStaysOpen(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
+const packsAndCalls = "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end"
+
 func TestAChildWhoseCallIsLostCanBeCancelled(t *testing.T) {
-	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+	for name, loseCall := range map[string]func(c *losingCluster, parent uint64, childShard int){
+		"the parent forgets it": func(c *losingCluster, parent uint64, _ int) {
+			c.lose(1, func() { c.finishJob(parent) })
+		},
+		"a later call has its id": func(c *losingCluster, parent uint64, _ int) {
+			c.lose(1, func() { c.finishJob(parent) })
+			c.now += second
+			c.must("again", "", complete(c.latestJob(parent), nil))
+		},
+		"the child forgets its cancellation": func(c *losingCluster, parent uint64, childShard int) {
+			c.finishJob(parent)
+			c.lose(childShard, func() {
+				c.must("over", "", cancel(parent))
+				c.settle()
+			})
+		},
+		"another loss follows": func(c *losingCluster, parent uint64, childShard int) {
+			c.lose(1, func() { c.finishJob(parent) })
+			c.settle()
+			c.lose(5-childShard, func() {})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newLosingCluster(t, packsAndCalls)
+			parent, childShard := c.beginCall()
+			loseCall(c, parent, childShard)
+			c.settle()
+			child := c.childOn(childShard, parent)
+			before := c.lastEvent(parent).Version
+			c.must("stop", "", cancel(child))
+			c.settle()
+			require.Equal(t, "INSTANCE_TERMINATED", c.lastEvent(child).Type)
+			require.Equal(t, before, c.lastEvent(parent).Version)
+			require.Nil(t, c.home(child).rows.Unmetered.Get(annex(child, annexOrphan)))
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+// childOn returns a parent's child on a shard, counted from 1.
+func (c *losingCluster) childOn(shard int, parent uint64) uint64 {
+	all := c.shards[shard-1].listAll()
+	return all[slices.IndexFunc(all, func(key uint64) bool { return c.describe(key).Summary.ParentInstanceKey == parent })]
+}
+
+func TestAChildWhoseParentSaysThatItsCallIsOpenRefusesACancellation(t *testing.T) {
+	for shard := 1; shard <= 3; shard++ {
+		for _, parentHasHeard := range []bool{false, true} {
+			c := newLosingCluster(t, packsAndCalls)
+			parent, childShard := c.beginCall()
+			c.must("pack", "", complete(c.latestJob(parent), nil))
+			if parentHasHeard {
+				c.settle()
+			}
+			c.lose(shard, func() {
+				if shard == 1 {
+					c.settle()
+				}
+			})
+			c.settle()
+			c.lose(shard, func() {})
+			c.settle()
+			require.Equal(t, api.Code_INVALID_STATE, c.submit(c.command("stop", "", cancel(c.childOn(childShard, parent)))).Code)
+		}
+	}
+}
+
+// The child forgets its cancellation and is told that it has no call. Then the parent forgets that it has ended.
+func TestAChildWhoseCallALaterLossBringsBackRefusesACancellation(t *testing.T) {
+	c := newLosingCluster(t, packsAndCalls)
 	parent, childShard := c.beginCall()
-	c.lose(1, func() { c.finishJob(parent) })
-	child := c.shards[childShard-1].listAll()[0]
-	c.submit(c.command("stop", "", cancel(child)))
+	c.finishJob(parent)
+	child := c.childOn(childShard, parent)
+	c.lose(1, func() {
+		c.lose(childShard, func() {
+			c.must("over", "", cancel(parent))
+			c.settle()
+		})
+		c.settle()
+		require.NotNil(t, c.home(child).rows.Unmetered.Get(annex(child, annexOrphan)))
+	})
+	require.Equal(t, api.Code_INVALID_STATE, c.submit(c.command("at once", "", cancel(child))).Code)
 	c.settle()
-	require.Equal(t, "JOB_CREATED", c.lastEvent(parent).Type)
-	knownissue.Expect(t, "orphan-cannot-be-cancelled", func(t testing.TB) { require.Equal(t, "INSTANCE_TERMINATED", c.lastEvent(child).Type) })
+	require.Equal(t, api.Code_INVALID_STATE, c.submit(c.command("later", "", cancel(child))).Code)
 }
 
 func TestAChildWhoseCallHasOutlivedALossRefusesACancellation(t *testing.T) {

@@ -2179,7 +2179,9 @@ type Throw struct {
 	// The thrower's LossRepair.latest. After each loss a waiting thrower throws again, and the parents answer again.
 	AfterLoss uint64 `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	// Only without `to`: the child whose parent has no call for it. That child's shard sends the throw back.
-	Orphan        uint64 `protobuf:"fixed64,87,opt,name=orphan,proto3" json:"orphan,omitempty"`
+	Orphan uint64 `protobuf:"fixed64,87,opt,name=orphan,proto3" json:"orphan,omitempty"`
+	// Nothing is thrown. After a loss, the child `thrower` asks whether its call is still open. The only answer is no, with `orphan`.
+	AboutCall     bool `protobuf:"varint,88,opt,name=about_call,json=aboutCall,proto3" json:"about_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2289,6 +2291,13 @@ func (x *Throw) GetOrphan() uint64 {
 		return x.Orphan
 	}
 	return 0
+}
+
+func (x *Throw) GetAboutCall() bool {
+	if x != nil {
+		return x.AboutCall
+	}
+	return false
 }
 
 // What an instance remembers of a throw from below.
@@ -7012,7 +7021,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\tcompleted\x18\x03 \x01(\bR\tcompleted\x12\x1c\n" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x18\n" +
 	"\afailure\x18\x05 \x01(\tR\afailure\x12 \n" +
-	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\"\xac\x02\n" +
+	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\"\xcb\x02\n" +
 	"\x05Throw\x12\x18\n" +
 	"\athrower\x18\x01 \x01(\x06R\athrower\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x12\n" +
@@ -7027,7 +7036,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04echo\x18\t \x01(\bR\x04echo\x12\x1d\n" +
 	"\n" +
 	"after_loss\x18V \x01(\x04R\tafterLoss\x12\x16\n" +
-	"\x06orphan\x18W \x01(\x06R\x06orphan\"~\n" +
+	"\x06orphan\x18W \x01(\x06R\x06orphan\x12\x1d\n" +
+	"\n" +
+	"about_call\x18X \x01(\bR\taboutCall\"~\n" +
 	"\fThrowReceipt\x12\x1b\n" +
 	"\tpassed_on\x18\x01 \x01(\bR\bpassedOn\x12\x1d\n" +
 	"\n" +

@@ -2038,6 +2038,18 @@ func (m *Throw) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AboutCall {
+		i--
+		if m.AboutCall {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Orphan != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Orphan))
@@ -6912,6 +6924,9 @@ func (m *Throw) SizeVT() (n int) {
 	}
 	if m.Orphan != 0 {
 		n += 10
+	}
+	if m.AboutCall {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13742,6 +13757,26 @@ func (m *Throw) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Orphan = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 88:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AboutCall", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AboutCall = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
