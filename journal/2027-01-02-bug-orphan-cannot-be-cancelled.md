@@ -1,15 +1,16 @@
-# After `recover`, nobody can cancel a child whose call is lost
+# After `recover`, nobody could cancel a child whose call was lost
 
 **How it showed.** In a random run of three shards, with random models, repairs and accepted losses. A child whose parent had lost the call, or had been lost itself, refused every cancellation. If it waited or looped for ever, only a modification that led it to an end event could stop it.
 
 **Cause.** Only its parent ends a child, and that knew nothing of it.
 
-**Still open.** A fix was built, and undone. It let any child from before a loss accept a cancellation, because its shard cannot tell which of them have lost their call.
-But then a child whose call was still open could be terminated too, and a batch could do that to many. The aimed schedule of `millrace verify` showed it at seed 16103, against the promise that only its call ends a child.
-That is worse than a child that needs a modification to stop. A safe fix must ask the parent's shard first, and has not been built.
+**Fix.** A first fix let any child from before a loss accept a cancellation. That also ended children whose calls were open, as the aimed schedule of `millrace verify` showed at seed 16103, and it was undone.
+Now the walk through the instances that follows a loss has each running child ask its parent's shard (`askAboutCall` in `internal/shard/loss_repair.go`). If the parent neither waits for that child nor is about to end it, the child is marked, and a marked child accepts a cancellation.
+Neither the question nor the answer moves an instance. A mark holds only until the shard hears of the next loss, which may bring the call back, and then every child asks again.
+A child that starts only after the walk, from an envelope that was in flight throughout the recovery, does not ask.
 
-**Test.** `TestAChildWhoseCallIsLostCanBeCancelled` in `internal/shard/loss_repair_test.go` is expected to fail. `TestAChildWhoseCallHasOutlivedALossRefusesACancellation` has the case that the fix broke.
+**Test.** `TestAChildWhoseCallIsLostCanBeCancelled` in `internal/shard/loss_repair_test.go` fails without the fix. `TestAChildWhoseParentSaysThatItsCallIsOpenRefusesACancellation` and `TestAChildWhoseCallALaterLossBringsBackRefusesACancellation` fail if the parent's wait or the mark's age is ignored.
 
-**Cost.** None.
+**Cost.** One envelope for every running child after each loss, and one row for each orphan. `Throw` has a new field, which an older build would take for a thrown error, so all nodes must have this build before a loss is accepted.
 
-**Review.** The independent check of the promises found the harm of the fix.
+**Review.** The independent check of the promises found the harm of the first fix. The second has had none yet.
