@@ -10,6 +10,7 @@ Neither the question nor the answer moves an instance. A mark holds only until t
 A child that starts only after the walk, from an envelope that was in flight throughout the recovery, does not ask.
 
 **Test.** `TestAChildWhoseCallIsLostCanBeCancelled` in `internal/shard/loss_repair_test.go` fails without the fix. `TestAChildWhoseParentSaysThatItsCallIsOpenRefusesACancellation` and `TestAChildWhoseCallALaterLossBringsBackRefusesACancellation` fail if the parent's wait or the mark's age is ignored.
+With the second fix, the aimed schedule held at seed 16103.
 
 **Cost.** One envelope for every running child after each loss, and one row for each orphan. `Throw` has a new field, which an older build would take for a thrown error, so all nodes must have this build before a loss is accepted.
 
