@@ -6,19 +6,15 @@ Within seconds nothing moved any more: 833 instances of the first process and 18
 **Cause.** An instance is throttled while its shard has 128 thrown signals of that name on their way, and its process's starts are refused meanwhile. A thrown signal stays on its way until its starts are admitted.
 So if the signal starts the throttled process, directly or through others, each waits for the other.
 
-**Fix.** The same standstill is what bounds a circle that branches (P10), so only a throw that adds nothing is spared. If a thrown signal starts just one instance, that may throw the same name once in its first step, which takes the first signal's place in the outbox (`freeThrow` in `internal/shard/signal_throw.go`).
-A signal from another shard has no such place to pass on, so its starts wait while the name's shard has 256 on their way. Its deliveries do not wait.
-On three nodes, the 2,000 circles now end, and their request is acknowledged after 4 s. Circles that branch, by two throws or by two processes, stood still at 226 and 460 instances of a process, and other timers were at most 10 ms late.
-
-**Still open.** A burst still stands still if its circle waits before it throws, goes through several names, or has a signal that starts several processes. The first two were seen in the simulation with the fix in place.
-The rule does not carry over to them, because the first signal has left the outbox by then, or is in another name's. A loop elsewhere could then fill that outbox without bound. No rule for these circles was built.
+**Still open.** The same standstill is what bounds a circle that branches, whose instances would otherwise multiply for ever. Admitting these starts would give up that bound (P10), and a higher limit would only need a larger burst.
+A fix must admit the starts of a circle that does not grow, and still refuse those of one that does.
+One such fix was built, and undone. If a thrown signal started just one instance, that could throw the same name once in its first step without being throttled. On three nodes, the 2,000 circles then ended, and their request was acknowledged after 4 s.
+But it mended only that shape: circles that wait before they throw, or go through several names, still stood still in the simulation, and a signal that starts several processes was not covered.
+And it no longer slowed circles of that shape that never end. A burst of 2,000 ran 14,000 instances a second, whose journals use up the disk, while other throwers of the name on its shard stayed throttled. That is worse than the standstill.
 An operator can delete the process's definition. All instances then ended within 5 s, but the waiting signals start nothing. Cancelling the instances was not enough, because those signals started new ones.
 
-**Test.** `TestABurstOfSignalsThatStartTheirOwnThrowerComesToAnEnd` in `internal/testing/sim` fails without the fix, and `TestABurstOfCirclesThatWaitBeforeTheyThrowComesToAnEnd` is expected to fail.
-`TestFreeThrowsDoNotFillAnOutbox` in `internal/shard` fails if a second throw or a second instance is spared, or without the bound of 256.
+**Test.** `TestABurstOfSignalsThatStartTheirOwnThrowerComesToAnEnd` in `internal/testing/sim` is expected to fail.
 
-**Cost.** Throttling no longer slows such circles if they never end. Only their process's share of the shard does, so their ended instances use up disk faster, and other throwers of that name on the name's shard stay throttled meanwhile.
-On three nodes, a burst of 2,000 endless circles ran 14,000 instances a second, where 50 had run about 400 before. Memory levelled off at 0.5 GB, no other start was refused, and other timers were at most 20 ms late. A new version without the start event stopped them at once.
-A thrown signal with starts that comes from another shard counts up to 256 rows.
+**Cost.** None.
 
 **Review.** None yet.

@@ -23,8 +23,6 @@ type Cause struct {
 	Brief bool
 	// Repeat says that a signal has just been delivered to another wait of the same instance.
 	Repeat bool
-	// FreeThrow, if set, is the name of a signal that the step may throw once without being throttled.
-	FreeThrow string
 }
 
 // A Receipt lets a shard recognize a repeated request.

@@ -132,8 +132,6 @@ type Runner struct {
 	overdue bool
 	// throttled ends the step, and has the next one wait for throttleFor.
 	throttled bool
-	// freeThrow is Cause.FreeThrow until that has been used.
-	freeThrow string
 	// resuming is the ID of the token whose deferred paths the step is running, or zero.
 	resuming uint64
 	// unaskedBy is the wait whose end set the step off, if a timer may be behind that. Otherwise it is zero.
@@ -177,7 +175,6 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.postponedTimer = false
 	r.repeat = c.Repeat
 	r.throttled = false
-	r.freeThrow = c.FreeThrow
 	r.resuming = 0
 	r.mustTerminate = false
 	r.unaskedBy = 0

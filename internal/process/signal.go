@@ -128,7 +128,7 @@ func (r *Runner) mustWaitToThrow(a arrival) bool {
 	}
 	r.scope.reset(a.scope)
 	name, f := r.evaluateName("signal name", a.flow.Target.Trigger.Name)
-	return f == nil && name != r.freeThrow && r.host.MustThrottle(r.inst, name)
+	return f == nil && r.host.MustThrottle(r.inst, name)
 }
 
 // enterSignalThrow sends the event's own variables, and does not wait for them to arrive.
@@ -141,11 +141,7 @@ func (r *Runner) enterSignalThrow(t *token) *failure {
 	e := event{kind: signalThrown, name: name, variables: t.variables.document(), destination: nowhere}
 	r.emitAbout(t, &e)
 	r.host.Broadcast(r.inst, name, e.variables)
-	if name == r.freeThrow {
-		r.freeThrow = ""
-	} else {
-		r.throttled = r.throttled || r.host.MustThrottle(r.inst, name)
-	}
+	r.throttled = r.throttled || r.host.MustThrottle(r.inst, name)
 	r.complete(t)
 	return nil
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -109,39 +108,6 @@ func TestALoopThatThrowsSignalsIsThrottled(t *testing.T) {
 	c.now += second
 	c.commit(c.home(thrower), work(100, 0, 0))
 	require.Equal(t, 2*maxThrown, c.countEvents(thrower, "SIGNAL_THROWN"))
-}
-
-// No start is refused here, so only the shard's own rules keep the signals from multiplying.
-func TestFreeThrowsDoNotFillAnOutbox(t *testing.T) {
-	const relay = "start: startEvent; signal s2\ncry: endEvent; signal s2\nstart -> cry"
-	for name, models := range map[string][]string{
-		"an endless circle":         {relay},
-		"two throws in an instance": {"start: startEvent; signal s2\none: intermediateThrowEvent; signal s2\ncry: endEvent; signal s2\nstart -> one -> cry"},
-		"two instances of a signal": {relay, relay},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newDayLongCluster(t)
-			for n, model := range models {
-				c.deploy(fmt.Sprint("circle", n), model)
-			}
-			c.deploy("feeder", "shout: intermediateThrowEvent; signal s2\nstart -> shout -> shout")
-			feeder := c.must("f", "k3", start("feeder", "", nil))
-			named := c.owner(keys.SlotOf(testSalt, "s2"))
-			require.NotSame(t, named, c.home(feeder))
-			var most int
-			for range 6 {
-				c.now += second
-				for range 10 {
-					c.commit(c.home(feeder), work(100, 0, 0))
-				}
-				c.exchange()
-				thrown := slices.DeleteFunc(named.outbox(), func(m *record.Envelope) bool { return m.BroadcastRequest == nil || m.BroadcastRequest.Confirmed })
-				most = max(most, len(thrown))
-			}
-			require.GreaterOrEqual(t, most, maxThrown)
-			require.LessOrEqual(t, most, 2*maxThrown)
-		})
-	}
 }
 
 func TestSignalsAreAdmittedByTheSpeedThatDeliveriesGet(t *testing.T) {

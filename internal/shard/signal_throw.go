@@ -26,14 +26,9 @@ func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte
 	ph.outbox.send(m)
 }
 
-// thrownSignals returns the prefix of the outbox rows of the signals of a name that are on their way.
-func (s *state) thrownSignals(name string) rows.Key {
-	return rows.In(tableOutbox).Slot(keys.SlotOf(s.Salt, name)).Kind(outboxBroadcastRequest).Text(name)
-}
-
 // MustThrottle implements process.Host.
 func (ph *processHost) MustThrottle(inst *process.Instance, name string) bool {
-	thrown := ph.thrownSignals(name)
+	thrown := rows.In(tableOutbox).Slot(keys.SlotOf(ph.Salt, name)).Kind(outboxBroadcastRequest).Text(name)
 	var count, size int
 	hasRoom := true
 	ph.rows.Scan(thrown, thrown.End(), func(_, envelope []byte) bool {
@@ -49,36 +44,11 @@ func (ph *processHost) MustThrottle(inst *process.Instance, name string) bool {
 	return true
 }
 
-// freeThrow returns the process.Cause.FreeThrow of the instances that a signal starts.
-//
-// A throttled process's starts are refused, and a thrown signal is on its way until its starts are admitted. So a process that
-// throws its own start signal would wait for itself. But if a thrown signal starts only one instance, then one throw of
-// the same name merely takes its place in the outbox. A circle that branches needs a second throw, or a second instance, and is throttled there.
-func freeThrow(b *record.Broadcast) string {
-	if b.Repeatable && len(b.Started)+len(b.Unstarted) == 1 {
-		return b.Name
-	}
-	return ""
-}
-
-// hasRoomForCircle reports whether a thrown signal may have its starts. One from another shard has no place in this
-// outbox to pass on, so its free throw adds to it. The bound is above maxThrown, so that throttled throwers do not keep it out.
-func (sd *signalDirectory) hasRoomForCircle(a *record.BroadcastRequest) bool {
-	if a.Thrower == 0 || sd.Slots.Contains(keys.Slot(a.Thrower)) {
-		return true
-	}
-	thrown := sd.thrownSignals(a.Name)
-	return len(sd.rows.FirstKeys(thrown, thrown.End(), 2*maxThrown)) < 2*maxThrown
-}
-
 // onBroadcastRequest broadcasts a signal for another shard. The receipt has the signal's key, or zero if
 // its request id was used with other content. A thrown signal that is refused stays in its outbox.
 func (sd *signalDirectory) onBroadcastRequest(m *record.Envelope, cmd *record.Command) Result {
 	a := m.BroadcastRequest
 	if !a.Confirmed {
-		if len(cmd.GetDefinitions()) > 0 && !sd.hasRoomForCircle(a) {
-			return refuseSignal("too many signals named %q are starting their own throwers", a.Name)
-		}
 		result := sd.broadcast(m.Slot, a, cmd)
 		if result.Key == 0 && (result.Code == api.Code_RESOURCE_EXHAUSTED || result.Provisional && result.Barrier == 0) {
 			return result

@@ -92,7 +92,7 @@ func (sd *signalDirectory) runSignalStarts(key uint64, b *record.Broadcast) *rec
 	if len(b.Unstarted) == 0 {
 		return b
 	}
-	cause := process.Cause{Time: sd.meta.Now, RequestID: b.RequestId, FreeThrow: freeThrow(b)}
+	cause := process.Cause{Time: sd.meta.Now, RequestID: b.RequestId}
 	for len(b.Unstarted) > 0 && sd.mayStartMore() {
 		definition := b.Unstarted[0]
 		i := sd.instances.blank(sd.starts.anySlot(), sd.models.process(definition))
