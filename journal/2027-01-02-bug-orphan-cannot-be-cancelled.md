@@ -7,11 +7,14 @@
 **Fix.** A first fix let any child from before a loss accept a cancellation. That also ended children whose calls were open, as the aimed schedule of `millrace verify` showed at seed 16103, and it was undone.
 Now the walk through the instances that follows a loss has each running child ask its parent's shard (`askAboutCall` in `internal/shard/loss_repair.go`). If the parent neither waits for that child nor is about to end it, the child is marked, and a marked child accepts a cancellation.
 Neither the question nor the answer moves an instance. A mark holds only until the shard hears of the next loss, which may bring the call back, and then every child asks again.
-A child that starts only after the walk, from an envelope that was in flight throughout the recovery, does not ask.
+A child also asks as it starts if its call was made before the latest loss, since the walk may be over by then.
 
 **Test.** `TestAChildWhoseCallIsLostCanBeCancelled` in `internal/shard/loss_repair_test.go` fails without the fix. `TestAChildWhoseParentSaysThatItsCallIsOpenRefusesACancellation` and `TestAChildWhoseCallALaterLossBringsBackRefusesACancellation` fail if the parent's wait or the mark's age is ignored.
 With the second fix, the aimed schedule held at seed 16103.
 
-**Cost.** One envelope for every running child after each loss, and one row for each orphan. `Throw` has a new field, which an older build would take for a thrown error, so all nodes must have this build before a loss is accepted.
+**Cost.** One envelope for every running child after each loss, and one row for each orphan. `Call` has a new field. So has `Throw`, which an older build would take for a thrown error, so all nodes must have this build before a loss is accepted.
 
-**Review.** The independent check of the promises found the harm of the first fix. The second has had none yet.
+**Review.** The independent check of the promises found the harm of the first fix. The review of the second found no child with an open call that could be cancelled, and two orphans that could not. Both are mended, and their tests are in `internal/shard/loss_orphan_test.go`.
+One was started by a call that was in flight throughout the recovery. For the other, the answer to a late copy of an earlier loss's question replaced the current answer in the outbox, so each loss's questions and answers now have their own rows.
+That file also has a parent that is lost entirely, a mark that goes through a split, and 2,048 open calls of a parent that is running, suspended, migrated or split off. Modified and paused parents, erasure and backups were judged only from the code.
+Two narrow cases remain, also seen only in the code. A mark holds until the child's shard hears of a second loss, and a call that is made again with the same id and the same millisecond takes over a marked child. A cancellation then gives the parent an incident, as it would have if it had come a moment earlier.

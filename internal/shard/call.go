@@ -100,6 +100,7 @@ func (ct *callTable) open(inst *process.Instance, w *process.Wait) {
 	m := ct.callEnvelope(&record.Call{Caller: callerRecord(caller), BusinessId: inst.BusinessID, Variables: bytes.Clone(variables)})
 	m.Call.Caller.OpenedAt = w.OpenedAt
 	m.Call.AfterLoss = ct.latestLoss() != 0
+	m.Call.LatestLoss = ct.latestLoss()
 	m.Binding = bindingOf(inst, record.Binding_PROCESS, w.Name, binding)
 	if ct.meta.BarrierPaths&record.ByCall != 0 {
 		ct.barriers.attach(ct.instances.cache.get(inst.Key), m)
@@ -149,6 +150,7 @@ func (ct *callTable) onCall(slot uint32, call *record.Call, bound bool, definiti
 	case row == nil:
 		child = ct.startChild(slot, call, definitions)
 		ct.rows.Insert(key, callRow(child, call.Caller))
+		ct.askIfCalledBeforeLoss(child, call)
 	case call.Cancelled:
 		child = rows.Number(row)
 		if i := ct.instances.activeAndCaughtUp(child); i != nil {

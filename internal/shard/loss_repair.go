@@ -362,6 +362,16 @@ func (ct *callTable) askAboutCall(child *instance) {
 	}})
 }
 
+// askIfCalledBeforeLoss has a new child, which may be zero, ask about a call that was on its way during a loss. The walk may have passed it.
+func (ct *callTable) askIfCalledBeforeLoss(child uint64, call *record.Call) {
+	if child == 0 || call.LatestLoss >= ct.latestLoss() {
+		return
+	}
+	if i := ct.instances.get(child); isRunningChild(i.Instance) {
+		ct.askAboutCall(i)
+	}
+}
+
 // onQuestionAboutCall tells a child if its parent neither waits for it nor is about to end it. It does not move the parent.
 func (ct *callTable) onQuestionAboutCall(t *record.Throw) {
 	if parent := ct.instances.activeAndCaughtUp(t.To.Instance); parent != nil {

@@ -84,6 +84,8 @@ func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
 		return key.Kind('c').Number(m.Call.Caller.Instance).Number(m.Call.Caller.Wait)
 	case m.Child != nil:
 		return key.Kind('h').Number(m.Child.Caller.Instance).Number(m.Child.Caller.Wait)
+	case m.Throw.GetAboutCall(): // The answer to a late question must not replace that to a question after a later loss.
+		return key.Kind('l').Number(m.Throw.Thrower).Number(m.Throw.From).Number(m.Throw.AfterLoss)
 	case m.Throw != nil:
 		return key.Kind('t').Number(m.Throw.Thrower).Number(m.Throw.Wait).Number(m.Throw.From)
 	case m.BroadcastRequest.GetConfirmed():

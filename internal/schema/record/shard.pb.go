@@ -1982,7 +1982,9 @@ type Call struct {
 	// With cancelled: the child has ended by itself, and the parent's barrier waits for the envelopes that it has left.
 	Ended bool `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
 	// A loss has been accepted, so the parent is to be told if no result is going to come. Without a binding, that is all it asks.
-	AfterLoss     bool `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
+	AfterLoss bool `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
+	// The latest loss that the parent's shard knew of when it made the call.
+	LatestLoss    uint64 `protobuf:"varint,87,opt,name=latest_loss,json=latestLoss,proto3" json:"latest_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2071,6 +2073,13 @@ func (x *Call) GetAfterLoss() bool {
 		return x.AfterLoss
 	}
 	return false
+}
+
+func (x *Call) GetLatestLoss() uint64 {
+	if x != nil {
+		return x.LatestLoss
+	}
+	return 0
 }
 
 // ChildUpdate tells a parent how its call stands.
@@ -7003,7 +7012,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\ftop_instance\x18\x06 \x01(\x06R\vtopInstance\x12\x19\n" +
 	"\btop_wait\x18\a \x01(\x04R\atopWait\x122\n" +
 	"\x15has_indirect_deadline\x18\b \x01(\bR\x13hasIndirectDeadline\x12\x1b\n" +
-	"\topened_at\x18\x0f \x01(\x03R\bopenedAt\"\x94\x02\n" +
+	"\topened_at\x18\x0f \x01(\x03R\bopenedAt\"\xb5\x02\n" +
 	"\x04Call\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x01(\bR\tcancelled\x12\x1f\n" +
@@ -7014,7 +7023,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rtop_cancelled\x18\a \x01(\bR\ftopCancelled\x12\x14\n" +
 	"\x05ended\x18\b \x01(\bR\x05ended\x12\x1d\n" +
 	"\n" +
-	"after_loss\x18V \x01(\bR\tafterLossJ\x04\b\x05\x10\x06\"\xcf\x01\n" +
+	"after_loss\x18V \x01(\bR\tafterLoss\x12\x1f\n" +
+	"\vlatest_loss\x18W \x01(\x04R\n" +
+	"latestLossJ\x04\b\x05\x10\x06\"\xcf\x01\n" +
 	"\vChildUpdate\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1c\n" +

@@ -1846,6 +1846,13 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestLoss != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestLoss))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.AfterLoss {
 		i--
 		if m.AfterLoss {
@@ -6846,6 +6853,9 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if m.AfterLoss {
 		n += 3
+	}
+	if m.LatestLoss != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestLoss))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13261,6 +13271,25 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AfterLoss = bool(v != 0)
+		case 87:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestLoss", wireType)
+			}
+			m.LatestLoss = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestLoss |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
