@@ -14,7 +14,7 @@ With the second fix, the aimed schedule held at seed 16103.
 
 **Cost.** One envelope for every running child after each loss, and one row for each orphan. `Call` has a new field. So has `Throw`, which an older build would take for a thrown error, so all nodes must have this build before a loss is accepted.
 
-**Review.** The independent check of the promises found the harm of the first fix. The review of the second found no child with an open call that could be cancelled, and two orphans that could not. Both are mended, and their tests are in `internal/shard/loss_orphan_test.go`.
+**Review.** The independent check of the promises found the harm of the first fix. In the review of the second, tests found no child with an open call that could be cancelled, and two orphans that could not. Both are mended, and their tests are in `internal/shard/loss_orphan_test.go`.
 One was started by a call that was in flight throughout the recovery. For the other, the answer to a late copy of an earlier loss's question replaced the current answer in the outbox, so each loss's questions and answers now have their own rows.
 That file also has a parent that is lost entirely, a mark that goes through a split, and 2,048 open calls of a parent that is running, suspended, migrated or split off. Modified and paused parents, erasure and backups were judged only from the code.
-Two narrow cases remain, also seen only in the code. A mark holds until the child's shard hears of a second loss, and a call that is made again with the same id and the same millisecond takes over a marked child. A cancellation then gives the parent an incident, as it would have if it had come a moment earlier.
+In two narrow cases, also seen only in the code, a marked child has an open call. A mark holds until the child's shard hears of a second loss, and a call that is made again with the same id and the same millisecond takes over a marked child. A cancellation then gives the parent an incident, as it would have if it had come a moment earlier.
