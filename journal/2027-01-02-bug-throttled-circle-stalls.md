@@ -7,7 +7,10 @@ Within seconds nothing moved any more: 833 instances of the first process and 18
 So if the signal starts the throttled process, directly or through others, each waits for the other.
 
 **Still open.** The same standstill is what bounds a circle that branches, whose instances would otherwise multiply for ever. Admitting these starts would give up that bound (P10), and a higher limit would only need a larger burst.
-A fix must admit the starts of a circle that does not grow, and still refuse those of one that does. That was not built.
+A fix must admit the starts of a circle that does not grow, and still refuse those of one that does.
+One such fix was built, and undone. If a thrown signal started just one instance, that could throw the same name once in its first step without being throttled. On three nodes, the 2,000 circles then ended, and their request was acknowledged after 4 s.
+But it mended only that shape: circles that wait before they throw, or go through several names, still stood still in the simulation, and a signal that starts several processes was not covered.
+And it no longer slowed circles of that shape that never end. A burst of 2,000 ran 14,000 instances a second, whose journals use up the disk, while other throwers of the name on its shard stayed throttled. That is worse than the standstill.
 An operator can delete the process's definition. All instances then ended within 5 s, but the waiting signals start nothing. Cancelling the instances was not enough, because those signals started new ones.
 
 **Test.** `TestABurstOfSignalsThatStartTheirOwnThrowerComesToAnEnd` in `internal/testing/sim` is expected to fail.

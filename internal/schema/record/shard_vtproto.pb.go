@@ -1846,6 +1846,13 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestLoss != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestLoss))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.AfterLoss {
 		i--
 		if m.AfterLoss {
@@ -2037,6 +2044,18 @@ func (m *Throw) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AboutCall {
+		i--
+		if m.AboutCall {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Orphan != 0 {
 		i -= 8
@@ -6835,6 +6854,9 @@ func (m *Call) SizeVT() (n int) {
 	if m.AfterLoss {
 		n += 3
 	}
+	if m.LatestLoss != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestLoss))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6912,6 +6934,9 @@ func (m *Throw) SizeVT() (n int) {
 	}
 	if m.Orphan != 0 {
 		n += 10
+	}
+	if m.AboutCall {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13246,6 +13271,25 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AfterLoss = bool(v != 0)
+		case 87:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestLoss", wireType)
+			}
+			m.LatestLoss = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestLoss |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13742,6 +13786,26 @@ func (m *Throw) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Orphan = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 88:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AboutCall", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AboutCall = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
