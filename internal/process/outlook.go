@@ -84,7 +84,13 @@ func (inst *Instance) HeadsFor(goals bpmn.Goals) bool {
 	if inst.paused() && inst.Awaits(ConditionWait) && inst.Model.Leads&goals != 0 {
 		return true // The check of a condition may have been deferred.
 	}
-	return inst.paused() && inst.outlook.possible.goals()&goals != 0 && inst.mayTakeFromInbox()
+	return inst.mayDrainInboxByItself() && inst.outlook.possible.goals()&goals != 0 && inst.mayTakeFromInbox()
+}
+
+// mayDrainInboxByItself reports whether an open wait may get a message from the inbox without further input. In an
+// overfull instance, any path that is under way may make the room that such a message needs.
+func (inst *Instance) mayDrainInboxByItself() bool {
+	return inst.paused() || inst.overfull() && (inst.Awaits(DecisionWait) || inst.Awaits(ParentWait))
 }
 
 // maxInboxNamesSearched bounds what mayTakeFromInbox looks at.

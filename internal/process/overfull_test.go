@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -81,4 +82,39 @@ func TestAnOverfullInstanceCatchesAgainOnceItHasRoom(t *testing.T) {
 	events = h.must(end(h.waitAt("news"), nil))
 	require.Equal(t, 1, count(events, "SIGNAL_RECEIVED"))
 	require.Zero(t, count(events, "PATH_DEFERRED"))
+}
+
+// The path of the message go opens no wait itself. But it makes room for the path of a message in the inbox, which does.
+func TestAnOverfullInstanceHeadsForTheWaitsOfTheMessagesInItsInbox(t *testing.T) {
+	h, _ := started(t, `
+call: serviceTask; job call
+note: boundaryEvent; on call; message note k; non-interrupting
+reply: receiveTask; message reply k
+flood: subProcess
+  work: serviceTask; job work
+  news: boundaryEvent; on work; signal news; non-interrupting
+  read: serviceTask; job read
+  go: receiveTask; message go k
+  decide: `+decideDepot+`
+  stop: endEvent; terminate
+  inner-start -> work
+  inner-start -> go -> decide -> stop
+  news -> read
+start -> call
+start -> flood
+note -> reply`, "")
+	news := h.waitAt("news")
+	for !h.live.overfull() {
+		h.quickly(end(news, nil))
+	}
+	h.quickly(send("note", ""))
+	require.False(t, h.live.HeadsFor(bpmn.ToMessage), "only an input can make room")
+	require.False(t, h.waitAt("go").Returns())
+	h.quickly(send("go", ""))
+	require.True(t, h.live.HeadsFor(bpmn.ToMessage), "the reply must wait for the decision")
+	require.True(t, h.answerOne())
+	require.True(t, h.live.HeadsFor(bpmn.ToMessage), "the reply must wait for the end of the pause")
+	h.hurry(func() {})
+	h.waitAt("reply")
+	require.False(t, h.live.HeadsFor(bpmn.ToMessage))
 }

@@ -1,0 +1,15 @@
+# A request to an overfull instance was acknowledged before a wait that it led to
+
+**How it showed.** In random models with a lowered limit on the load, a step opened a message wait although the model said that its input leads to none. That run was not kept.
+Reading the code gave a case with the real limits that has the same symptom.
+
+**Cause.** Beyond 55,000 active elements and waits, a message for a non-interrupting event stays in the inbox. Any path that makes room lets it begin its own path, which may open a wait.
+That is harmless within one step, because the reply waits for each wait that the step has opened, and across a pause, for which `Instance.HeadsFor` looks at the inbox.
+It did not look there while the path waited for a decision, or for a throw to return from the parent. The request was then acknowledged early, and a message that was published
+next without a time to live could have missed the wait.
+
+**Fix.** `HeadsFor` also looks at the inbox of an overfull instance that has such a wait.
+
+**Test.** `TestAnOverfullInstanceHeadsForTheWaitsOfTheMessagesInItsInbox` in `internal/process/overfull_test.go` uses the real limits, and fails without the fix. It tests the prediction, not a lost publication.
+
+**Cost.** While an overfull instance has such a message in its inbox, a request to it waits for all its pending decisions and throws.
