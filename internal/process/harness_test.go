@@ -426,6 +426,9 @@ func (h *harness) checkTree(t *token) {
 			check(inst.Model.Flows[flow].Target.Kind == bpmn.ParallelGateway, "has only tokens at gateways, and an inclusive one stays shut")
 		}
 	}
+	if t.element.Kind == bpmn.TerminateEnd && (t.finished || t.termination.awaited > 0) {
+		check(t.parent.interrupted, "has emptied a scope in which an event subprocess can still start")
+	}
 	check(!t.termination.begun || len(t.joined) == 0, "is terminating and has tokens at a join")
 	if t.listens() && !t.termination.begun && !t.holdsPaths() && !isDoomed && inst.State == api.State_ACTIVE {
 		for _, catch := range t.element.Catches {

@@ -610,6 +610,41 @@ start -> trip`))
 	}
 }
 
+// At a turn of a loop, a step first looks for a message that the loop has kept from its wait.
+func TestALookForAnOverdueMessageDoesNotUseUpEveryStep(t *testing.T) {
+	r := NewRunner(quietHost{})
+	c := Cause{Time: epoch}
+	inst := New(testKey, sketch(t, `
+spin: task
+c: receiveTask; message c k
+d: receiveTask; message d k
+trip: subProcess
+  travel: serviceTask; job travel
+  inner-start -> travel
+stop: boundaryEvent; on trip; message b k
+start -> spin -> spin
+start -> c -> end
+start -> d
+start -> trip`))
+	must := func(in input) {
+		_, _, refusal := in(r, inst, c)
+		require.Nil(t, refusal)
+	}
+	r.Start(inst, testDefinition, c, &api.Start{})
+	must(suspend(false))
+	must(send("c", ""))
+	must(send("b", ""))
+	for i := range stepWork {
+		must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: testKey, Variables: fmt.Appendf(nil, `{"a":%d}`, i%2)}))
+	}
+	must(suspend(true))
+	for range 4 * maxWaitedSteps {
+		c.Time += 1000
+		r.FireTimer(inst, c, inst.pause.ID)
+	}
+	require.Nil(t, inst.newestTokenAt("c"), "the first result has not had its turn")
+}
+
 // watchedProcess starts an event subprocess for each b, until a ends the process.
 const watchedProcess = `
 a: receiveTask; message a k
@@ -657,7 +692,8 @@ func TestNoEventSubprocessOutlivesATerminateEndEventWithAnIncident(t *testing.T)
 	h.must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: testKey, Variables: []byte(`{"kind":"audit"}`)}))
 	h.must(request((*Runner).ResolveIncident, &api.ResolveIncident{IncidentKey: incident}))
 	h.must(end(h.waitAt("stop"), nil))
-	knownissue.Expect(t, "subprocess-outlives-terminate", func(t testing.TB) { require.Equal(t, api.State_COMPLETED, h.live.State) })
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+	h.checkHistory()
 }
 
 // Terminating so many elements uses up the step, so the instance pauses before it completes.

@@ -64,7 +64,7 @@ func (inst *Instance) applyIncident(t *token, e *event, now int64) {
 	inst.hadIncident = true
 	leaving := e.number != 0
 	if leaving {
-		inst.finish(t)
+		inst.holdUpLeaving(t)
 	}
 	inst.setIncident(t, &incident{e.key, now, leaving, failure{e.name, e.text}})
 	inst.takeKeys(t, e)

@@ -142,10 +142,10 @@ func (inst *Instance) applyListenerJob(t *token, e *event, now int64) bool {
 		t.listeners = listenerProgress{stage: at}
 	}
 	if at.isLeaving() {
-		inst.finish(t)
+		inst.holdUpLeaving(t)
 		inst.put(t, toHeld, nil) // The result has been written by now.
 	}
-	if at == endingProcess || at == ending && t.element.Kind == bpmn.TerminateEnd {
+	if at == endingProcess {
 		inst.interrupt(t.parent)
 	}
 	t.job = job{key: e.key, kind: e.name, retries: e.retries, created: inst.Version}

@@ -25,7 +25,7 @@ func (r *Runner) Modify(inst *Instance, c Cause, req *api.Modify) ([]byte, *Refu
 		if refusal := r.inst.requireReplaceable(req); refusal != nil {
 			return nil, refusal
 		}
-		placed, refusal := r.placeAll(req.Activate)
+		placed, refusal := r.placeAll(req.Activate, r.inst.terminateEndsAmong(toTerminate))
 		if refusal != nil {
 			return nil, refusal
 		}
@@ -45,7 +45,7 @@ func (r *Runner) startBefore(inst *Instance, definitionKey uint64, c Cause, req 
 		if refusal := r.subscribe(root, root.element.Catches); refusal != nil {
 			return nil, refusal
 		}
-		return r.placeAll(activations)
+		return r.placeAll(activations, nil)
 	})
 }
 
@@ -147,12 +147,13 @@ func (r *Runner) subscribe(t *token, catches []*bpmn.Element) *Refusal {
 	return nil
 }
 
-func (r *Runner) placeAll(activations []*api.Activation) (placed []uint64, refusal *Refusal) {
+// placeAll places each activation. withdrawn has the terminate end events that the same modification terminates.
+func (r *Runner) placeAll(activations []*api.Activation, withdrawn map[*token]bool) (placed []uint64, refusal *Refusal) {
 	for _, a := range activations {
 		if r.work > maxChangeWork {
 			return nil, tooManyActivations()
 		}
-		refusal = r.place(a)
+		refusal = r.place(a, withdrawn)
 		if refusal != nil {
 			refusal.Detail = fmt.Sprintf("%q cannot be activated: %s", a.ElementId, refusal.Detail)
 			return nil, refusal
@@ -163,7 +164,7 @@ func (r *Runner) placeAll(activations []*api.Activation) (placed []uint64, refus
 }
 
 // place makes the token for an activation, and the scopes around it that are missing.
-func (r *Runner) place(a *api.Activation) *Refusal {
+func (r *Runner) place(a *api.Activation, withdrawn map[*token]bool) *Refusal {
 	element := r.inst.Model.Element(a.ElementId)
 	if refusal := mayActivate(element, a.Variables, r.inst.Model); refusal != nil {
 		return refusal
@@ -192,7 +193,7 @@ func (r *Runner) place(a *api.Activation) *Refusal {
 			return refuse(api.Code_INVALID_STATE, "%q around it has not been entered yet: try again when the instance has caught up", t.element.ID)
 		case t.postponedAt != 0:
 			return refuse(api.Code_INVALID_STATE, "%q around it is completing: give an ancestor further out, to get a new scope", t.element.ID)
-		case r.inst.isEndingUnheard(t):
+		case r.inst.isEndingUnheard(t, withdrawn):
 			return refuse(api.Code_INVALID_STATE, "%q around it is ending, and its event subprocesses have stopped listening: let it end, and start anew", t.element.ID)
 		case r.inst.admit(1) != nil:
 			return refuse(api.Code_INVALID_STATE, "the instance has %d active elements and waits: terminate some first", maxLoad)
@@ -208,13 +209,25 @@ func (r *Runner) place(a *api.Activation) *Refusal {
 }
 
 // isEndingUnheard reports whether a scope's event subprocesses have stopped listening because the scope is about
-// to complete: its end listeners have begun, a terminate end event waits for listeners, or the process has nothing left.
-func (inst *Instance) isEndingUnheard(scope *token) bool {
+// to complete: its end listeners have begun, a terminate end event is held up, or the process has nothing left.
+// An end event that is withdrawn does not count, because the scope listens again once that is terminated.
+func (inst *Instance) isEndingUnheard(scope *token, withdrawn map[*token]bool) bool {
 	isStart := func(e *bpmn.Element) bool { return e.Kind == bpmn.StartEvent }
 	if !scope.interrupted || !slices.ContainsFunc(scope.element.Catches, isStart) && !slices.ContainsFunc(scope.element.Handlers, isStart) {
 		return false
 	}
-	return scope.parent == nil && scope.children == 0 || inst.hasChild(scope, (*token).isEndingScope)
+	return scope.parent == nil && scope.children == 0 || inst.hasChild(scope, func(t *token) bool { return t.isEndingScope() && !withdrawn[t] })
+}
+
+// terminateEndsAmong returns those of some tokens that are at a terminate end event, unless the process's end listeners have begun there.
+func (inst *Instance) terminateEndsAmong(ids []uint64) map[*token]bool {
+	ends := map[*token]bool{}
+	for _, id := range ids {
+		if t := inst.token(id); t.element.Kind == bpmn.TerminateEnd && t.listeners.stage != endingProcess {
+			ends[t] = true
+		}
+	}
+	return ends
 }
 
 func mayActivate(e *bpmn.Element, variables []*api.ScopedVariables, model *bpmn.Process) *Refusal {

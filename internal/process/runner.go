@@ -134,6 +134,8 @@ type Runner struct {
 	throttled bool
 	// resuming is the ID of the token whose deferred paths the step is running, or zero.
 	resuming uint64
+	// wentOnAt is the version of the event by which the step has gone on from a pause, or zero.
+	wentOnAt uint64
 	// unaskedBy is the wait whose end set the step off, if a timer may be behind that. Otherwise it is zero.
 	unaskedBy uint64
 	// askedClosings counts the waits that a request has closed before its step went on with earlier work.
@@ -177,6 +179,7 @@ func (r *Runner) begin(inst *Instance, c *Cause) {
 	r.throttled = false
 	r.resuming = 0
 	r.mustTerminate = false
+	r.wentOnAt = 0
 	r.unaskedBy = 0
 	r.askedClosings = 0
 	r.servedFromInbox = nil
@@ -269,7 +272,7 @@ func (r *Runner) run() {
 			r.returnFromBoundaries()
 		case len(r.conditions.changes) > 0:
 			r.findAffectedConditions()
-		case r.work >= stepWork || r.earlierWork >= maxEarlierWork || r.brief || r.throttled || inst.Suspended():
+		case r.isOutOfBudget(maxEarlierWork) || r.brief || r.throttled || inst.Suspended():
 			r.stopResuming()
 			r.deferConditions()
 			r.timeOutIndirectly(false)
@@ -311,6 +314,12 @@ func (r *Runner) run() {
 	case inst.earlyFrom != 0 && !inst.awaitsCatalog():
 		r.emitAbout(&inst.root, &event{kind: executionCaughtUp})
 	}
+}
+
+// isOutOfBudget never stops a step that has gone on from a pause and has changed nothing yet. Its search for the
+// next piece of work can use up the budget, and the next step would begin with the same search.
+func (r *Runner) isOutOfBudget(maxEarlierWork int) bool {
+	return (r.work >= stepWork || r.earlierWork >= maxEarlierWork) && r.inst.Version > r.wentOnAt
 }
 
 func (r *Runner) hasWork() bool {

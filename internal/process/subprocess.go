@@ -81,6 +81,15 @@ func (r *Runner) enterTerminateEnd(t *token) {
 	r.complete(t)
 }
 
+// holdUpLeaving is finish for a token that a listener or an incident keeps from leaving its element. A terminate end
+// event has emptied its scope by then, and does not do so again, so no event subprocess may start there any more.
+func (inst *Instance) holdUpLeaving(t *token) {
+	inst.finish(t)
+	if t.element.Kind == bpmn.TerminateEnd {
+		inst.interrupt(t.parent)
+	}
+}
+
 func (r *Runner) discardFlows(scope *token) {
 	r.work += len(r.inst.arrivals)
 	if len(scope.joined) > 0 || slices.ContainsFunc(r.inst.arrivals, func(a arrival) bool { return a.scope.within(scope) }) {

@@ -123,6 +123,7 @@ func (r *Runner) FireTimer(inst *Instance, c Cause, waitID uint64) []byte {
 	switch {
 	case w.element.Kind == bpmn.Root:
 		r.emitAbout(w.token, &event{kind: executionResumed})
+		r.wentOnAt = inst.Version
 	case w.isBackOff():
 		r.retryJob(w.token)
 	case w.element.NonInterrupting && w.Name != "":
