@@ -16,13 +16,17 @@ If the instance pauses before it completes, a modification activates nothing in 
 So do `TestNoEventSubprocessOutlivesATerminateEndEventWithAnIncident` and the tests in `internal/process/terminate_end_test.go`, which combine each listener's incident
 with a resolution that fails, a suspension, a migration and a modification. The harness checks the rule after each step of every test.
 
-**Cost.** A modification gets 409 if it would activate an element in a scope whose event subprocesses have stopped in these ways, or in a process that has nothing left after an interrupting one.
+**Cost.** A modification gets 409 if it would activate an element in a scope whose event subprocesses have stopped in these ways, or in a process that has nothing left and no longer waits for one of them.
 One that moves the token away from the terminate end event is accepted, unless the process's `end` listeners have begun, and the event subprocesses listen again.
 A journal in which an event subprocess did start that late can no longer be replayed.
 
 **Review.** A reviewer who did not write the fix saw the three tests fail without it, and kept its first version. The reviewer found the case of the incident, and that a token
 could no longer be moved away from the `end` listener. Both were fixed afterwards. Of 399 random models that ran with and without the fix, one differed, in which an event subprocess had started after the end event.
 More than 800 others, with listeners and incidents on terminate end events, modifications and migrations, showed no panic and no fold that differed from the live state.
+
+A second reviewer saw the tests of those two fixes fail without them, and ran random models that were aimed at held-up end events, with the real budget of a step and with one of a single unit. These showed two more ways to a scope that did not listen.
+A modification that moved a token to a terminate end event left the scope so during that event's `start` listener. And a modification could revive a process with nothing left, whose waits a postponed interruption had closed before it lapsed.
+The scope now listens in the first case, and the second gets 409. The last two tests in `terminate_end_test.go` fail without these changes, which nobody else has reviewed.
 
 An earlier random run had panicked in `postponeInterruption`. The test helper `end` had delivered a signal to a decision's wait. The engine cannot do that, because its only call of `Runner.Signal` is
 for a `SignalWait`. The seeds pass once the helper evaluates the decision.

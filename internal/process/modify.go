@@ -212,6 +212,10 @@ func (r *Runner) place(a *api.Activation, withdrawn map[*token]bool) *Refusal {
 // to complete: its end listeners have begun, a terminate end event is held up, or the process has nothing left.
 // An end event that is withdrawn does not count, because the scope listens again once that is terminated.
 func (inst *Instance) isEndingUnheard(scope *token, withdrawn map[*token]bool) bool {
+	isClosed := func(e *bpmn.Element) bool { return scope.waitOf(e) == 0 }
+	if scope.parent == nil && scope.children == 0 && inst.paused() && slices.ContainsFunc(scope.element.Catches, isClosed) {
+		return true // A postponed interruption may have closed the waits, and then found nothing left to interrupt.
+	}
 	isStart := func(e *bpmn.Element) bool { return e.Kind == bpmn.StartEvent }
 	if !scope.interrupted || !slices.ContainsFunc(scope.element.Catches, isStart) && !slices.ContainsFunc(scope.element.Handlers, isStart) {
 		return false
@@ -389,9 +393,9 @@ func (inst *Instance) staysInterrupted(scope *token) bool {
 	})
 }
 
-// isEndingScope reports whether t is about to complete its scope.
+// isEndingScope reports whether t is about to complete its scope. A terminate end event is, once it has emptied the scope.
 func (t *token) isEndingScope() bool {
-	return t.listeners.stage == endingProcess || t.element.Kind == bpmn.TerminateEnd
+	return t.listeners.stage == endingProcess || t.element.Kind == bpmn.TerminateEnd && (t.finished || t.termination.awaited > 0)
 }
 
 // hasTakenOver reports whether t is an interrupting event subprocess.

@@ -106,3 +106,47 @@ func TestAScopeListensAgainWhenATokenIsMovedAwayFromATerminateEndEvent(t *testin
 		})
 	}
 }
+
+func TestAScopeListensDuringTheStartListenerOfATerminateEndEventThatATokenIsMovedTo(t *testing.T) {
+	h, _ := started(t, fmt.Sprintf(watchedProcess, "; listen start audit; listen end audit"), `{}`)
+	h.must(send("a", ""))
+	h.must(end(h.waitAt("stop"), nil))
+	h.must(request((*Runner).Modify, &api.Modify{Activate: []*api.Activation{{ElementId: "stop"}}, Terminate: []*api.Termination{{ElementId: "stop"}}}))
+	require.Equal(t, 1, count(h.must(send("b", "")), "JOB_CREATED"))
+	require.Zero(t, h.completeListeners())
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+	h.checkHistory()
+}
+
+// The message b closes its wait as it is postponed, and lapses because a has left nothing to interrupt. The writes behind it put off the completion.
+func TestAModificationDoesNotReviveAProcessWhoseInterruptionHasLapsed(t *testing.T) {
+	r := NewRunner(quietHost{})
+	c := Cause{Time: epoch}
+	inst := New(testKey, sketch(t, `
+a: receiveTask; message a k
+abort: eventSubProcess
+  on: startEvent; message b k
+  note: serviceTask; job note
+  on -> note
+start -> a -> end`))
+	must := func(in input) {
+		_, _, refusal := in(r, inst, c)
+		require.Nil(t, refusal)
+	}
+	r.Start(inst, testDefinition, c, &api.Start{})
+	must(suspend(false))
+	must(send("a", ""))
+	must(send("b", ""))
+	for i := range stepWork / elementWork {
+		must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: testKey, Variables: fmt.Appendf(nil, `{"a":%d}`, i)}))
+	}
+	must(suspend(true))
+	for len(inst.backlog.interruptions) > 0 {
+		r.FireTimer(inst, c, inst.pause.ID)
+	}
+	require.Equal(t, api.State_ACTIVE, inst.State)
+	require.False(t, inst.Awaits(MessageWait))
+	_, refusal := r.Modify(inst, c, &api.Modify{Activate: []*api.Activation{{ElementId: "a"}}})
+	require.NotNil(t, refusal, "the process would go on, and b could not interrupt it")
+	require.Equal(t, api.Code_INVALID_STATE, refusal.Code)
+}
