@@ -10,6 +10,7 @@ So did the requests to an instance that got them faster than its decisions were 
 **Still open.** That mark covers all the results before it. If each request's path has a decision and also a child's result or a buffered message, and the requests outrun the decisions, a round can grow for as long as the load lasts.
 
 Beside a loop that can reach no wait, a request is held too if the inbox has messages of more than 16 names, and an open wait may lead to another. The [search for a message that can be taken](2027-01-02-bug-inbox-beside-endless-loop.md) stops at that number.
+It is also held if a message in the inbox [waits for room](2027-01-02-bug-room-for-inbox-unforeseen.md), which any turn of the loop may make.
 
 A loop of throws that has an exit is [waited for too](2027-01-02-bug-thrown-signal-chain.md), and so are very many throws that do end. Their requests are unknown for as long as that work lasts.
 

@@ -8,8 +8,12 @@ That is harmless within one step, because the reply waits for each wait that the
 It did not look there while the path waited for a decision, or for a throw to return from the parent. The request was then acknowledged early, and a message that was published
 next without a time to live could have missed the wait.
 
-**Fix.** `HeadsFor` also looks at the inbox of an overfull instance that has such a wait.
+**Fix.** `HeadsFor` also looks at the inbox of an overfull instance that has such a wait. A call's end can make room too, so calls are followed once a process with a call has a non-interrupting message event that leads to a wait.
 
-**Test.** `TestAnOverfullInstanceHeadsForTheWaitsOfTheMessagesInItsInbox` in `internal/process/overfull_test.go` uses the real limits, and fails without the fix. It tests the prediction, not a lost publication.
+**Test.** `TestAnOverfullInstanceHeadsForTheWaitsOfTheMessagesInItsInbox` in `internal/process/overfull_test.go` uses the real limits, and fails without the fix.
+So does `TestAModelListensAfterACallWhoseEndCanMakeRoomForAMessageInTheInbox` beside it. They test the prediction, not a lost publication.
 
-**Cost.** While an overfull instance has such a message in its inbox, a request to it waits for all its pending decisions and throws.
+**Cost.** While an overfull instance has such a message in its inbox, a request to it waits for all its pending decisions and throws. Beside an endless loop of decisions it [stays unknown](2027-01-02-bug-endless-work-holds-reply.md), as it did beside one of scripts.
+Deploying such a process makes the cluster [follow all calls](../docs/guarantees.md), however small its instances are. A request that reaches a call then waits for the child's shard.
+
+**Review.** A reviewer who did not write the fix saw its test fail without it, and kept it. The reviewer found the case of the call and the cost beside an endless loop by reading the code, and added the fix for the call, which nobody else has reviewed.

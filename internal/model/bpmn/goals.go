@@ -139,9 +139,13 @@ func markBackwards(goal Goals, moments []moment, causes map[moment][]moment) {
 // its child, without anything from outside.
 func (p *Process) ListensAtStart() bool { return p.NoneStart != nil && p.listensAfter(p.NoneStart) }
 
-// ListensAfterCall is like ListensAtStart for a child's end or throw, in its parent.
+// ListensAfterCall is like ListensAtStart for a child's end or throw, in its parent. In a parent that is too full
+// to take the message of a non-interrupting event, any call's end may make the room for that event's path.
 func (p *Process) ListensAfterCall() bool {
-	return slices.ContainsFunc(p.Elements, func(e *Element) bool { return e.Kind == CallActivity && e.Leads&ToWait != 0 })
+	listensGivenRoom := slices.ContainsFunc(p.Elements, func(e *Element) bool {
+		return e.NonInterrupting && e.Trigger != nil && e.Trigger.Kind == Message && e.Leads&ToWait != 0
+	})
+	return slices.ContainsFunc(p.Elements, func(e *Element) bool { return e.Kind == CallActivity && (listensGivenRoom || e.Leads&ToWait != 0) })
 }
 
 func (p *Process) listensAfter(start *Element) bool {
