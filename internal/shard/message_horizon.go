@@ -104,7 +104,18 @@ func (mb *mailboxTable) hasLapsed(key uint64, msg *record.Message, by int64) boo
 		return false
 	}
 	b := mb.loadFor(key, msg)
-	return !b.offering(msg) && !b.StartsDue && isPast(msg, mb.expiryOf(b, msg), by)
+	return !b.offering(msg) && !b.StartsDue && isPast(msg, max(mb.expiryOf(b, msg), mb.expiryIfSkipped(b, msg)), by)
+}
+
+// expiryIfSkipped is expiryOf for the processes whose cursors have passed a message. A wait whose
+// subscription is late moves the cursor back, and may claim the message by an extension.
+func (mb *mailboxTable) expiryIfSkipped(b *mailbox, msg *record.Message) (expiry int64) {
+	for _, consumer := range b.Consumers {
+		if len(consumer.Stays) > 0 && msg.Position <= consumer.Cursor && !takenBy(msg, consumer.ProcessId) {
+			expiry = max(expiry, extendedExpiry(consumer, mb.bufferedAfter(b, msg.Position-1)))
+		}
+	}
+	return expiry
 }
 
 // expire applies an Expiry.

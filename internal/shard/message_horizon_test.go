@@ -175,6 +175,7 @@ func FuzzAnExpiredMessageIsNeverDelivered(f *testing.F) {
 	for seed := range uint64(100) {
 		f.Add(seed)
 	}
+	f.Add(uint64(8800059)) // A later wait has skipped an extended message, which a wait that is not yet heard of then takes.
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
 		c := newImpatientClient(newCluster(t), seed)
