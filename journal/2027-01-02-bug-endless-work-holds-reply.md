@@ -1,6 +1,6 @@
 # An instance that never comes to rest leaves its requests unknown
 
-**How it showed.** A start leads into an endless loop with an exit to a wait or a throw, or to the end of a child whose call is followed. It takes effect, but it and all its repeats get 504.
+**How it showed.** A start leads into an endless loop with an exit to a wait or a throw, or to a call that is followed, or to the end of such a call's child. It takes effect, but it and all its repeats get 504.
 So did the requests to an instance that got them faster than its decisions were made, until that load ended. Nothing is lost or doubled.
 
 **Cause.** A request is [acknowledged once the waits that it leads to are in place](2027-01-02-acknowledgements.md). A pending decision or a pause did not say whose work it was, so it held up [every round](2027-01-02-bug-busy-instance-barrier.md) of the barrier.

@@ -13,4 +13,6 @@ The extensions of a message count even if a later wait has skipped it, because a
 **Cost.** The first read of an expired message takes a round and a commit. While any shard is down it takes 2 s, and says `BUFFERED`. A skipped message that was extended reads `BUFFERED` until the extension is over.
 
 **Review.** Reads that waited for a dead shard used up the room of all other reads, and now share the bound of the publications that wait. The rest was read, and the simulation's test was run at more seeds.
-A later run of the fuzz target found the case of the skipped message at seed 8800059, which is now among its inputs and fails without that part of the fix. With it, 3,000 new seeds pass. Nobody else has reviewed that part.
+A later run of the fuzz target found the case of the skipped message at seed 8800059, which is now among its inputs and fails without that part of the fix. With it, 3,000 new seeds pass.
+A second reviewer kept that part, and added `TestASkippedMessageReadsExpiredOnlyIfItsExtensionEndedBeforeItsTakerCameBack`, which fails without it, as the seed does.
+Of about 23,000 messages that expired beside six kinds of loop on a healthy network, none read `EXPIRED` later for it, and all were swept. The sweep and a republication do not use the new rule, which reads at most one row for each process.

@@ -26,6 +26,7 @@ A small rule was tried for each. Both mended their case, did more harm elsewhere
 **Test.** `internal/process/interruption_test.go`. `TestAnInterruptionLetsEarlierPathsRun` fails without the fix for each kind of event, and so do `FuzzAPauseChangesNoOutcomeOfARandomModel` and `FuzzPlacementChangesNoHistory`, which now draw interruptions.
 `TestOnlyATimerInterruptsAPathWithoutALoop` fails without the rule about loops.
 `TestAnInterruptionWaitsForAPathThatTakesMinutes` is expected to fail, and so are `TestAnEventSubprocessDoesNotInterruptAfterAnEarlierCompletionCondition` and `TestAMessagePassesToTheNextTakerIfASuspendedInstanceWillLeaveItsScope` in `internal/shard`.
+`FuzzAPauseChangesNoOutcomeOfARandomModel` meets the case of the ad-hoc subprocess at seed 9100448, where a worker throws an error behind the result that meets the condition.
 
 **Cost.** The journal has the new event `INTERRUPTION_POSTPONED`, and an event for each wait that is closed early. Snapshots have new fields. An endless loop is interrupted only after those limits, and a modification of that scope is refused meanwhile. Only a timer or a cancellation stops a long multi-instance activity that never waits.
 A paused instance first runs a step, or its backlog, before it takes a published message for such an event.

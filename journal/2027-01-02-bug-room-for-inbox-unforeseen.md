@@ -16,4 +16,6 @@ So does `TestAModelListensAfterACallWhoseEndCanMakeRoomForAMessageInTheInbox` be
 **Cost.** While an overfull instance has such a message in its inbox, a request to it waits for all its pending decisions and throws. Beside an endless loop of decisions it [stays unknown](2027-01-02-bug-endless-work-holds-reply.md), as it did beside one of scripts.
 Deploying such a process makes the cluster [follow all calls](../docs/guarantees.md), however small its instances are. A request that reaches a call then waits for the child's shard.
 
-**Review.** A reviewer who did not write the fix saw its test fail without it, and kept it. The reviewer found the case of the call and the cost beside an endless loop by reading the code, and added the fix for the call, which nobody else has reviewed.
+**Review.** A reviewer who did not write the fix saw its test fail without it, and kept it. The reviewer found the case of the call and the cost beside an endless loop by reading the code, and added the fix for the call.
+A second reviewer saw that fix's test fail without it, and kept it. No model in `examples/` has a call, so none changes. That review found a further cost. Once such a process is deployed, the start of any other process
+that loops through calls for ever, or whose child never reaches its end, [stays unknown](2027-01-02-bug-endless-work-holds-reply.md), although it was acknowledged before. The same holds wherever calls are followed.

@@ -26,7 +26,10 @@ More than 800 others, with listeners and incidents on terminate end events, modi
 
 A second reviewer saw the tests of those two fixes fail without them, and ran random models that were aimed at held-up end events, with the real budget of a step and with one of a single unit. These showed two more ways to a scope that did not listen.
 A modification that moved a token to a terminate end event left the scope so during that event's `start` listener. And a modification could revive a process with nothing left, whose waits a postponed interruption had closed before it lapsed.
-The scope now listens in the first case, and the second gets 409. The last two tests in `terminate_end_test.go` fail without these changes, which nobody else has reviewed.
+The scope now listens in the first case, and the second gets 409. The last two tests in `terminate_end_test.go` fail without these changes.
+
+A third reviewer saw those two tests fail, and kept the changes. About 10,000 accepted modifications at held-up end events, also in suspended instances and in subprocesses, left no scope deaf and no replay that differed.
+An instance whose timer event subprocess has fired can still be modified, whether it is suspended or not. By the code, the new refusal meets only a process with nothing left, which would have completed but for its pause.
 
 An earlier random run had panicked in `postponeInterruption`. The test helper `end` had delivered a signal to a decision's wait. The engine cannot do that, because its only call of `Runner.Signal` is
 for a `SignalWait`. The seeds pass once the helper evaluates the decision.

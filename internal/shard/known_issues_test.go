@@ -121,6 +121,7 @@ func TestAStartIsAcknowledgedAlthoughItsLoopNeverTakesItsExit(t *testing.T) {
 	for name, c := range map[string]struct{ exit, started string }{
 		"to a wait":             {"receiveTask; message item k2", "looper"},
 		"to a throw":            {"endEvent; signal s1", "looper"},
+		"to a call":             {"callActivity; call parent", "looper"},
 		"to the end of a child": {"endEvent", "parent"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -131,6 +131,38 @@ func TestAMessageThatWillBeDeliveredDoesNotReadExpired(t *testing.T) {
 	require.Equal(t, api.MessageStatus_DELIVERED, c.finalStatus(message).State)
 }
 
+// The loop's first turn extends the second message until second 18. The mailbox hears of another instance's wait at second 20,
+// which skips that message, before it hears of the wait with which the loop has come back.
+func TestASkippedMessageReadsExpiredOnlyIfItsExtensionEndedBeforeItsTakerCameBack(t *testing.T) {
+	for _, story := range []struct {
+		backAt       int64
+		before, then api.MessageStatus_State
+	}{
+		{15, api.MessageStatus_BUFFERED, api.MessageStatus_DELIVERED},
+		{19, api.MessageStatus_EXPIRED, api.MessageStatus_EXPIRED},
+	} {
+		t.Run(fmt.Sprint("back at second ", story.backAt), func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("p", workingLoop)
+			begin := c.now
+			c.must("first", "", publish("item", "k2", 10*second, nil))
+			message := c.must("second", "", publish("item", "k2", 10*second, nil))
+			c.now = begin + 8*second
+			loop := c.must("loop", "k1", start("p", "", nil))
+			c.settle()
+			c.now = begin + story.backAt*second
+			c.must("work", "", complete(c.latestJob(loop), nil))
+			c.now = begin + 20*second
+			c.must("other", "k2", start("p", "", nil))
+			c.workOff()
+			require.Equal(t, story.before, c.finalStatus(message).State)
+			c.settle()
+			require.Equal(t, story.then, c.finalStatus(message).State)
+			c.mustLeaveNothing()
+		})
+	}
+}
+
 func TestAnExpiredMessageStaysSoWithoutAskingAgainUntilItIsRenewed(t *testing.T) {
 	c := newDayLongCluster(t)
 	message := c.must("m", "", publish("paid", "k2", second, nil))
