@@ -384,6 +384,24 @@ start -> other -> move`
 	})
 }
 
+func TestAFirstTaskListenerDoesNotOvertakeTheVariablesOfItsTypeInAPausedInstance(t *testing.T) {
+	jobTypeAfter := func(deliver func(input) input) string {
+		h, _ := started(t, `
+approve: userTask; with userTask; listen completing =desk
+other: serviceTask; job other
+move: scriptTask; script desk ="Hull"
+start -> approve
+start -> other -> move`, `{"desk":"Leeds"}`)
+		h.must(deliver(end(h.waitAt("other"), nil)))
+		h.must(end(h.waitAt("approve"), nil))
+		h.catchUp()
+		return h.live.JobWait(h.waitAt("approve").token.job.key).Name
+	}
+	require.Equal(t, "Hull", jobTypeAfter(func(in input) input { return in }))
+	jobType := jobTypeAfter(briefly)
+	knownissue.Expect(t, "result-overtakes-condition", func(t testing.TB) { require.Equal(t, "Hull", jobType) })
+}
+
 func TestATaskListenerDoesNotOvertakeTheVariablesOfItsType(t *testing.T) {
 	h, _ := started(t, `
 approve: userTask; with userTask; listen completing =desk
