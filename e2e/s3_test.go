@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
-	"github.com/millrace-io/millrace/internal/storage/backup"
 	"github.com/millrace-io/millrace/internal/storage/s3"
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
@@ -48,18 +47,6 @@ func startS3(t *testing.T) (bucket string) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "ada")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "open sesame")
 	return bucket
-}
-
-func TestTheHighestBackupOfAClusterIsFoundInS3(t *testing.T) {
-	startS3(t)
-	place, err := s3.At("s3://backups/some/prefix")
-	require.NoError(t, err)
-	for _, folder := range []backup.Folder{backup.In(place, 7, 999999), backup.In(place, 7, 1<<32), backup.In(place, 8, 1<<33)} {
-		require.NoError(t, folder.WriteCatalog(0, nil, 1))
-	}
-	highest, err := backup.Highest(place, 7, 1<<40)
-	require.NoError(t, err)
-	require.Equal(t, uint64(1<<32), highest)
 }
 
 func TestAFileOfManyPartsAppearsInS3OnlyOnceItIsWhole(t *testing.T) {
@@ -123,7 +110,7 @@ func TestScheduledBackupsToS3OutliveTheirLeaderAndRestore(t *testing.T) {
 			at, err := time.Parse(time.RFC3339, string(e.Time))
 			return err == nil && float64(at.UnixMilli())/1000 == began
 		})
-		folders, err := filepath.Glob(filepath.Join(bucket, "kestrel", fmt.Sprintf("*-%06d", entries[whole].Version)))
+		folders, err := filepath.Glob(filepath.Join(bucket, "kestrel", fmt.Sprintf("*-%06d-*", entries[whole].Version)))
 		require.NoError(t, err)
 		name = filepath.Base(folders[0])
 		require.Contains(t, survivor.run("backup", "verify", "s3://backups/kestrel/"+name), "is whole")

@@ -17,7 +17,7 @@ A backup that the catalog had not noted as whole reads as failed after such a lo
 **Review.** A second person saw the three tests fail without the check in `createPart`, and the last one without the wait for the peers. They mended two faults.
 
 - A second guard never replaced a file on a disk, and so [could report a backup that it had not written](2027-01-02-bug-setback-overwrites-backup.md). It is removed together with its test, and the three tests pass without it.
-- `millrace backup` advised deleting the folder of any failed backup, although that may now be whole and hold the lost writes. It now advises verifying it first. No test covers that wording.
+- `millrace backup` advised deleting the folder of any failed backup, although that may now be whole and hold the lost writes. It now advises verifying it first. `TestAFailedBackupIsToBeVerifiedBeforeItIsDeleted` in `cmd/millrace` fails with the old wording.
 
 The wait for the peers does not last for good. If a peer cannot save the news and is then stopped, the wait is reported again, and `--gone` ends it. If its disk is full, the shard goes on once that has room.
 Until then the command only says that shards may still wait, and does not name the peer. A recovered cluster was also backed up, restored, and backed up and restored again.

@@ -1,27 +1,31 @@
-# After all disks are set back, a backup can take the folder of an earlier one
+# After all disks are set back, a backup could take the folder of an earlier one
 
 **How it showed.** In the simulation, all nodes rebooted on copies of their disks from before a backup. The next backup got the same name.
 It read as whole, but its folder kept the files of the earlier one, so it lacked writes that had been acknowledged before it began.
 
-**Cause.** A backup is named after the cluster and a version of the catalog, and no node can tell that [all disks are older](2027-01-02-bug-two-older-copies.md).
-A [guard](2027-01-02-bug-recover-overwrites-backup.md) kept any file in a folder on a disk from being replaced, and reported success without writing.
+**Cause.** A backup was named after the cluster and a version of the catalog, and no node can tell that [all disks are older](2027-01-02-bug-two-older-copies.md).
+A [guard](2027-01-02-bug-recover-overwrites-backup.md) kept any file in a folder on a disk from being replaced, and reported success without writing. Without the guard, the later backup replaced the earlier one.
 
-**Fix.** The guard is removed, so a backup that reads as whole has been written, as it always was in S3.
-Before it begins a backup, a node also lists `--backup-dir`, and tells the catalog the highest number among this cluster's folders.
-If the catalog has not got that far, it has lost changes, and begins an era so that the new number is higher. Otherwise names are as they were.
+**Fix.** The guard is removed. The node that is asked draws a random nonce, the catalog stores it in the change that begins the backup, and the folder's name ends in it. A repeated request finds the same change.
+The change's id would not do, since it is a hash of the history and the time, and a clock can be set back with a disk.
+The barrier still carries only the stamp. A leader looks the nonce up in its node's cache of the catalog, and waits if the barrier has arrived first. It writes nothing for a backup that the catalog lacks.
 
-**Still open.** The node must be able to see the earlier backup. If the listing fails, or if the nodes have separate folders and this node's lacks that backup,
-the later one can still replace it (`setback-overwrites-backup`). A failed listing only logs a warning, because a node that may only write would otherwise take no backups at all.
-To close this, the name should include the id of the catalog's change, which the barrier does not carry. That was not built.
+An earlier fix listed `--backup-dir` and began an era above the highest folder. It failed where the node could not see that folder, and is removed.
+The era remains for another purpose: if only the catalog's disks are set back, shards keep a barrier with a higher stamp, and would ignore the next one. The node now sends the highest stamp that it has heard from its peers.
 
-**Test.** In `internal/testing/sim/lost_backups_test.go`, `TestABackupIsWrittenAlthoughAllDisksWereSetBack` fails with the guard, and `TestABackupIsKeptAlthoughAllDisksWereSetBack` without the listing.
-`TestABackupThatCannotBeListedIsKeptAlthoughAllDisksWereSetBack` is expected to fail. `TestTheHighestBackupOfAClusterIsFoundInS3` in `e2e` covers a bucket.
+If only a shard's disks were set back, the shard logged the latest barrier again and replaced its part with older rows. It now writes no part of a backup that its node knows to be whole.
 
-**Cost.** One listing for each backup, and a new field in the catalog's command. While the storage of the node that is asked hangs, the backup does not begin; it used to begin and lack its catalog.
-The era makes folders' numbers longer, and each shard rebuilds its view if an operator has declared an index.
+**Still open.** That last guard needs the catalog's note, which follows a backup by a few seconds. Without it, a shard that has lost writes unawares still replaces its own part. This is listed under `two-older-copies`.
+Keeping any part that exists was considered and not built: it needs permission to read, and could join parts from before and after a setback in a backup that reads as whole.
 
-**Review.** The test of the listing fails without the new era. One flaw was found and fixed: a stray folder whose number left no room for eras hid all the others, so the earlier backup was replaced.
-Such names are now skipped (`TestAStrayFolderDoesNotHideTheBackupFromBeforeASetback`, at no cost). A name that is forged to lie just under that limit still ends the protection, but whoever can create it can write among the backups anyway.
-`TestAnEraThatAStrayFolderBeginsChangesNothingElse` shows that an era without a loss keeps suspensions, message starts and schedules, that a repeated request gets the same folder, and that the next backup begins no further era.
-By reading, concurrent backups begin no era, since a folder appears only after its change is committed. The two changed tests are as strict as before: the old case of hanging storage is now the subtest `listing`. S3, indexes and restored clusters were not run in this review.
-The remainder has no small safe fix. Refusing a backup after a failed listing would leave a node that may only write without backups, and separate folders would need an answer from every node, so that one dead node would stop all backups.
+**Test.** These are in `internal/testing/sim/lost_backups_test.go`.
+
+- `TestABackupIsKeptAlthoughAllDisksWereSetBack` and `TestABackupThatCannotBeListedIsKeptAlthoughAllDisksWereSetBack` fail without the nonce, and `TestABackupIsWrittenAlthoughAllDisksWereSetBack` with the old guard.
+- `TestALeaderThatSavesTheCatalogLateWritesItsPartThen` fails without the wait.
+- `TestABackupAfterOneThatTheCatalogLostUnawaresIsWholeAndChangesNothingElse` fails without the era.
+- `TestAWholeBackupIsKeptAlthoughAllDisksOfAShardWereSetBack` fails without the last guard. `TestAnUnconfirmedBackupIsKeptAlthoughAllDisksOfAShardWereSetBack` is expected to fail.
+
+**Cost.** Names are seventeen characters longer, and the catalog's change and command have a new field. A backup that is taken while builds with and without the nonce run together is spread over two folders, and cannot be restored.
+A backup fails as stuck if a leader's node cannot save the catalog for a minute. After a setback, the numbers of folders no longer give their order.
+
+**Review.** The fix with the nonce has not been reviewed by a second person.

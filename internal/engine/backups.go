@@ -3,15 +3,17 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
+	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/backup"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
 	"github.com/millrace-io/millrace/internal/transport/router"
 )
 
@@ -26,28 +28,37 @@ type backups struct {
 	place backup.Place
 	// archive runs a function on the loop that writes backups.
 	archive func(func())
-	logger  *slog.Logger
+	mesh    *mesh.Mesh
+	rand    *rand.Rand
 }
 
 const noBackupDir = "it has no --backup-dir: give one to every node"
 
-// backupFolder goes by a backup's stamp, because a backup that the catalog has lost may have had the same id.
-func (b *backups) backupFolder(stamp uint64) backup.Folder {
-	return backup.In(b.place, b.catalog.Map().Cluster, stamp)
+// folderOf returns the folder of one of m's backups. No other backup has it, not even one that the catalog has lost.
+func (b *backups) folderOf(m *catalog.Map, id uint64) backup.Folder {
+	return backup.In(b.place, m.Cluster, m.StampOf(id), m.Changes[id-1].BackupNonce)
 }
 
 // createPart returns what a replica calls to write some slots. That is safe on any loop.
 func (b *backups) createPart(slots keys.Range) func(stamp uint64) (*backup.Writer, error) {
 	return func(stamp uint64) (*backup.Writer, error) {
-		if b.place == nil {
+		m := b.catalog.Map()
+		id := m.BackupWithStamp(stamp)
+		switch {
+		case b.place == nil:
 			return nil, errors.New(noBackupDir)
-		}
-		// The shard may have lost this barrier and logged it again. Its rows then do not fit the other parts, and
-		// would replace a part that has the lost writes.
-		if b.catalog.Map().HasLostSince(stamp, slots) {
+		case m.Stamp() < stamp: // A barrier can travel faster than the catalog's change.
+			return nil, replica.ErrBackupUnknown
+		case id == 0:
+			return nil, errors.New("the catalog has lost this backup")
+		// In the next two cases, the shard may have lost this barrier and logged it again. Its rows then do not fit
+		// the other parts, and would replace a part that has the lost writes.
+		case m.HasLostSince(stamp, slots):
 			return nil, errors.New("it has lost writes since the backup began: `millrace backup verify` says whether it had written its part by then")
+		case m.LastWholeBackup >= id:
+			return nil, errors.New("this backup, or a later one, is whole already")
 		}
-		return b.backupFolder(stamp).CreatePart(slots, b.self)
+		return b.folderOf(m, id).CreatePart(slots, b.self)
 	}
 }
 
@@ -57,39 +68,14 @@ func (f *frontend) beginBackup(cmd *record.Command, deadline time.Duration, done
 		done(api.Failure(api.Code_INVALID_STATE, "node %d cannot begin a backup, since %s", b.self, noBackupDir))
 		return
 	}
-	b.findHighestBy(deadline, done, func(highest uint64) { f.beginBackupAfter(highest, cmd, deadline, done) })
+	f.loop.Post(func() { f.announceBackup(cmd, deadline, done) })
 }
 
-// findHighestBy passes on the highest stamp that has a folder, which the catalog does not know if all disks were set back.
-// If the storage hangs, it fails by the deadline instead.
-func (b *backups) findHighestBy(deadline time.Duration, fail func(*api.Response), found func(stamp uint64)) {
-	ended := false
-	b.loop.After(deadline-b.runtime.Now(), func() {
-		if !ended {
-			ended = true
-			fail(api.Failure(api.Code_UNKNOWN, "node %d's --backup-dir has not listed its backups yet: repeat this with the same request id", b.self))
-		}
-	})
-	b.archive(func() {
-		if b.runtime.Now() >= deadline { // It has waited behind storage that hung.
-			return
-		}
-		highest, err := backup.Highest(b.place, b.catalog.Map().Cluster, catalog.StampLimit)
-		if err != nil { // A node may be allowed to write only, and must still take backups.
-			b.logger.Warn("cannot list the earlier backups, so cannot make sure that the new one replaces none", "error", err)
-		}
-		b.loop.Post(func() {
-			if !ended {
-				ended = true
-				found(highest)
-			}
-		})
-	})
-}
-
-func (f *frontend) beginBackupAfter(stamp uint64, cmd *record.Command, deadline time.Duration, done func(*api.Response)) {
+// announceBackup runs on the control loop, which owns the mesh and the source of random numbers.
+func (f *frontend) announceBackup(cmd *record.Command, deadline time.Duration, done func(*api.Response)) {
 	b := f.backups
-	f.changeResources(cmd, &record.CatalogCommand{Backup: true, BackupAfter: stamp}, deadline, func(response *api.Response) {
+	begin := &record.CatalogCommand{Backup: true, BackupAfter: b.mesh.LatestBackup(), BackupNonce: b.rand.Uint64()}
+	f.changeResources(cmd, begin, deadline, func(response *api.Response) {
 		id := response.Key
 		m := b.catalog.Map()
 		switch {
@@ -122,7 +108,7 @@ func (b *backups) saveCatalogBy(deadline time.Duration, m *catalog.Map, id uint6
 }
 
 func (b *backups) saveCatalog(m *catalog.Map, id uint64) *api.Response {
-	folder := b.backupFolder(m.StampOf(id))
+	folder := b.folderOf(m, id)
 	if err := folder.WriteCatalog(id, b.catalog.Change, b.self); err != nil {
 		return api.Failure(api.Code_UNKNOWN, "backup %d has begun, but lacks its catalog: mend node %d's --backup-dir, and repeat this with the same request id: %v", id, b.self, err)
 	}
@@ -177,7 +163,7 @@ func (b *backups) status(id uint64, done func(*api.Response)) {
 	case id < m.LastBackup:
 		done(api.Failure(api.Code_INVALID_STATE, "backup %d has taken the place of backup %d: `millrace backup verify` says whether its folder is whole", m.LastBackup, id))
 	default:
-		q := &backupStatus{core: b.core, stamp: m.LastBackupStamp, backup: &api.Backup{Id: id, Name: b.backupFolder(m.LastBackupStamp).Name}, deadline: b.runtime.Now() + backupStatusTimeout, done: done}
+		q := &backupStatus{core: b.core, stamp: m.LastBackupStamp, backup: &api.Backup{Id: id, Name: b.folderOf(m, id).Name}, deadline: b.runtime.Now() + backupStatusTimeout, done: done}
 		q.awaited++
 		for _, p := range m.Shards {
 			q.ask(catalog.Slots(p))

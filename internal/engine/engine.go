@@ -431,7 +431,7 @@ func (e *Engine) join(m *catalog.Map) error {
 // makeParts connects the parts that the package's comment lists.
 func (e *Engine) makeParts() {
 	calls := newCaller(&e.core)
-	backups := &backups{core: &e.core, place: e.Backups, archive: e.host.Archive, logger: e.Logger}
+	backups := &backups{core: &e.core, place: e.Backups, archive: e.host.Archive, mesh: e.mesh, rand: e.rand}
 	e.surveyor = &surveyor{core: &e.core, mesh: e.mesh, host: e.host, rand: e.rand, counters: &e.Counters, failures: &e.Failures, dispatcher: e.dispatcher, version: e.Version}
 	e.surveyor.reports = map[uint64]*wire.Report{}
 	e.surveyor.askedAt = map[uint64]time.Duration{}

@@ -112,19 +112,8 @@ func TestARestartedNodeHoldsRequestsWhileItOpensItsReplicas(t *testing.T) {
 }
 
 func TestBackupStorageThatHangsHoldsUpNeitherARequestNorAStop(t *testing.T) {
-	t.Run("listing", func(t *testing.T) { backUpToStorageThatHangs(t, true) })
-	t.Run("writing", func(t *testing.T) { backUpToStorageThatHangs(t, false) })
-}
-
-func backUpToStorageThatHangs(t *testing.T, listingHangs bool) {
 	over := make(chan struct{})
-	bucket := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Query().Has("list-type") && !listingHangs {
-			_, _ = w.Write([]byte("<ListBucketResult/>"))
-			return
-		}
-		<-over
-	}))
+	bucket := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-over }))
 	defer bucket.Close()
 	defer close(over)
 	for name, value := range map[string]string{"AWS_ENDPOINT_URL": bucket.URL, "AWS_REGION": "nowhere", "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"} {

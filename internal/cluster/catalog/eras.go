@@ -21,9 +21,6 @@ import (
 // maxEraByClock leaves room for more eras after one that began under a wrong clock.
 const maxEraByClock = math.MaxUint32 - 1<<20
 
-// StampLimit is the first stamp that leaves no room for eras, so the catalog cannot be asked to go beyond it.
-const StampLimit uint64 = maxEraByClock << 32
-
 // stamp returns what shards are told in place of a version of the present era. Until a loss, that is the version itself.
 func (m *Map) stamp(version uint64) uint64 { return uint64(m.era)<<32 | version }
 
@@ -40,6 +37,15 @@ func (m *Map) StampOf(version uint64) uint64 {
 	return version
 }
 
+// BackupWithStamp returns the id of the backup that has a stamp, or zero if m has none.
+func (m *Map) BackupWithStamp(stamp uint64) uint64 {
+	id := versionOf(stamp)
+	if id == 0 || id > m.Version() || !m.Changes[id-1].Backup || m.StampOf(id) != stamp {
+		return 0
+	}
+	return id
+}
+
 // IsOfEarlierEra reports whether a stamp is from before the catalog's latest loss.
 func (m *Map) IsOfEarlierEra(stamp uint64) bool { return stamp < m.stamp(0) }
 
@@ -51,10 +57,10 @@ func (m *StateMachine) nextEra() uint32 {
 	return max(m.current.era+1, uint32(min(max(0, m.now/1000), maxEraByClock)))
 }
 
-// goBeyond makes the next stamp higher than one that was found on a backup's folder. It is so already, unless the
-// catalog has lost changes unawares, as when all disks were set back.
+// goBeyond makes the next stamp higher than that of a backup barrier, or the shards would ignore the next backup. It is so
+// already, unless the catalog has lost changes unawares, as when all of its disks were set back.
 func (m *StateMachine) goBeyond(stamp uint64) {
-	if m.current.Stamp() < stamp && stamp < StampLimit {
+	if m.current.Stamp() < stamp {
 		m.commit(&record.Change{Era: max(m.nextEra(), uint32(stamp>>32)+1)})
 	}
 }

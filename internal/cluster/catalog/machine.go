@@ -204,6 +204,7 @@ func (m *StateMachine) carryOut(cmd *record.CatalogCommand, change *record.Chang
 	case cmd.Backup:
 		m.goBeyond(cmd.BackupAfter)
 		change.Backup = true
+		change.BackupNonce = cmd.BackupNonce
 		m.commit(change)
 		return &api.Deployment{Key: m.current.Version()}, nil
 	case cmd.Delete != 0:

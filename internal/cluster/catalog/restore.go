@@ -37,6 +37,7 @@ func (m *Map) ResourceChanges() (changes []*record.Change) {
 		c.Finished = nil
 		c.Abandoned = nil
 		c.Backup = false
+		c.BackupNonce = 0
 		c.WholeBackup = 0
 		c.ClusterVersion = 0
 		c.FoundedAt = 0

@@ -152,15 +152,30 @@ func (w *backupWriter) beginPart(id uint64) {
 		w.endPart(id, errNoCapture)
 	case !c.begun:
 		c.begun = true
-		a.host.archive.Post(func() {
-			var err error
-			c.file, err = create(id)
-			if err != nil {
-				w.endPart(id, err)
-			} else {
-				w.writePart(c)
-			}
-		})
+		a.host.archive.Post(func() { w.createPart(c, create) })
+	}
+}
+
+// ErrBackupUnknown is what GroupConfig.CreatePart returns while the node has yet to learn where a backup goes.
+var ErrBackupUnknown = errors.New("its node has not received the catalog's change that began the backup")
+
+// unknownBackupRetry is how soon CreatePart is called again after ErrBackupUnknown.
+const unknownBackupRetry = 50 * time.Millisecond
+
+// createPart runs on the archive loop. If it waits for too long, the leader ends the part as stuck.
+func (w *backupWriter) createPart(c *capture, create func(id uint64) (*backup.Writer, error)) {
+	if c.released.Load() {
+		return
+	}
+	var err error
+	c.file, err = create(c.backup)
+	switch {
+	case errors.Is(err, ErrBackupUnknown):
+		w.applier.host.archive.After(unknownBackupRetry, func() { w.createPart(c, create) })
+	case err != nil:
+		w.endPart(c.backup, err)
+	default:
+		w.writePart(c)
 	}
 }
 

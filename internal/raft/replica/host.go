@@ -88,6 +88,7 @@ type GroupConfig struct {
 	Origin   Origin
 	Move     Move
 	// CreatePart begins the file of the group's part in a backup. Without it, the group has none.
+	// It may return ErrBackupUnknown.
 	CreatePart func(id uint64) (*backup.Writer, error)
 }
 

@@ -49,6 +49,8 @@ type Change struct {
 	Actor    string `protobuf:"bytes,173,opt,name=actor,proto3" json:"actor,omitempty"`
 	// A backup begins, whose id is this change's version.
 	Backup bool `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
+	// With backup: a random number, which sets its folder apart from that of any other backup with this version.
+	BackupNonce uint64 `protobuf:"fixed64,175,opt,name=backup_nonce,json=backupNonce,proto3" json:"backup_nonce,omitempty"`
 	// The id of a backup that has been written whole.
 	WholeBackup uint64 `protobuf:"varint,174,opt,name=whole_backup,json=wholeBackup,proto3" json:"whole_backup,omitempty"`
 	// Every node knows this cluster version, so the groups may switch to it.
@@ -210,6 +212,13 @@ func (x *Change) GetBackup() bool {
 		return x.Backup
 	}
 	return false
+}
+
+func (x *Change) GetBackupNonce() uint64 {
+	if x != nil {
+		return x.BackupNonce
+	}
+	return 0
 }
 
 func (x *Change) GetWholeBackup() uint64 {
@@ -952,8 +961,10 @@ type CatalogCommand struct {
 	Deploy      []*Source              `protobuf:"bytes,4,rep,name=deploy,proto3" json:"deploy,omitempty"`
 	Delete      uint64                 `protobuf:"varint,30,opt,name=delete,proto3" json:"delete,omitempty"`
 	Backup      bool                   `protobuf:"varint,80,opt,name=backup,proto3" json:"backup,omitempty"`
-	// With backup: the highest stamp that has a folder already. The new backup gets a higher one.
-	BackupAfter uint64              `protobuf:"varint,181,opt,name=backup_after,json=backupAfter,proto3" json:"backup_after,omitempty"`
+	// With backup: the highest stamp of a backup that the sender has heard of. The new backup gets a higher one.
+	BackupAfter uint64 `protobuf:"varint,181,opt,name=backup_after,json=backupAfter,proto3" json:"backup_after,omitempty"`
+	// With backup: see Change.
+	BackupNonce uint64              `protobuf:"fixed64,182,opt,name=backup_nonce,json=backupNonce,proto3" json:"backup_nonce,omitempty"`
 	Suspend     *api.SuspendProcess `protobuf:"bytes,170,opt,name=suspend,proto3" json:"suspend,omitempty"`
 	Index       *api.IndexVariable  `protobuf:"bytes,171,opt,name=index,proto3" json:"index,omitempty"`
 	Actor       string              `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -1053,6 +1064,13 @@ func (x *CatalogCommand) GetBackup() bool {
 func (x *CatalogCommand) GetBackupAfter() uint64 {
 	if x != nil {
 		return x.BackupAfter
+	}
+	return 0
+}
+
+func (x *CatalogCommand) GetBackupNonce() uint64 {
+	if x != nil {
+		return x.BackupNonce
 	}
 	return 0
 }
@@ -1372,7 +1390,7 @@ var File_millrace_record_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\xe3\a\n" +
+	" millrace/record/v1/catalog.proto\x12\x12millrace.record.v1\x1a\x1emillrace/record/v1/shard.proto\x1a\x15millrace/v1/api.proto\"\x87\b\n" +
 	"\x06Change\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.millrace.record.v1.MemberR\amembers\x125\n" +
@@ -1389,6 +1407,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\tlogged_at\x18Z \x01(\x03R\bloggedAt\x12\x15\n" +
 	"\x05actor\x18\xad\x01 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06backup\x18P \x01(\bR\x06backup\x12\"\n" +
+	"\fbackup_nonce\x18\xaf\x01 \x01(\x06R\vbackupNonce\x12\"\n" +
 	"\fwhole_backup\x18\xae\x01 \x01(\x04R\vwholeBackup\x12'\n" +
 	"\x0fcluster_version\x18Q \x01(\rR\x0eclusterVersion\x12;\n" +
 	"\brestored\x18R \x01(\v2\x1f.millrace.record.v1.RestorationR\brestored\x12\x1d\n" +
@@ -1468,7 +1487,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\x12\x19\n" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\"\xfd\x06\n" +
+	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\"\xa1\a\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1477,7 +1496,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x06deploy\x18\x04 \x03(\v2\x1a.millrace.record.v1.SourceR\x06deploy\x12\x16\n" +
 	"\x06delete\x18\x1e \x01(\x04R\x06delete\x12\x16\n" +
 	"\x06backup\x18P \x01(\bR\x06backup\x12\"\n" +
-	"\fbackup_after\x18\xb5\x01 \x01(\x04R\vbackupAfter\x126\n" +
+	"\fbackup_after\x18\xb5\x01 \x01(\x04R\vbackupAfter\x12\"\n" +
+	"\fbackup_nonce\x18\xb6\x01 \x01(\x06R\vbackupNonce\x126\n" +
 	"\asuspend\x18\xaa\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessR\asuspend\x121\n" +
 	"\x05index\x18\xab\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x12\x15\n" +
 	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\x12\"\n" +

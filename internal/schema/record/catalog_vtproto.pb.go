@@ -50,6 +50,14 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BackupNonce))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf9
+	}
 	if m.WholeBackup != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WholeBackup))
 		i--
@@ -1034,6 +1042,14 @@ func (m *CatalogCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BackupNonce))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.BackupAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupAfter))
 		i--
@@ -1556,6 +1572,9 @@ func (m *Change) SizeVT() (n int) {
 	if m.WholeBackup != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WholeBackup))
 	}
+	if m.BackupNonce != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1904,6 +1923,9 @@ func (m *CatalogCommand) SizeVT() (n int) {
 	}
 	if m.BackupAfter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupAfter))
+	}
+	if m.BackupNonce != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2876,6 +2898,16 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 175:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupNonce", wireType)
+			}
+			m.BackupNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BackupNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5172,6 +5204,16 @@ func (m *CatalogCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 182:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupNonce", wireType)
+			}
+			m.BackupNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BackupNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,19 +36,6 @@ func (p abandonablePlace) Create(name string, node uint64) (Upload, error) {
 	return u, nil
 }
 
-func (p abandonablePlace) List() ([]string, error) {
-	listed := make(chan []string, 1)
-	err := (&abandonableUpload{ctx: p.ctx}).await(func() error {
-		names, err := p.Place.List()
-		listed <- names
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return <-listed, nil
-}
-
 type abandonableUpload struct {
 	ctx    context.Context
 	upload Upload

@@ -10,10 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -31,26 +28,11 @@ type Folder struct {
 	Name string
 }
 
-// In returns where a cluster puts one of its backups under root.
-func In(root Place, cluster, id uint64) Folder {
-	name := fmt.Sprintf("%016x-%06d", cluster, id)
+// In returns where a cluster puts one of its backups under root. The number puts the folders in order. A cluster whose
+// disks are set back uses its numbers again, so it is the random nonce that keeps two backups apart.
+func In(root Place, cluster, number, nonce uint64) Folder {
+	name := fmt.Sprintf("%016x-%06d-%016x", cluster, number, nonce)
 	return Folder{root.Sub(name), name}
-}
-
-// Highest returns the highest id below a limit for which a cluster has a folder under root, or 0.
-func Highest(root Place, cluster, limit uint64) (highest uint64, err error) {
-	names, err := root.List()
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	}
-	prefix := fmt.Sprintf("%016x-", cluster)
-	for _, name := range names {
-		number, isOurs := strings.CutPrefix(strings.TrimSuffix(name, "/"), prefix) // A bucket lists a folder with a slash.
-		if id, err := strconv.ParseUint(number, 10, 64); isOurs && err == nil && id < limit {
-			highest = max(highest, id)
-		}
-	}
-	return highest, err
 }
 
 func partName(slots keys.Range) string { return fmt.Sprintf(partLayout, slots.First, slots.Last) }

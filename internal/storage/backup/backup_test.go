@@ -16,7 +16,7 @@ import (
 var halves = []keys.Range{{Last: 99}, {First: 100, Last: keys.Slots - 1}}
 
 func write(t *testing.T, id uint64) Folder {
-	f := In(OnDisk(vfs.Default, t.TempDir()), 7, id)
+	f := In(OnDisk(vfs.Default, t.TempDir()), 7, id, 9)
 	changes := []*record.Change{{Cluster: 7}, {}}
 	require.NoError(t, f.WriteCatalog(2, func(version uint64) (*record.Change, error) { return changes[version-1], nil }, 1))
 	for _, slots := range halves {

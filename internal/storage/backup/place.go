@@ -18,7 +18,7 @@ type Place interface {
 	// Create begins a file. node tells apart two writers of the same file, since two replicas may write one part.
 	Create(name string, node uint64) (Upload, error)
 	Open(name string) (io.ReadCloser, error)
-	// List returns the names of the files and of the places inside.
+	// List returns the names of the files.
 	List() ([]string, error)
 	// String returns its path or its URL.
 	fmt.Stringer

@@ -4,7 +4,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -24,10 +23,7 @@ func backUpAroundASetback(t *testing.T, p plan) (first, firstNow, second map[str
 	mustRecover(t, p, func(w *world) {
 		w.deploy(sketched("order", "start -> end"))
 		w.sleep(5 * time.Second)
-		var older []*inode
-		for _, n := range w.nodes {
-			older = append(older, n.backUp())
-		}
+		older := copiesOf(w.nodes)
 		folder := backupDir + "/" + w.awaitBackup(w.beginBackup()).Name
 		first = w.filesOfBackup(folder)
 		w.exchangeDisks(record.Reboot, w.nodes, older)
@@ -36,7 +32,7 @@ func backUpAroundASetback(t *testing.T, p plan) (first, firstNow, second map[str
 			w.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "order"}}})
 		}
 		later := w.awaitBackup(w.beginBackup())
-		w.must(later.Failure == "", "the second backup fails: %s", later.Failure)
+		w.mustBeWhole(later)
 		firstNow = w.filesOfBackup(folder)
 		second = w.filesOfBackup(backupDir + "/" + later.Name)
 	})
@@ -58,53 +54,49 @@ func TestABackupIsKeptAlthoughAllDisksWereSetBack(t *testing.T) {
 	require.True(t, maps.Equal(first, firstNow))
 }
 
-// withStrayFolder is storage that lists, beside each backup, a folder of the same cluster with some other number.
-type withStrayFolder struct {
-	vfs.FS
-	number string
-}
-
-func (s withStrayFolder) List(dir string) ([]string, error) {
-	names, err := s.FS.List(dir)
-	for _, name := range names {
-		if cluster, _, found := strings.Cut(name, "-"); found && dir == backupDir {
-			names = append(names, cluster+"-"+s.number)
-		}
+// loseABackupUnawares sets the catalog's disks back to before a backup whose barrier the other nodes' shards keep.
+// Those nodes lose power before they have saved the catalog's change, so that nobody can log it again.
+func (w *world) loseABackupUnawares() (lost uint64) {
+	keepers := w.groups()[0].nodes
+	outsiders := w.others(keepers...)
+	older := copiesOf(keepers)
+	for _, n := range outsiders {
+		n.process.loopsOf(loop.Sync)[0].stall(time.Hour)
 	}
-	return names, err
-}
-
-func TestAStrayFolderDoesNotHideTheBackupFromBeforeASetback(t *testing.T) {
-	t.Parallel()
-	for _, number := range []string{"20270102", "10000000000000000000", "18446744073709551615", "99999999999999999999", "copy"} {
-		p := reliablePlan(1, 3)
-		p.archive = withStrayFolder{p.archive, number}
-		first, firstNow, _ := backUpAroundASetback(t, p)
-		require.True(t, maps.Equal(first, firstNow), number)
+	for range 20 {
+		lost = w.commandVia(keepers[0], beginningBackup("")).Key
 	}
+	w.sleep(5 * time.Second)
+	restart := w.stopAll(record.Reboot, outsiders...)
+	w.exchangeDisks(record.Reboot, keepers, older)
+	restart()
+	w.sleep(5 * time.Second)
+	w.recoverGroups(func(group uint64) bool { return !firstCatalog(group) })
+	w.awaitReady()
+	w.must(w.catalog().Stamp() < lost, "the catalog has lost nothing, or knows that it has")
+	return lost
 }
 
-func TestAnEraThatAStrayFolderBeginsChangesNothingElse(t *testing.T) {
+// The shards would ignore a barrier whose stamp is no higher than their last, so the next backup begins an era.
+func TestABackupAfterOneThatTheCatalogLostUnawaresIsWholeAndChangesNothingElse(t *testing.T) {
 	t.Parallel()
-	p := reliablePlan(1, 3)
-	p.archive = withStrayFolder{p.archive, "20270102"}
-	mustRecover(t, p, func(w *world) {
+	mustRecover(t, reliablePlan(1, 6), func(w *world) {
 		w.deploy(sketched("paused", "start -> end"), sketched("listening", "start: startEvent; message order\nstart -> end"),
 			sketched("once", "start: startEvent; cycle R1/PT1S\nstart -> end"))
 		once := w.catalog().Process("once", 0).Definition.Key
 		ticker := w.deployTicker("ticker")
 		w.command(suspending("paused"))
-		first := w.awaitBackup(w.beginBackup())
 		w.sleep(5 * time.Second)
+		lost := w.loseABackupUnawares()
 
 		req := &api.Request{RequestId: "second", Op: &api.Request_BeginBackup{BeginBackup: new(api.BeginBackup)}}
 		second := w.sendUntilAnswered(req, w.nodes[0]).GetBackup()
-		w.must(len(second.Name) > len(first.Name), "no era has begun before %v", second)
-		w.must(w.awaitBackup(second.Id).Failure == "", "the second backup fails")
+		w.mustBeWhole(w.awaitBackup(second.Id))
+		w.must(second.Id <= lost && w.catalog().StampOf(second.Id) > lost, "no era has begun before %v", second)
 		repeated := w.sendUntilAnswered(req, w.nodes[1]).GetBackup()
 		w.must(repeated.Name == second.Name, "the repeat of %v is %v", second, repeated)
 		third := w.awaitBackup(w.beginBackup())
-		w.must(w.catalog().StampOf(third.Id)>>32 == w.catalog().StampOf(second.Id)>>32, "the folder has begun another era")
+		w.must(w.catalog().StampOf(third.Id)>>32 == w.catalog().StampOf(second.Id)>>32, "the third backup has begun another era")
 
 		before := w.completedInstances()
 		w.sleep(5 * time.Second)
@@ -133,7 +125,77 @@ func TestABackupThatCannotBeListedIsKeptAlthoughAllDisksWereSetBack(t *testing.T
 	p := reliablePlan(1, 3)
 	p.archive = unlistable{p.archive}
 	first, firstNow, _ := backUpAroundASetback(t, p)
-	knownissue.Expect(t, "setback-overwrites-backup", func(t testing.TB) { require.True(t, maps.Equal(first, firstNow)) })
+	require.True(t, maps.Equal(first, firstNow))
+}
+
+func copiesOf(nodes []*node) (copies []*inode) {
+	for _, n := range nodes {
+		copies = append(copies, n.backUp())
+	}
+	return copies
+}
+
+// setBackAShardAfterABackup reports whether the backup stays as it was. The shard's replicas cannot tell that they
+// have logged the barrier before, and log it again. Only a large cluster has a shard apart from the catalog's nodes.
+func setBackAShardAfterABackup(t *testing.T, seed uint64, confirmed bool) (kept bool) {
+	mustRecover(t, reliablePlan(seed, 12), func(w *world) {
+		w.deploy(sketched("order", "start -> end"))
+		w.sleep(5 * time.Second)
+		keepers := w.groups()[0].nodes
+		outsiders := w.others(keepers...)
+		older := copiesOf(outsiders)
+		for range 60 {
+			w.command(&api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "order"}}})
+		}
+		taken := w.awaitBackup(w.beginBackup())
+		if confirmed {
+			keepers[0].process.engine.ConfirmBackup(taken.Id, func(*api.Response) {})
+			w.must(w.eventually(10*time.Second, func() bool { return w.catalog().LastWholeBackup == taken.Id }), "the backup is not confirmed")
+		}
+		before := w.filesOfBackup(backupDir + "/" + taken.Name)
+		w.exchangeDisks(record.Reboot, outsiders, older)
+		w.sleep(5 * time.Second)
+		w.recoverGroups(anyGroup) // Those that have replicas elsewhere too can tell.
+		w.awaitReady()
+		w.sleep(10 * time.Second)
+		kept = maps.Equal(before, w.filesOfBackup(backupDir+"/"+taken.Name))
+		w.mustBeWhole(w.awaitBackup(w.beginBackup()))
+	})
+	return kept
+}
+
+func TestAWholeBackupIsKeptAlthoughAllDisksOfAShardWereSetBack(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "", func(t *testing.T, seed uint64) { require.True(t, setBackAShardAfterABackup(t, seed, true)) })
+}
+
+func TestAnUnconfirmedBackupIsKeptAlthoughAllDisksOfAShardWereSetBack(t *testing.T) {
+	t.Parallel()
+	kept := setBackAShardAfterABackup(t, 1, false)
+	knownissue.Expect(t, "two-older-copies", func(t testing.TB) { require.True(t, kept) })
+}
+
+func TestALeaderThatSavesTheCatalogLateWritesItsPartThen(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 3), func(w *world) {
+			w.sleep(5 * time.Second)
+			w.nodes[0].process.loopsOf(loop.Sync)[0].stall(20 * time.Second)
+			id := w.commandVia(w.nodes[1], beginningBackup("")).Key
+			w.sleep(2 * time.Second)
+			_, response := w.exchange(w.nodes[1], &api.Request{Op: &api.Request_GetBackup{GetBackup: &api.GetBackup{Id: id}}})
+			early := response.GetBackup()
+			w.must(early.ShardsDone < early.Shards, "the late node leads no shard: %v", early)
+			w.sleep(20 * time.Second)
+			w.mustBeWhole(w.awaitBackup(id))
+		})
+	})
+}
+
+func (w *world) mustBeWhole(taken *api.Backup) {
+	w.must(taken.Failure == "", "a backup fails: %s", taken.Failure)
+	b, err := backup.Open(backup.OnDisk(w.archive, backupDir+"/"+taken.Name))
+	w.must(err == nil && b.Verify() == nil, "the backup %v is not whole: %v", taken, err)
 }
 
 // The orders wait for the only replica with a log, whose node never saves the news of the loss.
@@ -187,10 +249,8 @@ func TestARecoveredClusterCanBeRestoredAndBackedUpAgain(t *testing.T) {
 		for range 2 {
 			w.deploy(sketched(w.fresh("order"), "start -> end"))
 			taken := w.awaitBackup(w.beginBackup())
-			w.must(taken.Failure == "", "a backup fails: %s", taken.Failure)
+			w.mustBeWhole(taken)
 			folder = backupDir + "/" + taken.Name
-			b, err := backup.Open(backup.OnDisk(w.archive, folder))
-			w.must(err == nil && b.Verify() == nil, "the backup %v is not whole: %v", taken, err)
 		}
 	}
 	mustRecover(t, p, func(w *world) {
