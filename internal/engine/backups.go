@@ -185,20 +185,23 @@ func (q *backupStatus) ask(slots keys.Range) {
 		state := reply.GetControlState()
 		m := q.core.catalog.Map()
 		shard := m.Placement(req.Group())
-		hasLostBackup := state.GetBackup() > q.stamp && m.IsOfEarlierEra(state.Backup)
+		// If the cache is merely behind, a later backup has taken this one's place, so the shard will not end it either.
+		hasLostBackup := state.GetBackup() > q.stamp && m.BackupWithStamp(state.Backup) == 0
 		switch {
 		case shard == nil:
 			return
 		case m.LastWholeBackup == q.backup.Id: // After a loss, the shard may no longer know that.
 			q.backup.ShardsDone++
 		case hasLostBackup:
-			q.backup.Failure = fmt.Sprintf("shard %d has gone on to a backup that the catalog has lost: `millrace backup verify` says whether this one is whole", shard.Id)
+			q.backup.Failure = fmt.Sprintf("shard %d has gone on to a backup that this node's catalog lacks: `millrace backup verify` says whether this one is whole", shard.Id)
 		case state.GetBackup() != q.stamp || !state.Ended:
 			return
-		case state.Failure == "":
-			q.backup.ShardsDone++
-		default:
+		case state.Failure != "":
 			q.backup.Failure = fmt.Sprintf("shard %d was not written by %s", shard.Id, state.Failure)
+		case state.Folder != q.backup.Name: // A backup that the catalog has lost unawares may have had the same stamp.
+			q.backup.Failure = fmt.Sprintf("shard %d has written its part to another folder, %q", shard.Id, state.Folder)
+		default:
+			q.backup.ShardsDone++
 		}
 		if shard.LastSlot < slots.Last { // It has split meanwhile.
 			q.ask(keys.Range{First: shard.LastSlot + 1, Last: slots.Last})

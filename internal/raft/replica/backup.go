@@ -92,7 +92,7 @@ func (rn *raftNode) tickBackup() {
 		rn.replica.backup.wroteAt = now
 		a.Post(func() { a.backup.beginPart(id) })
 	case now-rn.replica.backup.wroteAt > stuckWriteAfter:
-		a.backup.endPart(id, fmt.Errorf("its writing has been stuck for %s", stuckWriteAfter))
+		a.backup.endPart(id, "", fmt.Errorf("its writing has been stuck for %s", stuckWriteAfter))
 	}
 }
 
@@ -112,7 +112,7 @@ func (w *backupWriter) apply(entry *record.ControlEntry) *record.ControlEntry {
 	default:
 		entry = was
 	}
-	return &record.ControlEntry{Backup: entry.Backup, Ended: entry.Ended, Failure: entry.Failure}
+	return &record.ControlEntry{Backup: entry.Backup, Ended: entry.Ended, Failure: entry.Failure, Folder: entry.Folder}
 }
 
 // forBackup filters a row for a backup. It leaves out what has a meaning only in this cluster.
@@ -149,7 +149,7 @@ func (w *backupWriter) beginPart(id uint64) {
 	switch {
 	case a.controlState.Backup != id || a.controlState.Ended:
 	case c == nil:
-		w.endPart(id, errNoCapture)
+		w.endPart(id, "", errNoCapture)
 	case !c.begun:
 		c.begun = true
 		a.host.archive.Post(func() { w.createPart(c, create) })
@@ -173,7 +173,7 @@ func (w *backupWriter) createPart(c *capture, create func(id uint64) (*backup.Wr
 	case errors.Is(err, ErrBackupUnknown):
 		w.applier.host.archive.After(unknownBackupRetry, func() { w.createPart(c, create) })
 	case err != nil:
-		w.endPart(c.backup, err)
+		w.endPart(c.backup, "", err)
 	default:
 		w.writePart(c)
 	}
@@ -187,6 +187,7 @@ func (w *backupWriter) writePart(c *capture) {
 	if c.released.Load() {
 		return
 	}
+	folder := c.file.Folder
 	chunk, last, err := c.rows.Next(min(chunkBytes/4, int(a.host.checkpointBytes.Load())))
 	if err == nil {
 		err = c.file.Add(chunk)
@@ -196,7 +197,7 @@ func (w *backupWriter) writePart(c *capture) {
 		c.file = nil
 	}
 	if err != nil || last {
-		w.endPart(c.backup, err)
+		w.endPart(c.backup, folder, err)
 		return
 	}
 	a.postToControl(func(r *Replica) { r.backup.wroteAt = r.host.Runtime.Now() })
@@ -207,13 +208,13 @@ func (w *backupWriter) writePart(c *capture) {
 }
 
 // endPart reports the outcome to the control loop. It is safe on any loop.
-func (w *backupWriter) endPart(id uint64, err error) {
+func (w *backupWriter) endPart(id uint64, folder string, err error) {
 	a := w.applier
 	a.postToControl(func(r *Replica) {
 		if id < r.backup.outcome.GetBackup() {
 			return
 		}
-		r.backup.outcome = &record.ControlEntry{Backup: id, Ended: true}
+		r.backup.outcome = &record.ControlEntry{Backup: id, Ended: true, Folder: folder}
 		if err != nil {
 			r.logger.Error("cannot write this shard's part of a backup", "backup", id, "error", err)
 			r.backup.outcome.Failure = fmt.Sprintf("node %d: %v", r.host.Self, err)

@@ -1122,8 +1122,10 @@ type ControlEntry struct {
 	// Without `ended`, the entry is this backup's barrier.
 	Backup uint64 `protobuf:"varint,2,opt,name=backup,proto3" json:"backup,omitempty"`
 	// The group's part is written, unless there is a failure.
-	Ended         bool   `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
-	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	Ended   bool   `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The name of the folder that has the part.
+	Folder        string `protobuf:"bytes,5,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1184,13 @@ func (x *ControlEntry) GetEnded() bool {
 func (x *ControlEntry) GetFailure() string {
 	if x != nil {
 		return x.Failure
+	}
+	return ""
+}
+
+func (x *ControlEntry) GetFolder() string {
+	if x != nil {
+		return x.Folder
 	}
 	return ""
 }
@@ -6900,12 +6909,13 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05slots\x18\x03 \x03(\rR\x05slots\"@\n" +
 	"\bSetAside\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\x06R\acommand\x12\x1a\n" +
-	"\binstance\x18\x02 \x01(\x06R\binstance\"\x7f\n" +
+	"\binstance\x18\x02 \x01(\x06R\binstance\"\x97\x01\n" +
 	"\fControlEntry\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"\xa9\x03\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\x12\x16\n" +
+	"\x06folder\x18\x05 \x01(\tR\x06folder\"\xa9\x03\n" +
 	"\x04Work\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x1e\n" +
 	"\n" +

@@ -40,7 +40,7 @@ func partName(slots keys.Range) string { return fmt.Sprintf(partLayout, slots.Fi
 // WriteCatalog saves the catalog's history up to a version, one change at a time. node is the id of the
 // node that writes it.
 func (f Folder) WriteCatalog(last uint64, changeAt func(version uint64) (*record.Change, error), node uint64) error {
-	w, err := create(f.Place, catalogName, f.Name, node)
+	w, err := create(f, catalogName, f.Name, node)
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (f Folder) WriteCatalog(last uint64, changeAt func(version uint64) (*record
 
 // CreatePart begins the file of a shard, whose records are the chunks of a store's export.
 func (f Folder) CreatePart(slots keys.Range, node uint64) (*Writer, error) {
-	return create(f.Place, partName(slots), f.Name+" "+partName(slots), node)
+	return create(f, partName(slots), f.Name+" "+partName(slots), node)
 }
 
 // OpenPart refuses a file that was made for other slots or another backup.

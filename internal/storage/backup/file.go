@@ -34,14 +34,16 @@ type Writer struct {
 	file Upload
 	// Bytes is the size of the file so far.
 	Bytes uint64
+	// Folder is the name of the backup that the file belongs to.
+	Folder string
 }
 
-func create(place Place, name, label string, node uint64) (*Writer, error) {
-	file, err := place.Create(name, node)
+func create(f Folder, name, label string, node uint64) (*Writer, error) {
+	file, err := f.Place.Create(name, node)
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{file: file}
+	w := &Writer{file: file, Folder: f.Name}
 	if err := errors.Join(w.write(append([]byte(magic), format)), w.Add([]byte(label))); err != nil {
 		w.Abort()
 		return nil, err

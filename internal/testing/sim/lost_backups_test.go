@@ -56,25 +56,59 @@ func TestABackupIsKeptAlthoughAllDisksWereSetBack(t *testing.T) {
 
 // loseABackupUnawares sets the catalog's disks back to before a backup whose barrier the other nodes' shards keep.
 // Those nodes lose power before they have saved the catalog's change, so that nobody can log it again.
-func (w *world) loseABackupUnawares() (lost uint64) {
+// It takes a number of backups, and calls meanwhile before those nodes are back.
+func (w *world) loseABackupUnawares(backups int, meanwhile func(keeper *node)) (lost uint64) {
 	keepers := w.groups()[0].nodes
 	outsiders := w.others(keepers...)
 	older := copiesOf(keepers)
 	for _, n := range outsiders {
 		n.process.loopsOf(loop.Sync)[0].stall(time.Hour)
 	}
-	for range 20 {
+	for range backups {
 		lost = w.commandVia(keepers[0], beginningBackup("")).Key
 	}
 	w.sleep(5 * time.Second)
 	restart := w.stopAll(record.Reboot, outsiders...)
 	w.exchangeDisks(record.Reboot, keepers, older)
+	meanwhile(keepers[0])
 	restart()
 	w.sleep(5 * time.Second)
 	w.recoverGroups(func(group uint64) bool { return !firstCatalog(group) })
 	w.awaitReady()
-	w.must(w.catalog().Stamp() < lost, "the catalog has lost nothing, or knows that it has")
 	return lost
+}
+
+// The catalog cannot go beyond a barrier that only absent nodes know of. The schedule begins no backup until this one has ended.
+func TestABackupEndsIfAbsentShardsHaveALaterBarrierThatTheCatalogLostUnawares(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 6), func(w *world) {
+			w.sleep(5 * time.Second)
+			var id uint64
+			lost := w.loseABackupUnawares(20, func(keeper *node) { id = w.sendUntilAnswered(beginningBackup(""), keeper).Key })
+			w.must(0 < id && w.catalog().StampOf(id) < lost, "backup %d is not below the lost %d", id, lost)
+			w.must(w.awaitBackup(id).Failure != "", "the backup reads as whole")
+			w.mustBeWhole(w.awaitBackup(w.beginBackup()))
+		})
+	})
+}
+
+// A shard that has ended a lost backup with the same stamp has its part in that backup's folder.
+func TestABackupDoesNotCountThePartsOfALostOneWithTheSameStamp(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 5), func(w *world) {
+			w.sleep(5 * time.Second)
+			var id uint64
+			lost := w.loseABackupUnawares(1, func(keeper *node) { id = w.sendUntilAnswered(beginningBackup(""), keeper).Key })
+			w.must(w.catalog().StampOf(id) == lost, "backup %d has not the stamp of the lost %d", id, lost)
+			w.sleep(10 * time.Second)
+			taken := w.awaitBackup(id)
+			names, _ := w.archive.List(backupDir + "/" + taken.Name)
+			w.must(int(taken.ShardsDone) < len(names), "%v has only the files %v", taken, names)
+			w.mustBeWhole(w.awaitBackup(w.beginBackup()))
+		})
+	})
 }
 
 // The shards would ignore a barrier whose stamp is no higher than their last, so the next backup begins an era.
@@ -87,7 +121,8 @@ func TestABackupAfterOneThatTheCatalogLostUnawaresIsWholeAndChangesNothingElse(t
 		ticker := w.deployTicker("ticker")
 		w.command(suspending("paused"))
 		w.sleep(5 * time.Second)
-		lost := w.loseABackupUnawares()
+		lost := w.loseABackupUnawares(20, func(*node) {})
+		w.must(w.catalog().Stamp() < lost, "the catalog has lost nothing, or knows that it has")
 
 		req := &api.Request{RequestId: "second", Op: &api.Request_BeginBackup{BeginBackup: new(api.BeginBackup)}}
 		second := w.sendUntilAnswered(req, w.nodes[0]).GetBackup()
