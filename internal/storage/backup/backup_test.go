@@ -87,3 +87,22 @@ func TestOnlyItsOwnerCanReadABackup(t *testing.T) {
 		require.Zero(t, info.Mode().Perm()&0o077, "%s has mode %s", name, info.Mode())
 	}
 }
+
+func TestAPartOnADiskIsNeverReplaced(t *testing.T) {
+	f := In(OnDisk(vfs.Default, t.TempDir()), 7, 1, 9)
+	for node, content := range []string{"before a loss", "after it"} {
+		w, err := f.CreatePart(keys.Range{}, uint64(node))
+		require.NoError(t, err)
+		require.NoError(t, w.Add([]byte(content)))
+		require.NoError(t, w.Finish())
+	}
+	r, err := f.OpenPart(keys.Range{})
+	require.NoError(t, err)
+	defer r.Close()
+	content, err := r.Next()
+	require.NoError(t, err)
+	require.Equal(t, "before a loss", string(content))
+	names, err := f.Place.List()
+	require.NoError(t, err)
+	require.Len(t, names, 1)
+}

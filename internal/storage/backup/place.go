@@ -27,7 +27,8 @@ type Place interface {
 // An Upload is a file that is being written. It gets its name only once it is complete and durable.
 type Upload interface {
 	io.Writer
-	// Commit ends the file. If that fails, it removes what was written, as far as it can.
+	// Commit ends the file. If that fails, it removes what was written, as far as it can. It keeps a file that it finds
+	// under that name, since a second writer has either the same rows, or those of a shard that has lost writes since.
 	Commit() error
 	// Abort removes what was written, as far as it can.
 	Abort()
@@ -77,6 +78,10 @@ type diskUpload struct {
 func (u diskUpload) Commit() error {
 	fs := u.place.fs
 	err := errors.Join(u.Sync(), u.Close())
+	if _, unseen := fs.Stat(u.path); unseen == nil {
+		_ = fs.Remove(u.tempPath)
+		return folder.Sync(fs, u.place.dir) // The first writer may have died before it did this.
+	}
 	if err == nil {
 		err = fs.Rename(u.tempPath, u.path)
 	}

@@ -53,10 +53,19 @@ func (u *upload) sendPart(ctx context.Context) (err error) {
 }
 
 func (u *upload) Commit() error {
+	if u.request(u.key, u.find) == nil { // Any error counts as absence, since a node may be allowed to write only.
+		u.Abort()
+		return nil
+	}
 	err := u.request(u.key, u.complete)
 	if err != nil {
 		u.Abort()
 	}
+	return err
+}
+
+func (u *upload) find(ctx context.Context) error {
+	_, err := u.client.StatObject(ctx, u.bucket, u.key, minio.StatObjectOptions{})
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -172,8 +173,8 @@ func copiesOf(nodes []*node) (copies []*inode) {
 
 // setBackAShardAfterABackup reports whether the backup stays as it was. The shard's replicas cannot tell that they
 // have logged the barrier before, and log it again. Only a large cluster has a shard apart from the catalog's nodes.
-func setBackAShardAfterABackup(t *testing.T, seed uint64, confirmed bool) (kept bool) {
-	mustRecover(t, reliablePlan(seed, 12), func(w *world) {
+func setBackAShardAfterABackup(t *testing.T, p plan, confirmed bool) (kept bool) {
+	mustRecover(t, p, func(w *world) {
 		w.deploy(sketched("order", "start -> end"))
 		w.sleep(5 * time.Second)
 		keepers := w.groups()[0].nodes
@@ -199,14 +200,37 @@ func setBackAShardAfterABackup(t *testing.T, seed uint64, confirmed bool) (kept 
 	return kept
 }
 
+// blind is storage that does not tell whether it has a part, like a bucket that a node may only write to.
+type blind struct{ vfs.FS }
+
+func (b blind) Stat(name string) (vfs.FileInfo, error) {
+	if strings.Contains(name, "/slots-") {
+		return nil, fs.ErrPermission
+	}
+	return b.FS.Stat(name)
+}
+
+func blindPlan(seed uint64, nodes int) plan {
+	p := reliablePlan(seed, nodes)
+	p.archive = blind{p.archive}
+	return p
+}
+
 func TestAWholeBackupIsKeptAlthoughAllDisksOfAShardWereSetBack(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, "", func(t *testing.T, seed uint64) { require.True(t, setBackAShardAfterABackup(t, seed, true)) })
+	eachSeed(t, "", func(t *testing.T, seed uint64) { require.True(t, setBackAShardAfterABackup(t, blindPlan(seed, 12), true)) })
 }
 
 func TestAnUnconfirmedBackupIsKeptAlthoughAllDisksOfAShardWereSetBack(t *testing.T) {
 	t.Parallel()
-	kept := setBackAShardAfterABackup(t, 1, false)
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		require.True(t, setBackAShardAfterABackup(t, reliablePlan(seed, 12), false))
+	})
+}
+
+func TestAnUnconfirmedBackupThatCannotBeReadIsKeptAlthoughAllDisksOfAShardWereSetBack(t *testing.T) {
+	t.Parallel()
+	kept := setBackAShardAfterABackup(t, blindPlan(1, 12), false)
 	knownissue.Expect(t, "two-older-copies", func(t testing.TB) { require.True(t, kept) })
 }
 

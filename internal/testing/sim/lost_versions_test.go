@@ -235,7 +235,7 @@ func TestADeploymentWaitsForAShardThatMayHaveLostStartEvents(t *testing.T) {
 func TestAShardThatHasLostWritesLeavesItsPartOfABackupAlone(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "", func(t *testing.T, seed uint64) {
-		mustRecover(t, reliablePlan(seed, 4), func(w *world) {
+		mustRecover(t, blindPlan(seed, 4), func(w *world) {
 			w.deploy(sketched("order", "start -> end"))
 			var folder string
 			var before map[string]string

@@ -1,0 +1,36 @@
+package s3
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnObjectIsWrittenUnlessItIsSeenToExist(t *testing.T) {
+	for status, wanted := range map[int]int32{http.StatusOK: 0, http.StatusNotFound: 1, http.StatusForbidden: 1} {
+		var puts atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut {
+				puts.Add(1)
+				return
+			}
+			w.Header().Set("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")
+			w.WriteHeader(status)
+		}))
+		t.Cleanup(server.Close)
+		for name, value := range map[string]string{"AWS_ENDPOINT_URL_S3": server.URL, "AWS_REGION": "nowhere", "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"} {
+			t.Setenv(name, value)
+		}
+		place, err := At("s3://backups/prefix")
+		require.NoError(t, err)
+		upload, err := place.Create("part", 1)
+		require.NoError(t, err)
+		_, err = upload.Write([]byte("rows"))
+		require.NoError(t, err)
+		require.NoError(t, upload.Commit())
+		require.Equal(t, wanted, puts.Load(), "after status %d", status)
+	}
+}
