@@ -16,7 +16,7 @@ A backup that the catalog had not noted as whole reads as failed after such a lo
 
 **Review.** A second person saw the three tests fail without the check in `createPart`, and the last one without the wait for the peers. They mended two faults.
 
-- A second guard never replaced a file on a disk, and so [could report a backup that it had not written](2027-01-02-bug-setback-overwrites-backup.md). It is removed together with its test, and the three tests pass without it.
+- A second guard never replaced a file on a disk, and so [could report a backup that it had not written](2027-01-02-bug-setback-overwrites-backup.md). It was removed together with its test, and the three tests pass without it. Both came back once each backup had a folder of its own.
 - `millrace backup` advised deleting the folder of any failed backup, although that may now be whole and hold the lost writes. It now advises verifying it first. `TestAFailedBackupIsToBeVerifiedBeforeItIsDeleted` in `cmd/millrace` fails with the old wording.
 
 The wait for the peers does not last for good. If a peer cannot save the news and is then stopped, the wait is reported again, and `--gone` ends it. If its disk is full, the shard goes on once that has room.

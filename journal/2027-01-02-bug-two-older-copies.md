@@ -10,7 +10,7 @@ Testimony that such evidence discredits is dropped. It used to be kept, so once 
 
 **Still open.** Both copies have all that C knows them to have had. Take one run in which all three machines lose power at the moment of the copies, and another in which A and B go on without C and are then rebooted on those copies.
 The three disks can be the same in both, and no mark is left. The contract has the first cluster go on by itself, so the second does too. It names this as its one exception to safety.
-A shard that has forgotten a backup barrier in this way can also [write its part of that backup again](2027-01-02-bug-setback-overwrites-backup.md), until the catalog has noted the backup as whole.
+A shard that has forgotten a backup barrier in this way can also [write a part of that backup from its older rows](2027-01-02-bug-setback-overwrites-backup.md), if its node sees none and the catalog has not noted the backup as whole.
 
 **Test.** `TestTwoOlderCopiesWaitIfTheThirdReplicaKnowsOneToBeOld` in `internal/testing/sim/witness_test.go` and `TestTheTestimonyOfAnOlderCopyDoesNotOutliveIt` in `internal/raft/recovery` fail without the fix. The exhaustive search tries
 every order of two such disks. `TestTwoRebootsOnOlderCopiesLoseNothing` in `known_losses_test.go` is expected to fail.

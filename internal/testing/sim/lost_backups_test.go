@@ -51,13 +51,13 @@ func TestABackupIsWrittenAlthoughAllDisksWereSetBack(t *testing.T) {
 
 func TestABackupIsKeptAlthoughAllDisksWereSetBack(t *testing.T) {
 	t.Parallel()
-	first, firstNow, _ := backUpAroundASetback(t, reliablePlan(1, 3))
+	first, firstNow, _ := backUpAroundASetback(t, blindPlan(1, 3))
 	require.True(t, maps.Equal(first, firstNow))
 }
 
 // loseABackupUnawares sets the catalog's disks back to before a backup whose barrier the other nodes' shards keep.
 // Those nodes lose power before they have saved the catalog's change, so that nobody can log it again.
-// It takes a number of backups, and calls meanwhile before those nodes are back.
+// It loses so many backups, returns the id of the last, and calls meanwhile before those nodes are back.
 func (w *world) loseABackupUnawares(backups int, meanwhile func(keeper *node)) (lost uint64) {
 	keepers := w.groups()[0].nodes
 	outsiders := w.others(keepers...)
@@ -158,7 +158,7 @@ func (u unlistable) List(dir string) ([]string, error) {
 
 func TestABackupThatCannotBeListedIsKeptAlthoughAllDisksWereSetBack(t *testing.T) {
 	t.Parallel()
-	p := reliablePlan(1, 3)
+	p := blindPlan(1, 3)
 	p.archive = unlistable{p.archive}
 	first, firstNow, _ := backUpAroundASetback(t, p)
 	require.True(t, maps.Equal(first, firstNow))
@@ -201,6 +201,7 @@ func setBackAShardAfterABackup(t *testing.T, p plan, confirmed bool) (kept bool)
 }
 
 // blind is storage that does not tell whether it has a part, like a bucket that a node may only write to.
+// It shows whether a part would be written again, which other storage hides by keeping the first.
 type blind struct{ vfs.FS }
 
 func (b blind) Stat(name string) (vfs.FileInfo, error) {
