@@ -219,7 +219,9 @@ func blindPlan(seed uint64, nodes int) plan {
 
 func TestAWholeBackupIsKeptAlthoughAllDisksOfAShardWereSetBack(t *testing.T) {
 	t.Parallel()
-	eachSeed(t, "", func(t *testing.T, seed uint64) { require.True(t, setBackAShardAfterABackup(t, blindPlan(seed, 12), true)) })
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		require.True(t, setBackAShardAfterABackup(t, blindPlan(seed, 12), true))
+	})
 }
 
 func TestAnUnconfirmedBackupIsKeptAlthoughAllDisksOfAShardWereSetBack(t *testing.T) {
