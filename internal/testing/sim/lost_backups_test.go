@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -235,6 +236,73 @@ func TestAnUnconfirmedBackupThatCannotBeReadIsKeptAlthoughAllDisksOfAShardWereSe
 	t.Parallel()
 	kept := setBackAShardAfterABackup(t, blindPlan(1, 12), false)
 	knownissue.Expect(t, "two-older-copies", func(t testing.TB) { require.True(t, kept) })
+}
+
+// setBackToTheBeginningOfABackup copies all disks when the catalog has begun a backup and no shard has heard of it.
+// Messages are then delivered, the shards write their parts, and all disks are set back. If partial is set, one part is
+// removed first, as if it had not been written yet. It returns how many of those deliveries a restored cluster has,
+// and how many of them lack their message.
+func setBackToTheBeginningOfABackup(t *testing.T, p plan, partial bool) (delivered, causeless int) {
+	var taken *api.Backup
+	messages := map[uint64]uint64{}
+	mustRecover(t, p, func(w *world) {
+		w.deploy(sketched("payment", "paid: receiveTask; message paid =box\nstart -> paid -> end"))
+		var instances []uint64
+		for box := range 30 {
+			instances = append(instances, w.startWith("payment", fmt.Sprintf(`{"box":"%d"}`, box)))
+		}
+		w.sleep(5 * time.Second)
+		id := w.catalog().Version() + 1
+		for _, n := range w.nodes {
+			n.process.loopsOf(loop.Sync)[0].stall(10 * time.Second)
+		}
+		operator := taskGroup{scheduler: &w.scheduler}
+		operator.spawn(func() { w.commandVia(w.nodes[1], beginningBackup("")) })
+		w.sleep(time.Second)
+		older := copiesOf(w.nodes)
+		for box, instance := range instances {
+			messages[instance] = w.command(publication("paid", fmt.Sprint(box), day)).Key
+		}
+		w.must(w.eventually(time.Minute, operator.idle), "the backup does not begin")
+		folder := backupDir + "/" + w.awaitBackup(id).Name
+		if partial {
+			last := slices.Max(slices.Collect(maps.Keys(w.filesOfBackup(folder))))
+			w.must(w.archive.Remove(folder+"/"+last) == nil, "%s cannot be removed", last)
+		}
+		w.exchangeDisks(record.Reboot, w.nodes, older)
+		w.awaitReady()
+		taken = w.awaitBackup(id)
+		w.mustBeWhole(taken)
+	})
+	inLife(t, p, 1, taken.Name, func(w *world) {
+		w.sleep(5 * time.Second)
+		for _, instance := range slices.Sorted(maps.Keys(messages)) {
+			if len(w.eventsOf(instance, "MESSAGE_RECEIVED")) > 0 {
+				delivered++
+				if !slices.Equal(w.takersOf(messages[instance]), []string{"payment"}) {
+					causeless++
+				}
+			}
+		}
+	})
+	return delivered, causeless
+}
+
+// The catalog has forgotten that the backup ended, and the backup has the only copy of the lost writes.
+func TestAWholeBackupIsKeptAlthoughAllDisksWereSetBackToItsBeginning(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		delivered, causeless := setBackToTheBeginningOfABackup(t, reliablePlan(seed, 3), false)
+		require.Equal(t, 30, delivered)
+		require.Zero(t, causeless)
+	})
+}
+
+// The parts from before the setback are kept, and the missing one is added from the older rows.
+func TestAPartialBackupHasNoEffectWithoutItsCauseAfterAllDisksWereSetBackToItsBeginning(t *testing.T) {
+	t.Parallel()
+	_, causeless := setBackToTheBeginningOfABackup(t, reliablePlan(1, 3), true)
+	knownissue.Expect(t, "two-older-copies", func(t testing.TB) { require.Zero(t, causeless) })
 }
 
 func TestALeaderThatSavesTheCatalogLateWritesItsPartThen(t *testing.T) {
