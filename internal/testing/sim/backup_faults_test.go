@@ -81,3 +81,36 @@ func TestADamagedPartIsNeverServed(t *testing.T) {
 		}
 	}).failures)
 }
+
+// Nothing confirms this backup, so its state comes from what the successors have inherited.
+func TestABackupStillReadsAsWholeAfterSplitsMovesAndReboots(t *testing.T) {
+	t.Parallel()
+	mustRecover(t, reliablePlan(1, 3), func(w *world) {
+		w.startWaiters()
+		taken := w.awaitBackup(w.beginBackup())
+		for range 3 {
+			w.addNode(w.nodes[0].join, w.size)
+		}
+		w.sleep(time.Minute)
+		w.stopAll(record.Reboot, w.nodes...)()
+		w.awaitReady()
+		later := w.awaitBackup(taken.Id)
+		w.must(later.Shards > taken.Shards, "no shard has split: %v", later)
+		w.mustBeWhole(later)
+	})
+}
+
+func TestABackupWaitsForShardsWhoseNodesWereDownWhenItBegan(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "", func(t *testing.T, seed uint64) {
+		mustRecover(t, reliablePlan(seed, 6), func(w *world) {
+			w.sleep(5 * time.Second)
+			keepers := w.groups()[0].nodes
+			restart := w.stopAll(record.Kill, w.others(keepers...)...)
+			id := w.commandVia(keepers[0], beginningBackup("")).Key
+			w.sleep(5 * time.Second)
+			restart()
+			w.mustBeWhole(w.awaitBackup(id))
+		})
+	})
+}
