@@ -16,7 +16,7 @@ import (
 var halves = []keys.Range{{Last: 99}, {First: 100, Last: keys.Slots - 1}}
 
 func write(t *testing.T, id uint64) Folder {
-	f := In(OnDisk(vfs.Default, t.TempDir()), 7, id)
+	f := In(OnDisk(vfs.Default, t.TempDir()), 7, id, 9)
 	changes := []*record.Change{{Cluster: 7}, {}}
 	require.NoError(t, f.WriteCatalog(2, func(version uint64) (*record.Change, error) { return changes[version-1], nil }, 1))
 	for _, slots := range halves {
@@ -86,4 +86,23 @@ func TestOnlyItsOwnerCanReadABackup(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, info.Mode().Perm()&0o077, "%s has mode %s", name, info.Mode())
 	}
+}
+
+func TestAPartOnADiskIsNeverReplaced(t *testing.T) {
+	f := In(OnDisk(vfs.Default, t.TempDir()), 7, 1, 9)
+	for node, content := range []string{"before a loss", "after it"} {
+		w, err := f.CreatePart(keys.Range{}, uint64(node))
+		require.NoError(t, err)
+		require.NoError(t, w.Add([]byte(content)))
+		require.NoError(t, w.Finish())
+	}
+	r, err := f.OpenPart(keys.Range{})
+	require.NoError(t, err)
+	defer r.Close()
+	content, err := r.Next()
+	require.NoError(t, err)
+	require.Equal(t, "before a loss", string(content))
+	names, err := f.Place.List()
+	require.NoError(t, err)
+	require.Len(t, names, 1)
 }
