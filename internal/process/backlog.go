@@ -56,6 +56,8 @@ type backlog struct {
 	since int64
 	// interruptions has those of the results that are interruptions, by their token.
 	interruptions map[uint64][]postponed
+	// takenEarly counts, by name, the results that are sent messages which a wait has taken before their turn.
+	takenEarly map[string]int
 }
 
 // A postponed is one result in the backlog.
@@ -123,6 +125,7 @@ func (b *backlog) add(p postponed) {
 	b.bytes += postponedSize + len(p.sent)
 	b.timers += int(bit(p.isTimer()))
 	b.load += p.load()
+	b.countTakenEarly(p, 1)
 	if p.interruption != nil {
 		if b.interruptions == nil {
 			b.interruptions = map[uint64][]postponed{}
@@ -143,6 +146,7 @@ func (b *backlog) removeFirst() {
 	b.bytes -= postponedSize + len(b.results[0].sent)
 	b.timers -= int(bit(b.results[0].isTimer()))
 	b.load -= b.results[0].load()
+	b.countTakenEarly(b.results[0], -1)
 	if b.results[0].version == b.joinedAt {
 		b.joinedAt = 0
 	}

@@ -210,17 +210,21 @@ func (r *Runner) checkFirstDue() {
 }
 
 // refuseToOvertake refuses a request that would complete t, if its instance is suspended with work left that will interrupt t
-// by a conditional event first. Such a request cannot wait for its turn, because its sender must learn whether it counts.
+// by a conditional event or a returned message first. Such a request cannot wait for its turn, because its sender must learn whether it counts.
 // If a preview cannot tell, a user can try again later, but a job accepts the first result to arrive.
 func (r *Runner) refuseToOvertake(inst *Instance, t *token, now int64) *Refusal {
-	if !inst.isSuspendedWithWork() || !r.mayMeetInterruptingCondition(inst, t) {
+	if !inst.isSuspendedWithWork() {
+		return nil
+	}
+	mayMeetCondition := r.mayMeetInterruptingCondition(inst, t)
+	if !mayMeetCondition && !inst.mayReturnTo(t) {
 		return nil
 	}
 	later := r.previewResumption(inst, now)
 	switch {
 	case later != nil && later.running(t.id) == nil:
 		return resumeFirst("will end %q before this result counts", t.element.ID)
-	case t.job.key == 0 && (later == nil || later.paused() || later.awaitsCatalog()):
+	case mayMeetCondition && t.job.key == 0 && (later == nil || later.paused() || later.awaitsCatalog()):
 		return resumeFirst("may trigger a condition that interrupts %q", t.element.ID)
 	}
 	return nil

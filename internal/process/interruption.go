@@ -141,7 +141,7 @@ func (r *Runner) closeIfDoomed(w *Wait, happened bool) {
 		closes = since != 0
 	case MessageWait:
 		_, waiting := r.inst.firstInInbox(w, nil)
-		closes = since != 0 && (waiting == nil || waiting.version > since)
+		closes = since != 0 && (waiting == nil || waiting.version > since) && !r.inst.backlog.mayServe(w)
 	}
 	switch {
 	case closes && (w.Kind == JobWait || w.isBackOff()):

@@ -26,6 +26,7 @@ import (
 //     It returns to the inbox, and is early again. If other waits have taken later messages of its name, each of those
 //     waits gets the message before its own, and the last message returns.
 //  4. A step can pause before an open wait has taken its message. An event that would end that wait then waits for its turn, as an interruption.
+//     So does a timer or a signal that would end a wait to which a message may yet return. That wait stays open for earlier messages alone.
 
 const (
 	// byArrival is the number of an event that postpones a message from the inbox to its place in the order of arrival.
@@ -72,8 +73,13 @@ func (r *Runner) takeInOrder(w *Wait, name string, m inboxMessage) {
 // wouldBeatInbox reports whether an event that has just come would end a wait of t's whose message is in the inbox.
 // For a message from the inbox it asks about older ones, which can be left there behind an interruption of their name.
 // A published message is not held back for that, because it could no longer pass to another instance.
+// For a timer or a signal it also asks about the messages that may return to the inbox.
 func (inst *Instance) wouldBeatInbox(t *token, catch *bpmn.Element, e *event) bool {
-	mayWait := e.kind == timerFired || e.kind == signalReceived || e.kind == messageReceived && e.key == 0 || e.keepsPlace()
+	isTimerOrSignal := e.kind == timerFired || e.kind == signalReceived
+	if isTimerOrSignal && !catch.NonInterrupting && inst.mayReturnTo(t) {
+		return true
+	}
+	mayWait := isTimerOrSignal || e.kind == messageReceived && e.key == 0 || e.keepsPlace()
 	if !mayWait || catch.NonInterrupting || len(inst.inbox) == 0 {
 		return false
 	}
@@ -90,6 +96,39 @@ func (inst *Instance) wouldBeatInbox(t *token, catch *bpmn.Element, e *event) bo
 		}
 	}
 	return false
+}
+
+// mayReturnTo reports whether a message may return to the inbox, and then end one of t's waits.
+func (inst *Instance) mayReturnTo(t *token) bool {
+	w := t.waits
+	for w != nil && !inst.backlog.mayServe(w) {
+		w = w.next
+	}
+	return w != nil
+}
+
+// mayServe reports whether a message may return to the inbox, and then end w. It errs only towards true.
+func (b *backlog) mayServe(w *Wait) bool {
+	return w.Kind == MessageWait && !w.StaysOpen() && b.takenEarly[w.Name] > 0
+}
+
+func (b *backlog) countTakenEarly(p postponed, n int) {
+	if !p.wasEarly {
+		return
+	}
+	if b.takenEarly == nil {
+		b.takenEarly = map[string]int{}
+	}
+	b.takenEarly[p.sent] += n
+	if b.takenEarly[p.sent] == 0 {
+		delete(b.takenEarly, p.sent)
+	}
+}
+
+// IsClosedToPublications reports whether a MessageWait is open only for the messages that came before a postponed
+// interruption. It stays so until it closes. A wait that stays open after a message is never reported.
+func (inst *Instance) IsClosedToPublications(w *Wait) bool {
+	return !w.StaysOpen() && inst.doomedSince(w.token, w.element) != 0
 }
 
 // takeBeforeInterruption is called when p has its turn. If p is an overdue interruption, the inbox has not been drained. So this
@@ -156,6 +195,7 @@ func (inst *Instance) applyTaking(e *event, doc []byte, isEarly bool) bool {
 		p.listener = listener
 		p.wasEarly = isEarly
 		b.bytes += len(p.sent)
+		b.countTakenEarly(*p, 1)
 	}
 	return true
 }
@@ -241,7 +281,7 @@ const maxReturnedEventSubprocesses = 100
 func (r *Runner) returnFromEventSubprocesses(scope *token) {
 	b := &r.inst.backlog
 	mayAllBePostponed := scope.children > 0 && scope.children <= maxReturnedEventSubprocesses && int(scope.children)*eventLoad <= b.load
-	if !mayAllBePostponed || r.behind || scope.parent == nil || scope.element.AdHoc != nil || scope.children > scope.childTokens() {
+	if !mayAllBePostponed || r.behind || scope.parent == nil || scope.decidesWhenToComplete() || scope.children > scope.childTokens() {
 		return
 	}
 	var versions []uint64
@@ -261,6 +301,12 @@ func (r *Runner) returnFromEventSubprocesses(scope *token) {
 	for _, id := range r.tokensOfReturned(versions) {
 		r.terminateTree(r.inst.token(id).parent, nil)
 	}
+}
+
+// decidesWhenToComplete reports whether t is an ad-hoc subprocess with a worker or a completion condition. If that is
+// completing, a later input may have made it so.
+func (t *token) decidesWhenToComplete() bool {
+	return t.element.AdHoc != nil && (t.element.Job != nil || t.element.AdHoc.Until != nil)
 }
 
 // tokensOfReturned calls returnMessages, and returns the IDs of the tokens that have lost their message. The caller terminates them.

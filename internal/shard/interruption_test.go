@@ -170,3 +170,41 @@ start -> trip`)
 	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
 	c.mustLeaveNothing()
 }
+
+// The sent b may return from the subprocess, so the signal waits for its turn and leaves the wait "reply" open.
+func TestAWaitThatIsKeptForAReturningMessageTakesNoPublishedOne(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", `
+trip: subProcess
+  early: receiveTask; message b k3
+  in-start -> early
+first: task
+second: task
+reply: receiveTask; message b k2
+late: boundaryEvent; on reply; signal late
+missed: serviceTask; job missed
+d: receiveTask; message d k3
+start -> d -> end
+start -> trip
+start -> first -> second -> reply
+late -> missed`)
+	c.deploy("q", "b: receiveTask; message b k2\nstart -> b")
+	key := c.must("first", "k1", start("p", "", nil))
+	c.settle()
+	c.must("suspend", "", suspension(key, false))
+	c.must("behind", "", send(key, "d", nil))
+	c.must("sent", "", send(key, "b", nil))
+	c.must("signal", "", broadcast("late", nil))
+	c.settle()
+	require.True(t, c.hasEvent(key, "INTERRUPTION_POSTPONED"))
+	c.must("m", "", publish("b", "k2", hour, nil))
+	c.settle()
+	c.home(key).restart()
+	c.must("resume", "", suspension(key, true))
+	c.settle()
+	require.Contains(t, c.openJobs(), "missed")
+	next := c.must("next", "k1", start("q", "", nil))
+	c.settle()
+	require.True(t, c.hasEvent(next, "MESSAGE_RECEIVED"), "the published message is still buffered")
+	c.mustLeaveNothing()
+}

@@ -116,6 +116,12 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	if mw.isRepeat(i, o, earlier) {
 		return
 	}
+	// The mailbox drops such a wait as if it had closed. The message stays in line for the next taker.
+	if i.IsClosedToPublications(i.Wait(o.Subscription.Wait)) {
+		update.LeftAt = mw.leftAt(i.Instance)
+		mw.answerForClosedWait(o, answer)
+		return
+	}
 
 	if mw.answering != nil {
 		panic(fmt.Sprintf("shard: instance %d is offered a message while instance %d is taking one", i.Key, mw.answering.instance.Key))
@@ -211,7 +217,7 @@ func (a *offerTaking) nextWait() *process.Wait {
 		return w // The mailbox has judged its claim.
 	}
 	// A wait that has just opened has a claim to all that the last one had, because no time lies between them.
-	if len(a.opened) == 0 {
+	if len(a.opened) == 0 || a.instance.IsClosedToPublications(a.opened[0]) {
 		return nil
 	}
 	return a.opened[0]
