@@ -10,29 +10,49 @@ The inner wait took b, and the outer one never got it, as it does without the su
 It [keeps its place](2027-01-02-bug-inbox-variables-at-fork.md) in the order of arrival. A timer, a signal or a sent message that would end a wait whose message is in the inbox now waits for its turn too.
 If other waits have taken later sent messages of its name, each of those waits gets the message before its own, and the last message returns. So their order stays.
 
+A timer or a signal also waits for its turn if it would end a wait to which a message may yet return. A wait that such an event, or any other postponed interruption, will end stays open for the earlier messages alone.
+The shard declines a published message for it, as if it had closed. A suspended instance refuses the result of a task if a preview shows that a returning message interrupts it first.
+
 **Still open.** A published message does not return. Without the pause it might have gone to another instance, and its sender has been told who took it. Passing it on would mean holding back its key's later messages
 [until the suspension ends](2027-01-02-bug-interruption-cuts-off-paths.md).
 
 Keeping it in this instance's inbox was built and left out. It mended 89 of 12,000 random models, but dropped the variables of acknowledged messages that are written now.
 An instance that is behind cannot judge a time to live by the clock, and a kept message had to expire when a later one of its name interrupted a scope.
 
-A sent message does not return if a later one of its name is at a non-interrupting event or cannot return itself, because the two would change their order. Nor does it if a modification or the resolution of an incident has come since,
-whose paths run ahead of it, if the inbox has no room, or if it came from the inbox and a loop has made 32 turns since. Variables on disk count as 1 MiB. The return was tried without the limits for repairs and loops, and their tests show what broke. One element returns only the latest 1,400 or so messages, and fewer if the inbox is long or many later messages have to move.
-Event subprocesses are taken back only if there are at most 100 of them, and not from the process itself or an ad-hoc subprocess. And a wait that a later input has closed is not opened again for a message that returns.
-An event-based gateway is journalled as completed when its wait takes the message, and an entry never changes. So it stays completed if the message returns, although its path does not run.
+A sent message does not return in the following cases. The return was built without each limit, and the test beside it shows what broke.
 
-Holding back a timer while an earlier message may still return was also left out, because a message that was published after the deadline then took the wait.
-Closing the wait to published messages alone would mend that, and has not been tried.
+- A later message of its name is at a non-interrupting event, or cannot return itself. The later one went to a wait that it would never have reached (`TestAMessageDoesNotDisplaceALaterOneFromANonInterruptingEvent`).
+- A modification or the resolution of an incident has come since. Its paths run ahead, and took the message from its rightful wait (`TestALaterRepairTakesNoMessageAwayFromItsWait`).
+- It came from the inbox, and a loop has made 32 turns since. The loop never ended (`TestALoopDoesNotReturnAMessageForEver`).
+- The inbox has no room, where variables on disk count as 1.5 MiB. The instance grew to 7 MB (`TestMessagesThatReturnDoNotOverfillTheInstance`).
+- One element has more than about 1,400 messages, or fewer if the inbox is long or many later messages have to move. One step took 37 s (`TestAStepReturnsOnlySoManyMessages`, `TestAStepMovesOnlySoManyMessages`).
+- It is to start an event subprocess, and 100 later ones are too. In a nearly full instance with 10,000 of them, steps took up to 1 s (`TestEventSubprocessesThatCannotBeTakenBackCostLittle`).
+- It is to start an event subprocess in an ad-hoc subprocess with a worker or a completion condition. A client's later completion took the message away (`TestALaterCompletionOfAnAdHocSubprocessTakesNoMessageFromItsEventSubprocess`).
+
+Nor does it return from an event subprocess of the process itself. Without the pause the instance would have ended and refused it. But it has been acknowledged, and no wait could take it afterwards, so a return would lose it.
+
+A wait that a later message has ended is not opened again for a message that returns. And an event-based gateway is journalled as completed when its wait takes the message, so it stays completed if that returns.
+For both, the message was made to wait in the inbox for its turn, like a timer. That hides the later messages of its name from their waits, which other inputs can then end (`TestAMessageAtAGatewayHidesNoLaterOneOfItsName`).
+Of 20,000 random models, the rule for later messages changed one from right to wrong, and the rule for gateways nine, though they mended 39 and 246. Both were left out.
+
+The result of a task still beats a message that returns if the instance is paused but not suspended, or if the preview cannot tell. That is [the same race](2027-01-02-bug-result-overtakes-condition.md) as with a condition: a result that was put off could lose to the task's timer.
 
 **Test.** In `internal/process/inbox_test.go`, `TestAnOpenWaitTakesNoMessageIfAPostponedResultWillEndIt`, `TestAMessageFromTheInboxGoesToNoWaitThatAnEarlierOneWillEnd` and `TestAMessageBeginsNoPathOnAnActivityThatAnEarlierOneWillEnd` fail without the fix.
 `TestALaterRepairTakesNoMessageAwayFromItsWait`, `TestALoopDoesNotReturnAMessageForEver` and `TestATimerDoesNotBeatAnEarlyMessageBehindAnInterruptingOneOfItsName` each fail without one of its limits.
 `TestAMessageWhoseWaitEndsTakesTheWaitOfTheNextOne` and `TestAMessageWhoseVariablesAreOnDiskReturns` each fail without their part of the fix.
 `TestAPublishedMessageGoesToNoWaitThatAPostponedResultWillEnd`, `TestAMessageDoesNotDisplaceALaterOneFromANonInterruptingEvent` and `TestAGatewayWhoseMessageReturnsIsJournalledAsTerminated` are expected to fail.
 
+In `internal/process/return_test.go`, `TestALaterTimerOrSignalDoesNotBeatAMessageThatReturns`, `TestASuspendedInstanceRefusesAResultThatAReturningMessageWillInterrupt` and
+`TestAMessageStartsNoEventSubprocessInAnAdHocSubprocessThatAnEarlierOneWillComplete` fail without their parts of the fix, and so does `TestAWaitThatIsKeptForAReturningMessageTakesNoPublishedOne` in `internal/shard`.
+`TestALaterMessageDoesNotBeatOneThatReturns` and `TestMoreThanAHundredEventSubprocessesAreTakenBack` are expected to fail.
+
 On 24,000 random models that are dense with messages, a pause changed the outcome of 9,284 before the fix and of 68 after it. Without a pause, no outcome changed.
+Holding back timers and signals, and the return from ad-hoc subprocesses, were judged on three further runs of about 58,000 models in all, which are dense with messages, timers and signals.
+A pause changed the outcome of 929 before and of 271 after. None became worse, and without a pause every journal stayed the same.
 
 **Cost.** The journal has the new event `MESSAGE_RETURNED`, which repeats the message's variables, and a reader who computes variables must know it. Snapshots have new fields.
 A message that returns and finds no other wait never writes its variables, as without the pause. An activity with many items can take and return one message for each item. A search still shows the first subscription as correlated.
+A timer that is held back is journalled as fired only in its turn, and its path never began before that. Beside an endless loop it waits for up to 3 s, like any timer that interrupts a scope. Until then its element refuses a modification, and a search shows its message subscription as open.
 
 **Review.** Two reviews found eight faults. All are mended, and each has a test in `internal/process/inbox_test.go`.
 The work of returning and of moving messages was unbounded, and one step took 37 s. A postponed event subprocess kept its scope from completing. A moved message displaced one at a non-interrupting event, and another lost the token that it had moved to.

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -118,4 +119,62 @@ func TestALaterCompletionOfAnAdHocSubprocessTakesNoMessageFromItsEventSubprocess
 		catchUp()
 		require.Equal(h.t, `["during"]`, h.route())
 	})
+}
+
+// If the first c waited in the inbox for its turn, it would hide the second from the boundary event, and the job could still complete.
+func TestAMessageAtAGatewayHidesNoLaterOneOfItsName(t *testing.T) {
+	const work = "\nthird: task\nwork: serviceTask; job work\nrecall: boundaryEvent; on work; message c k\nsecond -> third -> work"
+	h, _ := started(t, besideEndedTrip+strings.Replace(raceBeside["a gateway"], "@", "message c k", 1)+work, `{"route":[]}`)
+	h.must(suspend(false))
+	sendEach(func(in input) { h.must(in) }, "dbcc")
+	require.False(t, h.live.Awaits(JobWait))
+}
+
+func TestMessagesThatReturnDoNotOverfillTheInstance(t *testing.T) {
+	h, _ := started(t, strings.Replace(scannedTrip, "trip -> b", "trip -> rest -> b", 1)+"\nrest: serviceTask; job rest", `{"route":[]}`)
+	h.quickly(suspend(false))
+	h.quickly(send("a", ""))
+	for i := range 8 {
+		h.quickly(send("b", fmt.Sprintf(`{"notes":"%d%s"}`, i, strings.Repeat("x", 900<<10))))
+	}
+	h.quickly(suspend(true))
+	h.hurry(func() { require.LessOrEqual(t, h.live.localBytes, api.MaxInstanceVariables) })
+	require.NotEmpty(t, h.live.inbox)
+}
+
+func TestMoreThanAHundredEventSubprocessesAreTakenBack(t *testing.T) {
+	h, _ := started(t, strings.Replace(scannedAdHoc, "@", "", 1), `{"route":[]}`)
+	h.quickly(suspend(false))
+	sendEach(func(in input) { h.quickly(in) }, "da"+strings.Repeat("b", maxReturnedEventSubprocesses+1))
+	h.quickly(suspend(true))
+	h.hurry(func() {})
+	knownissue.Expect(t, "message-goes-to-ending-wait", func(t testing.TB) { require.NotContains(t, h.route(), "during") })
+}
+
+// Each event subprocess that ends would look at all the others, whose messages have no room to return to.
+func TestEventSubprocessesThatCannotBeTakenBackCostLittle(t *testing.T) {
+	const messages = 3000
+	r := NewRunner(quietHost{})
+	c := Cause{Time: epoch}
+	inst := New(testKey, sketch(t, strings.NewReplacer("@", "", `route =append(route, "during")`, "n =1").Replace(scannedAdHoc)))
+	must := func(in input) {
+		_, _, refusal := in(r, inst, c)
+		require.Nil(t, refusal)
+	}
+	r.Start(inst, testDefinition, c, &api.Start{})
+	for i := range 4 {
+		doc := fmt.Appendf(nil, `{"v%d":%q}`, i, strings.Repeat("x", api.MaxInstanceVariables/4-2000))
+		must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: testKey, Variables: doc}))
+	}
+	must(suspend(false))
+	sendEach(must, "da")
+	for range messages {
+		must(send("b", ""))
+	}
+	must(suspend(true))
+	since := r.Work()
+	for inst.paused() {
+		r.FireTimer(inst, c, inst.pause.ID)
+	}
+	require.Less(t, r.Work()-since, messages*10*elementWork)
 }
