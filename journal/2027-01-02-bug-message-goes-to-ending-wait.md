@@ -49,6 +49,7 @@ In `internal/process/return_test.go`, `TestALaterTimerOrSignalDoesNotBeatAMessag
 On 24,000 random models that are dense with messages, a pause changed the outcome of 9,284 before the fix and of 68 after it. Without a pause, no outcome changed.
 Holding back timers and signals, and the return from ad-hoc subprocesses, were judged on three further runs of about 58,000 models in all, which are dense with messages, timers and signals.
 A pause changed the outcome of 929 before and of 271 after. None became worse, and without a pause every journal stayed the same.
+With a denser generator, new seeds of `FuzzRandomModels`, `FuzzRandomRepairs` and `FuzzPlacementChangesNoHistory` held. Two of 6,000 comparisons with paused copies differed, with and without this change. One is the order of local variables, and in the other a user task with a canceling listener has an incident in place of a job, which was not traced.
 
 **Cost.** The journal has the new event `MESSAGE_RETURNED`, which repeats the message's variables, and a reader who computes variables must know it. Snapshots have new fields.
 A message that returns and finds no other wait never writes its variables, as without the pause. An activity with many items can take and return one message for each item. A search still shows the first subscription as correlated.
