@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -171,9 +172,10 @@ start -> trip`)
 	c.mustLeaveNothing()
 }
 
-// The sent b may return from the subprocess, so the signal waits for its turn and leaves the wait "reply" open.
-func TestAWaitThatIsKeptForAReturningMessageTakesNoPublishedOne(t *testing.T) {
-	c := newDayLongCluster(t)
+// keepingReply returns a suspended instance. Its sent b may return from the subprocess, so the signal waits for its turn and
+// leaves the wait "reply" open.
+func keepingReply(t *testing.T, moreFlows string) (c *cluster, key uint64) {
+	c = newDayLongCluster(t)
 	c.deploy("p", `
 trip: subProcess
   early: receiveTask; message b k3
@@ -187,9 +189,9 @@ d: receiveTask; message d k3
 start -> d -> end
 start -> trip
 start -> first -> second -> reply
-late -> missed`)
-	c.deploy("q", "b: receiveTask; message b k2\nstart -> b")
-	key := c.must("first", "k1", start("p", "", nil))
+late -> missed
+`+moreFlows)
+	key = c.must("first", "k1", start("p", "", nil))
 	c.settle()
 	c.must("suspend", "", suspension(key, false))
 	c.must("behind", "", send(key, "d", nil))
@@ -197,6 +199,12 @@ late -> missed`)
 	c.must("signal", "", broadcast("late", nil))
 	c.settle()
 	require.True(t, c.hasEvent(key, "INTERRUPTION_POSTPONED"))
+	return c, key
+}
+
+func TestAWaitThatIsKeptForAReturningMessageTakesNoPublishedOne(t *testing.T) {
+	c, key := keepingReply(t, "")
+	c.deploy("q", "b: receiveTask; message b k2\nstart -> b")
 	c.must("m", "", publish("b", "k2", hour, nil))
 	c.settle()
 	c.home(key).restart()
@@ -206,5 +214,54 @@ late -> missed`)
 	next := c.must("next", "k1", start("q", "", nil))
 	c.settle()
 	require.True(t, c.hasEvent(next, "MESSAGE_RECEIVED"), "the published message is still buffered")
+	c.mustLeaveNothing()
+}
+
+// The wait closes only at the resumption. That must not begin the time to live of a message which it has declined.
+func TestAWaitThatIsKeptForAReturningMessageRevivesNoExpiredOne(t *testing.T) {
+	for timeToLive, isTaken := range map[int64]bool{10 * second: false, 2 * hour: true} {
+		c, key := keepingReply(t, "missed -> reply")
+		message := c.must("m", "", publish("b", "k2", timeToLive, nil))
+		c.settle()
+		c.home(key).restart()
+		c.now += hour
+		c.must("resume", "", suspension(key, true))
+		c.settle()
+		c.must("done", "", complete(c.openJobs()["missed"], nil))
+		c.settle()
+		require.Equal(t, isTaken, slices.Contains(c.messagesTakenBy(key), message))
+		c.mustLeaveNothing()
+	}
+}
+
+// One offer carries both messages. The step that takes the first opens "reply", which the earlier c will end, and pauses at "price".
+func TestARunOfMessagesDoesNotGoOnToAWaitThatIsKeptForAReturningOne(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", `
+early: receiveTask; message b k3
+one: receiveTask; message b k2
+two: receiveTask; message b k2
+trip: subProcess
+  d: receiveTask; message d k3
+  reply: receiveTask; message b k2
+  price: task; each x =for i in 1..2000 return i; sequential
+  in-start -> d -> reply
+  d -> price
+recall: boundaryEvent; on trip; message c k3
+start -> early
+start -> one -> two
+start -> trip`)
+	c.must("m1", "", publish("b", "k2", hour, nil))
+	c.must("m2", "", publish("b", "k2", hour, nil))
+	key := c.must("r", "k1", start("p", "", nil))
+	c.must("suspend", "", suspension(key, false))
+	for _, name := range []string{"d", "b", "c"} {
+		c.must(name, "", send(key, name, nil))
+	}
+	c.must("resume", "", suspension(key, true))
+	c.deliverEnvelopes()
+	c.settle()
+	require.Contains(t, c.inputs(), "MESSAGE_RECEIVED m1 at one")
+	require.Contains(t, c.inputs(), "MESSAGE_RECEIVED m2 at two")
 	c.mustLeaveNothing()
 }

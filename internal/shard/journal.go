@@ -79,7 +79,7 @@ const (
 	annexAlias        = 'x' // block of keys
 	annexReceipt      = 'y' // target, request id → fingerprint
 	annexResult       = 'z' // → what an awaited start is told once the journal has gone
-	annexTook         = 't' // wait → its answer to the last offer that it accepted, while it stays open
+	annexTook         = 't' // wait → its answer to the last offer that it accepted, or when it first declined one, while it stays open
 	annexThrow        = 'e' // thrower, wait → ThrowReceipt
 	annexBarriers     = 'h' // → its barrierRow
 	annexSetAside     = 'q' // → the instance's row, once an operator has set it aside

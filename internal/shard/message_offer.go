@@ -118,7 +118,10 @@ func (mw *messageWaits) onOffer(m *record.Envelope) {
 	}
 	// The mailbox drops such a wait as if it had closed. The message stays in line for the next taker.
 	if i.IsClosedToPublications(i.Wait(o.Subscription.Wait)) {
-		update.LeftAt = mw.leftAt(i.Instance)
+		update.LeftAt = cmp.Or(earlier.GetLeftAt(), mw.leftAt(i.Instance))
+		declined := cmp.Or(earlier, new(record.SubscriptionUpdate))
+		declined.LeftAt = update.LeftAt
+		mw.rows.Put(tookKey(i.Key, o.Subscription.Wait), mw.encode(declined))
 		mw.answerForClosedWait(o, answer)
 		return
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -130,8 +131,10 @@ func (mw *messageWaits) close(inst *process.Instance, w *process.Wait) {
 	}
 	update := mw.updateFor(inst, w)
 	update.Wait.Closed = true
-	update.Wait.LeftAt = mw.leftAt(inst)
-	if copyTook(update.Wait, mw.took(inst.Key, w.ID)) {
+	took := mw.took(inst.Key, w.ID)
+	// A wait that has declined an offer left then. A later time would revive the messages that have expired since.
+	update.Wait.LeftAt = cmp.Or(took.GetLeftAt(), mw.leftAt(inst))
+	if copyTook(update.Wait, took) {
 		mw.rows.Delete(tookKey(inst.Key, w.ID))
 	}
 	mw.nameSuccessor(update, inst, w)
@@ -174,7 +177,8 @@ func (mw *messageWaits) nameSuccessor(closing *record.Envelope, inst *process.In
 
 func tookKey(instance, wait uint64) rows.Key { return annex(instance, annexTook).Number(wait) }
 
-// took returns what a wait that stayed open took from the last offer that it accepted, or nil.
+// took returns what a wait that stayed open took from the last offer that it accepted, or nil. For a wait that is closed to
+// publications and has declined an offer, LeftAt says when it first did.
 func (mw *messageWaits) took(instance, wait uint64) *record.SubscriptionUpdate {
 	return rows.Load[record.SubscriptionUpdate](mw.rows, tookKey(instance, wait))
 }
