@@ -59,9 +59,9 @@ func (r *Runner) waitsLonger(p postponed) bool {
 }
 
 // waitsForTurn reports whether one of t's catch events is an interruption in an instance that is behind. Ending a single
-// element counts if that has a conditional event, which the earlier paths may trigger.
+// element counts if that has a conditional event, which the earlier paths may trigger, or a canceling listener that reads variables.
 func (t *token) waitsForTurn(catch *bpmn.Element) bool {
-	return t.endsScope(catch) || !catch.NonInterrupting && t.waitFor(ConditionWait) != nil
+	return t.endsScope(catch) || !catch.NonInterrupting && (t.waitFor(ConditionWait) != nil || t.listenersReadVariables(cancelingTask))
 }
 
 // inTurn is the number of an event by which a postponed interruption happens. Its subject is the scope.

@@ -717,3 +717,29 @@ scan -> price -> log`, `{"route":[]}`)
 		require.Equal(t, api.State_COMPLETED, h.live.State)
 	}
 }
+
+// notifyingReview has a user task whose canceling listener takes its job type from a variable.
+const notifyingReview = `
+review: userTask; with userTask; listen canceling =desk
+scan: serviceTask; job scan
+start -> review
+start -> scan -> end
+`
+
+func TestACancelingListenerSeesTheVariablesOfItsBoundaryEvent(t *testing.T) {
+	inEachPause(t, notifyingReview+"recall: boundaryEvent; on review; message recall k", func(h *harness, take func(input), catchUp func()) {
+		take(end(h.waitAt("scan"), nil))
+		take(send("recall", `{"desk":"claims"}`))
+		catchUp()
+		require.False(h.t, h.live.Summary().HasIncident)
+		require.Equal(h.t, 1, h.live.Count(JobWait))
+		h.checkHistory()
+	})
+}
+
+func TestACancelingListenerSeesTheVariablesOfAnEventSubprocessOnABusyShard(t *testing.T) {
+	h, _ := started(t, notifyingReview+"recalls: eventSubProcess\n  recall: startEvent; signal recall", "")
+	h.must(briefly(end(h.waitAt("recall"), []byte(`{"desk":"claims"}`))))
+	h.catchUp()
+	knownissue.Expect(t, "listener-misses-variables", func(t testing.TB) { require.False(t, h.live.Summary().HasIncident) })
+}

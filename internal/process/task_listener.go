@@ -30,6 +30,10 @@ var taskChanges = map[stage]struct {
 
 func (t *token) hasTaskListeners(at stage) bool { return len(t.element.Listeners.On(at.event())) > 0 }
 
+func (t *token) listenersReadVariables(at stage) bool {
+	return slices.ContainsFunc(t.element.Listeners.On(at.event()), readsVariables)
+}
+
 // proposal returns the event that begins a change of a task, without its key.
 func proposal(at stage, present *api.UserTask, change *api.TaskChange) *event {
 	present.State = taskChanges[at].state
@@ -39,7 +43,7 @@ func proposal(at stage, present *api.UserTask, change *api.TaskChange) *event {
 
 // proposeChange runs a request to change a task that has listeners for it.
 func (r *Runner) proposeChange(inst *Instance, c Cause, t *token, at stage, change *api.TaskChange, variables []byte) ([]byte, *Refusal) {
-	if inst.isSuspendedWithWork() && slices.ContainsFunc(t.element.Listeners.On(at.event()), readsVariables) {
+	if inst.isSuspendedWithWork() && t.listenersReadVariables(at) {
 		return nil, resumeFirst("may change the variables that the listeners of %q read", t.element.ID)
 	}
 	e := proposal(at, decodeTask(t.task), change)
