@@ -140,3 +140,33 @@ func (c *cluster) mustHaveTakenWhatWasOwed(instances []uint64, sent []sentMessag
 		}
 	}
 }
+
+// The opening of "three" carries those of the other two waits, whose closings overtake it. It is sent again for as long as the
+// message is owed, and must not put them back in line each time.
+func TestWaitsThatHaveClosedDoNotKeepAMessageFromALaterOne(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", `
+one: receiveTask; message b k2
+two: receiveTask; message b k2
+three: receiveTask; message b k2
+d: receiveTask; message d k3
+start -> one
+start -> two
+start -> d -> three`)
+	message := c.must("m", "", publish("b", "k2", hour, nil))
+	key := c.must("r", "k1", start("p", "", nil))
+	for i, name := range []string{"d", "b", "b"} {
+		c.now++
+		c.must(fmt.Sprint("sent", i), "", send(key, name, nil))
+	}
+	for _, m := range c.home(key).outbox() {
+		if m.Wait.GetClosed() {
+			c.commit(c.home(key), c.deliver(m))
+		}
+	}
+	for range 10 {
+		c.carryOnce()
+	}
+	require.Contains(t, c.messagesTakenBy(key), message)
+	c.mustLeaveNothing()
+}

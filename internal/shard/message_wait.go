@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -218,7 +220,32 @@ func (mw *messageWaits) answerForClosedWait(o *record.Offer, answer *record.Enve
 		// would queue the wait again each time that it is sent.
 		mw.outbox.remove(key, pending)
 	}
+	mw.replaceCarriedOpenings(answer)
 	mw.outbox.send(answer)
+}
+
+// replaceCarriedOpenings puts a wait's closing in the place of its opening, where the unconfirmed updates of later waits
+// carry that. They would queue the wait again each time that they are sent, and a few such waits could take turns for ever.
+func (mw *messageWaits) replaceCarriedOpenings(closing *record.Envelope) {
+	t := closing.Wait.Subscription
+	isItsOpening := func(u *record.SubscriptionUpdate) bool { return opens(u) && sameWait(u.Subscription, t) }
+	updates := rows.In(tableOutbox).Slot(closing.Slot).Kind(outboxSubscriptionUpdate).Number(t.Instance)
+	var carriers []*record.Envelope
+	visited := 0
+	mw.rows.Scan(updates, updates.End(), func(_, value []byte) bool {
+		pending := new(record.Envelope)
+		rows.Decode(value, pending)
+		if n := slices.IndexFunc(pending.Before, isItsOpening); n >= 0 {
+			pending.Before[n] = proto.CloneOf(closing.Wait)
+			pending.Before[n].Successor = nil // As in earlierUpdates.
+			carriers = append(carriers, pending)
+		}
+		visited++
+		return visited < maxEarlierUpdates
+	})
+	for _, m := range carriers {
+		mw.rows.Put(OutboxKey(m), mw.encode(m))
+	}
 }
 
 // sameWait compares the times too, because an instance that has lost writes gives out its ids again.
