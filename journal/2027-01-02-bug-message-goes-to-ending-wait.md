@@ -49,7 +49,7 @@ In `internal/process/return_test.go`, `TestALaterTimerOrSignalDoesNotBeatAMessag
 On 24,000 random models that are dense with messages, a pause changed the outcome of 9,284 before the fix and of 68 after it. Without a pause, no outcome changed.
 Holding back timers and signals, and the return from ad-hoc subprocesses, were judged on three further runs of about 58,000 models in all, which are dense with messages, timers and signals.
 A pause changed the outcome of 929 before and of 271 after. None became worse, and without a pause every journal stayed the same.
-With a denser generator, new seeds of `FuzzRandomModels`, `FuzzRandomRepairs` and `FuzzPlacementChangesNoHistory` held. Two of 6,000 comparisons with paused copies differed, with and without this change. One is the order of local variables, and in the other a user task with a canceling listener has an incident in place of a job, which was not traced.
+With a denser generator, new seeds of `FuzzRandomModels`, `FuzzRandomRepairs` and `FuzzPlacementChangesNoHistory` held. Two of 6,000 comparisons with paused copies differed, with and without this change. One is the order of local variables, and in the other a user task with a canceling listener has an incident in place of a job, which is [another bug](2027-01-02-bug-listener-misses-variables.md).
 
 **Cost.** The journal has the new event `MESSAGE_RETURNED`, which repeats the message's variables, and a reader who computes variables must know it. Snapshots have new fields.
 A message that returns and finds no other wait never writes its variables, as without the pause. An activity with many items can take and return one message for each item. A search still shows the first subscription as correlated.
@@ -64,3 +64,11 @@ It checked the order and the counts of the backlog after every step, and the rep
 Nothing panicked, and no replay differed. It found no fault in this fix, and [an older one](2027-01-02-bug-inbox-look-fills-step.md) beside it.
 A few messages never wrote their variables. In those that were read, the message's event held them until a listener or a termination was done, which does not depend on a pause.
 A result that has output mappings, or that is partly for an inner scope, is written when its element is left. These events were terminated before that, and the journal keeps their variables.
+
+A fourth review read the holding back of timers and signals, and saw the tests fail without each part of it. It found one fault, which is mended. A wait that had declined a published message gave the time of its real closing as its departure.
+That began the message's time to live again, so one that had expired an hour earlier was taken after the resumption. The shard now keeps the time of the first decline (`TestAWaitThatIsKeptForAReturningMessageRevivesNoExpiredOne`).
+The guard that keeps a run of messages from such a wait had no test, and now has `TestARunOfMessagesDoesNotGoOnToAWaitThatIsKeptForAReturningOne`.
+In 9,400 random models with suspensions, small budgets and repairs, about 2,400 waits were closed to publications. None opened to them again or was left behind, and no replay or snapshot differed.
+In one model, with and without this change, a returning message led to a wait that the harness's forecast for that step does not allow for. No effect on a client is known.
+Another 4,700 models ran through shards with restarts, splits and repeated envelopes. No published message was lost, doubled or out of order, but in 11 of them [an older fault](2027-01-02-bug-closed-waits-take-turns.md) kept the envelopes from coming to rest.
+A timer that is held back also [waits for the catalog](2027-01-02-bug-timer-waits-for-decision.md) if the message before it does. Its path did so before, and now its `TIMER_FIRED` does too.
