@@ -59,9 +59,9 @@ func (r *Runner) waitsLonger(p postponed) bool {
 }
 
 // waitsForTurn reports whether one of t's catch events is an interruption in an instance that is behind. Ending a single
-// element counts if that has a conditional event, which the earlier paths may trigger.
+// element counts if that has a conditional event, which the earlier paths may trigger, or a canceling listener that reads variables.
 func (t *token) waitsForTurn(catch *bpmn.Element) bool {
-	return t.endsScope(catch) || !catch.NonInterrupting && t.waitFor(ConditionWait) != nil
+	return t.endsScope(catch) || !catch.NonInterrupting && (t.waitFor(ConditionWait) != nil || t.listenersReadVariables(cancelingTask))
 }
 
 // inTurn is the number of an event by which a postponed interruption happens. Its subject is the scope.
@@ -141,7 +141,7 @@ func (r *Runner) closeIfDoomed(w *Wait, happened bool) {
 		closes = since != 0
 	case MessageWait:
 		_, waiting := r.inst.firstInInbox(w, nil)
-		closes = since != 0 && (waiting == nil || waiting.version > since)
+		closes = since != 0 && (waiting == nil || waiting.version > since) && !r.inst.backlog.mayServe(w)
 	}
 	switch {
 	case closes && (w.Kind == JobWait || w.isBackOff()):

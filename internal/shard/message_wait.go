@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -130,8 +133,10 @@ func (mw *messageWaits) close(inst *process.Instance, w *process.Wait) {
 	}
 	update := mw.updateFor(inst, w)
 	update.Wait.Closed = true
-	update.Wait.LeftAt = mw.leftAt(inst)
-	if copyTook(update.Wait, mw.took(inst.Key, w.ID)) {
+	took := mw.took(inst.Key, w.ID)
+	// A wait that has declined an offer left then. A later time would revive the messages that have expired since.
+	update.Wait.LeftAt = cmp.Or(took.GetLeftAt(), mw.leftAt(inst))
+	if copyTook(update.Wait, took) {
 		mw.rows.Delete(tookKey(inst.Key, w.ID))
 	}
 	mw.nameSuccessor(update, inst, w)
@@ -174,7 +179,8 @@ func (mw *messageWaits) nameSuccessor(closing *record.Envelope, inst *process.In
 
 func tookKey(instance, wait uint64) rows.Key { return annex(instance, annexTook).Number(wait) }
 
-// took returns what a wait that stayed open took from the last offer that it accepted, or nil.
+// took returns what a wait that stayed open took from the last offer that it accepted, or nil. For a wait that is closed to
+// publications and has declined an offer, LeftAt says when it first did.
 func (mw *messageWaits) took(instance, wait uint64) *record.SubscriptionUpdate {
 	return rows.Load[record.SubscriptionUpdate](mw.rows, tookKey(instance, wait))
 }
@@ -214,7 +220,32 @@ func (mw *messageWaits) answerForClosedWait(o *record.Offer, answer *record.Enve
 		// would queue the wait again each time that it is sent.
 		mw.outbox.remove(key, pending)
 	}
+	mw.replaceCarriedOpenings(answer)
 	mw.outbox.send(answer)
+}
+
+// replaceCarriedOpenings puts a wait's closing in the place of its opening, where the unconfirmed updates of later waits
+// carry that. They would queue the wait again each time that they are sent, and a few such waits could take turns for ever.
+func (mw *messageWaits) replaceCarriedOpenings(closing *record.Envelope) {
+	t := closing.Wait.Subscription
+	isItsOpening := func(u *record.SubscriptionUpdate) bool { return opens(u) && sameWait(u.Subscription, t) }
+	updates := rows.In(tableOutbox).Slot(closing.Slot).Kind(outboxSubscriptionUpdate).Number(t.Instance)
+	var carriers []*record.Envelope
+	visited := 0
+	mw.rows.Scan(updates, updates.End(), func(_, value []byte) bool {
+		pending := new(record.Envelope)
+		rows.Decode(value, pending)
+		if n := slices.IndexFunc(pending.Before, isItsOpening); n >= 0 {
+			pending.Before[n] = proto.CloneOf(closing.Wait)
+			pending.Before[n].Successor = nil // As in earlierUpdates.
+			carriers = append(carriers, pending)
+		}
+		visited++
+		return visited < maxEarlierUpdates
+	})
+	for _, m := range carriers {
+		mw.rows.Put(OutboxKey(m), mw.encode(m))
+	}
 }
 
 // sameWait compares the times too, because an instance that has lost writes gives out its ids again.
