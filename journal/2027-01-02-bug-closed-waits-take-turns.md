@@ -13,4 +13,6 @@ To the mailbox that is only a repeat of the answer. Like the opening itself, thi
 
 **Cost.** An offer to a closed wait costs one scan of the outbox. No format changes.
 
-**Review.** None yet.
+**Review.** A review saw the test fail without the fix, and found no fault. The rewritten row keeps its key, its serial number and its barrier, and no count depends on the updates that it carries.
+A confirmation of the old copy deletes it, which is safe because the closing has a row of its own. The leader reads each repeat from the row.
+One model with six waits on a key ran in 3,000 random orders, with restarts, lost confirmations and late copies of old envelopes. No message was lost, doubled or out of order. Splits and lost writes were not run.

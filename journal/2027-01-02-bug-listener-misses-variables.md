@@ -13,4 +13,4 @@ And a request to change a task has its first listener evaluated at once in an in
 
 **Cost.** In an instance that is behind, such a task is cancelled later, after `INTERRUPTION_POSTPONED`. It refuses requests meanwhile.
 
-**Review.** None yet.
+**Review.** A review saw the test fail without the fix, and found no fault. It ended such a task by a message, a signal, a timer and a condition, also while a `creating` listener ran and as a multi-instance activity. No pause changed the number of jobs or led to an incident, and each instance completed.

@@ -73,3 +73,8 @@ In 9,400 random models with suspensions, small budgets and repairs, about 2,400 
 In one model, with and without this change, a returning message led to a wait that the harness's forecast for that step does not allow for. No effect on a client is known.
 Another 4,700 models ran through shards with restarts, splits and repeated envelopes. No published message was lost, doubled or out of order, but in 11 of them [an older fault](2027-01-02-bug-closed-waits-take-turns.md) kept the envelopes from coming to rest.
 A timer that is held back also [waits for the catalog](2027-01-02-bug-timer-waits-for-decision.md) if the message before it does. Its path did so before, and now its `TIMER_FIRED` does too.
+
+A fifth review saw the test of the first decline's time fail without it, and found no fault by reading. The row is deleted when the wait closes, and it names no message, so no offer counts as a repeat of it.
+It also built a case in which the harness's forecast fails. The harness judges a step by the element that first takes the message, but the same step can return that message to a wait that leads elsewhere.
+An acknowledgement does not rely on that. It waits for the waits that the step has opened, and asks `HeadsFor` after the step, which allows for every goal of the model while a result is postponed (`TestAnInstanceHeadsForWhatAReturningMessageLeadsTo`).
+The harness is unchanged, so a new random model can still fail `checkChains` in this way.

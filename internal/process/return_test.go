@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
@@ -177,4 +178,29 @@ func TestEventSubprocessesThatCannotBeTakenBackCostLittle(t *testing.T) {
 		r.FireTimer(inst, c, inst.pause.ID)
 	}
 	require.Less(t, r.Work()-since, messages*10*elementWork)
+}
+
+// The wait that takes b first leads to no signal. The acknowledgement must still wait for the one behind "outer".
+func TestAnInstanceHeadsForWhatAReturningMessageLeadsTo(t *testing.T) {
+	h, _ := started(t, `
+trip: subProcess
+  scan: serviceTask; job scan
+  price: task
+  log: task
+  stop: endEvent; terminate
+  early: receiveTask; message b k
+  in-start -> scan -> price -> log -> stop
+  in-start -> early
+gate: serviceTask; job gate
+outer: receiveTask; message b k
+hear: intermediateCatchEvent; signal s
+start -> trip -> end
+start -> gate -> outer -> hear`, "")
+	h.must(end(h.waitAt("gate"), nil))
+	h.must(briefly(end(h.waitAt("scan"), nil)))
+	require.False(t, h.live.HeadsFor(bpmn.ToSignal))
+	require.Equal(t, "early", h.must(briefly(send("b", "{}")))[0].ElementId)
+	require.True(t, h.live.HeadsFor(bpmn.ToSignal))
+	h.catchUp()
+	require.Equal(t, 1, h.live.Count(SignalWait))
 }
