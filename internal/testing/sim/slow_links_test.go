@@ -66,12 +66,12 @@ func TestSeedsWithSlowRelays(t *testing.T) {
 	runSeeds(t, func(seed uint64) plan { return withSlowLinks(drawRelayingPlan(seed)) }, max(1, *seedCount/50))
 }
 
-// A sweep found this run. Any change of the engine's timing can make it another, and the case then needs a new seed.
+// A sweep found a late timer in this run. Any change of the engine's timing can make it another run, so
+// delayed_leader_test.go has the same case as a script.
 func TestAnElectionAmongManySlowAndDeadRelaysMakesNoTimerLate(t *testing.T) {
 	t.Parallel()
 	w := simulate(t, withSlowLinks(drawRelayingPlan(1008401503)), logs(), (*world).storm)
-	details := w.judge().details
-	knownissue.Expect(t, "slow-relays-delay-election", func(t testing.TB) { require.NotContains(t, details, "timer-within-5s") })
+	require.Empty(t, w.judge().details)
 }
 
 // withSlowLinks makes every third fault a node behind slow links.
