@@ -22,6 +22,7 @@ We built and measured five further changes. None closed the gap, and all were ta
 **Test.** `TestFollowersReplaceADelayedLeaderAsSoonAsItHasSteppedDown` in `internal/testing/sim/delayed_leader_test.go` fails without the fix. `TestFollowersReplaceALeaderWhoseDelayGrowsInTime` there is expected to fail:
 its latest timer was 7.1 to 8.9 s late in each of 60 seeds. The seed that first showed the bug is kept as an ordinary test, `TestAnElectionAmongManySlowAndDeadRelaysMakesNoTimerLate`.
 
+The same 200 new seeds of `TestSeedsWithSlowRelays` held with the fix and without it.
 The fix also mends the cuts in one direction at 357 ms of [slow-pair-late](2027-01-02-bug-slow-pair-late.md). That test is now an ordinary one, and a new one at 600 ms is expected to fail.
 
 **Cost.** A leader that loses its quorum sends one more message to each follower. It is Raft's `MsgForgetLeader`, which replicas did not send each other before.
