@@ -100,9 +100,14 @@ func (e *election) onDeposed(votedForOther bool) {
 
 // onLeaderSteppedDown has a follower take its turn to campaign as if the leader had long been silent. Its links
 // were judged against that leader's, which no longer says who should lead.
+//
+// A follower with a slow disk does not hurry. It may still be storing the last entries, and answers a pre-vote only after
+// that. It would use up the turns that it leaves to the other follower meanwhile, and then split the vote.
 func (e *election) onLeaderSteppedDown() {
-	e.silence = max(e.silence, forgetTicks)
 	e.links = reachComparison{}
+	if !e.disk.slow {
+		e.silence = max(e.silence, forgetTicks)
+	}
 }
 
 // onBallot puts off a campaign that would disturb an election that is under way.

@@ -15,9 +15,9 @@ const startsBehindSteps = 40
 
 // refusedBehindSteps lets a storm of timers lead to scripts over so many items, which take the shards over 30 s. While those are behind,
 // it sends startsBehindSteps starts to that process and to a light one, and counts the refusals. Their own timers are an hour away.
-func refusedBehindSteps(t *testing.T, instances, items int) (own, others int) {
+func refusedBehindSteps(t *testing.T, seed uint64, instances, items int) (own, others int) {
 	refused := map[string]int{}
-	w := simulate(t, withSeed(slowPlan(), 1), logs(), func(w *world) {
+	w := simulate(t, withSeed(slowPlan(), seed), logs(), func(w *world) {
 		w.awaitReady()
 		script := fmt.Sprintf("work: scriptTask; script n =count(for i in 1..%d return i)\n", items)
 		w.deploy(sketched("nap", dozeSketch+script+"start -> doze -> work -> end"), sketched("light", dozeSketch+"start -> doze -> end"))
@@ -50,13 +50,17 @@ func refusedBehindSteps(t *testing.T, instances, items int) (own, others int) {
 
 func TestPostponedStepsGetTheStartsOfTheirProcessRefused(t *testing.T) {
 	t.Parallel()
-	own, others := refusedBehindSteps(t, 600, 15_000)
+	own, others := refusedBehindSteps(t, 1, 600, 15_000)
 	require.Equal(t, startsBehindSteps, own)
 	require.Zero(t, others)
 }
 
+// About one timing in thirty gets no start refused, so several are tried.
 func TestVeryCostlyPostponedStepsGetNoStartOfAnotherProcessRefused(t *testing.T) {
 	t.Parallel()
-	_, others := refusedBehindSteps(t, 300, 30_000)
+	others := 0
+	for seed := uint64(1); seed <= 5 && others == 0; seed++ {
+		_, others = refusedBehindSteps(t, seed, 300, 30_000)
+	}
 	knownissue.Expect(t, "steps-after-timers-late", func(t testing.TB) { require.Zero(t, others) })
 }
