@@ -30,10 +30,9 @@ Such a leader goes on sending heartbeats until it misses its quorum, which takes
 
 Each figure on the left is the worst of 6 runs. Each on the right is the worst of at least 16, and of 144 at 200 and 225 ms. At 900 ms it is 11.5 s. So the advice is now 200 ms, which assumes quick disks and spare CPU time.
 Starts that were sent just after a leader's death were all acknowledged at 400 ms, within 5.8 s, and some got 504 at 500 ms. On real nodes, one got 504 at 400 ms.
-Since a leader [tells its followers that it has stepped down](2027-01-02-bug-slow-relays-delay-election.md), the figures on the right are lower. In 96 runs each, they were 3.6 s at 200 ms, just under 5 s at 357 ms, 5.4 s at 400 ms and 7.2 s at 600 ms.
 
 **Test.** `TestTwoReplicasAnswerWritesOverAVerySlowLink` in `internal/testing/sim/late_test.go` fails without the fix. `TestTwoReplicasFireTimersInTimeOverAVerySlowLink` and `TestTwoReplicasAnswerWritesOverAnEvenSlowerLink` are expected to fail.
-So are two tests in `internal/testing/sim/far_election_test.go`, for the late timers and the writes. Two more there check the advised distance and 357 ms, and `TestADistantPairKeepsALeaderThroughOneWayCuts` fails if old echoes count.
+So are two tests in `internal/testing/sim/far_election_test.go`, for the late timers and the writes. A third there checks the advised distance, and `TestADistantPairKeepsALeaderThroughOneWayCuts` fails if old echoes count.
 
 **Cost.** If a frame is lost and the mesh does not notice, its call is repeated four round trips later than before. On a quick network that is a few milliseconds.
 

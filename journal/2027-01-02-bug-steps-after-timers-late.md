@@ -13,7 +13,7 @@ A deadline around postponed steps fires only after them. To cut them off would c
 If each step is very costly, the starts of other processes are refused too, although a process should be slowed alone. On simulated nodes with a twentieth of the usual speed, scripts over 30,000 items got 33 of a light process's 40 starts refused, and scripts over 15,000 got none refused. The cause was not traced, and no fix has been tried.
 
 **Test.** `TestTheCostlyStepsAfterAStormOfTimersRunInTime` and `TestADeadlineAroundPostponedStepsFiresInTime` in `internal/shard/known_issues_test.go` are expected to fail.
-So is `TestVeryCostlyPostponedStepsGetNoStartOfAnotherProcessRefused` in `internal/testing/sim/postponed_steps_test.go`. `TestPostponedStepsGetTheStartsOfTheirProcessRefused` there fails without the refusal.
+So is `TestVeryCostlyPostponedStepsGetNoStartOfAnotherProcessRefused` in `internal/testing/sim/postponed_steps_test.go`, which tries up to five seeds. `TestPostponedStepsGetTheStartsOfTheirProcessRefused` there fails without the refusal.
 
 **Cost.** None.
 

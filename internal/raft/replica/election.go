@@ -23,7 +23,7 @@ import (
 // The steps: only a leader's Raft is ticked. A follower counts the ticks since it heard its leader,
 // and campaigns after a timeout that depends on its place among the members. A leader that is unfit
 // transfers the lead. The preferred replica, which is the first member, asks for the lead once it
-// has been healthy for a while. A leader that has lost its quorum says so, and its followers then skip the timeout.
+// has been healthy for a while.
 //
 // Over a slow link, each step of an election is given the time of a round trip in addition. On a quick
 // network that is less than a tick, and changes nothing. The same goes for the time that a slow disk takes
@@ -95,18 +95,6 @@ func (e *election) onDeposed(votedForOther bool) {
 	e.campaignAt = forgetTicks + 1
 	if votedForOther {
 		e.campaignAt = forgetTicks + ballotTicks
-	}
-}
-
-// onLeaderSteppedDown has a follower take its turn to campaign as if the leader had long been silent. Its links
-// were judged against that leader's, which no longer says who should lead.
-//
-// A follower with a slow disk does not hurry. It may still be storing the last entries, and answers a pre-vote only after
-// that. It would use up the turns that it leaves to the other follower meanwhile, and then split the vote.
-func (e *election) onLeaderSteppedDown() {
-	e.links = reachComparison{}
-	if !e.disk.slow {
-		e.silence = max(e.silence, forgetTicks)
 	}
 }
 
@@ -398,14 +386,6 @@ func (rn *raftNode) abdicate() {
 	}
 }
 
-// announceStepDown tells the followers that their leader has lost its quorum, and will never lead in this term again.
-// They may have heard every heartbeat, and would otherwise wait a whole timeout after the last.
-func (rn *raftNode) announceStepDown() {
-	for _, id := range rn.replica.others() {
-		rn.send(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: new(rn.host.Self), To: new(id), Term: new(rn.term)}, mesh.Immediate)
-	}
-}
-
 // winsTieWith reports whether a pre-vote is to be withheld. Two replicas with equal logs that campaign at the
 // same moment would each grant the other's, and then each vote for itself. Raft answers even a pre-vote only
 // after the next sync, so a slow disk on either side makes that moment longer.
@@ -496,12 +476,6 @@ func (rn *raftNode) admitRaft(m *raftpb.Message, sender traits) bool {
 			rn.election.onSupported(from, rn.ticksTo(from), ticksToStore(rn.peerConditions[from].syncTime))
 			return !rn.holdsBackVote(m)
 		}
-	case raftpb.MsgForgetLeader:
-		if from == rn.leader && m.GetTerm() == rn.term {
-			_ = rn.raft.ForgetLeader()
-			rn.election.onLeaderSteppedDown()
-		}
-		return false
 	case raftpb.MsgTimeoutNow:
 		rn.election.onBallot()
 		rn.election.onSupported(from, rn.ticksTo(from), 0) // The leader's disk may have stalled, and its vote is seldom needed.

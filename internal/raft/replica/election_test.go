@@ -26,16 +26,6 @@ func TestWhenAFollowerCampaigns(t *testing.T) {
 		{"the third member", 2, func(*election) {}, campaignTicks + 2},
 		{"a leader that lost its quorum", 0, func(e *election) { e.onDeposed(false) }, 1},
 		{"a leader that voted for another", 0, func(e *election) { e.onDeposed(true) }, ballotTicks},
-		{"the second member, told of a step-down", 1, (*election).onLeaderSteppedDown, 2},
-		{"the third member, told of a step-down", 2, (*election).onLeaderSteppedDown, 3},
-		{"told of a step-down while its disk is slow", 1, func(e *election) {
-			e.disk.slow = true
-			e.onLeaderSteppedDown()
-		}, campaignTicks + 1},
-		{"told of a step-down, and then reached by a late heartbeat", 1, func(e *election) {
-			e.onLeaderSteppedDown()
-			e.onLeaderHeard()
-		}, campaignTicks + 1},
 		{"asked for its vote at the last moment", 0, func(e *election) {
 			e.silence = campaignTicks - 1
 			e.onBallot()

@@ -157,9 +157,6 @@ func (rn *raftNode) observe() {
 		rn.stepDown()
 		vote := status.GetVote()
 		rn.election.onDeposed(vote != 0 && vote != rn.host.Self)
-		if status.GetTerm() == rn.term {
-			rn.announceStepDown()
-		}
 	}
 	if status.Lead != rn.leader && status.Lead != 0 && !leading {
 		rn.replica.applier.noteOtherLeader()

@@ -66,14 +66,6 @@ func TestSeedsWithSlowRelays(t *testing.T) {
 	runSeeds(t, func(seed uint64) plan { return withSlowLinks(drawRelayingPlan(seed)) }, max(1, *seedCount/50))
 }
 
-// A sweep found a late timer in this run. Any change of the engine's timing can make it another run, so
-// delayed_leader_test.go has the same case as a script.
-func TestAnElectionAmongManySlowAndDeadRelaysMakesNoTimerLate(t *testing.T) {
-	t.Parallel()
-	w := simulate(t, withSlowLinks(drawRelayingPlan(1008401503)), logs(), (*world).storm)
-	require.Empty(t, w.judge().details)
-}
-
 // withSlowLinks makes every third fault a node behind slow links.
 func withSlowLinks(p plan) plan {
 	slow := fault{strike: func(w *world) {
