@@ -10,7 +10,9 @@ P5 asks that the instance has moved on. Such an instance has only left the event
 **Still open.** The starts that were accepted before the first timer fired can already be too many. In that flood, nearly all came in the first 5 s. No general fix exists: the cost of a step can depend on variables that arrive after the timer was set, and an accepted instance may not be dropped.
 To run the later steps of a few starts on trial would catch a flood like this one. That was not built.
 A deadline around postponed steps fires only after them. To cut them off would change the outcome, which the order of promises puts above the 5 s. The steps after a signal are late in the same way.
-If each step is very costly, the starts of other processes are refused too, although a process should be slowed alone. On simulated nodes with a twentieth of the usual speed, scripts over 30,000 items got 33 of a light process's 40 starts refused, and scripts over 15,000 got none refused. The cause was not traced, and no fix has been tried.
+If each step is very costly, the starts of other processes are refused too, although a process should be slowed alone. On simulated nodes with a twentieth of the usual speed, scripts over 30,000 items got 33 of a light process's 40 starts refused, and scripts over 15,000 got up to 14 refused, in 9 timings of 24.
+A step cannot be divided. In those runs one took 163 ms, and up to 489 ms where three shards shared a core. A start waits behind it, and the next start of its process is refused, because none may join a queue that is over 200 ms old.
+That rule is what makes refusals prompt under overload. No fix has been tried.
 
 **Test.** `TestTheCostlyStepsAfterAStormOfTimersRunInTime` and `TestADeadlineAroundPostponedStepsFiresInTime` in `internal/shard/known_issues_test.go` are expected to fail.
 So is `TestVeryCostlyPostponedStepsGetNoStartOfAnotherProcessRefused` in `internal/testing/sim/postponed_steps_test.go`, which tries up to five seeds. `TestPostponedStepsGetTheStartsOfTheirProcessRefused` there fails without the refusal.
