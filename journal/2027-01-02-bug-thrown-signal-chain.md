@@ -11,18 +11,29 @@ A paused instance's throws are followed, after any number of pauses. A parent go
 A paused instance was still given up after 64 steps that threw, or at its first pause for throttling, in case it was an endless loop. That also hit a multi-instance with a few hundred throws.
 Now the model decides (`internal/model/bpmn/endless_throws.go`). The bound applies to a process with a loop of throws that has no wait and no exit. Any other run of work is followed to its end.
 
-A chain was given up after six signals, for the same reason. Now its names travel with it, and after the sixth link it is given up only where a name comes up again. So a chain of different names is followed, and an endless one for about one turn.
+A chain was given up after six signals, for the same reason, and then wherever a name came up again. Now any chain or circle is followed for 64 links. A circle can branch, so after the sixth link
+a repeated name is followed only while the thrower's outbox holds fewer than 1,024 links of that name.
 
-**Still open.** Signals that go round in a circle are given up although the circle may end, and any chain is after 64 links, because names can be computed. Chains that meet in a busy instance count as the longer one, and take its names, so one can be given up although it has no circle.
+A step after a pause or a decision took the greatest depth at which anything had waited for its instance, for as long as the barrier stood. So under a steady load, chains of three signals that came back to one instance added up, and were given up.
+Now such a step leaves out the chains from before the instance last had no work of its own.
+
+**Still open.** Any chain or circle is given up after 64 links, and a circle also where 1,024 links are held. Short chains still add up in an instance that is never at rest, or whose paths take kept messages, because such a step cannot tell whose work it is.
 The old bound on a paused instance holds in a process that throws for ever, and once 4,096 of an instance's throws are unconfirmed, because receivers that never come to rest would fill its outbox. A message with no time to live can still miss a wait that lies behind those.
 
 Following signals without a bound was tried, with wider names for the barriers. A chain of 20 was then safe. But each link waits for the next, so a signal that starts its own thrower
 left one more envelope in an outbox for every link: 403 after 402 links, and none was ever released. Each also keeps its signal from being deleted. So one model could fill a shard, against P10, and the change was withdrawn.
-A higher bound for circles only moves the edge, and a circle that branches would hold exponentially many links. A bound on time would acknowledge too soon whenever a shard is down for longer.
+A higher bound only moves the edge. A bound on time would acknowledge too soon whenever a shard is down for longer.
 No engine can tell an endless circle from a long one, so a full fix must leave such requests unknown. To answer a repeat, it must find the end of a chain without keeping its links. That needs another protocol, and was not built.
 
+A depth without a bound was also built, against the chains that add up. It bounded only the different names and the links of each, and a busy instance dropped the repeats from a chain's names.
+Each link then waited for those of later requests. In the model of `TestShortChainsThatComeBackToABusyInstanceDoNotAddUp`, 91 requests of 2,000 were acknowledged while the load lasted, and one was still acknowledged too soon. So it was withdrawn.
+
 **Test.** `TestARequestWaitsForWhatItsThrownSignalLeadsTo`, `TestARequestFollowsAThrowAfterAnyNumberOfPauses`, `TestARequestFollowsAThrowAfterManyOthers`, `TestThrowsThatAreNeverConfirmedDoNotFillAnOutbox`, `TestARequestFollowsALongChainOfAnyKindOfLink`, `TestARequestWaitsForTheSignalOfASuccessorThatHasEnded` and `FuzzPlacementChangesNoHistory` in `internal/shard` fail without the fix, and `TestEveryStartIsAcknowledged` and `TestAnEndlessChainHoldsNeitherItsStartNorAnyEnvelope` have the endless models.
-`TestARequestFollowsEveryThrownSignal` and `TestARequestFollowsChainsThatMeet` show what is left, and are expected to fail.
+`TestARequestFollowsChainsThatMeet`, `TestShortChainsThatComeBackToABusyInstanceDoNotAddUp` and the shorter circles of `TestARequestFollowsEveryThrownSignal` fail without the fix too.
+Its longer ones and `TestShortChainsThatTakeKeptMessagesInABusyInstanceDoNotAddUp` show what is left, and are expected to fail.
+`TestAStartThatLeadsIntoAnEndlessCircleIsAcknowledged` and `TestACircleThatBranchesHoldsABoundedNumberOfLinks` guard the bounds.
+On three nodes, 74 of 121 messages behind circles of 10 to 63 turns expired before, and none afterwards. Behind chains that came back to one instance, three of 2,480 did before, and none afterwards.
+None of 48 expired behind circles while a node was killed, and none of 400 random webs with splits and repeats was acknowledged too soon.
 On three nodes, a message behind 41 signals, or behind 300 or 1,000 throws of a multi-instance, expired in six tries of six before, and in none afterwards.
 Beside endless circles, one of which branched, other timers were at most 0.3 s late over 90 s, and memory and disk grew about as they had before.
 
@@ -31,11 +42,15 @@ On three nodes, a start that led to 41 signals took 0.4 s. One with 1,000 throws
 A request into an endless loop whose exit leads to a throw [stays unknown](2027-01-02-bug-endless-work-holds-reply.md), as it does if the exit leads to a wait.
 So does one into a loop of throws that has an exit and never takes it, which used to be acknowledged.
 A tree of signals is waited for as a whole. One that doubled for 13 links was unknown for 44 s, where it had been acknowledged too soon after 0.3 s. One that doubled for 40 links wrote about three times as much to disk as before, while its links waited.
+A start into an endless circle takes 0.7 s instead of 0.1 s, and a circle that goes through a child keeps up to 64 links in the outboxes while it runs. A start into an endless circle that doubles used to be acknowledged. It is now unknown, because that circle [stands still](2027-01-02-bug-throttled-circle-stalls.md), until its definition is deleted. Other timers were at most 0.3 s late meanwhile.
+Beside 40 endless circles through children, some of their starts were still unknown after 70 s, and a request of another process took up to 4 s, because only 512 envelopes may wait at one shard's barriers.
+A bound of 256 links avoided both, but lost 10 of 96 messages behind 32 circles at once, so it is 1,024.
+Chains that come back to an instance with hardly any rest [hold their requests](2027-01-02-bug-endless-work-holds-reply.md). With two decisions for each request, the median was 0.04 s at 30 requests a second, as before, and 4.5 s instead of 0.2 s at 80 a second for 8 s.
 
 **Review.** A second person checked the part about pauses. Its test fails without it. Starts are still answered for endless loops that pause between their throws, spin beside them, or spin after one.
 An endless loop whose own instance catches each of its throws [leaves its start unknown](2027-01-02-bug-endless-work-holds-reply.md), because each catch begins the count again. It did so before this change too.
 
-A third person attacked the rules about loops that can end and about names, and kept both. Their tests fail without them, and the changed tests are as strict as before.
+A third person attacked the rule about loops that can end, and the earlier one about names, and kept both. Their tests fail without them, and the changed tests are as strict as before.
 No barrier waited for itself in 150 random webs of chains that meet and part, with children that signal to their parents (`TestChainsThatMeetAreAllAcknowledged`). With splits and repeats, three webs of 100 were acknowledged too soon, because of the names of another chain.
 On three nodes, loops with a job or a timer and a throw in each turn were answered at once, and a tree of signals was followed to its end through a restart of all nodes.
 Beside a ring of 40 names that doubled at each link, other timers were at most 0.5 s late over two minutes, memory was about as before, and an operator stopped it in 6 s. The independent check lost none of 87 messages behind relays, where it had lost 18.

@@ -270,13 +270,13 @@ func TestAnEndlessChainHoldsNeitherItsStartNorAnyEnvelope(t *testing.T) {
 			}
 			require.True(t, network.acknowledgedWithin(2000, "r", start("crier0", "", nil)))
 			network.advance(10_000)
-			require.LessOrEqual(t, deepest, uint32(ring))
-			envelopes := 0
-			for _, r := range c.shards {
-				envelopes += len(r.outbox())
+			require.LessOrEqual(t, deepest, uint32(maxDepth))
+			links := ring
+			if name == "in a child" { // A child's signal is followed again, although nothing waits for its parent.
+				links = maxDepth
 			}
-			require.Positive(t, envelopes, "the chain goes on")
-			require.Less(t, envelopes, 10*ring)
+			require.Positive(t, c.envelopes(), "the chain goes on")
+			require.Less(t, c.envelopes(), 10*links)
 		})
 	}
 }
@@ -289,10 +289,11 @@ func TestARequestFollowsEveryThrownSignal(t *testing.T) {
 			"again: endEvent; signal s3; input n =n + 1\nfirst: endEvent; signal s3; input n =1\nchoice: exclusiveGateway\n"+
 			"start -> first\nhear -> choice\nchoice -> cry if =n = %d\nchoice -> again by default", times)
 	}
-	require.True(t, waitIsOpenBehind(t, inCircles(maxRepeatDepth), 1))
+	require.True(t, waitIsOpenBehind(t, inCircles(maxRepeatDepth+1), 1))
+	require.True(t, waitIsOpenBehind(t, inCircles(maxDepth-1), 1))
 	for name, isOpen := range map[string]bool{
-		"in a very long chain": waitIsOpenBehind(t, cry+"start -> cry", maxDepth+1),
-		"in a circle":          waitIsOpenBehind(t, inCircles(maxRepeatDepth+1), 1),
+		"in a very long chain":  waitIsOpenBehind(t, cry+"start -> cry", maxDepth+1),
+		"in a very long circle": waitIsOpenBehind(t, inCircles(maxDepth), 1),
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownissue.Expect(t, "thrown-signal-chain", func(t testing.TB) { require.True(t, isOpen) })
@@ -399,22 +400,19 @@ func TestEveryStartIsAcknowledged(t *testing.T) {
 	for name, model := range map[string]string{
 		"an instance that catches its own signal for ever": "work: serviceTask; job work\nhear: boundaryEvent; on work; signal s3; non-interrupting\n" +
 			"cry: endEvent; signal s3\nfirst: endEvent; signal s3\nstart -> work\nhear -> cry\nstart -> first",
-		"two that answer each other": "cry: intermediateThrowEvent; signal s2\nhear: intermediateCatchEvent; signal s3\nstart -> cry -> hear -> cry",
 		"a child that signals to its parent": "call: callActivity; call crier\nhear: boundaryEvent; on call; signal s3; non-interrupting\n" +
 			"take: receiveTask; message item k2\nstart -> call\nhear -> take",
 		"an endless loop": "add: scriptTask; script n =1\ntake: receiveTask; message item k2\nstart -> add -> add\nstart -> take",
 		"a parent and a child that answer each other": "call: callActivity; call ping\nhear: boundaryEvent; on call; signal ping; non-interrupting\n" +
 			"cry: endEvent; signal pong\nstart -> call\nhear -> cry",
-		"a signal that starts its own thrower": "cry: endEvent; signal again\nstart -> cry",
-		"an endless loop of throws":            "cry: intermediateThrowEvent; signal s1\nstart -> cry -> cry",
-		"pauses between endless throws":        "cry: intermediateThrowEvent; signal s1\nlong: " + longScript + "\nstart -> long -> cry -> long",
+		"an endless loop of throws":     "cry: intermediateThrowEvent; signal s1\nstart -> cry -> cry",
+		"pauses between endless throws": "cry: intermediateThrowEvent; signal s1\nlong: " + longScript + "\nstart -> long -> cry -> long",
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newImpatientClient(newDayLongCluster(t), 1)
 			c.deploy("echo", "hear: intermediateCatchEvent; signal s2\ncry: intermediateThrowEvent; signal s3\nstart -> hear -> cry -> hear")
 			c.deploy("crier", "cry: intermediateThrowEvent; signal s3\ntake: receiveTask; message item k3\nstart -> cry -> take")
 			c.deploy("ping", "cry: intermediateThrowEvent; signal ping\nhear: intermediateCatchEvent; signal pong\nstart -> cry -> hear -> cry")
-			c.deploy("again", "start: startEvent; signal again\ncall: callActivity; call p\nstart -> call")
 			c.deploy("p", model)
 			c.then("echo", start("echo", "", nil))
 			c.then("r", start("p", "", nil))

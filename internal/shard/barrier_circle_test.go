@@ -1,0 +1,155 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+)
+
+const (
+	decisionStep    = "businessRuleTask; with calledDecision decisionId one resultVariable one"
+	keptMessageStep = "receiveTask; message kept =string(mine) + side"
+)
+
+// loadHub sends a steady load to a hub. It counts the requests that are acknowledged before their waits are open, and those
+// that are acknowledged while the load lasts. Each request's chain has three signals and no circle, but passes through
+// the hub twice, and takes some steps there each time.
+func loadHub(t *testing.T, requests, ticksApart int, steps ...string) (early, underLoad int) {
+	path := func(from, to string) string {
+		model := fmt.Sprintf("on%[1]s: boundaryEvent; on work; signal %[1]s; non-interrupting\non%[1]s -> path%[1]s\n"+
+			"path%[1]s: subProcess; input mine =n; input side =%[1]q\n  %[1]s0: startEvent\n", from)
+		for n, step := range slices.Concat(steps, []string{"endEvent; signal " + to + "; input n =mine"}) {
+			model += fmt.Sprintf("  %[1]s%[3]d: %[4]s\n  %[1]s%[2]d -> %[1]s%[3]d\n", from, n, n+1, step)
+		}
+		return model
+	}
+	c := newDayLongCluster(t)
+	c.deployDecisions("one: =1")
+	c.deploy("slow", "rule: "+decisionStep+"\nstart -> rule")
+	c.deploy("relay", "start: startEvent; signal out\ncry: endEvent; signal back; input n =n\nstart -> cry")
+	c.deploy("last", "start: startEvent; signal done\nsent: receiveTask; message sent =string(n)\nstart -> sent")
+	c.deploy("hub", "work: serviceTask; job work\nstart -> work\n"+path("go", "out")+path("back", "done"))
+	c.must("r", "k1", start("hub", "", nil))
+	if slices.Contains(steps, keptMessageStep) {
+		for n := range requests {
+			c.must(fmt.Sprint("go", n), "", publish("kept", fmt.Sprint(n, "go"), hour, nil))
+			c.must(fmt.Sprint("back", n), "", publish("kept", fmt.Sprint(n, "back"), hour, nil))
+		}
+	}
+	c.settle()
+	network := newHoldingNetwork(c, 1)
+	acknowledged := 0
+	for n := range requests {
+		network.ask(fmt.Sprint("r", n), broadcast("go", numbered(n)), func() {
+			slot := keys.SlotOf(testSalt, fmt.Sprint(n))
+			if len(c.owner(slot).mailboxes.load(slot, "sent", fmt.Sprint(n), "").Consumers) == 0 {
+				early++
+			}
+			acknowledged++
+		})
+		network.advance(ticksApart)
+	}
+	underLoad = acknowledged
+	for ticks := 0; acknowledged < requests; ticks++ {
+		require.Less(t, ticks, 20_000)
+		network.advance(1)
+	}
+	return early, underLoad
+}
+
+func TestShortChainsThatComeBackToABusyInstanceDoNotAddUp(t *testing.T) {
+	const requests, child = 300, "callActivity; call slow"
+	for name, steps := range map[string][]string{
+		"a decision":              {decisionStep},
+		"a pause after a child":   {child, longScript},
+		"a child after a pause":   {longScript, child},
+		"a child among decisions": {decisionStep, child, decisionStep},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			early, underLoad := loadHub(t, requests, 35, steps...)
+			require.Zero(t, early)
+			require.Greater(t, underLoad, requests*9/10)
+		})
+	}
+}
+
+func TestShortChainsThatTakeKeptMessagesInABusyInstanceDoNotAddUp(t *testing.T) {
+	early, _ := loadHub(t, 300, 20, keptMessageStep)
+	knownissue.Expect(t, "thrown-signal-chain", func(t testing.TB) { require.Zero(t, early) })
+}
+
+// The requests come about as fast as the hub makes its decisions.
+func TestChainsThatComeBackToAnInstanceWithoutRestAreAcknowledged(t *testing.T) {
+	const requests = 600
+	early, underLoad := loadHub(t, requests, 8, decisionStep)
+	require.Zero(t, early)
+	knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.Greater(t, underLoad, requests/2) })
+}
+
+// Each of these holds maxDepth links before it is given up.
+func TestAStartThatLeadsIntoAnEndlessCircleIsAcknowledged(t *testing.T) {
+	const rule = "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\n"
+	const hub = "work: serviceTask; job work\nhear: boundaryEvent; on work; signal s1; non-interrupting\nfirst: endEvent; signal s1\n" +
+		"wait: receiveTask; message item k2\nstart -> work\nstart -> wait -> first\n"
+	for name, model := range map[string]string{
+		"two that answer each other":           "cry: intermediateThrowEvent; signal s2\nhear: intermediateCatchEvent; signal s3\nstart -> cry -> hear -> cry",
+		"a signal that starts its own thrower": "cry: endEvent; signal again\nstart -> cry",
+		"through a decision":                   hub + rule + "cry: endEvent; signal s1\nhear -> rule -> cry",
+		"through a pause":                      hub + "long: " + longScript + "\ncry: endEvent; signal s1\nhear -> long -> cry",
+		"through a decision and a child":       hub + rule + "call: callActivity; call crier\nhear -> rule -> call",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(5) {
+				c := newDayLongCluster(t)
+				c.deployDecisions("one: =1")
+				c.deploy("echo", "hear: intermediateCatchEvent; signal s2\ncry: intermediateThrowEvent; signal s3\nstart -> hear -> cry -> hear")
+				c.deploy("crier", "cry: endEvent; signal s1\nstart -> cry")
+				c.deploy("again", "start: startEvent; signal again\ncall: callActivity; call p\nstart -> call")
+				c.deploy("p", model)
+				c.must("echo", "k1", start("echo", "", nil))
+				c.must("item", "", publish("item", "k2", hour, nil))
+				c.settle()
+				network := newHoldingNetwork(c, seed)
+				network.slow = seed%2 == 1
+				require.True(t, network.acknowledgedWithin(60*maxDepth, "r", start("p", "", nil)), "seed %d", seed)
+				require.Positive(t, network.envelopes(), "the circle goes on")
+			}
+		})
+	}
+}
+
+func (c *cluster) envelopes() (count int) {
+	for _, r := range c.shards {
+		count += len(r.outbox())
+	}
+	return count
+}
+
+// Each instance throws two signals, and each of those starts another instance, for ever.
+func TestACircleThatBranchesHoldsABoundedNumberOfLinks(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "start: startEvent; signal again\nleft: endEvent; signal again\nright: endEvent; signal again\nstart -> left\nstart -> right")
+	network := newHoldingNetwork(c, 1)
+	network.ask("g", broadcast("again", nil), func() {})
+	most := 0
+	for range 100 {
+		network.advance(10)
+		held := 0
+		for _, r := range c.shards {
+			for _, m := range r.outbox() {
+				if m.BroadcastRequest.GetConfirmed() && m.BarrierDepth >= maxRepeatDepth {
+					held++
+				}
+			}
+		}
+		most = max(most, held)
+	}
+	require.InDelta(t, maxHeldLinks, most, 2*maxThrown)
+}
