@@ -28,7 +28,7 @@ is not waited for. That is plain reachability, and it errs only towards waiting.
 
 ## Where the barrier still ends
 
-- A chain of thrown signals is followed for 64 links, a circle only while it holds few enough envelopes, and a loop with no exit for 64 steps that throw, because both can go on for ever. See [that bug](2027-01-02-bug-thrown-signal-chain.md).
+- A chain of thrown signals is followed for 64 links, a circle only while its thrower's outbox is nearly empty, and a loop with no exit for 64 steps that throw, because both can go on for ever. See [that bug](2027-01-02-bug-thrown-signal-chain.md).
 
 That is listed among the README's known issues.
 

@@ -26,18 +26,18 @@ import (
 //     have that depth, and so do the steps that they cause. A signal is one deeper than the step that throws it.
 //  2. An instance counts its unconfirmed envelopes by depth, and so has a barrier for each depth.
 //  3. A step that goes on with earlier work, such as that after a pause, cannot tell whose work that is. It takes the
-//     greatest depth of any that it may be, so that all of them see its envelopes. That leaves out the chains from before the
-//     instance last had no work left. Otherwise short chains that come back to it would add up under a steady load.
+//     greatest depth at which anything waits for the instance, so that all of them see its envelopes.
 //  4. Each link of a chain waits for the next, so an endless chain must be given up, or its envelopes would fill the
 //     outboxes. Nothing waits for a signal that is deeper than maxDepth, or that a timer has led to.
 //  5. A circle that branches would hold exponentially many links before that. So the names travel with the depth, and a signal
-//     that repeats one of them, and is deeper than maxRepeatDepth, is followed only while its outbox has room for another link.
+//     that repeats one of them, and is deeper than maxRepeatDepth, is followed only while its outbox is nearly empty.
 
 const (
 	// maxRepeatDepth is how many thrown signals in a chain a request waits for, however many others are waiting.
 	maxRepeatDepth = 6
-	// maxHeldLinks is how many thrown signals of one name may wait for their receivers in an outbox before a circle gets no more.
-	maxHeldLinks = 1024
+	// maxOutboxForCircles is the weight of an outbox at which circles get no more links. An envelope weighs one unit, and one more for
+	// each KiB. Only 512 units may wait at another shard's barriers, and endless circles must leave room there for other processes.
+	maxOutboxForCircles = 256
 	// maxDepth ends every chain.
 	maxDepth = 64
 	// unfollowed is the depth of the steps and the signals that nothing waits for.
@@ -67,32 +67,25 @@ func (c chain) writeTo(m *record.Envelope) {
 	m.BarrierNames = []byte(c.names)
 }
 
-// extend returns the chain of a signal that is thrown at the end of c, to the shard of a slot.
-func (ab *ackBarriers) extend(c chain, name string, slot uint32) chain {
+// extend returns the chain of a signal that is thrown at the end of c.
+func (ab *ackBarriers) extend(c chain, name string) chain {
 	hash := string(binary.BigEndian.AppendUint64(nil, xxhash.Sum64String(name)))
-	if c.depth >= maxDepth || c.depth >= maxRepeatDepth && c.has(hash) && !ab.hasRoomForLink(slot) {
+	if c.depth >= maxDepth || c.depth >= maxRepeatDepth && c.has(hash) && !ab.hasRoomForLink() {
 		return chain{depth: unfollowed}
 	}
 	return chain{c.depth + 1, c.names + hash}
 }
 
-// hasRoomForLink reports whether fewer than maxHeldLinks thrown signals wait for their receivers, among those whose names have
-// a slot. The signals that have yet to be accepted there are not counted, because maxThrown bounds them.
-func (ab *ackBarriers) hasRoomForLink(slot uint32) bool {
-	links := rows.In(tableOutbox).Slot(slot).Kind(outboxConfirmedThrow)
-	held := 0
-	ab.rows.Scan(links, links.End(), func(_, _ []byte) bool {
-		held++
-		return held < maxHeldLinks
+// hasRoomForLink reports whether the outbox weighs less than maxOutboxForCircles. All envelopes count, because a
+// link can also hold calls, and there can be circles of many names.
+func (ab *ackBarriers) hasRoomForLink() bool {
+	all := rows.In(tableOutbox)
+	weight := 0
+	ab.rows.Scan(all, all.End(), func(_, envelope []byte) bool {
+		weight += 1 + len(envelope)/1024
+		return weight < maxOutboxForCircles
 	})
-	return held < maxHeldLinks
-}
-
-func deeper(a, b chain) chain {
-	if b.depth > a.depth {
-		return b
-	}
-	return a
+	return weight < maxOutboxForCircles
 }
 
 func (c chain) has(hash string) bool {
@@ -144,9 +137,8 @@ func (ab *ackBarriers) await(instance uint64, at chain) uint64 {
 	if at.depth == 0 {
 		return instance
 	}
-	if row := ab.load(instance); min(row.deepest.depth, row.ofWork.depth) < at.depth {
-		row.deepest = deeper(row.deepest, at)
-		row.ofWork = deeper(row.ofWork, at)
+	if row := ab.load(instance); row.deepest.depth < at.depth {
+		row.deepest = at
 		ab.save(instance, row)
 		ab.reviews = append(ab.reviews, instance)
 	}
@@ -159,20 +151,10 @@ func (ab *ackBarriers) chainOfStep(i *instance) chain {
 		return ab.cause.chain
 	}
 	row := ab.load(i.Key)
-	earlier := ab.earlierWork(i, &row)
-	if earlier.depth > ab.cause.depth || ab.cause.depth == unfollowed && 0 < row.pausedSteps && row.pausedSteps < maxPausedSteps {
-		return earlier
+	if row.deepest.depth > ab.cause.depth || ab.cause.depth == unfollowed && 0 < row.pausedSteps && row.pausedSteps < maxPausedSteps {
+		return row.deepest
 	}
 	return ab.cause.chain
-}
-
-// earlierWork returns the longest chain whose work the running step may go on with. The wait that takes a buffered
-// message may have opened before the instance's present work began.
-func (ab *ackBarriers) earlierWork(i *instance, row *barrierRow) chain {
-	if i.unsettled && !ab.cause.buffered {
-		return row.ofWork
-	}
-	return deeper(row.deepest, row.ofWork)
 }
 
 // attach makes an envelope that moves another instance block the barrier of the instance whose step sends it.
@@ -180,8 +162,7 @@ func (ab *ackBarriers) earlierWork(i *instance, row *barrierRow) chain {
 func (ab *ackBarriers) attach(i *instance, m *record.Envelope) {
 	at := ab.chainOfStep(i)
 	if at.depth == unfollowed {
-		row := ab.load(i.Key)
-		at = ab.earlierWork(i, &row)
+		at = ab.load(i.Key).deepest
 	}
 	m.BarrierInstance = i.Key
 	at.writeTo(m)
@@ -191,7 +172,7 @@ func (ab *ackBarriers) attach(i *instance, m *record.Envelope) {
 func (ab *ackBarriers) attachThrow(i *instance, m *record.Envelope) {
 	i.threw = true
 	at := ab.chainOfStep(i)
-	next := ab.extend(at, m.BroadcastRequest.Name, m.Slot)
+	next := ab.extend(at, m.BroadcastRequest.Name)
 	m.BroadcastRequest.Depth = next.depth
 	m.BroadcastRequest.ChainNames = []byte(next.names)
 	if next.depth != unfollowed {
@@ -206,11 +187,7 @@ func (ab *ackBarriers) noteStep(i *instance) {
 	if wasUnsettled {
 		ab.reviews = append(ab.reviews, i.Key)
 	}
-	hasWork := i.HeadsFor(bpmn.AllGoals)
-	if hasWork {
-		ab.noteWork(i)
-	}
-	i.unsettled = hasWork
+	i.unsettled = i.HeadsFor(bpmn.AllGoals)
 	if wasUnsettled || i.unsettled {
 		ab.noteProgress(i)
 	}
@@ -218,20 +195,6 @@ func (ab *ackBarriers) noteStep(i *instance) {
 		ab.countPausedStep(i)
 	}
 	i.threw = false
-}
-
-// noteWork is called after a step that leaves its instance with work of its own, while i.unsettled is as that step found it.
-// An unfollowed step adds nothing to that work's chain.
-func (ab *ackBarriers) noteWork(i *instance) {
-	row := ab.load(i.Key)
-	at := ab.chainOfStep(i)
-	if at.depth == unfollowed {
-		at = ab.earlierWork(i, &row)
-	}
-	if at != row.ofWork {
-		row.ofWork = at
-		ab.save(i.Key, row)
-	}
 }
 
 // countPausedStep measures one run of work that may be a loop of throws. An instance that is paused for long because it has many

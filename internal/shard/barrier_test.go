@@ -271,12 +271,12 @@ func TestAnEndlessChainHoldsNeitherItsStartNorAnyEnvelope(t *testing.T) {
 			require.True(t, network.acknowledgedWithin(2000, "r", start("crier0", "", nil)))
 			network.advance(10_000)
 			require.LessOrEqual(t, deepest, uint32(maxDepth))
-			links := ring
+			most := 10 * ring
 			if name == "in a child" { // A child's signal is followed again, although nothing waits for its parent.
-				links = maxDepth
+				most = 6 * maxDepth
 			}
 			require.Positive(t, c.envelopes(), "the chain goes on")
-			require.Less(t, c.envelopes(), 10*links)
+			require.Less(t, c.envelopes(), most)
 		})
 	}
 }
@@ -400,20 +400,28 @@ func TestEveryStartIsAcknowledged(t *testing.T) {
 	for name, model := range map[string]string{
 		"an instance that catches its own signal for ever": "work: serviceTask; job work\nhear: boundaryEvent; on work; signal s3; non-interrupting\n" +
 			"cry: endEvent; signal s3\nfirst: endEvent; signal s3\nstart -> work\nhear -> cry\nstart -> first",
+		"two that answer each other": "cry: intermediateThrowEvent; signal s2\nhear: intermediateCatchEvent; signal s3\nstart -> cry -> hear -> cry",
 		"a child that signals to its parent": "call: callActivity; call crier\nhear: boundaryEvent; on call; signal s3; non-interrupting\n" +
 			"take: receiveTask; message item k2\nstart -> call\nhear -> take",
 		"an endless loop": "add: scriptTask; script n =1\ntake: receiveTask; message item k2\nstart -> add -> add\nstart -> take",
 		"a parent and a child that answer each other": "call: callActivity; call ping\nhear: boundaryEvent; on call; signal ping; non-interrupting\n" +
 			"cry: endEvent; signal pong\nstart -> call\nhear -> cry",
-		"an endless loop of throws":     "cry: intermediateThrowEvent; signal s1\nstart -> cry -> cry",
-		"pauses between endless throws": "cry: intermediateThrowEvent; signal s1\nlong: " + longScript + "\nstart -> long -> cry -> long",
+		"a signal that starts its own thrower": "cry: endEvent; signal again\nstart -> cry",
+		"an endless loop of throws":            "cry: intermediateThrowEvent; signal s1\nstart -> cry -> cry",
+		"pauses between endless throws":        "cry: intermediateThrowEvent; signal s1\nlong: " + longScript + "\nstart -> long -> cry -> long",
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := newImpatientClient(newDayLongCluster(t), 1)
 			c.deploy("echo", "hear: intermediateCatchEvent; signal s2\ncry: intermediateThrowEvent; signal s3\nstart -> hear -> cry -> hear")
 			c.deploy("crier", "cry: intermediateThrowEvent; signal s3\ntake: receiveTask; message item k3\nstart -> cry -> take")
 			c.deploy("ping", "cry: intermediateThrowEvent; signal ping\nhear: intermediateCatchEvent; signal pong\nstart -> cry -> hear -> cry")
+			c.deploy("again", "start: startEvent; signal again\ncall: callActivity; call p\nstart -> call")
 			c.deploy("p", model)
+			if name == "two that answer each other" || name == "a signal that starts its own thrower" {
+				// These hold maxDepth links, and most of the client's steps repeat one that cannot be confirmed yet.
+				c.maxSteps = 200_000
+			}
 			c.then("echo", start("echo", "", nil))
 			c.then("r", start("p", "", nil))
 		})

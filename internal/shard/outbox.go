@@ -52,7 +52,7 @@ type outbox struct {
 const localEnvelopesPerCommit = 4096
 
 // The kinds of outbox row that are looked for by prefix.
-const outboxSubscriptionUpdate, outboxBroadcastRequest, outboxConfirmedThrow = 'w', 'a', 'b'
+const outboxSubscriptionUpdate, outboxBroadcastRequest = 'w', 'a'
 
 // OutboxKey returns the key of an envelope's row. The updates of one wait, or of one interest, share
 // a key, so that the latest replaces any that is unconfirmed.
@@ -87,7 +87,7 @@ func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
 	case m.Throw != nil:
 		return key.Kind('t').Number(m.Throw.Thrower).Number(m.Throw.Wait).Number(m.Throw.From)
 	case m.BroadcastRequest.GetConfirmed():
-		return key.Kind(outboxConfirmedThrow).Text(m.BroadcastRequest.RequestId)
+		return key.Kind('b').Text(m.BroadcastRequest.RequestId)
 	case m.BroadcastRequest != nil:
 		return key.Kind(outboxBroadcastRequest).Text(m.BroadcastRequest.Name).Text(m.BroadcastRequest.RequestId)
 	default:

@@ -29,10 +29,12 @@ type impatientClient struct {
 	released map[uint64]bool
 	// repeats has it repeat some requests while they wait, as it would after a change of leader or a split.
 	repeats bool
+	// maxSteps is for how long it waits for any one thing.
+	maxSteps int
 }
 
 func newImpatientClient(c *cluster, seed uint64) *impatientClient {
-	client := &impatientClient{cluster: c, random: rand.New(rand.NewPCG(seed, 1)), released: map[uint64]bool{}}
+	client := &impatientClient{cluster: c, random: rand.New(rand.NewPCG(seed, 1)), released: map[uint64]bool{}, maxSteps: 20_000}
 	c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
 		for _, key := range effects.Released {
 			client.released[key] = client.released[key] || !r.HasBarrier(key)
@@ -78,7 +80,7 @@ func (c *impatientClient) step() {
 
 func (c *impatientClient) stepUntil(what string, done func() bool) {
 	for steps := 0; !done(); steps++ {
-		require.Less(c.t, steps, 20_000, "waiting for %s", what)
+		require.Less(c.t, steps, c.maxSteps, "waiting for %s", what)
 		c.step()
 	}
 }
