@@ -1122,8 +1122,10 @@ type ControlEntry struct {
 	// Without `ended`, the entry is this backup's barrier.
 	Backup uint64 `protobuf:"varint,2,opt,name=backup,proto3" json:"backup,omitempty"`
 	// The group's part is written, unless there is a failure.
-	Ended         bool   `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
-	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	Ended   bool   `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The name of the folder that has the part.
+	Folder        string `protobuf:"bytes,5,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1184,13 @@ func (x *ControlEntry) GetEnded() bool {
 func (x *ControlEntry) GetFailure() string {
 	if x != nil {
 		return x.Failure
+	}
+	return ""
+}
+
+func (x *ControlEntry) GetFolder() string {
+	if x != nil {
+		return x.Folder
 	}
 	return ""
 }
@@ -1982,7 +1991,9 @@ type Call struct {
 	// With cancelled: the child has ended by itself, and the parent's barrier waits for the envelopes that it has left.
 	Ended bool `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
 	// A loss has been accepted, so the parent is to be told if no result is going to come. Without a binding, that is all it asks.
-	AfterLoss     bool `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
+	AfterLoss bool `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
+	// The latest loss that the parent's shard knew of when it made the call.
+	LatestLoss    uint64 `protobuf:"varint,87,opt,name=latest_loss,json=latestLoss,proto3" json:"latest_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2071,6 +2082,13 @@ func (x *Call) GetAfterLoss() bool {
 		return x.AfterLoss
 	}
 	return false
+}
+
+func (x *Call) GetLatestLoss() uint64 {
+	if x != nil {
+		return x.LatestLoss
+	}
+	return 0
 }
 
 // ChildUpdate tells a parent how its call stands.
@@ -2179,7 +2197,9 @@ type Throw struct {
 	// The thrower's LossRepair.latest. After each loss a waiting thrower throws again, and the parents answer again.
 	AfterLoss uint64 `protobuf:"varint,86,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	// Only without `to`: the child whose parent has no call for it. That child's shard sends the throw back.
-	Orphan        uint64 `protobuf:"fixed64,87,opt,name=orphan,proto3" json:"orphan,omitempty"`
+	Orphan uint64 `protobuf:"fixed64,87,opt,name=orphan,proto3" json:"orphan,omitempty"`
+	// Nothing is thrown. After a loss, the child `thrower` asks whether its call is still open. The only answer is no, with `orphan`.
+	AboutCall     bool `protobuf:"varint,88,opt,name=about_call,json=aboutCall,proto3" json:"about_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2289,6 +2309,13 @@ func (x *Throw) GetOrphan() uint64 {
 		return x.Orphan
 	}
 	return 0
+}
+
+func (x *Throw) GetAboutCall() bool {
+	if x != nil {
+		return x.AboutCall
+	}
+	return false
 }
 
 // What an instance remembers of a throw from below.
@@ -6900,12 +6927,13 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x05slots\x18\x03 \x03(\rR\x05slots\"@\n" +
 	"\bSetAside\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\x06R\acommand\x12\x1a\n" +
-	"\binstance\x18\x02 \x01(\x06R\binstance\"\x7f\n" +
+	"\binstance\x18\x02 \x01(\x06R\binstance\"\x97\x01\n" +
 	"\fControlEntry\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\x04R\x06backup\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"\xa9\x03\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\x12\x16\n" +
+	"\x06folder\x18\x05 \x01(\tR\x06folder\"\xa9\x03\n" +
 	"\x04Work\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x1e\n" +
 	"\n" +
@@ -6994,7 +7022,7 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\ftop_instance\x18\x06 \x01(\x06R\vtopInstance\x12\x19\n" +
 	"\btop_wait\x18\a \x01(\x04R\atopWait\x122\n" +
 	"\x15has_indirect_deadline\x18\b \x01(\bR\x13hasIndirectDeadline\x12\x1b\n" +
-	"\topened_at\x18\x0f \x01(\x03R\bopenedAt\"\x94\x02\n" +
+	"\topened_at\x18\x0f \x01(\x03R\bopenedAt\"\xb5\x02\n" +
 	"\x04Call\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x01(\bR\tcancelled\x12\x1f\n" +
@@ -7005,14 +7033,16 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\rtop_cancelled\x18\a \x01(\bR\ftopCancelled\x12\x14\n" +
 	"\x05ended\x18\b \x01(\bR\x05ended\x12\x1d\n" +
 	"\n" +
-	"after_loss\x18V \x01(\bR\tafterLossJ\x04\b\x05\x10\x06\"\xcf\x01\n" +
+	"after_loss\x18V \x01(\bR\tafterLoss\x12\x1f\n" +
+	"\vlatest_loss\x18W \x01(\x04R\n" +
+	"latestLossJ\x04\b\x05\x10\x06\"\xcf\x01\n" +
 	"\vChildUpdate\x122\n" +
 	"\x06caller\x18\x01 \x01(\v2\x1a.millrace.record.v1.CallerR\x06caller\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\x06R\x05child\x12\x1c\n" +
 	"\tcompleted\x18\x03 \x01(\bR\tcompleted\x12\x1c\n" +
 	"\tvariables\x18\x04 \x01(\fR\tvariables\x12\x18\n" +
 	"\afailure\x18\x05 \x01(\tR\afailure\x12 \n" +
-	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\"\xac\x02\n" +
+	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\"\xcb\x02\n" +
 	"\x05Throw\x12\x18\n" +
 	"\athrower\x18\x01 \x01(\x06R\athrower\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\x04R\x04wait\x12\x12\n" +
@@ -7027,7 +7057,9 @@ const file_millrace_record_v1_shard_proto_rawDesc = "" +
 	"\x04echo\x18\t \x01(\bR\x04echo\x12\x1d\n" +
 	"\n" +
 	"after_loss\x18V \x01(\x04R\tafterLoss\x12\x16\n" +
-	"\x06orphan\x18W \x01(\x06R\x06orphan\"~\n" +
+	"\x06orphan\x18W \x01(\x06R\x06orphan\x12\x1d\n" +
+	"\n" +
+	"about_call\x18X \x01(\bR\taboutCall\"~\n" +
 	"\fThrowReceipt\x12\x1b\n" +
 	"\tpassed_on\x18\x01 \x01(\bR\bpassedOn\x12\x1d\n" +
 	"\n" +
