@@ -8,6 +8,7 @@ So did the requests to an instance that got them faster than its decisions were 
 **Fix.** An instance takes its postponed results in order. So a round notes the instance's version, and stops waiting for the instance's own work once that has caught up to it. A result that continues the round's work, such as a child's, moves that mark on.
 
 **Still open.** That mark covers all the results before it. If each request's path has a decision and also a child's result or a buffered message, and the requests outrun the decisions, a round can grow for as long as the load lasts.
+So can one in an instance with little rest, to which its own thrown signals come back, under a load or in several endless circles. That is the price of [following them to their ends](2027-01-02-bug-thrown-signal-chain.md).
 
 Beside a loop that can reach no wait, a request is held too if the inbox has messages of more than 16 names, and an open wait may lead to another. The [search for a message that can be taken](2027-01-02-bug-inbox-beside-endless-loop.md) stops at that number.
 It is also held if a message in the inbox [waits for room](2027-01-02-bug-room-for-inbox-unforeseen.md), which any turn of the loop may make.
@@ -21,6 +22,7 @@ So it may not acknowledge the start while the loop runs, and "unknown" is the on
 **Test.** `TestAnInstanceThatAlwaysHasADecisionPendingAcknowledgesItsRequests` and the paths with decisions in `TestABusyInstanceAcknowledgesEachRequestInItsTurn`, in `internal/shard/barrier_rounds_test.go`, fail without the fix.
 `TestAStartIsAcknowledgedAlthoughItsLoopNeverTakesItsExit`, `TestAStartIsAcknowledgedAlthoughItsScriptsNeverReachTheirThrow` and `TestRequestsThatOutrunADecisionAndAChildAreAcknowledged` in `internal/shard/known_issues_test.go` are expected to fail.
 So is `TestMessagesOfManyNamesAreAcknowledgedBesideAnEndlessLoop` in `internal/shard/barrier_inbox_test.go`.
+In `internal/shard/barrier_circle_test.go`, so are the demands for timely answers in `TestChainsThatComeBackToAnInstanceWithoutRestAreAcknowledged`, `TestChainsThatComeBackToABusyInstanceAreAcknowledgedWhileTheLoadLasts` and `TestAShortChainIsFollowedBesideEndlessCirclesInItsInstance`.
 
 **Cost.** An instance's barrier row has two more fields, and is read and often written in each step of an instance that has work left.
 

@@ -242,6 +242,7 @@ func (ab *ackBarriers) reviewInstance(key uint64) {
 	hasEnded := func(name uint64, depth uint32) bool { return i == nil || !busy && !row.blocks(name, depth) }
 	if hasEnded(key, 0) {
 		row.deepest = chain{}
+		row.ofWork = chain{}
 		row.barrierRounds = barrierRounds{}
 	} else {
 		ab.nextRound(&row, i, busy)

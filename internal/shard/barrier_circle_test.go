@@ -18,7 +18,7 @@ const (
 
 // loadHub sends a steady load to a hub. It counts the requests that are acknowledged before their waits are open, and those
 // that are acknowledged while the load lasts. Each request's chain has three signals and no circle, but passes through
-// the hub twice, and takes some steps there each time.
+// the hub twice, and takes some steps there each time. All requests must be acknowledged once the load has ended.
 func loadHub(t *testing.T, requests, ticksApart int, steps ...string) (early, underLoad int) {
 	path := func(from, to string) string {
 		model := fmt.Sprintf("on%[1]s: boundaryEvent; on work; signal %[1]s; non-interrupting\non%[1]s -> path%[1]s\n"+
@@ -46,8 +46,7 @@ func loadHub(t *testing.T, requests, ticksApart int, steps ...string) (early, un
 	acknowledged := 0
 	for n := range requests {
 		network.ask(fmt.Sprint("r", n), broadcast("go", numbered(n)), func() {
-			slot := keys.SlotOf(testSalt, fmt.Sprint(n))
-			if len(c.owner(slot).mailboxes.load(slot, "sent", fmt.Sprint(n), "").Consumers) == 0 {
+			if !c.waitsForSent(n) {
 				early++
 			}
 			acknowledged++
@@ -62,16 +61,42 @@ func loadHub(t *testing.T, requests, ticksApart int, steps ...string) (early, un
 	return early, underLoad
 }
 
+func (c *cluster) waitsForSent(n int) bool {
+	slot := keys.SlotOf(testSalt, fmt.Sprint(n))
+	return len(c.owner(slot).mailboxes.load(slot, "sent", fmt.Sprint(n), "").Consumers) > 0
+}
+
 func TestShortChainsThatComeBackToABusyInstanceDoNotAddUp(t *testing.T) {
-	for name, step := range map[string]string{"a decision": decisionStep, "a kept message": keptMessageStep} {
+	const requests, child = 300, "callActivity; call slow"
+	for name, steps := range map[string][]string{
+		"a decision":              {decisionStep},
+		"a pause after a child":   {child, longScript},
+		"a child after a pause":   {longScript, child},
+		"a child among decisions": {decisionStep, child, decisionStep},
+	} {
 		t.Run(name, func(t *testing.T) {
-			early, _ := loadHub(t, 300, 20, step)
-			knownissue.Expect(t, "thrown-signal-chain", func(t testing.TB) { require.Zero(t, early) })
+			t.Parallel()
+			early, underLoad := loadHub(t, requests, 35, steps...)
+			require.Zero(t, early)
+			require.Greater(t, underLoad, requests*9/10)
 		})
 	}
 }
 
-// Each request waits for later ones here, and only their growing depth puts an end to that.
+func TestShortChainsThatTakeKeptMessagesInABusyInstanceDoNotAddUp(t *testing.T) {
+	early, _ := loadHub(t, 300, 20, keptMessageStep)
+	knownissue.Expect(t, "thrown-signal-chain", func(t testing.TB) { require.Zero(t, early) })
+}
+
+// The requests come about as fast as the hub makes its decisions.
+func TestChainsThatComeBackToAnInstanceWithoutRestAreAcknowledged(t *testing.T) {
+	const requests = 600
+	early, underLoad := loadHub(t, requests, 8, decisionStep)
+	require.Zero(t, early)
+	knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.Greater(t, underLoad, requests/2) })
+}
+
+// Each request waits for later ones at these loads, so hardly any is acknowledged before the load ends.
 func TestChainsThatComeBackToABusyInstanceAreAcknowledgedWhileTheLoadLasts(t *testing.T) {
 	const requests = 400
 	for ticksApart, steps := range map[int][]string{
@@ -79,9 +104,52 @@ func TestChainsThatComeBackToABusyInstanceAreAcknowledgedWhileTheLoadLasts(t *te
 		12: {decisionStep},
 		20: {decisionStep, "callActivity; call slow", decisionStep},
 	} {
-		_, underLoad := loadHub(t, requests, ticksApart, steps...)
-		require.Greater(t, underLoad, requests/2, "%d ticks apart", ticksApart)
+		t.Run(fmt.Sprint(ticksApart, " ticks apart"), func(t *testing.T) {
+			t.Parallel()
+			early, underLoad := loadHub(t, requests, ticksApart, steps...)
+			require.Zero(t, early)
+			knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.Greater(t, underLoad, requests/2) })
+		})
 	}
+}
+
+// Each request leads to one thrown signal, in an instance through which some endless circles run.
+func TestAShortChainIsFollowedBesideEndlessCirclesInItsInstance(t *testing.T) {
+	const requests = 600
+	load := func(circles int) (early, acknowledged int) {
+		c := newDayLongCluster(t)
+		c.deployDecisions("one: =1")
+		c.deploy("last", "start: startEvent; signal done\nsent: receiveTask; message sent =string(n)\nstart -> sent")
+		c.deploy("hub", "work: serviceTask; job work\nstart -> work\nhear: boundaryEvent; on work; signal again; non-interrupting\n"+
+			"rule: "+decisionStep+"\ncry: endEvent; signal again\nhear -> rule -> cry\n"+
+			"ongo: boundaryEvent; on work; signal go; non-interrupting\nongo -> path\npath: subProcess; input mine =n\n"+
+			"  a: startEvent\n  b: "+decisionStep+"\n  d: endEvent; signal done; input n =mine\n  a -> b -> d\n")
+		c.must("r", "k1", start("hub", "", nil))
+		c.settle()
+		network := newHoldingNetwork(c, 1)
+		for n := range circles {
+			network.ask(fmt.Sprint("g", n), broadcast("again", nil), func() {})
+			network.advance(3)
+		}
+		for n := range requests {
+			network.ask(fmt.Sprint("r", n), broadcast("go", numbered(n)), func() {
+				if !c.waitsForSent(n) {
+					early++
+				}
+				acknowledged++
+			})
+			network.advance(13)
+		}
+		network.advance(2000)
+		return early, acknowledged
+	}
+	early, acknowledged := load(3)
+	require.Zero(t, early)
+	require.Equal(t, requests, acknowledged)
+
+	early, acknowledged = load(6) // These leave the instance no rest.
+	require.Zero(t, early)
+	knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.Equal(t, requests, acknowledged) })
 }
 
 // Each of these holds maxDepth links before it is given up.

@@ -26,7 +26,8 @@ import (
 //     have that depth, and so do the steps that they cause. A signal is one deeper than the step that throws it.
 //  2. An instance counts its unconfirmed envelopes by depth, and so has a barrier for each depth.
 //  3. A step that goes on with earlier work, such as that after a pause, cannot tell whose work that is. It takes the
-//     greatest depth at which anything waits for the instance, so that all of them see its envelopes.
+//     greatest depth of any that it may be, so that all of them see its envelopes. That leaves out the chains from before the
+//     instance last had no work left. Otherwise short chains that come back to it would add up under a steady load.
 //  4. Each link of a chain waits for the next, so an endless chain must be given up, or its envelopes would fill the
 //     outboxes. Nothing waits for a signal that is deeper than maxDepth, or that a timer has led to.
 //  5. A circle that branches would hold exponentially many links before that. So the names travel with the depth, and a signal
@@ -88,6 +89,13 @@ func (ab *ackBarriers) hasRoomForLink() bool {
 	return weight < maxOutboxForCircles
 }
 
+func deeper(a, b chain) chain {
+	if b.depth > a.depth {
+		return b
+	}
+	return a
+}
+
 func (c chain) has(hash string) bool {
 	for at := 0; at < len(c.names); at += nameHashSize {
 		if c.names[at:at+nameHashSize] == hash {
@@ -137,8 +145,9 @@ func (ab *ackBarriers) await(instance uint64, at chain) uint64 {
 	if at.depth == 0 {
 		return instance
 	}
-	if row := ab.load(instance); row.deepest.depth < at.depth {
-		row.deepest = at
+	if row := ab.load(instance); min(row.deepest.depth, row.ofWork.depth) < at.depth {
+		row.deepest = deeper(row.deepest, at)
+		row.ofWork = deeper(row.ofWork, at)
 		ab.save(instance, row)
 		ab.reviews = append(ab.reviews, instance)
 	}
@@ -147,14 +156,35 @@ func (ab *ackBarriers) await(instance uint64, at chain) uint64 {
 
 // chainOfStep returns the chain of the step that an instance is making.
 func (ab *ackBarriers) chainOfStep(i *instance) chain {
-	if !i.unsettled && !ab.cause.buffered {
+	if !ab.mayContinueWork(i) {
 		return ab.cause.chain
 	}
 	row := ab.load(i.Key)
-	if row.deepest.depth > ab.cause.depth || ab.cause.depth == unfollowed && 0 < row.pausedSteps && row.pausedSteps < maxPausedSteps {
-		return row.deepest
+	return ab.chainOfStepIn(i, &row)
+}
+
+// mayContinueWork reports whether the running step may go on with the work of earlier ones.
+func (ab *ackBarriers) mayContinueWork(i *instance) bool { return i.unsettled || ab.cause.buffered }
+
+// chainOfStepIn is chainOfStep for a caller that has read the instance's row.
+func (ab *ackBarriers) chainOfStepIn(i *instance, row *barrierRow) chain {
+	if !ab.mayContinueWork(i) {
+		return ab.cause.chain
+	}
+	earlier := ab.earlierWork(i, row)
+	if earlier.depth > ab.cause.depth || ab.cause.depth == unfollowed && 0 < row.pausedSteps && row.pausedSteps < maxPausedSteps {
+		return earlier
 	}
 	return ab.cause.chain
+}
+
+// earlierWork returns the longest chain whose work the running step may go on with. The wait that takes a buffered
+// message may have opened before the instance's present work began.
+func (ab *ackBarriers) earlierWork(i *instance, row *barrierRow) chain {
+	if i.unsettled && !ab.cause.buffered {
+		return row.ofWork
+	}
+	return deeper(row.deepest, row.ofWork)
 }
 
 // attach makes an envelope that moves another instance block the barrier of the instance whose step sends it.
@@ -162,7 +192,8 @@ func (ab *ackBarriers) chainOfStep(i *instance) chain {
 func (ab *ackBarriers) attach(i *instance, m *record.Envelope) {
 	at := ab.chainOfStep(i)
 	if at.depth == unfollowed {
-		at = ab.load(i.Key).deepest
+		row := ab.load(i.Key)
+		at = ab.earlierWork(i, &row)
 	}
 	m.BarrierInstance = i.Key
 	at.writeTo(m)
@@ -183,18 +214,36 @@ func (ab *ackBarriers) attachThrow(i *instance, m *record.Envelope) {
 
 // noteStep is called after each step of an instance, once all its envelopes are sent.
 func (ab *ackBarriers) noteStep(i *instance) {
-	wasUnsettled := i.unsettled
-	if wasUnsettled {
+	if i.unsettled {
 		ab.reviews = append(ab.reviews, i.Key)
 	}
-	i.unsettled = i.HeadsFor(bpmn.AllGoals)
-	if wasUnsettled || i.unsettled {
-		ab.noteProgress(i)
+	hasWork := i.HeadsFor(bpmn.AllGoals)
+	if i.unsettled || hasWork {
+		stored := ab.load(i.Key)
+		row := stored
+		if hasWork {
+			ab.noteWork(i, &row)
+		}
+		ab.noteProgress(i, &row)
+		if row != stored {
+			ab.save(i.Key, row)
+		}
 	}
+	i.unsettled = hasWork
 	if i.Pause() != nil && i.HeadsFor(bpmn.ToThrow) {
 		ab.countPausedStep(i)
 	}
 	i.threw = false
+}
+
+// noteWork is called after a step that leaves its instance with work of its own, while i.unsettled is as that step found it.
+// An unfollowed step adds nothing to that work's chain.
+func (ab *ackBarriers) noteWork(i *instance, row *barrierRow) {
+	at := ab.chainOfStepIn(i, row)
+	if at.depth == unfollowed {
+		at = ab.earlierWork(i, row)
+	}
+	row.ofWork = at
 }
 
 // countPausedStep measures one run of work that may be a loop of throws. An instance that is paused for long because it has many

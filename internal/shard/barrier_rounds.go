@@ -88,18 +88,14 @@ func (ab *ackBarriers) mayContinueRound(r barrierRounds) bool {
 }
 
 // noteProgress is called after each step of an instance that had work left, or that has now.
-func (ab *ackBarriers) noteProgress(i *instance) {
-	stored := ab.load(i.Key)
-	if stored.workThrough == 0 {
+func (ab *ackBarriers) noteProgress(i *instance, row *barrierRow) {
+	before := row.barrierRounds
+	if before.workThrough == 0 {
 		return
 	}
-	row := stored
 	row.doneThrough = max(row.doneThrough, i.CaughtUpThrough())
-	if ab.mayContinueRound(stored.barrierRounds) || i.HasPostponedFromInbox() && !stored.isWorkDone() {
+	if ab.mayContinueRound(before) || i.HasPostponedFromInbox() && !before.isWorkDone() {
 		row.workThrough = i.Version
-	}
-	if row != stored {
-		ab.save(i.Key, row)
 	}
 }
 

@@ -15,6 +15,8 @@ type barrierRow struct {
 	waits, cancellations uint64
 	// deepest is the longest chain at whose depth anything has waited since the barriers last ended.
 	deepest chain
+	// ofWork is the longest chain that has moved the instance, or waited for it, since it last had no work of its own left.
+	ofWork chain
 	// pausedSteps is one if the instance is paused on its way to a throw, and one more for each step that countPausedStep has counted since it last caught up with a result.
 	pausedSteps uint64
 	barrierRounds
@@ -56,6 +58,8 @@ func (row *barrierRow) fields() [8]*uint64 {
 	return [8]*uint64{&row.waits, &row.cancellations, &row.pausedSteps, &row.begun, &row.passed, &row.left, &row.workThrough, &row.doneThrough}
 }
 
+func (row *barrierRow) chains() [2]*chain { return [2]*chain{&row.deepest, &row.ofWork} }
+
 func (ab *ackBarriers) load(instance uint64) (row barrierRow) {
 	stored := ab.rows.Get(annex(instance, annexBarriers))
 	next := func() uint64 {
@@ -66,10 +70,12 @@ func (ab *ackBarriers) load(instance uint64) (row barrierRow) {
 	for _, field := range row.fields() {
 		*field = next()
 	}
-	row.deepest.depth = uint32(next())
-	size := next()
-	row.deepest.names = string(stored[:size])
-	stored = stored[size:]
+	for _, c := range row.chains() {
+		c.depth = uint32(next())
+		size := next()
+		c.names = string(stored[:size])
+		stored = stored[size:]
+	}
 	for len(stored) > 0 {
 		counts := &row.byDepth[next()]
 		counts.onward = next()
@@ -90,9 +96,11 @@ func (ab *ackBarriers) save(instance uint64, row barrierRow) {
 	for _, field := range row.fields() {
 		add(*field)
 	}
-	add(uint64(row.deepest.depth))
-	add(uint64(len(row.deepest.names)))
-	ab.encoded = append(ab.encoded, row.deepest.names...)
+	for _, c := range row.chains() {
+		add(uint64(c.depth))
+		add(uint64(len(c.names)))
+		ab.encoded = append(ab.encoded, c.names...)
+	}
 	for depth, counts := range &row.byDepth {
 		if counts != (envelopeCounts{}) {
 			add(uint64(depth))
@@ -100,7 +108,7 @@ func (ab *ackBarriers) save(instance uint64, row barrierRow) {
 			add(counts.echoes)
 		}
 	}
-	if row.deepest.names == "" { // A hash may end in a zero.
+	if row.deepest.names == "" && row.ofWork.names == "" { // A hash may end in a zero.
 		ab.encoded = bytes.TrimRight(ab.encoded, "\x00")
 	}
 	ab.rows.Put(key, ab.encoded)
