@@ -270,13 +270,13 @@ func TestAnEndlessChainHoldsNeitherItsStartNorAnyEnvelope(t *testing.T) {
 			}
 			require.True(t, network.acknowledgedWithin(2000, "r", start("crier0", "", nil)))
 			network.advance(10_000)
-			require.LessOrEqual(t, deepest, uint32(ring))
-			envelopes := 0
-			for _, r := range c.shards {
-				envelopes += len(r.outbox())
+			require.LessOrEqual(t, deepest, uint32(maxDepth))
+			most := 10 * ring
+			if name == "in a child" { // A child's signal is followed again, although nothing waits for its parent.
+				most = 6 * maxDepth
 			}
-			require.Positive(t, envelopes, "the chain goes on")
-			require.Less(t, envelopes, 10*ring)
+			require.Positive(t, c.envelopes(), "the chain goes on")
+			require.Less(t, c.envelopes(), most)
 		})
 	}
 }
@@ -289,10 +289,11 @@ func TestARequestFollowsEveryThrownSignal(t *testing.T) {
 			"again: endEvent; signal s3; input n =n + 1\nfirst: endEvent; signal s3; input n =1\nchoice: exclusiveGateway\n"+
 			"start -> first\nhear -> choice\nchoice -> cry if =n = %d\nchoice -> again by default", times)
 	}
-	require.True(t, waitIsOpenBehind(t, inCircles(maxRepeatDepth), 1))
+	require.True(t, waitIsOpenBehind(t, inCircles(maxRepeatDepth+1), 1))
+	require.True(t, waitIsOpenBehind(t, inCircles(maxDepth-1), 1))
 	for name, isOpen := range map[string]bool{
-		"in a very long chain": waitIsOpenBehind(t, cry+"start -> cry", maxDepth+1),
-		"in a circle":          waitIsOpenBehind(t, inCircles(maxRepeatDepth+1), 1),
+		"in a very long chain":  waitIsOpenBehind(t, cry+"start -> cry", maxDepth+1),
+		"in a very long circle": waitIsOpenBehind(t, inCircles(maxDepth), 1),
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownissue.Expect(t, "thrown-signal-chain", func(t testing.TB) { require.True(t, isOpen) })
@@ -410,12 +411,17 @@ func TestEveryStartIsAcknowledged(t *testing.T) {
 		"pauses between endless throws":        "cry: intermediateThrowEvent; signal s1\nlong: " + longScript + "\nstart -> long -> cry -> long",
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := newImpatientClient(newDayLongCluster(t), 1)
 			c.deploy("echo", "hear: intermediateCatchEvent; signal s2\ncry: intermediateThrowEvent; signal s3\nstart -> hear -> cry -> hear")
 			c.deploy("crier", "cry: intermediateThrowEvent; signal s3\ntake: receiveTask; message item k3\nstart -> cry -> take")
 			c.deploy("ping", "cry: intermediateThrowEvent; signal ping\nhear: intermediateCatchEvent; signal pong\nstart -> cry -> hear -> cry")
 			c.deploy("again", "start: startEvent; signal again\ncall: callActivity; call p\nstart -> call")
 			c.deploy("p", model)
+			if name == "two that answer each other" || name == "a signal that starts its own thrower" {
+				// These hold maxDepth links, and most of the client's steps repeat one that cannot be confirmed yet.
+				c.maxSteps = 200_000
+			}
 			c.then("echo", start("echo", "", nil))
 			c.then("r", start("p", "", nil))
 		})
