@@ -1,16 +1,24 @@
 # In a pause, a task listener's expression missed the variables of earlier events
 
-**How it showed.** Random models were compared with copies that were paused or suspended. A user task whose `canceling` listener takes its job type from a variable had an incident in one and a job in the other.
+**How it showed.** Random models were compared with copies that were paused or suspended. A user task whose listener takes its job type from a variable had an incident or the wrong job in one of the two.
+Seed 9304957 of `FuzzAPauseChangesNoOutcomeOfARandomModel` is an example.
 
-**Cause.** A boundary event that ends a single element ends it at once, and only its variables are postponed. So the listener's expression was evaluated before those, and the variables of earlier results, were written.
+**Cause.** In three places, a listener's expression was evaluated at once, although variables that came before it were postponed: at a boundary event that ends a single task,
+at a signal that a busy shard delivers to an instance that is not behind, and at a request to change a task in an instance that is behind but not suspended.
 
-**Fix.** Such an event now waits for its turn if the task has a `canceling` listener whose job type or retries are an expression, as it does for an element with a conditional event (`waitsForTurn` in `internal/process/interruption.go`).
+**Fix.** The boundary event and the signal now wait for their turn if they end a task with a `canceling` listener whose job type or retries are an expression (`waitsForTurn` and `react` in `internal/process`).
+A change is journalled and acknowledged at once, and its first listener waits in the backlog if it has an expression, as later listeners already did (`proposeChange`).
+Nothing more is refused, and the backlog's usual bound applies beside an endless loop.
 
-**Still open.** A busy shard lets a signal start an event subprocess in an instance that is not behind, and postpones only its variables. A `canceling` listener of a task that it ends does not see them.
-And a request to change a task has its first listener evaluated at once in an instance that is paused, where a suspended one refuses it. No fix was tried for these two.
+**Still open.** A `canceling` listener other than the first is evaluated at once when the one before it completes, even if the instance is behind.
+Letting it wait in the backlog was built, gave the right job type, and was undone. A cancellation of the instance meanwhile drops the backlog, so the listener never got its job and the instance did not end
+(`TestACancellationBetweenCancelingListenersWaitsOnlyForTheSecond`). A fix needs a backlog that outlasts the termination of its instance, or a cancellation that starts such listeners. Neither has been tried.
 
-**Test.** In `internal/process/interruption_test.go`, `TestACancelingListenerSeesTheVariablesOfItsBoundaryEvent` fails without the fix. `TestACancelingListenerSeesTheVariablesOfAnEventSubprocessOnABusyShard` is expected to fail.
+**Test.** In `internal/process/interruption_test.go`, these fail without the fixes: `TestACancelingListenerSeesTheVariablesOfItsBoundaryEvent`, `TestACancelingListenerSeesTheVariablesOfASignalOnABusyShard`,
+`TestAFirstTaskListenerDoesNotOvertakeTheVariablesOfItsTypeInAPausedInstance` and `TestAChangeOfATaskWaitsForItsTurnBeforeItsFirstListener`. So does the seed above.
+`TestASecondCancelingListenerDoesNotOvertakeTheVariablesOfItsType` is expected to fail.
 
-**Cost.** In an instance that is behind, such a task is cancelled later, after `INTERRUPTION_POSTPONED`. It refuses requests meanwhile.
+**Cost.** In an instance that is behind or on a busy shard, such a task is cancelled later, after `INTERRUPTION_POSTPONED`. It refuses requests meanwhile.
+The job of a first listener with an expression is created later, after `RESULT_RESUMED`. The event that proposes the change then has the backlog as its destination, which older builds do not fold.
 
-**Review.** None yet.
+**Review.** None yet. Comparisons with paused copies of about 3,200 further random models held.

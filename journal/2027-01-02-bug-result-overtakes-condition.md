@@ -22,14 +22,11 @@ Journalling the result would keep its place, but it could then no longer be refu
 In a suspended instance, a job's result wins if the preview cannot tell: the path needs a decision or more than ten steps, the instance has over 1,000 active elements and waits, or its postponed results exceed 4 MiB.
 Refusing there was tried and undone, because a job must accept the first result to arrive (P1). In each case the journal is that of an instance in which the earlier paths were slower.
 
-In an instance that is behind but not suspended, the first listener of a user task's change computes its job type and retries at once, from variables that an earlier event has yet to write.
-`FuzzAPauseChangesNoOutcomeOfARandomModel` found this at seed 9304957. No fix has been tried. The change could wait in the backlog, as the result of a listener does, which needs a new form of its event.
-
 **Test.** `TestAPauseDoesNotLetAResultOvertakeACondition` in `internal/process/interruption_test.go` fails without the fix, and so do `TestAResultDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue`,
 `TestAnEventDoesNotOvertakeAConditionThatAnEarlierPathMakesTrue` and `TestATaskListenerDoesNotOvertakeTheVariablesOfItsType`. So do
 `TestASuspendedInstanceTakesAResultThatNoConditionWillPrecede`, `TestAPostponedResultDoesNotOvertakeANonInterruptingCondition`, `TestOnlyAnEarlierPathInterruptsACallWhoseResultIsPostponed`
 and `TestASecondTaskListenerDoesNotOvertakeTheVariablesOfItsType`. `TestAResultDoesNotOvertakeAConditionThatAFewStepsMakeTrue` in `internal/shard` fails without the ten steps.
-`TestAResultDoesNotOvertakeAConditionThatALongLoopMakesTrue` and `TestAFirstTaskListenerDoesNotOvertakeTheVariablesOfItsTypeInAPausedInstance` are expected to fail.
+`TestAResultDoesNotOvertakeAConditionThatALongLoopMakesTrue` is expected to fail.
 
 **Cost.** A step without budget may evaluate two conditions. A result for a paused instance with conditional events pays for one more step, and for up to eleven if its task has such a condition.
 A preview costs a copy of the instance and up to ten steps. If an operator then changes the instance so that the task stays, the refused job is handed out again.
@@ -45,4 +42,4 @@ Two of 3,000 seeds of `FuzzRandomModels` failed a check that did not yet allow a
 A fifth saw the fourth's four tests fail without those rules, and ran 15,000 random sequences of results, writes, suspensions, terminations and migrations on models with calls, task listeners and conditions.
 They reached about 2,800 previews and 800 postponed listeners. The harness found no step that differed after a restore, and no instance was left with a backlog. The preview reads only the instance and the entry's time, and its work is metered.
 A sixth read the ten steps before a result, and found nothing. They are steps that were due anyway, the entry's meter bounds them, and the result is taken in the same entry, so no later timer can pass it. A throttled instance takes none.
-Of 55,000 later comparisons with paused copies, six differed: four only in the order of local variables (seeds 9312380, 9313914, 9331353 and 9336440), one in that ad-hoc subprocess, and one in the first task listener.
+Of 55,000 later comparisons with paused copies, six differed: four only in the order of local variables (seeds 9312380, 9313914, 9331353 and 9336440), one in that ad-hoc subprocess, and one in the first task listener, which is [another bug](2027-01-02-bug-listener-misses-variables.md).

@@ -396,6 +396,7 @@ func FuzzAPauseChangesNoOutcomeOfARandomModel(f *testing.F) {
 	for seed := range uint64(3000) {
 		f.Add(seed)
 	}
+	f.Add(uint64(9304957)) // The first listener of a task has an expression.
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		d := dice{rand.New(rand.NewPCG(seed, 2))}
 		model := bpmntest.Random{Shape: seed, Trim: seed, Calls: "q", Crowded: seed >= 1500 && seed%2 == 0}.Sketch()

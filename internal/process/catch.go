@@ -50,7 +50,9 @@ func (r *Runner) trigger(w *Wait, e *event, doc []byte, freed int) {
 // react emits e, which triggers one of t's catch events, and continues from that catch event.
 func (r *Runner) react(t *token, catch *bpmn.Element, e *event, doc []byte, freed int) {
 	r.work += elementWork
-	if r.behind && !r.staysInEvent && (t.waitsForTurn(catch) || r.inst.wouldBeatInbox(t, catch, e)) && r.postponeInterruption(t, catch, e, doc) {
+	// Even without earlier paths, an event must not postpone its variables and yet start a listener that reads them.
+	mayWait := r.behind && (!r.staysInEvent || len(doc) > 0 && !catch.NonInterrupting && r.inst.cancellationReadsVariables(t))
+	if mayWait && (t.waitsForTurn(catch) || r.inst.wouldBeatInbox(t, catch, e)) && r.postponeInterruption(t, catch, e, doc) {
 		return
 	}
 	// A timer is exempt from this limit. Either it fires only once, or fireCycle has checked for room.

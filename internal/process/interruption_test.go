@@ -398,8 +398,59 @@ start -> other -> move`, `{"desk":"Leeds"}`)
 		return h.live.JobWait(h.waitAt("approve").token.job.key).Name
 	}
 	require.Equal(t, "Hull", jobTypeAfter(func(in input) input { return in }))
-	jobType := jobTypeAfter(briefly)
-	knownissue.Expect(t, "result-overtakes-condition", func(t testing.TB) { require.Equal(t, "Hull", jobType) })
+	require.Equal(t, "Hull", jobTypeAfter(briefly))
+}
+
+func TestAChangeOfATaskWaitsForItsTurnBeforeItsFirstListener(t *testing.T) {
+	const model = `
+approve: userTask; with userTask; listen completing =desk; listen assigning =desk; listen updating =desk; listen canceling notify
+other: serviceTask; job other
+move: scriptTask; script desk ="Hull"
+spin: task
+start -> approve
+start -> other -> move`
+	changes := map[string]func(*harness, uint64) input{
+		"a completion": func(h *harness, _ uint64) input { return end(h.waitAt("approve"), []byte(`{"seal":1}`)) },
+		"an assignment": func(_ *harness, key uint64) input {
+			return request((*Runner).AssignUserTask, &api.AssignUserTask{UserTaskKey: key, Assignee: "ada"})
+		},
+		"an update": func(_ *harness, key uint64) input {
+			return request((*Runner).UpdateUserTask, &api.UpdateUserTask{UserTaskKey: key, Priority: new(int32)})
+		},
+	}
+	for name, change := range changes {
+		propose := func(t *testing.T, model string) (*harness, func() *token) {
+			h, _ := started(t, model, `{"desk":"Leeds"}`)
+			key := h.waitAt("approve").token.key
+			h.must(briefly(end(h.waitAt("other"), nil)))
+			h.must(briefly(change(h, key)))
+			h.refuses(change(h, key), api.Code_INVALID_STATE)
+			return h, func() *token { return h.live.tokenWith(key) }
+		}
+		t.Run(name, func(t *testing.T) {
+			h, task := propose(t, model+"\nmove -> spin")
+			h.catchUp()
+			require.Equal(t, "Hull", task().job.kind)
+			h.must(request((*Runner).CompleteJob, &api.CompleteJob{JobKey: task().job.key}))
+			require.Equal(t, name == "a completion", h.live.root.lookup("seal") != nil)
+			h.checkHistory()
+		})
+		t.Run(name+" and a cancellation", func(t *testing.T) {
+			h, task := propose(t, model+"\nmove -> spin")
+			h.must(cancel)
+			h.must(request((*Runner).CompleteJob, &api.CompleteJob{JobKey: task().job.key}))
+			require.Equal(t, api.State_TERMINATED, h.live.State)
+			require.Nil(t, h.live.root.lookup("seal"))
+		})
+		t.Run(name+" beside an endless loop", func(t *testing.T) {
+			h, task := propose(t, model+"\nmove -> spin -> spin")
+			for step := 0; task().job.key == 0; step++ {
+				require.Less(t, step, 2*maxStepsBeforeInterruption)
+				h.must(end(h.live.pause, nil))
+			}
+			require.Equal(t, "Hull", task().job.kind)
+		})
+	}
 }
 
 func TestATaskListenerDoesNotOvertakeTheVariablesOfItsType(t *testing.T) {
@@ -755,9 +806,52 @@ func TestACancelingListenerSeesTheVariablesOfItsBoundaryEvent(t *testing.T) {
 	})
 }
 
-func TestACancelingListenerSeesTheVariablesOfAnEventSubprocessOnABusyShard(t *testing.T) {
-	h, _ := started(t, notifyingReview+"recalls: eventSubProcess\n  recall: startEvent; signal recall", "")
-	h.must(briefly(end(h.waitAt("recall"), []byte(`{"desk":"claims"}`))))
-	h.catchUp()
-	knownissue.Expect(t, "listener-misses-variables", func(t testing.TB) { require.False(t, h.live.Summary().HasIncident) })
+func TestACancelingListenerSeesTheVariablesOfASignalOnABusyShard(t *testing.T) {
+	for name, catch := range map[string]string{
+		"an event subprocess":            "recalls: eventSubProcess\n  recall: startEvent; signal recall",
+		"a boundary event without flows": "recall: boundaryEvent; on review; signal recall",
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, _ := started(t, notifyingReview+catch, "")
+			h.must(briefly(end(h.waitAt("recall"), []byte(`{"desk":"claims"}`))))
+			h.catchUp()
+			require.False(t, h.live.Summary().HasIncident)
+			require.Equal(t, "claims", h.waitAt("review").token.job.kind)
+			h.checkHistory()
+		})
+	}
+}
+
+// betweenCancelingListeners returns an instance whose task has had the result of the first of its two canceling listeners.
+// deliver passes on that result, and an earlier one whose path changes the second listener's job type.
+func betweenCancelingListeners(t *testing.T, deliver func(input) input) *harness {
+	h, _ := started(t, `
+review: userTask; with userTask; listen canceling notify; listen canceling =desk
+recall: boundaryEvent; on review; message recall k
+other: serviceTask; job other
+move: scriptTask; script desk ="Hull"
+start -> review
+start -> other -> move`, `{"desk":"Leeds"}`)
+	h.must(send("recall", ""))
+	h.must(deliver(end(h.waitAt("other"), nil)))
+	h.must(deliver(request((*Runner).CompleteJob, &api.CompleteJob{JobKey: h.waitAt("review").token.job.key})))
+	return h
+}
+
+func TestASecondCancelingListenerDoesNotOvertakeTheVariablesOfItsType(t *testing.T) {
+	jobTypeAfter := func(deliver func(input) input) string {
+		h := betweenCancelingListeners(t, deliver)
+		h.catchUp()
+		return h.waitAt("review").token.job.kind
+	}
+	require.Equal(t, "Hull", jobTypeAfter(func(in input) input { return in }))
+	jobType := jobTypeAfter(briefly)
+	knownissue.Expect(t, "listener-misses-variables", func(t testing.TB) { require.Equal(t, "Hull", jobType) })
+}
+
+func TestACancellationBetweenCancelingListenersWaitsOnlyForTheSecond(t *testing.T) {
+	h := betweenCancelingListeners(t, briefly)
+	h.must(cancel)
+	h.must(request((*Runner).CompleteJob, &api.CompleteJob{JobKey: h.waitAt("review").token.job.key}))
+	require.Equal(t, api.State_TERMINATED, h.live.State)
 }

@@ -34,6 +34,17 @@ func (t *token) listenersReadVariables(at stage) bool {
 	return slices.ContainsFunc(t.element.Listeners.On(at.event()), readsVariables)
 }
 
+// cancellationReadsVariables reports whether t, or a task inside it, has a canceling listener that reads variables.
+func (inst *Instance) cancellationReadsVariables(t *token) bool {
+	inst.loadChildren(t)
+	for child := t.newestChild; child != nil; child = child.older {
+		if inst.cancellationReadsVariables(child) {
+			return true
+		}
+	}
+	return t.listenersReadVariables(cancelingTask)
+}
+
 // proposal returns the event that begins a change of a task, without its key.
 func proposal(at stage, present *api.UserTask, change *api.TaskChange) *event {
 	present.State = taskChanges[at].state
@@ -41,7 +52,8 @@ func proposal(at stage, present *api.UserTask, change *api.TaskChange) *event {
 	return &event{kind: taskChanges[at].proposed, text: encodeTask(present)}
 }
 
-// proposeChange runs a request to change a task that has listeners for it.
+// proposeChange runs a request to change a task that has listeners for it. In an instance that is behind, the change is
+// proposed at once, but a first listener that reads variables waits for its turn in the backlog.
 func (r *Runner) proposeChange(inst *Instance, c Cause, t *token, at stage, change *api.TaskChange, variables []byte) ([]byte, *Refusal) {
 	if inst.isSuspendedWithWork() && t.listenersReadVariables(at) {
 		return nil, resumeFirst("may change the variables that the listeners of %q read", t.element.ID)
@@ -54,8 +66,13 @@ func (r *Runner) proposeChange(inst *Instance, c Cause, t *token, at stage, chan
 		return nil, tooLarge()
 	}
 	r.begin(inst, &c)
+	if readsVariables(t.nextListener(at)) {
+		r.postponeIfBehind(e, nil)
+	}
 	r.emitAbout(t, e)
-	r.continueTaskChange(t)
+	if !e.destination.postpones() {
+		r.continueTaskChange(t)
+	}
 	return r.finish(), nil
 }
 

@@ -94,6 +94,9 @@ func (inst *Instance) applyToTask(t *token, e *event, now int64) {
 		inst.applyResult(t, e.destination, e.variables)
 	}
 	t.listeners = listenerProgress{stage: stageAfter[e.kind]}
+	if t.listeners.stage.changesTask() && e.destination.postpones() {
+		inst.applyPostponement(t, e.destination, nil) // The variables of a completion are held already.
+	}
 }
 
 func (r *Runner) enterUserTask(t *token) *failure {
