@@ -21,4 +21,8 @@ Letting it wait in the backlog was built, gave the right job type, and was undon
 **Cost.** In an instance that is behind or on a busy shard, such a task is cancelled later, after `INTERRUPTION_POSTPONED`. It refuses requests meanwhile.
 The job of a first listener with an expression is created later, after `RESULT_RESUMED`. The event that proposes the change then has the backlog as its destination, which older builds do not fold.
 
-**Review.** None yet. Comparisons with paused copies of about 3,200 further random models held.
+**Review.** The author's comparisons with paused copies of about 3,200 further random models held. A reviewer found no fault, and saw the three tests of the signal and the first listener, and the seed, fail without those fixes.
+The two checks that were expected to fail are now required, with the same values. The reviewer ran 1,500 random sequences of changes, denials, signals, incidents, suspensions and repairs on two models with such listeners.
+They reached about 800 postponed first listeners and 500 postponed signals. No change was left without a job, an incident or a place in the backlog, and no replay or restored snapshot differed.
+2,500 new seeds each of random models and random repairs held. So did the models with user tasks among 12,000 new seeds of the comparison with a paused copy, but for 77003384. That one differs in the event subprocesses
+of an ad-hoc subprocess with a completion condition, and fails without these fixes too. `TestAChangeOfATaskBehindALongPathOutlastsARestart` in `internal/shard` was added. The postponed signal was not tried through a shard.

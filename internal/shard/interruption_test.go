@@ -265,3 +265,40 @@ start -> trip`)
 	require.Contains(t, c.inputs(), "MESSAGE_RECEIVED m2 at two")
 	c.mustLeaveNothing()
 }
+
+func TestAChangeOfATaskBehindALongPathOutlastsARestart(t *testing.T) {
+	for name, denied := range map[string]bool{"allowed": false, "denied": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("p", `
+approve: userTask; with userTask; listen completing =desk
+other: serviceTask; job other
+price: scriptTask; script n `+costlySum+`; each x =for i in 1..20 return i; sequential
+move: scriptTask; script desk ="Hull"
+start -> approve
+start -> other -> price -> move`)
+			key := c.must("r", "k1", start("p", "", []byte(`{"desk":"Leeds"}`)))
+			c.settle()
+			task := slices.Collect(c.home(key).instances.get(key).UserTasks())[0].Key
+			finish := func() *api.Request {
+				return &api.Request{Op: &api.Request_CompleteUserTask{CompleteUserTask: &api.CompleteUserTask{UserTaskKey: task}}}
+			}
+			c.must("other", "", complete(c.openJobs()["other"], nil))
+			c.must("finish", "", finish())
+			require.Empty(t, c.openJobs())
+			require.Equal(t, api.UserTask_COMPLETING, c.home(key).instances.get(key).UserTask(task).State)
+			c.home(key).restart()
+			require.Equal(t, api.Code_INVALID_STATE, c.submit(c.command("another", "", finish())).Code)
+			c.settle()
+			require.True(t, c.acknowledged("finish", finish()))
+
+			verdict := complete(c.openJobs()["Hull"], nil)
+			verdict.GetCompleteJob().Verdict = &api.TaskVerdict{Denied: denied}
+			c.must("verdict", "", verdict)
+			c.settle()
+			require.Equal(t, denied, c.hasEvent(key, "USER_TASK_CHANGE_DENIED"))
+			require.Equal(t, !denied, c.describe(key).Summary.State == api.State_COMPLETED)
+			c.mustLeaveNothing()
+		})
+	}
+}
