@@ -19,6 +19,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [known-connections](2027-01-02-bug-known-connections.md) | The connections of callers with a token take memory that the budget does not bound |
 | [large-writes](2027-01-02-bug-large-writes.md) | One process's large writes stopped other processes' timers and signals, and exhausted memory |
 | [lease-cap](2027-01-02-bug-lease-cap.md) | One worker's leases stopped all job types of a shard |
+| [listener-misses-variables](2027-01-02-bug-listener-misses-variables.md) | In a pause, a task listener's expression missed the variables of earlier events |
 | [live-refused-before-starts](2027-01-02-bug-live-refused-before-starts.md) | Under a mixed overload, publications to live instances were refused while starts were accepted |
 | [lone-clock-jump](2027-01-02-bug-lone-clock-jump.md) | One second of a wrong clock stopped a one-node cluster's timers for a year |
 | [lone-founder-goes-on](2027-01-02-bug-lone-founder-goes-on.md) | A founder that returned alone with an empty or old disk served, and what it acknowledged was lost |
@@ -32,18 +33,15 @@ The README describes these as [known issues](../README.md#known-issues).
 | [message-goes-to-ending-wait](2027-01-02-bug-message-goes-to-ending-wait.md) | In a pause, a message went to a wait that an earlier event would end |
 | [models-outgrow-cache](2027-01-02-bug-models-outgrow-cache.md) | Instances of more large models than the cache holds got another process's starts refused |
 | [night-misses-5s](2027-01-02-bug-night-misses-5s.md) | A storm that is too large for the remaining machines makes timers late |
-| [orphan-cannot-be-cancelled](2027-01-02-bug-orphan-cannot-be-cancelled.md) | After `recover`, nobody can cancel a child whose call is lost |
 | [reboot-beside-dead](2027-01-02-bug-reboot-beside-dead.md) | A rebooted replica waits for a dead third one, although a majority is up |
 | [result-overtakes-condition](2027-01-02-bug-result-overtakes-condition.md) | In a paused instance, a later result could overtake a conditional event |
-| [setback-overwrites-backup](2027-01-02-bug-setback-overwrites-backup.md) | After all disks are set back, a backup can take the folder of an earlier one |
 | [signal-id-reused](2027-01-02-bug-signal-id-reused.md) | A signal id that was reused during an outage got 504 for good |
 | [slow-pair-late](2027-01-02-bug-slow-pair-late.md) | Two replicas that are far apart fire timers late, and leave writes unknown |
-| [slow-relays-delay-election](2027-01-02-bug-slow-relays-delay-election.md) | Among many slow and dead relays, a change of leader makes a timer late |
+| [slow-relays-delay-election](2027-01-02-bug-slow-relays-delay-election.md) | A leader's delayed heartbeats hold up its replacement, and make timers late |
 | [slow-to-count-again](2027-01-02-bug-slow-to-count-again.md) | A restarted replica did not count within 10 s, as the second to need a snapshot or after a flood |
 | [small-writes-fill-disk](2027-01-02-bug-small-writes-fill-disk.md) | Small signals filled the disks to the last byte, and erasing their instances gave no space back |
 | [steps-after-timers-late](2027-01-02-bug-steps-after-timers-late.md) | A timer is journalled in time, but its instance moves on much later |
 | [strangers-crowd-out-callers](2027-01-02-bug-strangers-crowd-out-callers.md) | Strangers who keep connecting get new connections with a token refused |
-| [subprocess-outlives-terminate](2027-01-02-bug-subprocess-outlives-terminate.md) | An event subprocess started after a terminate end event |
 | [taken-after-time-to-live](2027-01-02-bug-taken-after-time-to-live.md) | A loop takes messages at waits that opened after their time to live |
 | [throttled-circle-stalls](2027-01-02-bug-throttled-circle-stalls.md) | A burst of signals that start their own throwers stands still |
 | [thrown-signal-chain](2027-01-02-bug-thrown-signal-chain.md) | A request did not wait for all that its thrown signal led to |
@@ -85,6 +83,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [cancellation-overtakes-postponed-step](2027-01-02-bug-cancellation-overtakes-postponed-step.md) | A cancellation overtook the step after a signal or a timer |
 | [cancelled-child-takes-message](2027-01-02-bug-cancelled-child-takes-message.md) | The child of an interrupted call took a message that was sent after the interruption had been acknowledged |
 | [catalog-file-bit](2027-01-02-bug-catalog-file-bit.md) | One flipped bit in the catalog's cache made a founder forget everything |
+| [closed-waits-take-turns](2027-01-02-bug-closed-waits-take-turns.md) | Waits that had closed took turns in a key's line, and kept a message from an open one |
 | [condition-misses-collection](2027-01-02-bug-condition-misses-collection.md) | A conditional event missed changes of an output collection |
 | [condition-starves-paths](2027-01-02-bug-condition-starves-paths.md) | A conditional event that triggered itself starved the rest of its instance |
 | [conditionals-fill-disk](2027-01-02-bug-conditionals-fill-disk.md) | One evaluation of conditions filled the disk and killed the node, again after a restart |
@@ -194,7 +193,9 @@ The README describes these as [known issues](../README.md#known-issues).
 | [openapi-omits-roles](2027-01-02-bug-openapi-omits-roles.md) | The OpenAPI document showed four routes as open that need a token |
 | [opening-not-counted](2027-01-02-bug-opening-not-counted.md) | A node that had just started took more than 7 s to give up a write |
 | [orders-without-actor](2027-01-02-bug-orders-without-actor.md) | Some of an operator's orders were recorded under nobody's name |
+| [orphan-cannot-be-cancelled](2027-01-02-bug-orphan-cannot-be-cancelled.md) | After `recover`, nobody could cancel a child whose call was lost |
 | [outbox-window-stalls](2027-01-02-bug-outbox-window-stalls.md) | Offers that waited at barriers blocked the envelopes that would have released them |
+| [overdue-look-fills-step](2027-01-02-bug-overdue-look-fills-step.md) | An instance with a loop and a very long backlog paused for ever |
 | [overdue-timers-reordered](2027-01-02-bug-overdue-timers-reordered.md) | After an outage or a suspension, a later timer beat and cancelled earlier ones |
 | [oversized-reply](2027-01-02-bug-oversized-reply.md) | A wide instance could be read only through its leader's node |
 | [parses-wait-for-all-shards](2027-01-02-bug-parses-wait-for-all-shards.md) | A shard's timers waited for the parses of all the node's other shards |
@@ -231,11 +232,13 @@ The README describes these as [known issues](../README.md#known-issues).
 | [reused-wait-halts](2027-01-02-bug-reused-wait-halts.md) | After `recover`, the closing of a message wait could halt the shard of its key |
 | [reused-wait-id-holds-mailbox](2027-01-02-bug-reused-wait-id-holds-mailbox.md) | After `recover`, a wait with the id of a forgotten one could stop its mailbox |
 | [revoked-token-finishes-request](2027-01-02-bug-revoked-token-finishes-request.md) | A request could take effect 30 s after its token was revoked |
+| [room-for-inbox-unforeseen](2027-01-02-bug-room-for-inbox-unforeseen.md) | A request to an overfull instance was acknowledged before a wait that it led to |
 | [route-stuck-on-slow-node](2027-01-02-bug-route-stuck-on-slow-node.md) | A healthy node kept sending its calls to a former leader behind a slow and lossy link |
 | [search-by-spelling](2027-01-02-bug-search-by-spelling.md) | A filter on a variable compared how the JSON was spelled, so searches and batch operations missed equal values |
 | [search-walks-skipped-keys](2027-01-02-bug-search-walks-skipped-keys.md) | After `millrace recover`, every search went through a billion keys that did not exist |
 | [second-child-ignored](2027-01-02-bug-second-child-ignored.md) | After `recover`, a parent could wait for ever for a child that had been replaced |
 | [seeds-found-second-cluster](2027-01-02-bug-seeds-found-second-cluster.md) | Wiped seed nodes founded a second cluster beside their own |
+| [setback-overwrites-backup](2027-01-02-bug-setback-overwrites-backup.md) | After all disks are set back, a backup could take the folder of an earlier one |
 | [short-dedup-window](2027-01-02-bug-short-dedup-window.md) | With a short dedup window, a node's own retry made one call take effect twice |
 | [shorter-repeat-acknowledges-early](2027-01-02-bug-shorter-repeat-acknowledges-early.md) | After `recover`, a message that a repeated offer left out could be acknowledged early |
 | [sign-in-starved](2027-01-02-bug-sign-in-starved.md) | A stranger kept everybody from signing in to the console |
@@ -256,6 +259,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [stream-flood](2027-01-02-bug-stream-flood.md) | A flood of searches or polls on the stream stopped the cluster |
 | [stuck-backup-blocks-stop](2027-01-02-bug-stuck-backup-blocks-stop.md) | Backup storage that hung kept a node from stopping |
 | [stuttering-far-leader](2027-01-02-bug-stuttering-far-leader.md) | A leader that stuttered behind slow links gave up the lead too late |
+| [subprocess-outlives-terminate](2027-01-02-bug-subprocess-outlives-terminate.md) | An event subprocess started after a terminate end event |
 | [termination-never-ends](2027-01-02-bug-termination-never-ends.md) | A termination never ended beside a canceling listener and a token at a join |
 | [thrown-id-taken](2027-01-02-bug-thrown-id-taken.md) | A client's signal id could suppress a signal that an instance throws |
 | [thrown-signals-reread](2027-01-02-bug-thrown-signals-reread.md) | A step that threw signals with large variables took twenty times an entry's budget |
