@@ -62,8 +62,7 @@ func TestFollowersReplaceALeaderWhoseDelayGrowsInTime(t *testing.T) {
 }
 
 // The leader loses its quorum, but soon hears again and campaigns. Followers that campaigned as early would make
-// about one timing in twenty late. The replicas are farther apart than is advised, and the latest of 480 timings was
-// only just on time, so two late ones are allowed.
+// about one timing in twenty late. The replicas are farther apart than is advised, so the latest timers are only just on time.
 func TestFollowersLeaveABrieflyDeafLeaderTimeToReturn(t *testing.T) {
 	t.Parallel()
 	const ms = time.Millisecond
@@ -86,5 +85,5 @@ func TestFollowersLeaveABrieflyDeafLeaderTimeToReturn(t *testing.T) {
 			}
 		}
 	}
-	require.LessOrEqual(t, late, 2)
+	require.Zero(t, late)
 }
