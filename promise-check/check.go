@@ -18,7 +18,7 @@ var promises = []struct{ title, rules string }{
 	{"3 timers", "timer-early timer-twice timer-lost timer-late timer-not-moved-on timer-skipped stamp-ahead"},
 	{"4 views", "view-names-version view-wrong view-backwards position-backwards position-silent view-behind feed search-wrong counts-wrong"},
 	{"5 overload", "start-dropped refusal-unclear"},
-	{"messages", "next-message-expired next-expired-after-throw next-expired-after-chain next-lost-behind-deployment acknowledged-before-taken loop-lost-message child-loop-lost-message extended-message-taken expired-message-taken missed-without-outage message-start-overlaps correlation-wrong correlation-refused signal-wait-not-open message-wait-not-open wait-behind-catcher-not-open next-expired-behind-timer next-expired-behind-start status-changed message-not-passed-on recall-overtaken worker-held-up acknowledged-before-delivered variables-mixed inbox-variables-mixed"},
+	{"messages", "next-message-expired next-expired-after-throw next-expired-after-chain next-expired-after-circle next-expired-behind-hub acknowledged-before-wait next-lost-behind-deployment acknowledged-before-taken loop-lost-message child-loop-lost-message extended-message-taken expired-message-taken missed-without-outage message-start-overlaps correlation-wrong correlation-refused signal-wait-not-open message-wait-not-open wait-behind-catcher-not-open next-expired-behind-timer next-expired-behind-start status-changed message-not-passed-on recall-overtaken worker-held-up acknowledged-before-delivered variables-mixed inbox-variables-mixed"},
 	{"jobs", "leased-to-nobody lease-shared lease-deadline"},
 	{"newer requests", "business-id task-wrong modification-wrong migration-lost-input modification-lost-message erasure-harms listeners-skipped suspension-ignored suspension-changes-outcome inbox-changes-outcome left-running left-suspended conditional-wrong erasure-wrong erased-result-differs batch-stuck batch-count batch-total batch-stood-half-done batch-turns batch-goes-on repair-refused await-wrong deployment-wrong malformed-accepted story-hung"},
 	{"recovery", "comes-back one-bad-disk-waits disks-back-in-vain recover-in-vain node-hung ready-lapsed backup"},
@@ -40,6 +40,7 @@ type verdict struct {
 	found    map[string][]finding
 	judged   map[string]int
 	facts    []string
+	opened   map[string]int64 // when the stories' wait for a correlation key was opened
 	byID     map[string]*Request
 	effects  map[string][]place
 	reads    map[uint64][]*Read

@@ -59,6 +59,7 @@ var (
 	recheck      = flag.String("check", "", "only check this record")
 	plant        = flag.Bool("plant", false, "also plant violations in the record, and fail unless each is caught")
 	strict       = flag.Bool("strict", false, "fail on the notes too: what the contract excuses but the brief does not")
+	timed        = flag.Bool("latencies", false, "also print how long each kind of write took to be acknowledged")
 	examples     = flag.Int("examples", 3, "how many violations of each rule to print")
 	show         = flag.String("show", "", "with -check: print this request, or this instance's journal")
 )
@@ -108,6 +109,9 @@ func main() {
 		rec = run()
 	}
 	v := check(rec)
+	if *timed {
+		v.latencies()
+	}
 	v.print()
 	if *plant && rec.Journals != nil && !planted(rec, v) || v.broken() {
 		exit(1)

@@ -199,10 +199,12 @@ func (m *nemesis) deployAcrossCut(rounds int, latest time.Duration) {
 }
 
 // echo runs endless chains of signals beside the steady load, whose timers are judged as always: pairs of instances that
-// answer each other, and a process that starts itself. An operator must be able to stop them, and the chains must run until then.
-func (m *nemesis) echo(pairs int) {
+// answer each other, and a process that starts itself. If branching, one of each pair answers twice. An operator must be able to stop them, and the chains must run until then.
+func (m *nemesis) echo(pairs int, branching bool) {
 	reply := m.deploy(0, definitions(`<signal id="s-own" name="=sig"/><signal id="s-next" name="=next"/><signal id="s-again" name="xagain"/>`,
 		process("xecho", row(begins(""), tag("exclusiveGateway", "xmerge", "", ""), catch("xlisten", onSignal), throws("xthrow", "next", ""), ref("xmerge"))),
+		process("xfan", row(begins(""), userTask("xrest")), row(boundary("xlisten", "xrest", false, onSignal), throws("xthrow", "next", ""), throws("xtwice", "next", ""))),
+		process("xreflect", row(begins(""), userTask("xrest")), row(boundary("xlisten", "xrest", false, onSignal), throws("xthrow", "next", ""))),
 		process("xagain", row(begins(onSignalNamed("again")), pause("xnap", "PT0S"), throws("xthrow", "again", "")))))
 	version := func(key uint64) int64 {
 		var state wireInstance
@@ -224,7 +226,11 @@ func (m *nemesis) echo(pairs int) {
 	for range pairs {
 		plays = append(plays, func() {
 			m.narrate("echo", "pair", func(s *Story) {
-				keys := []uint64{s.start("start", "xecho", object{"next": s.ID + "-back"}), s.start("start", "xecho", object{"sig": s.ID + "-back", "next": s.ID})}
+				first, second := "xecho", "xecho"
+				if branching {
+					first, second = "xfan", "xreflect"
+				}
+				keys := []uint64{s.start("start", first, object{"next": s.ID + "-back"}), s.start("start", second, object{"sig": s.ID + "-back", "next": s.ID})}
 				signal, answers := s.prepare("signal", "POST", "/v2/signals/broadcast", object{"signalName": s.ID}, "SIGNAL_RECEIVED", false), map[int]int{}
 				for answers[200] == 0 && time.Now().Before(until) {
 					answers[m.try(m.door(), signal, patience).Status]++

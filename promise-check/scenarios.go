@@ -408,8 +408,12 @@ func (m *nemesis) play(script string) {
 		e.Healed = now()
 		m.deployAcrossCut(number(1, 6), time.Duration(number(2, 0))*time.Millisecond)
 		return
-	case "echo": // so many pairs of instances answer each other's signals for ever
-		m.echo(number(1, 4))
+	case "echo": // so many pairs of instances answer each other's signals for ever; if the second number is 1, one of each pair answers twice, so that the circle branches
+		m.echo(number(1, 4), number(2, 0) == 1)
+	case "recover-orphans": // needs -nodes 6 -rate 0: so many calls are opened just before three nodes lose their latest writes
+		if m.recoverOrphans(t, number(1, 200)); m.stuck {
+			return
+		}
 	case "recover-calls": // needs -nodes 3 -rate 0: so many calls are open while two nodes are wiped and recovered, with a real loss if the second number is 1
 		if m.recoverCalls(t, number(1, 200), number(2, 0) == 1); m.stuck {
 			return

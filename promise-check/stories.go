@@ -1075,6 +1075,7 @@ func init() {
 	maps.Copy(storyKinds, belatedKinds)
 	maps.Copy(storyKinds, variableKinds)
 	maps.Copy(storyKinds, relayKinds)
+	maps.Copy(storyKinds, circleKinds)
 	maps.Copy(storyKinds, mirrorKinds)
 }
 

@@ -264,7 +264,7 @@ func (l *load) tell(perSecond float64, named string) {
 	if named == "all" {
 		chosen = slices.DeleteFunc(slices.Collect(maps.Keys(storyKinds)), func(name string) bool { return storyKinds[name].weight == 0 })
 	}
-	for name, models := range map[string]func() string{"relay": relayModels, "mirror": mirrorModels} {
+	for name, models := range map[string]func() string{"relay": relayModels, "circle": circleModels, "hub": hubModels, "mirror": mirrorModels} {
 		if strings.Contains(named, name) {
 			l.deploy(0, models())
 		}
