@@ -32,7 +32,8 @@ Each link then waited for those of later requests. In the model of `TestShortCha
 `TestARequestFollowsChainsThatMeet`, `TestShortChainsThatComeBackToABusyInstanceDoNotAddUp`, `TestAShortChainIsFollowedBesideEndlessCirclesInItsInstance` and the shorter circles of `TestARequestFollowsEveryThrownSignal` fail without the fix too.
 Its longer ones and `TestShortChainsThatTakeKeptMessagesInABusyInstanceDoNotAddUp` show what is left, and are expected to fail.
 `TestAStartThatLeadsIntoAnEndlessCircleIsAcknowledged`, `TestACircleThatBranchesHoldsABoundedNumberOfLinks` and `TestEndlessCirclesLeaveRoomAtTheBarriersForOtherProcesses` guard the bounds.
-On three nodes, 74 of 121 messages behind circles of 10 to 63 turns expired before. Afterwards none of 44 did with up to eight circles at once, and 11 of 96 with 32 at once. Behind chains that came back to one instance, three of 2,480 did before, and none afterwards. Those runs had the first bound on circles, and the ones with circles had no rule for busy instances. The two final rules have not run together on three nodes.
+On three nodes, 74 of 121 messages behind circles of 10 to 63 turns expired before. Afterwards none of 44 did with up to eight circles at once, and 11 of 96 with 32 at once. Behind chains that came back to one instance, three of 2,480 did before, and none afterwards. Those runs had the first bound on circles, and the ones with circles had no rule for busy instances.
+The [independent check](../docs/promises.md) ran the two final rules together. None of 293 messages expired behind finite circles, where 53 of 111 had, but 5 of 25 did beside an endless circle that branched. None of 12,347 requests through a busy instance was acknowledged too soon, where 32 had been.
 With the rule for circles alone, none of 300 random webs with splits and repeats was acknowledged too soon. One needed 22,000 random steps, where the test allows 20,000.
 On three nodes, a message behind 41 signals, or behind 300 or 1,000 throws of a multi-instance, expired in six tries of six before, and in none afterwards.
 Beside endless circles, one of which branched, other timers were at most 0.3 s late over 90 s, and memory and disk grew about as they had before.
@@ -45,6 +46,7 @@ A tree of signals is waited for as a whole. One that doubled for 13 links was un
 A start into an endless circle takes 0.7 s instead of 0.1 s, and a circle that goes through a child keeps up to 64 links in the outboxes while it runs. A start into an endless circle that doubles used to be acknowledged. It is now often unknown, because that circle [stands still](2027-01-02-bug-throttled-circle-stalls.md), until its definition is deleted. A bound of 128 envelopes did not mend that, nor did counting the envelopes of the running commit.
 Chains that come back to an instance with little rest [hold their requests](2027-01-02-bug-endless-work-holds-reply.md), because only their growing depth had kept each from waiting for ever later ones. With two decisions for each request, at 50 requests a second on three nodes, the median was 8 s.
 It was 0.7 s with the rule for circles alone, and 0.08 s with neither rule. The longest wait was as long as the load, and one node's memory doubled meanwhile. At 30 a second the median stayed at 0.04 s.
+With the final rules and a minute at 50 a second, the median was 20 s instead of 0.3 s, and 7,887 attempts got 504. The rule is kept, because the contract puts safety before time.
 In a script, five or six endless circles through the decisions of one instance left its other requests unknown. While circles were given up at the sixth link, six did not, and 16 did.
 
 **Review.** A second person checked the part about pauses. Its test fails without it. Starts are still answered for endless loops that pause between their throws, spin beside them, or spin after one.
