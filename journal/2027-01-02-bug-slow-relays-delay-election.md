@@ -38,3 +38,5 @@ But scripts in which the leader stops hearing its followers got worse in three c
 Two amendments were tried. With the first, a follower whose disk is much slower than its leader's did not hurry. That mended the first case, and the second was measured with it.
 With the second, a follower ignored the notice unless its syncs were quick. The third case was measured with that. There the old leader would have been elected again undisturbed, and the notice has all three replicas campaign.
 So the fix traded some late timers for others, and was undone.
+
+Someone who had written neither checked the scripts that replace the seed's replay, and found them as strict. They hold timers to the same 5 s, and show 5.8 to 9.0 s, while the seed no longer shows the bug. They run on three nodes, so only `TestSeedsWithSlowRelays` still has slow relays.
