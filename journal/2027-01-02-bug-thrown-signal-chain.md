@@ -69,3 +69,4 @@ A sixth person restored that rule, because safety ranks above bounds on time. `T
 They also checked the bound on the outbox. It reads at most 256 rows, through the meter, and only replicated ones, so all replicas agree. Without it, its tests find 20,547 links held and up to 3,884 envelopes at one shard's barriers.
 For a given chain it never gives up earlier than the rule about names did. But a circle now reaches a depth of 64, and can lend that depth to a short chain that it meets in a busy instance, which is then given up.
 Beside one to six endless circles, 14 of 14,400 such requests were acknowledged too soon with the rule for circles alone, and none with both rules or with neither. That does not prove that it cannot happen with both.
+Someone who wrote neither rule then checked the changed tests. They are looser only where following 64 links requires it: one circle may hold 384 envelopes instead of 100, and two circles may take ten times as many steps. All 400 seeds of `TestARequestFollowsChainsThatMeet` passed once.

@@ -19,6 +19,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [known-connections](2027-01-02-bug-known-connections.md) | The connections of callers with a token take memory that the budget does not bound |
 | [large-writes](2027-01-02-bug-large-writes.md) | One process's large writes stopped other processes' timers and signals, and exhausted memory |
 | [lease-cap](2027-01-02-bug-lease-cap.md) | One worker's leases stopped all job types of a shard |
+| [lease-outlasts-poll](2027-01-02-bug-lease-outlasts-poll.md) | A job reads as leased to a poll that was answered without it |
 | [listener-misses-variables](2027-01-02-bug-listener-misses-variables.md) | In a pause, a task listener's expression missed the variables of earlier events |
 | [live-refused-before-starts](2027-01-02-bug-live-refused-before-starts.md) | Under a mixed overload, publications to live instances were refused while starts were accepted |
 | [lone-clock-jump](2027-01-02-bug-lone-clock-jump.md) | One second of a wrong clock stopped a one-node cluster's timers for a year |
