@@ -47,6 +47,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [throttled-circle-stalls](2027-01-02-bug-throttled-circle-stalls.md) | A burst of signals that start their own throwers stands still |
 | [thrown-signal-chain](2027-01-02-bug-thrown-signal-chain.md) | A request did not wait for all that its thrown signal led to |
 | [timer-waits-for-decision](2027-01-02-bug-timer-waits-for-decision.md) | While a decision could not be looked up, the timers on the other paths of its instance stood still |
+| [true-disk-outdated-by-vote](2027-01-02-bug-true-disk-outdated-by-vote.md) | A true disk that is put back does not end the wait if an older copy has voted in its place |
 | [two-bad-disks-forget](2027-01-02-bug-two-bad-disks-forget.md) | A wiped disk beside a damaged or restored one forgot writes after a reboot, instead of waiting |
 | [two-older-copies](2027-01-02-bug-two-older-copies.md) | Two replicas that reboot on older copies at once forget what only they had |
 | [two-restores-share-keys](2027-01-02-bug-two-restores-share-keys.md) | Two restores of one backup can hand out the same key |
