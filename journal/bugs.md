@@ -28,6 +28,7 @@ The README describes these as [known issues](../README.md#known-issues).
 | [loop-falls-behind](2027-01-02-bug-loop-falls-behind.md) | A loop was minutes behind before its sender was refused |
 | [loop-uses-up-disk](2027-01-02-bug-loop-uses-up-disk.md) | After a loop has filled the disks, other processes' starts could stay refused |
 | [loopback-seeds-found-again](2027-01-02-bug-loopback-seeds-found-again.md) | On loopback, wiped seeds founded a second cluster after a reboot |
+| [lost-call-arrives-late](2027-01-02-bug-lost-call-arrives-late.md) | After `recover`, a lost call that arrives late disturbs the call that has replaced it |
 | [lossy-leader-stays](2027-01-02-bug-lossy-leader-stays.md) | A leader whose links lose or jumble many frames keeps the lead |
 | [machine-restored-with-mark](2027-01-02-bug-machine-restored-with-mark.md) | A machine that is set back together with its memory votes from its older disk |
 | [many-heavy-processes](2027-01-02-bug-many-heavy-processes.md) | Hundreds of processes with large writes made a bystander's timers late, and took too much memory |
