@@ -1,0 +1,261 @@
+package shard
+
+import (
+	"bytes"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// familyTable decides when an instance takes an input. It owns tableFamily, tableInput and tableUnconfirmed.
+//
+// The problem: the work that one input leads to can take several commits, pass through several instances, and open waits
+// that other shards owe a message. An input that came in between would make the outcome depend on the load.
+//
+// The invariant: a family takes one input at a time, in order of time, and only at rest. A family is an instance and the
+// children in its slot. It is at rest when its run has ended, and the other shards have answered for its new waits.
+//
+// The steps:
+//
+//  1. Every input goes through submit. A family at rest has no row, and takes the input at once.
+//  2. Otherwise the input joins the queue (family_queue.go), or the backlog of a suspended member (family_backlog.go).
+//  3. What the input's step leaves undone is the rest of its run (family_run.go).
+//  4. A new wait is unconfirmed until it is known to have missed nothing (family_waits.go).
+//  5. A command that changes a family advances it for a while. If more is left, a row in the table of timers wakes it.
+type familyTable struct {
+	*state
+	instances *instanceTable
+	holds     *holdTable
+	timers    *timerQueue
+	bindings  *bindingTable
+	dispatch  *dispatcher
+
+	// loaded has the families that the running command has used, in the order of all. They are written when it ends.
+	loaded map[uint64]*family
+	all    []*family
+	// due has those that have changed since they were last advanced.
+	due []*family
+	// workGiven is what runSoFar last returned.
+	workGiven int
+}
+
+// A family is the decoded row of one.
+type family struct {
+	record.Family
+	key uint64
+	// tasks has the run's tasks that have no rows yet.
+	tasks []queued
+
+	stored, changed, due bool
+	// yields says that the family is to do nothing more in this command, and behind that it has stopped with work left.
+	yields, behind bool
+	// retryAt is when something that it waits for is given up, or zero.
+	retryAt int64
+}
+
+// admits reports whether an instance can take an input at once. It completes the input's address and time.
+func (ft *familyTable) admits(i *instance, in *record.Input) bool {
+	in.Instance = i.Key
+	in.Block = ft.meta.Block
+	if in.At == 0 {
+		in.At = ft.meta.Now
+	}
+	if in.Path == nil && i.Caller.Path != "" {
+		in.Path = []byte(i.Caller.Path)
+	}
+	if i.State != api.State_ACTIVE {
+		return true // The input can only lapse.
+	}
+	ft.adoptWork(i)
+	f := ft.peek(i.Family())
+	return f == nil || f.Run == nil && !f.hasQueue() && ft.blocker(f, in) == nil
+}
+
+// submit has an instance take an input under the present cause, now or in its turn. The result is that of a request.
+func (ft *familyTable) submit(i *instance, in *record.Input) (_ Result, isQueued bool) {
+	switch admitted := ft.admits(i, in); {
+	case awaitsResumption(i, in):
+		return ft.dispatch.park(i, in), false
+	case admitted:
+		return ft.dispatch.take(i, in), false
+	default:
+		ft.enqueue(i.Instance, in)
+		return Result{}, true
+	}
+}
+
+// wake lets a family go on in this command, if it has a row.
+func (ft *familyTable) wake(key uint64) {
+	if f := ft.peek(key); f != nil {
+		ft.touch(f)
+	}
+}
+
+func familyKey(key uint64) rows.Key { return rows.In(tableFamily).Key(key) }
+
+// peek returns a family for reading, or nil if it is at rest with nothing to remember.
+func (ft *familyTable) peek(key uint64) *family {
+	if f := ft.loaded[key]; f != nil {
+		return f
+	}
+	row := ft.rows.Get(familyKey(key))
+	if row == nil {
+		return nil
+	}
+	f := ft.add(key)
+	f.stored = true
+	rows.Decode(row, f)
+	return f
+}
+
+func (ft *familyTable) add(key uint64) *family {
+	f := &family{key: key}
+	ft.loaded[key] = f
+	ft.all = append(ft.all, f)
+	return f
+}
+
+// change returns an instance's family for a change.
+func (ft *familyTable) change(inst *process.Instance) *family {
+	f := ft.peek(inst.Family())
+	if f == nil {
+		f = ft.add(inst.Family())
+		f.Definition = inst.FirstDefinition()
+	}
+	ft.touch(f)
+	return f
+}
+
+func (ft *familyTable) touch(f *family) {
+	f.changed = true
+	if !f.due {
+		f.due = true
+		ft.due = append(ft.due, f)
+	}
+}
+
+// advanceDue gives each family that has changed a short turn, while the batch that began at some work lasts.
+func (ft *familyTable) advanceDue(since int) {
+	for next := 0; next < len(ft.due); next++ {
+		f := ft.due[next]
+		if f.yields || ft.batchSpent(since) {
+			f.behind = true
+		} else {
+			ft.advance(f, process.StepWork)
+		}
+		f.due = false
+	}
+	clear(ft.due)
+	ft.due = ft.due[:0]
+}
+
+// advance lets a family go on until it has to wait, or has done some amount of work. It releases the cache of instances.
+func (ft *familyTable) advance(f *family, work int) {
+	began := ft.meter.Reading().Work
+	f.behind = false
+	f.retryAt = 0
+	for now := began; ft.proceed(f); {
+		ft.instances.cache.release()
+		ft.endRunIfDone(f)
+		before := now
+		now = ft.meter.Reading().Work
+		f.WorkAhead += int64(now - before)
+		if f.Impatient == 0 {
+			f.WorkAhead = 0
+		}
+		if now-began >= work || ft.meter.Exhausted() {
+			f.behind = true
+			break
+		}
+	}
+	f.yields = f.behind
+}
+
+// proceed does a family's next piece of work, and reports false if there is none that it can do now.
+func (ft *familyTable) proceed(f *family) bool {
+	if f.Run != nil {
+		return ft.continueRun(f)
+	}
+	return f.hasQueue() && ft.serveQueue(f)
+}
+
+// urgentTurn is the turn of a family with an impatient input. All the work that can be ahead of that input then takes few commits.
+const urgentTurn = 2 * process.BatchWork
+
+// takeTurn advances the family of a row that is due in the table of timers: its alarm, or a member's pause.
+func (ft *familyTable) takeTurn(key uint64) {
+	f := ft.peek(key)
+	ft.touch(f)
+	ft.setAlarm(f, nil)
+	if f.Impatient > 0 {
+		ft.advance(f, urgentTurn)
+	} else {
+		ft.advance(f, min(ft.sliceEnd-ft.meter.Reading().Work, process.BatchWork))
+	}
+}
+
+// giveUpAt reports whether a time has come. If not, the family is woken then.
+func (ft *familyTable) giveUpAt(f *family, t int64) bool {
+	if t > ft.meta.Passed && (f.retryAt == 0 || t < f.retryAt) {
+		f.retryAt = t
+	}
+	return t <= ft.meta.Passed
+}
+
+// nextAlarm returns the key of the row that is to wake a family, or nil. It is that of a timer without a wait.
+func (ft *familyTable) nextAlarm(f *family) rows.Key {
+	queue := f.Definition
+	if f.Impatient == 0 {
+		queue |= ofPauses
+	}
+	at := f.retryAt
+	switch {
+	case f.Run == nil && !f.hasQueue(), f.Impatient == 0 && len(f.Paused) > 0: // A pause has a row of its own.
+		return nil
+	case f.behind && f.Alarm != nil && timerProcess(f.Alarm) == queue:
+		at = min(timerDue(f.Alarm), ft.meta.Now)
+	case f.behind:
+		at = ft.meta.Now
+	case at == 0:
+		return nil
+	}
+	return timersOf(queue).Time(at).Key(f.key).Number(0)
+}
+
+func (ft *familyTable) setAlarm(f *family, alarm rows.Key) {
+	if bytes.Equal(alarm, f.Alarm) {
+		return
+	}
+	if f.Alarm != nil {
+		ft.rows.Delete(f.Alarm)
+	}
+	if alarm != nil {
+		ft.rows.Insert(alarm, []byte{})
+		ft.timers.floors.lower(timerProcess(alarm), timerDue(alarm))
+	}
+	f.Alarm = alarm
+}
+
+// save ends a command by writing the families that it has changed.
+func (ft *familyTable) save() {
+	for _, f := range ft.all {
+		delete(ft.loaded, f.key)
+		if !f.changed {
+			continue
+		}
+		ft.storeTasks(f)
+		ft.setAlarm(f, ft.nextAlarm(f))
+		switch needed := f.Run != nil || f.hasQueue() || f.Unconfirmed > 0; {
+		case needed && f.stored:
+			ft.rows.Put(familyKey(f.key), ft.encode(f))
+		case needed:
+			ft.rows.Insert(familyKey(f.key), ft.encode(f))
+		case f.stored:
+			ft.rows.Delete(familyKey(f.key))
+		}
+	}
+	clear(ft.all)
+	ft.all = ft.all[:0]
+}

@@ -1,0 +1,156 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// A member's backlog has the inputs that were acknowledged before it could take them: those that came while it was
+// suspended, and the signals that a late wait has missed. It is a lane of the queue while the member is not suspended.
+// So a suspended member does not stop the others, and a resumption moves no row.
+
+// maxUnserved bounds the inputs that an instance's last step shows as lapsed.
+const maxUnserved = 4096
+
+// awaitsResumption reports whether an input goes into the backlog of an instance, which may be nil. An operator's requests do not.
+func awaitsResumption(i *instance, in *record.Input) bool {
+	if i == nil || i.ShownState() != api.State_SUSPENDED {
+		return false
+	}
+	if req := in.Request.GetRequest(); req != nil {
+		target, _ := req.Target()
+		return req.GetSendMessage() != nil || isJobResult(req) && i.JobWait(target) != nil
+	}
+	return in.Signal != nil || in.Envelope.GetChild() != nil || in.Envelope.GetThrow() != nil
+}
+
+func backlogOf(inst *process.Instance) rows.Key { return lane(inst.Family(), laneBacklog).Key(inst.Key) }
+
+// backlog returns what an instance's annex says about its backlog.
+func (ft *familyTable) backlog(instance uint64) *record.Backlog {
+	return cmp.Or(rows.Load[record.Backlog](ft.rows, annex(instance, annexBacklog)), new(record.Backlog))
+}
+
+func (ft *familyTable) saveBacklog(instance uint64, b *record.Backlog) {
+	if b.SizeVT() == 0 {
+		ft.rows.Delete(annex(instance, annexBacklog))
+	} else {
+		ft.rows.Put(annex(instance, annexBacklog), ft.encode(b))
+	}
+}
+
+func (ft *familyTable) resizeBacklog(instance uint64, bytes int) {
+	b := ft.backlog(instance)
+	b.Bytes = max(0, b.Bytes+int64(bytes))
+	ft.saveBacklog(instance, b)
+}
+
+// keepRunTime remembers the effective time of a suspended instance's unfinished work.
+func (ft *familyTable) keepRunTime(instance uint64, from int64) {
+	if b := ft.backlog(instance); b.From == 0 {
+		b.From = from
+		ft.saveBacklog(instance, b)
+	}
+}
+
+// collect adds an input to an instance's backlog, at its own time and with its own cause, which has no holds.
+func (ft *familyTable) collect(inst *process.Instance, in *record.Input) {
+	in.Instance = inst.Key
+	in.Serial = cmp.Or(in.Serial, ft.nextSerial())
+	if in.Path == nil {
+		in.Path = []byte(inst.Caller.Path)
+	}
+	ft.rows.Insert(backlogOf(inst).Time(in.At).Number(in.Serial), ft.encode(in))
+	ft.resizeBacklog(inst.Key, in.SizeVT())
+	if !inst.Suspended() {
+		ft.openBacklog(inst)
+	}
+}
+
+// openBacklog makes an instance's backlog a lane of the queue, and the present holds wait for it.
+func (ft *familyTable) openBacklog(inst *process.Instance) {
+	if f := ft.change(inst); f.backlogIndex(inst.Key) < 0 {
+		f.Backlogs = append(f.Backlogs, &record.OpenBacklog{Instance: inst.Key, Holds: ft.cause.holds})
+		ft.holds.add(ft.cause.holds)
+	}
+}
+
+func (ft *familyTable) closeBacklog(f *family, instance uint64) {
+	if n := f.backlogIndex(instance); n >= 0 {
+		ft.holds.remove(f.Backlogs[n].Holds)
+		f.Backlogs = slices.Delete(f.Backlogs, n, n+1)
+	}
+}
+
+func (f *family) backlogIndex(instance uint64) int {
+	return slices.IndexFunc(f.Backlogs, func(b *record.OpenBacklog) bool { return b.Instance == instance })
+}
+
+// firstOfBacklogs returns the earliest input of the open backlogs, and closes those that are empty.
+func (ft *familyTable) firstOfBacklogs(f *family) (first queued) {
+	for _, open := range slices.Backward(f.Backlogs) {
+		q := ft.firstIn(lane(f.key, laneBacklog).Key(open.Instance))
+		if q.Input == nil {
+			ft.closeBacklog(f, open.Instance)
+		}
+		first = earlier(first, q)
+	}
+	return first
+}
+
+// leaveBacklog deletes the row of an input, and returns the holds that wait for it.
+func (ft *familyTable) leaveBacklog(f *family, q queued) (holds []uint64) {
+	ft.rows.Delete(q.key)
+	ft.resizeBacklog(q.Instance, -q.SizeVT())
+	return f.Backlogs[f.backlogIndex(q.Instance)].Holds
+}
+
+// suspend takes an instance that has just been suspended out of its family's run and queue.
+func (ft *familyTable) suspend(i *instance) {
+	f := ft.peek(i.Family())
+	if f == nil {
+		return
+	}
+	if f.Run != nil && i.Running() {
+		ft.keepRunTime(i.Key, f.Run.From)
+	}
+	f.Paused = slices.DeleteFunc(f.Paused, func(key uint64) bool { return key == i.Key })
+	ft.closeBacklog(f, i.Key)
+	ft.touch(f)
+}
+
+// resume lets an instance that has just been resumed finish its run, and then take its backlog.
+func (ft *familyTable) resume(i *instance) {
+	b := ft.backlog(i.Key)
+	if i.Running() {
+		ft.causedBy(cause{holds: ft.cause.holds, from: cmp.Or(b.From, ft.meta.Now), late: true}, func() { ft.beginRunOf(i) })
+	}
+	if b.Bytes > 0 {
+		ft.openBacklog(i.Instance)
+	}
+	if b.From != 0 {
+		b.From = 0
+		ft.saveBacklog(i.Key, b)
+	}
+}
+
+// unserved returns the inputs that the journal of an instance shows as queued, as that is about to end. It also
+// opens the backlog, so that its rows go.
+func (ft *familyTable) unserved(inst *process.Instance) (inputs []*record.Input) {
+	if ft.backlog(inst.Key).Bytes == 0 {
+		return nil
+	}
+	ft.rows.Scan(backlogOf(inst), backlogOf(inst).End(), func(_, value []byte) bool {
+		if in := rows.Parse[record.Input](value); in.Journalled {
+			inputs = append(inputs, in)
+		}
+		return len(inputs) < maxUnserved
+	})
+	ft.openBacklog(inst)
+	return inputs
+}

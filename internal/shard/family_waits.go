@@ -1,0 +1,209 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// A wait is unconfirmed while another shard may have acknowledged a message or a signal that it has yet to get.
+//
+// The problem: a mailbox cannot know of a wait that it has not heard of, short of asking every shard. But a family always knows
+// which of its waits have had no answer. So it is the later input that waits, at the family, and only if there is a race.
+//
+// The invariant: an input is blocked by a wait that has had no answer, or that is owed a message which was stored before
+// the input came. An offer is blocked only by older messages. All families agree on that order, so they cannot deadlock.
+//
+// Waits and inputs have a path: the items of parallel multi-instances that enclose them. They concern each other only if one
+// path is a prefix of the other. Otherwise a wide instance would take one input for each round trip.
+
+// unconfirmed is the row of such a wait.
+type unconfirmed struct {
+	*record.Unconfirmed
+	key rows.Key
+}
+
+// In a key of tableUnconfirmed, each item of the path follows inItem, and the wait follows endOfPath. A wait that
+// blocks nothing, and has its row only for the sake of a hold, follows heldOnly instead.
+const (
+	endOfPath, inItem, heldOnly = 0, 1, 2
+
+	pathAt, itemSize = 9, 8
+)
+
+// maxNotes bounds the waits at which one input says that a message may have been missed.
+const maxNotes = 256
+
+func waitsWithin(family uint64, path []byte) rows.Key {
+	key := rows.In(tableUnconfirmed).Key(family)
+	for ; len(path) > 0; path = path[itemSize:] {
+		key = append(key.Kind(inItem), path[:itemSize]...)
+	}
+	return key
+}
+
+func unconfirmedKey(family uint64, path []byte, instance, wait uint64) rows.Key {
+	return waitsWithin(family, path).Kind(endOfPath).Key(instance).Number(wait)
+}
+
+// isOwed reports whether the mailbox has answered. u may be nil.
+func (u *unconfirmed) isOwed() bool { return u != nil && u.Owed != nil }
+
+// sparesOtherItems reports whether both the wait and an input that it blocks lie within an item.
+func (u *unconfirmed) sparesOtherItems(in *record.Input) bool { return u.key[pathAt] == inItem && len(in.Path) > 0 }
+
+// ask makes a wait unconfirmed and unanswered. If it was unconfirmed already, it keeps its cause, which is returned.
+func (ft *familyTable) ask(inst *process.Instance, path []byte, wait uint64, c cause) cause {
+	f := ft.change(inst)
+	key := unconfirmedKey(f.key, path, inst.Key, wait)
+	if known := ft.unconfirmedAt(f, key); known != nil {
+		ft.rows.Put(key, ft.encode(&record.Unconfirmed{Cause: known.Cause, Noted: known.Noted}))
+		return causeOf(known.Cause)
+	}
+	f.Unconfirmed++
+	ft.rows.Insert(key, ft.encode(&record.Unconfirmed{Cause: c.record()}))
+	return c
+}
+
+// unconfirmedAt returns a row of a family, which may be nil, or nil.
+func (ft *familyTable) unconfirmedAt(f *family, key rows.Key) *record.Unconfirmed {
+	if f == nil || f.Unconfirmed == 0 {
+		return nil
+	}
+	return rows.Load[record.Unconfirmed](ft.rows, key)
+}
+
+// causeOfWait returns the cause of an unconfirmed wait, or nil if it is confirmed.
+func (ft *familyTable) causeOfWait(inst *process.Instance, path []byte, wait uint64) *record.Cause {
+	return ft.unconfirmedAt(ft.peek(inst.Family()), unconfirmedKey(inst.Family(), path, inst.Key, wait)).GetCause()
+}
+
+// answer records a mailbox's receipt for a wait. Without one, or if nothing is owed, the wait is no longer unconfirmed.
+// It returns the wait's row, or nil if it had none.
+func (ft *familyTable) answer(family uint64, path []byte, instance, wait uint64, receipt *record.Receipt) *record.Unconfirmed {
+	f := ft.peek(family)
+	key := unconfirmedKey(family, path, instance, wait)
+	u := ft.unconfirmedAt(f, key)
+	if u == nil {
+		return nil
+	}
+	if u.Owed = receipt.GetOwed(); u.Owed == nil {
+		ft.rows.Delete(key)
+		f.Unconfirmed--
+	} else {
+		u.OwedAt = u.Owed.StoredAt - receipt.ClockOffset
+		u.OwedFrom = u.OwedAt - receipt.ClockDoubt
+		ft.rows.Put(key, ft.encode(u))
+	}
+	ft.touch(f)
+	ft.stepBack(f, instance, wait)
+	return u
+}
+
+func heldOnlyKey(inst *process.Instance, w *process.Wait) rows.Key {
+	return waitsWithin(inst.Family(), nil).Kind(heldOnly).Key(inst.Key).Number(w.ID)
+}
+
+// awaitAnswer makes a pending signal wait a part of the present holds. If it blocks, it is unconfirmed too.
+func (ft *familyTable) awaitAnswer(inst *process.Instance, w *process.Wait, blocks bool) {
+	if inst.Suspended() {
+		return
+	}
+	if len(ft.cause.holds) > 0 {
+		ft.holds.add(ft.cause.holds)
+		ft.rows.Insert(heldOnlyKey(inst, w), ft.encode(ft.cause.record()))
+	}
+	if blocks {
+		ft.ask(inst, []byte(inst.Caller.Path), w.ID, ft.cause)
+	}
+}
+
+// answered undoes awaitAnswer, if that was called.
+func (ft *familyTable) answered(inst *process.Instance, w *process.Wait) {
+	if c := rows.Load[record.Cause](ft.rows, heldOnlyKey(inst, w)); c != nil {
+		ft.holds.remove(c.Holds)
+		ft.rows.Delete(heldOnlyKey(inst, w))
+	}
+	ft.answer(inst.Family(), []byte(inst.Caller.Path), inst.Key, w.ID, nil)
+}
+
+// visitBlockers visits the waits that block an input, the outermost first, until visit returns false.
+func (ft *familyTable) visitBlockers(f *family, in *record.Input, visit func(*unconfirmed) bool) {
+	for depth, more := 0, f.Unconfirmed > 0; more && depth <= len(in.Path); depth += itemSize {
+		end := byte(inItem)
+		if depth == len(in.Path) {
+			end = heldOnly // The waits further within count too.
+		}
+		path := in.Path[:depth]
+		ft.rows.Scan(waitsWithin(f.key, path), waitsWithin(f.key, path).Kind(end), func(key, value []byte) bool {
+			if u := rows.Parse[record.Unconfirmed](value); ft.blocks(key, u, in) {
+				more = visit(&unconfirmed{u, bytes.Clone(key)})
+			}
+			return more
+		})
+	}
+}
+
+// blocker returns a wait that blocks an input, or nil.
+func (ft *familyTable) blocker(f *family, in *record.Input) (first *unconfirmed) {
+	ft.visitBlockers(f, in, func(u *unconfirmed) bool {
+		first = u
+		return false
+	})
+	return first
+}
+
+func (ft *familyTable) blocks(key []byte, u *record.Unconfirmed, in *record.Input) bool {
+	instance, wait := instanceAndWait(key)
+	switch o := in.Envelope.GetOffer(); {
+	case o != nil && o.Subscription.Instance == instance && o.Subscription.Wait == wait:
+		return false
+	case u.Owed == nil:
+		return true
+	case o != nil:
+		return cmp.Or(cmp.Compare(u.Owed.StoredAt, o.StoredAt), cmp.Compare(keys.Age(u.Owed.Message), keys.Age(o.Message))) < 0
+	case in.Timer != 0 || in.Journalled:
+		return ft.storedBefore(u.Owed, u.OwedAt, in)
+	default:
+		// The input is not acknowledged yet, so it does no harm if a later message goes first.
+		return ft.storedBefore(u.Owed, u.OwedFrom, in)
+	}
+}
+
+func owedBy(o *record.Offer) *record.Owed { return &record.Owed{StoredAt: o.StoredAt, Message: o.Message} }
+
+// storedBefore reports whether a message that was stored at some local time came before an input. Within one
+// millisecond on one shard, as always in a sandbox, the order of the log decides.
+func (ft *familyTable) storedBefore(m *record.Owed, at int64, in *record.Input) bool {
+	if at == in.At && ft.Slots.Contains(keys.Slot(m.Message)) {
+		return keys.Block(m.Message) <= in.Block
+	}
+	return at <= in.At
+}
+
+// noteMissed has the journals say which message waits an input is about to pass, once for each wait.
+func (ft *familyTable) noteMissed(f *family, in *record.Input) {
+	var passed []*unconfirmed
+	ft.visitBlockers(f, in, func(u *unconfirmed) bool {
+		passed = append(passed, u)
+		return len(passed) < maxNotes
+	})
+	for _, u := range passed {
+		if u.Noted {
+			continue
+		}
+		instance, wait := instanceAndWait(u.key)
+		if i := ft.instances.get(instance); i != nil && i.Wait(wait).Kind == process.MessageWait {
+			ft.instances.record(i, ft.runner.NoteMissed(i.Instance, process.Cause{Time: ft.meta.Now}, wait))
+		}
+		u.Noted = true
+		ft.rows.Put(u.key, ft.encode(u))
+		if ft.meter.Exhausted() {
+			return
+		}
+	}
+}

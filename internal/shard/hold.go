@@ -1,0 +1,164 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// holdTable keeps a reply back until the consequences of its request are in place. It owns tableHold.
+//
+// The problem: a client sends its next request as soon as it has a reply, and that must find what the first has
+// brought about. But a step reaches other shards only by envelopes, which the next request could overtake.
+//
+// The invariant: a hold stands while anything that its own request has set off is unfinished. Nothing but a
+// reply ever waits for a hold, and holds form a tree of causes, so they cannot deadlock.
+//
+// The steps:
+//
+//  1. A request or an envelope names a hold, which a repeat names again. It goes with the cause of all that follows.
+//  2. The hold counts its parts: queued inputs, unfinished runs, pending signal waits and unconfirmed envelopes.
+//     They are all in its own slot, so a split never divides them.
+//  3. The receiver of an envelope replies as soon as it has stored it. If its own hold stands then, a Settle takes
+//     the envelope's place in the outbox, and the reply to that waits.
+//  4. The leader keeps a reply until the hold's name appears in Effects.Released and HoldStands is false.
+//
+// The hold of a message or a signal is named by its key, and also stands while that is being delivered.
+type holdTable struct {
+	*state
+	mailboxes *mailboxTable
+	directory *signalDirectory
+	fanouts   *signalFanouts
+
+	// loaded has the holds that the running command has used, and changed those that it has yet to write. So a hold
+	// that ends within its command costs no row.
+	loaded  map[uint64]*hold
+	changed []*hold
+}
+
+type hold struct {
+	record.Hold
+	name            uint64
+	stored, changed bool
+}
+
+// madeUp is set in the name of a hold that is not a message's or a signal's. No key has this bit.
+const madeUp = 1 << 63
+
+// holdFor names the hold of a request, by what it addresses and its id.
+func holdFor(slot uint32, target uint64, id string) uint64 {
+	return holdNamed(slot, xxhash.Sum64(append(make(rows.Key, 0, 128).Number(target), id...)))
+}
+
+func holdOfEnvelope(m *record.Envelope) uint64 {
+	return holdNamed(m.Slot, xxhash.Sum64(outboxKey(make(rows.Key, 0, 128), m).Number(m.Serial)))
+}
+
+func holdNamed(slot uint32, hash uint64) uint64 { return madeUp | keys.New(slot, 0) | hash%keys.New(1, 0) }
+
+func slotOfHold(name uint64) uint32 { return keys.Slot(name &^ madeUp) }
+
+func holdKey(name uint64) rows.Key { return rows.In(tableHold).Number(name) }
+
+// read returns a hold without loading it for a change. It may return nil.
+func (ht *holdTable) read(name uint64) *record.Hold {
+	if h := ht.loaded[name]; h != nil {
+		return &h.Hold
+	}
+	return rows.Load[record.Hold](ht.rows, holdKey(name))
+}
+
+// change returns a hold that is written at the end of the command, unless it has no parts by then.
+func (ht *holdTable) change(name uint64) *record.Hold {
+	h := ht.loaded[name]
+	if h == nil {
+		row := ht.rows.Get(holdKey(name))
+		h = &hold{name: name, stored: row != nil}
+		rows.Decode(row, h)
+		ht.loaded[name] = h
+	}
+	if !h.changed {
+		h.changed = true
+		ht.changed = append(ht.changed, h)
+	}
+	return &h.Hold
+}
+
+// add gives each of some holds one more part.
+func (ht *holdTable) add(names []uint64) {
+	for _, name := range names {
+		ht.change(name).Parts++
+	}
+}
+
+// remove undoes add.
+func (ht *holdTable) remove(names []uint64) {
+	for _, name := range names {
+		h := ht.change(name)
+		if h.Parts == 0 {
+			panic(fmt.Sprintf("shard: the hold %#x in slot %d loses a part that it does not have", name, slotOfHold(name)))
+		}
+		h.Parts--
+	}
+}
+
+// counts reports whether a hold has any part.
+func (ht *holdTable) counts(name uint64) bool { return ht.read(name).GetParts() > 0 }
+
+// HoldStands reports whether a reply still has to wait for a Result.Hold. It is for use between commits.
+// unlogged has confirmations of the hold's envelopes that are on their way into the log. They count already,
+// since their receipts stay true, and that saves the reply a commit.
+func (s *Shard) HoldStands(name uint64, unlogged ...*record.Confirmation) bool {
+	return s.holds.stands(name, unlogged)
+}
+
+func (ht *holdTable) stands(name uint64, unlogged []*record.Confirmation) bool {
+	parts := int(ht.read(name).GetParts())
+	if parts > len(unlogged) {
+		return true
+	}
+	for _, c := range unlogged {
+		if row := ht.rows.Get(c.OutboxKey); row != nil && serialOf(row) == c.Serial && isSettled(c.Receipt) {
+			parts--
+		}
+	}
+	return parts > 0 || name&madeUp == 0 && (ht.mailboxes.delays(name, unlogged) || ht.directory.delays(name, unlogged))
+}
+
+// isSettled reports whether nothing is left of an envelope with some receipt, which may be nil.
+func isSettled(r *record.Receipt) bool {
+	return r.GetUnsettled() == 0 && r.GetOwed() == nil && r.GetRest() == 0
+}
+
+// save writes the holds that have changed, and announces those without parts. That can send envelopes.
+func (ht *holdTable) save() {
+	for next := 0; next < len(ht.changed); next++ {
+		h := ht.changed[next]
+		h.changed = false
+		switch {
+		case h.Parts > 0 && h.stored:
+			ht.rows.Put(holdKey(h.name), ht.encode(h))
+		case h.Parts > 0:
+			ht.rows.Insert(holdKey(h.name), ht.encode(h))
+		case h.stored:
+			ht.rows.Delete(holdKey(h.name))
+		}
+		delete(ht.loaded, h.name)
+		if h.Parts == 0 {
+			ht.end(h)
+		}
+	}
+	clear(ht.changed)
+	ht.changed = ht.changed[:0]
+}
+
+func (ht *holdTable) end(h *hold) {
+	ht.effects.Released = append(ht.effects.Released, h.name)
+	if h.Fanout != 0 {
+		ht.fanouts.onHoldEnded(h.Fanout, h.name)
+	}
+}
