@@ -1,7 +1,6 @@
 package process
 
 import (
-	"cmp"
 	"strings"
 
 	"github.com/millrace-io/millrace/internal/model/bpmn"
@@ -12,11 +11,13 @@ import (
 // both in a live step and on replay. It reports false for an event that cannot follow the ones
 // before it: on replay that means a corrupt journal, and in a live step a bug.
 func (inst *Instance) apply(e *event, now int64) bool {
-	if inst.State != api.State_ACTIVE || (inst.Version == 0) != (e.kind == instanceStarted) {
+	isAboutQueue := e.kind == inputQueued || e.kind == inputLapsed
+	if inst.State != api.State_ACTIVE && !isAboutQueue || (inst.Version == 0) != (e.kind == instanceStarted) {
 		return false
 	}
 	inst.Version++
-	if e.changesNothing() {
+	inst.notes += bit(e.isNote())
+	if isAboutQueue || e.changesNothing() {
 		return true
 	}
 	if e.isInTurn() {
@@ -35,7 +36,6 @@ func (inst *Instance) apply(e *event, now int64) bool {
 	case startOptionsSet:
 		return inst.Version == originEvents && inst.applyStartOptions(e.variables)
 	case instanceModified:
-		inst.noteOvertaking()
 	case instanceSuspended, instanceResumed, instanceStartedSuspended:
 		return inst.applySuspension(e, now)
 	case instanceMigrated:
@@ -55,13 +55,8 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		return inst.applyArrival(e)
 	case messageReceived, messageConsumed, publicationConsumed:
 		return inst.applyMessage(e)
-	case publicationExpired:
-		_, ok := inst.takeFromInbox(publishedName(e.name, e.correlationKey))
-		return ok
-	case messageReturned:
-		return inst.applyReturn(e)
-	case executionCaughtUp:
-		inst.earlyFrom = 0
+	case resultResumed, resultsDiscarded, variablesPostponed, variablesKept, interruptionPostponed, messageReturned, publicationExpired, executionCaughtUp:
+		return inst.applyToBacklog(e)
 	case timerFired, signalReceived:
 		if inst.startedBy(e) {
 			inst.put(inst.newestToken(), e.destination, e.variables)
@@ -70,7 +65,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		return inst.applyTrigger(e, e.variables)
 	case callReceived:
 		inst.Caller = Caller{Instance: e.key, Wait: e.number, Element: e.tokenKey, Depth: uint32(e.retries), Top: parseCallID(e.text)}
-		inst.Caller.setDeadlines(uint64(e.dueAt))
+		inst.Caller.HasDeadline = e.dueAt&1 != 0
 		return inst.startedBy(e)
 	case conditionMet:
 		return inst.applyTrigger(e, nil)
@@ -80,10 +75,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		return inst.applyToWait(inst.Wait(e.subject), e)
 	case messageMayHaveBeenMissed:
 		return e.subject < inst.Version
-	case resultsDiscarded:
-		return inst.backlog.discard(e.number)
 	case executionResumed:
-		inst.backlog.noteStep(inst.Version, now)
 		return inst.applyToWait(inst.pause, e)
 	default:
 		t := inst.token(e.subject)
@@ -107,7 +99,7 @@ func (inst *Instance) applyToWait(w *Wait, e *event) bool {
 		inst.closeWait(w)
 	case w.Pending:
 		w.Pending = false
-		inst.outlook.pending--
+		inst.pending--
 	}
 	return true
 }
@@ -134,12 +126,6 @@ func (inst *Instance) applyToScope(t *token, e *event, now int64) bool {
 		return e.element.Scope == t.element && !t.spawns()
 	case errorCaught, escalationCaught:
 		return inst.applyCatch(t, e.element, e.destination, e.variables)
-	case resultResumed:
-		return inst.applyResumption(t, e)
-	case interruptionPostponed:
-		return inst.applyPostponedInterruption(t, e, now)
-	case variablesPostponed:
-		inst.backlog.add(postponed{version: inst.Version, token: t.id, doc: e.variables, destination: toBacklog})
 	case scopeReopened:
 		t.interrupted = false
 	case flowsDiscarded:
@@ -169,20 +155,16 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		return t.element.AdHoc != nil
 	case adHocPathBegun:
 		return inst.applyPath(t, e.element, e.destination)
-	case variablesKept:
-		inst.put(t, toHeld, e.variables)
 	case decisionEvaluated:
 		inst.put(t, toHeld, nil)
-		if t.id > inst.backlog.countedAt {
-			inst.backlog.noteStep(inst.Version, now)
-		}
 		inst.applyResult(t, e.destination, e.variables)
-	case scriptEvaluated, childCompleted, pathResumed:
+	case pathResumed:
+		inst.applyResumedPath(t, e)
+	case scriptEvaluated, childCompleted:
 		inst.applyResult(t, e.destination, e.variables)
 	case incidentRaised:
 		inst.applyIncident(t, e, now)
 	case incidentResolved:
-		inst.noteOvertaking()
 		inst.applyResolution(t)
 	case loopStarted:
 		return inst.applyLoopStart(t, e.variables)
@@ -335,19 +317,25 @@ func (inst *Instance) applyCatch(t *token, catch *bpmn.Element, to destination, 
 func (inst *Instance) applyMessage(e *event) bool {
 	switch {
 	case e.kind != messageReceived:
-		return inst.applyConsumption(e)
+		m, ok := inst.takeFromInbox(inboxName(e))
+		return ok && inst.applyTaking(e, m)
 	case e.element.Kind == bpmn.Root || e.number == toInbox:
 		inst.addToInbox(inboxName(e), inboxMessage{inst.Version, e.variables, e.dueAt})
-		if e.number == early {
-			inst.earlyFrom = cmp.Or(inst.earlyFrom, inst.Version)
-		}
 	case inst.startedBy(e):
 		inst.StartMessage = e.name
 		inst.StartCorrelationKey = e.correlationKey
 		inst.put(inst.newestToken(), e.destination, e.variables)
 	default:
-		return inst.applyTaking(e, e.variables, true)
+		return inst.applyTaking(e, inboxMessage{version: inst.Version, variables: e.variables})
 	}
+	return true
+}
+
+func (inst *Instance) applyTaking(e *event, m inboxMessage) bool {
+	if !inst.applyTrigger(e, m.variables) {
+		return false
+	}
+	inst.notePostponedMessage(e, m.version)
 	return true
 }
 
@@ -385,9 +373,6 @@ func (inst *Instance) applyToJob(t *token, e *event, now int64) bool {
 
 // applyJobResult folds a job's completion. Only the job of a task gives its element a result.
 func (inst *Instance) applyJobResult(t *token, e *event) {
-	if t.termination.begun {
-		inst.noteOvertaking()
-	}
 	switch {
 	case t.hasListenerJob():
 		t.listeners.done++

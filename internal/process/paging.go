@@ -155,27 +155,21 @@ func (inst *Instance) PagedTokens() int {
 }
 
 func (inst *Instance) appendCounters(b []byte) []byte {
-	b = appendNumbers(b, uint64(inst.localBytes), uint64(inst.incidents), uint64(inst.incidentBytes), uint64(inst.outlook.pending))
+	b = appendNumbers(b, uint64(inst.localBytes), uint64(inst.incidents), uint64(inst.incidentBytes), uint64(inst.pending))
 	for _, count := range inst.waiting {
 		b = appendNumbers(b, uint64(count))
-	}
-	for goal := range inst.outlook.certain {
-		b = appendNumbers(b, uint64(inst.outlook.certain[goal]), uint64(inst.outlook.possible[goal]))
 	}
 	return b
 }
 
+// readCounters leaves unread the further counters that cluster version 1 has written.
 func (inst *Instance) readCounters(r *reader) {
 	inst.localBytes = int(r.uint())
 	inst.incidents = int(r.uint())
 	inst.incidentBytes = int(r.uint())
-	inst.outlook.pending = int(r.uint())
+	inst.pending = int(r.uint())
 	for kind := range inst.waiting {
 		inst.waiting[kind] = int(r.uint())
-	}
-	for goal := range inst.outlook.certain {
-		inst.outlook.certain[goal] = int32(r.uint())
-		inst.outlook.possible[goal] = int32(r.uint())
 	}
 }
 

@@ -43,14 +43,17 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 	if !inst.backlog.empty() {
 		b = inst.backlog.append(appendNumbers(b, backlogMark))
 	}
-	if inst.earlyFrom != 0 {
-		b = appendNumbers(b, earlyMark, inst.earlyFrom)
+	if inst.notes != 0 {
+		b = appendNumbers(b, notesMark, inst.notes)
+	}
+	for _, id := range inst.resuming {
+		b = appendNumbers(b, resumingMark, id)
 	}
 	if inst.suspendedAt != 0 || inst.resumedAt != 0 {
 		b = appendNumbers(b, suspensionMark, uint64(inst.suspendedAt), uint64(inst.resumedAt))
 	}
 	if c := inst.Caller; c.Instance != 0 {
-		b = appendNumbers(b, callerMark, c.Instance, c.Wait, c.Element, uint64(c.Depth), c.deadlines(), c.Top.Instance, c.Top.Wait)
+		b = appendNumbers(b, callerMark, c.Instance, c.Wait, c.Element, uint64(c.Depth), bit(c.HasDeadline), c.Top.Instance, c.Top.Wait)
 	}
 	return b
 }
@@ -65,7 +68,7 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 		b = appendNumbers(b, w.ID, w.token.id, uint64(w.element.Index), uint64(w.Kind), bit(w.Pending), uint64(w.OpenedAt), uint64(w.DueAt), w.JobKey)
 		b = appendBytes(appendBytes(b, w.Name), w.CorrelationKey)
 		if w.Kind == ConditionWait {
-			b = appendNumbers(b, bit(w.deferred), uint64(w.turns))
+			b = appendNumbers(b, bit(w.deferred), 0)
 		}
 		if w.Kind == ChildWait {
 			b = appendNumbers(b, w.Child, bit(w.CallHasDeadline))
@@ -74,8 +77,15 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 	return b
 }
 
-// These take the place of a token's ID before a child's caller, the times of a suspension, the backlog, and Instance.earlyFrom.
-const callerMark, suspensionMark, backlogMark, earlyMark = math.MaxUint64, math.MaxUint64 - 1, math.MaxUint64 - 2, math.MaxUint64 - 3
+// These take the place of a token's ID before the rarely used parts of an instance's state.
+const (
+	callerMark = math.MaxUint64 - iota
+	suspensionMark
+	backlogMark
+	earlyMark
+	notesMark
+	resumingMark
+)
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
@@ -191,10 +201,14 @@ func (r *restorer) rests() {
 		case backlogMark:
 			r.backlog()
 		case earlyMark:
-			r.inst.earlyFrom = r.uint()
+			r.skip(1)
+		case notesMark:
+			r.inst.notes = r.uint()
+		case resumingMark:
+			r.inst.resuming = append(r.inst.resuming, r.uint())
 		case callerMark:
 			r.inst.Caller = Caller{Instance: r.uint(), Wait: r.uint(), Element: r.uint(), Depth: uint32(r.uint())}
-			r.inst.Caller.setDeadlines(r.uint())
+			r.inst.Caller.HasDeadline = r.uint()&1 != 0
 			r.inst.Caller.Top = CallID{r.uint(), r.uint()}
 		default:
 			r.rest(r.tokenWithID(id))
@@ -307,7 +321,7 @@ func (r *restorer) wait() {
 	}
 	if w.Kind == ConditionWait {
 		w.deferred = r.uint() != 0
-		w.turns = uint32(r.uint())
+		r.skip(1)
 	}
 	if w.Kind == ChildWait {
 		w.Child = r.uint()
