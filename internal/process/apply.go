@@ -64,8 +64,9 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		}
 		return inst.applyTrigger(e, e.variables)
 	case callReceived:
-		inst.Caller = Caller{Instance: e.key, Wait: e.number, Element: e.tokenKey, Depth: uint32(e.retries), Top: parseCallID(e.text)}
-		inst.Caller.HasDeadline = e.dueAt&1 != 0
+		inst.Caller = Caller{Instance: e.key, Wait: e.number, Element: e.tokenKey, Depth: uint32(e.retries)}
+		inst.Caller.setFlags(uint64(e.dueAt))
+		inst.Caller.setText(e.text)
 		return inst.startedBy(e)
 	case conditionMet:
 		return inst.applyTrigger(e, nil)
@@ -181,7 +182,7 @@ func (inst *Instance) applyToToken(t *token, e *event, now int64) bool {
 		inst.applyCompensation(t)
 	case childRequested:
 		inst.takeOwnKey(t, e)
-		inst.openWait(t, ChildWait, e, now).CallHasDeadline = e.number != 0
+		inst.openWait(t, ChildWait, e, now).setCallFlags(e.number)
 		return t.element.Call != nil
 	case decisionRequested:
 		inst.openWait(t, DecisionWait, e, now)

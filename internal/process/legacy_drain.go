@@ -17,7 +17,7 @@ func (b *backlog) hasResultBefore(m *inboxMessage) bool {
 
 // resumeResult goes on with the first result of the backlog, or drops it if it has lapsed.
 func (r *Runner) resumeResult() {
-	r.beginRun(0)
+	r.beginRun()
 	r.work += elementWork
 	p := r.inst.backlog.results[0]
 	r.inboxDue = r.inboxDue || p.isMessage()

@@ -9,7 +9,7 @@ import (
 )
 
 // This file is frozen. It folds what only cluster version 1 wrote, and legacy_drain.go finishes what that left undone.
-// The journals in testdata/version1 hold both to that.
+// The journals in testdata/version1.jsonl.gz hold both to that.
 
 // A backlog has the inputs that version 1 took while a run was unfinished. Such an input ended its wait at once,
 // but its variables and its path were postponed until its turn. Nothing joins a backlog any more.

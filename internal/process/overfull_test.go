@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -85,7 +84,7 @@ func TestAnOverfullInstanceCatchesAgainOnceItHasRoom(t *testing.T) {
 }
 
 // The path of the message go opens no wait itself. But it makes room for the path of a message in the inbox, which does.
-func TestAnOverfullInstanceHeadsForTheWaitsOfTheMessagesInItsInbox(t *testing.T) {
+func TestAnOverfullInstanceRunsUntilItHasDrainedItsInbox(t *testing.T) {
 	h, _ := started(t, `
 call: serviceTask; job call
 note: boundaryEvent; on call; message note k; non-interrupting
@@ -108,15 +107,14 @@ note -> reply`, "")
 		h.quickly(end(news, nil))
 	}
 	h.quickly(send("note", ""))
-	require.False(t, h.live.HeadsFor(bpmn.ToMessage), "only an input can make room")
-	require.False(t, h.waitAt("go").Returns())
+	require.False(t, h.live.Running(), "only an input can make room")
 	h.quickly(send("go", ""))
-	require.True(t, h.live.HeadsFor(bpmn.ToMessage), "the reply must wait for the decision")
-	require.True(t, h.answerOne())
-	require.True(t, h.live.HeadsFor(bpmn.ToMessage), "the reply must wait for the end of the pause")
+	require.True(t, h.live.Running(), "the reply must wait for the decision")
+	h.quickly(goOn)
+	require.True(t, h.live.Running(), "the reply must wait for the end of the pause")
 	h.hurry(func() {})
 	h.waitAt("reply")
-	require.False(t, h.live.HeadsFor(bpmn.ToMessage))
+	require.False(t, h.live.Running())
 }
 
 // No wait follows the call. But its end makes room for the path of a message in the inbox, which opens one.

@@ -85,7 +85,7 @@ func (p *pagedReplicas) check(h *harness, in input, c Cause, step []byte, work i
 	p.coldRows.charged = 0
 	cold := p.openCold(h)
 	for _, inst := range []*Instance{p.warm, cold} {
-		runner := NewRunner(h.hostBefore.clone())
+		runner := h.otherRunner()
 		_, taken, _ := in(runner, inst, c)
 		require.True(h.t, bytes.Equal(step, taken), "a paged instance took another step")
 		require.Equal(h.t, work, runner.Work(), "a paged instance counted other work")

@@ -120,7 +120,7 @@ func (s *scenario) step(doc []byte) ([]*api.Event, *Refusal) {
 	if s.d.HasArg("depth") {
 		return s.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
 			inst := s.blank()
-			return inst, r.StartByCall(inst, testDefinition, c, Caller{testParent, 7, testParent + 1, uint32(arg[int](s, "depth")), false, false, CallID{5, 6}}, "", doc), nil
+			return inst, r.StartByCall(inst, testDefinition, c, Caller{testParent, 7, testParent + 1, uint32(arg[int](s, "depth")), false, CallID{5, 6}, testParent, "12345678", true}, "", doc), nil
 		})
 	}
 	if start := s.model.Element(arg[string](s, "condition")); s.d.HasArg("condition") {
@@ -137,7 +137,7 @@ func (s *scenario) step(doc []byte) ([]*api.Event, *Refusal) {
 	}
 	return s.do(func(r *Runner, _ *Instance, c Cause) (*Instance, []byte, *Refusal) {
 		inst := s.blank()
-		step := r.StartByMessage(inst, testDefinition, c, Message{5, arg[string](s, "message"), "order-1", doc, 0})
+		step := r.StartByMessage(inst, testDefinition, c, Message{5, arg[string](s, "message"), "order-1", doc})
 		require.Equal(s.t, []string{arg[string](s, "message"), "order-1"}, []string{inst.StartMessage, inst.StartCorrelationKey})
 		return inst, step, nil
 	})

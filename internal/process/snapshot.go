@@ -53,7 +53,10 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 		b = appendNumbers(b, suspensionMark, uint64(inst.suspendedAt), uint64(inst.resumedAt))
 	}
 	if c := inst.Caller; c.Instance != 0 {
-		b = appendNumbers(b, callerMark, c.Instance, c.Wait, c.Element, uint64(c.Depth), bit(c.HasDeadline), c.Top.Instance, c.Top.Wait)
+		b = appendNumbers(b, callerMark, c.Instance, c.Wait, c.Element, uint64(c.Depth), c.flags(), c.Top.Instance, c.Top.Wait)
+	}
+	if c := inst.Caller; c.Family != 0 {
+		b = appendBytes(appendNumbers(b, familyMark, c.Family), c.Path)
 	}
 	return b
 }
@@ -71,7 +74,7 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 			b = appendNumbers(b, bit(w.deferred), 0)
 		}
 		if w.Kind == ChildWait {
-			b = appendNumbers(b, w.Child, bit(w.CallHasDeadline))
+			b = appendNumbers(b, w.Child, callHasDeadline*bit(w.CallHasDeadline)|callInFamily*bit(w.InFamily))
 		}
 	}
 	return b
@@ -85,6 +88,7 @@ const (
 	earlyMark
 	notesMark
 	resumingMark
+	familyMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
@@ -208,8 +212,11 @@ func (r *restorer) rests() {
 			r.inst.resuming = append(r.inst.resuming, r.uint())
 		case callerMark:
 			r.inst.Caller = Caller{Instance: r.uint(), Wait: r.uint(), Element: r.uint(), Depth: uint32(r.uint())}
-			r.inst.Caller.HasDeadline = r.uint()&1 != 0
+			r.inst.Caller.setFlags(r.uint())
 			r.inst.Caller.Top = CallID{r.uint(), r.uint()}
+		case familyMark:
+			r.inst.Caller.Family = r.uint()
+			r.inst.Caller.Path = r.string()
 		default:
 			r.rest(r.tokenWithID(id))
 		}
@@ -325,7 +332,7 @@ func (r *restorer) wait() {
 	}
 	if w.Kind == ChildWait {
 		w.Child = r.uint()
-		w.CallHasDeadline = r.uint() != 0
+		w.setCallFlags(r.uint())
 	}
 	r.inst.addWait(w)
 }

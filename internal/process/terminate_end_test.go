@@ -11,6 +11,42 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
+// watchedProcess starts an event subprocess for each b, until a ends the process.
+const watchedProcess = `
+a: receiveTask; message a k
+stop: endEvent; terminate%s
+trip: subProcess
+  travel: serviceTask; job travel
+  inner-start -> travel
+abort: boundaryEvent; on trip; message b k
+watch: eventSubProcess
+  on: startEvent; message b k; non-interrupting
+  note: serviceTask; job note
+  on -> note
+start -> a -> stop
+start -> trip`
+
+func TestNoEventSubprocessStartsDuringTheListenerOfATerminateEndEvent(t *testing.T) {
+	h, _ := started(t, fmt.Sprintf(watchedProcess, "; listen end audit"), `{}`)
+	h.must(send("a", ""))
+	h.must(send("b", ""))
+	h.must(end(h.waitAt("stop"), nil))
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+	h.checkHistory()
+}
+
+func TestNoEventSubprocessOutlivesATerminateEndEventWithAnIncident(t *testing.T) {
+	h, _ := started(t, fmt.Sprintf(watchedProcess, "; listen end =kind"), `{}`)
+	h.must(send("a", ""))
+	incident := h.live.newestToken().incident.key
+	h.must(send("b", ""))
+	h.must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: testKey, Variables: []byte(`{"kind":"audit"}`)}))
+	h.must(request((*Runner).ResolveIncident, &api.ResolveIncident{IncidentKey: incident}))
+	h.must(end(h.waitAt("stop"), nil))
+	require.Equal(t, api.State_COMPLETED, h.live.State)
+	h.checkHistory()
+}
+
 // stuckTerminations returns models in which the terminate end event has an incident until the variable kind is set.
 func stuckTerminations() map[string]string {
 	models := map[string]string{"the process's end listener": "process: process; listen end =kind" + fmt.Sprintf(watchedProcess, "")}
@@ -118,35 +154,11 @@ func TestAScopeListensDuringTheStartListenerOfATerminateEndEventThatATokenIsMove
 	h.checkHistory()
 }
 
-// The message b closes its wait as it is postponed, and lapses because a has left nothing to interrupt. The writes behind it put off the completion.
-func TestAModificationDoesNotReviveAProcessWhoseInterruptionHasLapsed(t *testing.T) {
-	r := NewRunner(quietHost{})
-	c := Cause{Time: epoch}
-	inst := New(testKey, sketch(t, `
-a: receiveTask; message a k
-abort: eventSubProcess
-  on: startEvent; message b k
-  note: serviceTask; job note
-  on -> note
-start -> a -> end`))
-	must := func(in input) {
-		_, _, refusal := in(r, inst, c)
-		require.Nil(t, refusal)
-	}
-	r.Start(inst, testDefinition, c, &api.Start{})
-	must(suspend(false))
-	must(send("a", ""))
-	must(send("b", ""))
-	for i := range stepWork / elementWork {
-		must(request((*Runner).SetVariables, &api.SetVariables{ScopeKey: testKey, Variables: fmt.Appendf(nil, `{"a":%d}`, i)}))
-	}
-	must(suspend(true))
-	for len(inst.backlog.interruptions) > 0 {
-		r.FireTimer(inst, c, inst.pause.ID)
-	}
-	require.Equal(t, api.State_ACTIVE, inst.State)
-	require.False(t, inst.Awaits(MessageWait))
-	_, refusal := r.Modify(inst, c, &api.Modify{Activate: []*api.Activation{{ElementId: "a"}}})
-	require.NotNil(t, refusal, "the process would go on, and b could not interrupt it")
-	require.Equal(t, api.Code_INVALID_STATE, refusal.Code)
+// The instance is suspended after its terminate end event, and so cannot complete.
+func TestAModificationDoesNotReviveAProcessWhoseEventSubprocessesHaveStopped(t *testing.T) {
+	h, _ := started(t, fmt.Sprintf(watchedProcess, ""), `{}`)
+	h.must(suspend(false))
+	h.must(move("a", "stop"))
+	require.Equal(t, api.State_ACTIVE, h.live.State)
+	h.refuses(request((*Runner).Modify, &api.Modify{Activate: []*api.Activation{{ElementId: "a"}}}), api.Code_INVALID_STATE)
 }

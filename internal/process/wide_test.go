@@ -23,7 +23,7 @@ func startedWith(t *testing.T, model string, items int) *harness {
 	h, _ := started(t, model, `{"items":`+numbers(items)+`}`)
 	work := h.runner.Work()
 	h.hurry(func() {
-		require.Less(t, h.runner.Work()-work, stepWork*11/10)
+		require.Less(t, h.runner.Work()-work, StepWork*11/10)
 		work = h.runner.Work()
 	})
 	return h
