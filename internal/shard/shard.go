@@ -36,9 +36,6 @@ import (
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
 
-// format is the version of the rows that this build reads and writes.
-const format = 2
-
 // restoreGap is how many blocks of keys a restored shard skips. Keys were handed out after the backup
 // too, and a worker that still has one of those must not reach another job with it.
 const restoreGap = 1 << 34
@@ -142,8 +139,6 @@ type state struct {
 	applying bool
 	// movedProcess is the first definition of the instance that the running command moved last, or zero.
 	movedProcess uint64
-	// ClusterVersion is set between commits, at the same place on every replica; see record.ClusterVersion.
-	ClusterVersion uint32
 
 	rows   *rows.Store
 	meter  *rows.Meter
@@ -162,14 +157,10 @@ type state struct {
 
 // Open returns the shard that a store holds. An empty store is a new shard.
 func Open(stored *store.Store, config Config) (*Shard, error) {
-	if meta := rows.Parse[record.Meta](stored.Get(rows.In(tableMeta))); meta != nil && meta.Format != format {
-		return nil, fmt.Errorf("the shard is in format %d and this build knows only %d: run a newer build", meta.Format, format)
-	}
 	s := &Shard{state: state{Config: config, rows: &rows.Store{Unmetered: stored}}}
 	s.Models = cmp.Or(config.Models, parsed.NewCache(0))
 	s.models.heads = lru.New[uint64, *record.Model](headCacheBytes)
-	s.Reload()
-	return s, nil
+	return s, s.load()
 }
 
 // Reload must be called after rows were written from outside, as by a write set or a snapshot.
@@ -177,7 +168,7 @@ func Open(stored *store.Store, config Config) (*Shard, error) {
 func (s *Shard) Reload() {
 	models := s.models
 	listener := s.changes.listener
-	*s = Shard{state: state{Config: s.Config, ClusterVersion: s.ClusterVersion, rows: s.rows}}
+	*s = Shard{state: state{Config: s.Config, rows: s.rows}}
 	s.connectParts()
 	s.models.heads = models.heads
 	s.models.used = map[uint64]usedModel{}

@@ -142,7 +142,6 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	if len(replies) > len(commands) {
 		panic(fmt.Sprintf("shard %d: an entry has %d commands but %d replies", h.ID, len(commands), len(replies)))
 	}
-	h.shard.ClusterVersion = h.env.ClusterVersion()
 	h.shard.Begin(at.Earliest, at.Latest)
 	h.results = h.results[:0]
 	var cmd record.Command

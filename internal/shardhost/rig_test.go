@@ -158,7 +158,6 @@ func (r *rig) Now() int64                     { return r.clock.Wall().UnixMilli(
 func (r *rig) Pace() flow.Pace                { return r.pace }
 func (r *rig) Crowded() bool                  { return r.crowded }
 func (r *rig) ReportBurst()                   { r.bursts++ }
-func (*rig) ClusterVersion() uint32           { return record.ClusterVersion }
 func (r *rig) BackedUp() bool                 { return r.backedUp }
 func (*rig) LowOnDisk() bool                  { return false }
 func (*rig) NearlyFull() bool                 { return false }

@@ -248,7 +248,11 @@ func (a *applier) applyCommitted(e committedEntry) {
 	a.applyingIndex = 0
 	if err != nil {
 		a.closed = true
-		a.host.Fatal(err)
+		if errors.Is(err, errEarlierRules) {
+			a.fetchSnapshotPast(e.GetIndex())
+		} else {
+			a.host.Fatal(err)
+		}
 		return
 	}
 	a.applied = store.Position{Index: e.GetIndex(), Term: e.GetTerm()}
@@ -262,6 +266,9 @@ func (a *applier) applyCommitted(e committedEntry) {
 }
 
 func (a *applier) applyEntry(e committedEntry) error {
+	if apply, err := a.checkRules(e.Data); !apply {
+		return err
+	}
 	switch {
 	case len(e.Data) == 0:
 	case e.Data[0] == handoff.DecisionFormat:
@@ -273,10 +280,7 @@ func (a *applier) applyEntry(e committedEntry) error {
 	case e.Data[0] == controlFormat:
 		return a.applyControlEntry(e.Data[1:])
 	default:
-		at, commands, err := decodeEntry(e.Data, a.scratch[:0])
-		if err != nil {
-			return err
-		}
+		at, commands := decodeEntry(e.Data, a.scratch[:0])
 		if len(e.replies) > 0 && len(e.replies) != len(commands) {
 			panic(fmt.Sprintf("replica: entry %d of group %d has %d commands and %d callers", e.GetIndex(), a.replica.ID, len(commands), len(e.replies)))
 		}

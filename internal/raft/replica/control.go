@@ -82,7 +82,3 @@ func (a *applier) setControlState(state *record.ControlEntry) {
 		r.host.Mesh.HearOfBackup(state.Backup)
 	})
 }
-
-func (a *applier) ClusterVersion() uint32 {
-	return max(firstClusterVersion, a.controlState.ClusterVersion)
-}

@@ -17,3 +17,12 @@ func TestEntriesOfANewerBuildAreRefused(t *testing.T) {
 		require.ErrorContains(t, new(applier).applyEntry(committedEntry{Entry: &raftpb.Entry{Data: data}}), "run a newer build")
 	}
 }
+
+func TestCommandsOfEarlierRulesAreNeverRun(t *testing.T) {
+	for _, data := range [][]byte{{entryFormat - 1, 0, 0, 1, 0}, {overrideFormat - 1, 0, 0}} {
+		entry := committedEntry{Entry: &raftpb.Entry{Data: data}}
+		require.ErrorIs(t, new(applier).applyEntry(entry), errEarlierRules, "before the seal")
+		sealed := &applier{controlState: &record.ControlEntry{ClusterVersion: record.ClusterVersion}}
+		require.NoError(t, sealed.applyEntry(entry), "after the seal")
+	}
+}

@@ -164,7 +164,7 @@ func (r *Replica) reconcileLog() {
 		return
 	}
 	at := r.durable
-	r.logOnly = at.Index < r.logBase()
+	r.logOnly = at.Index < r.leastStored()
 	term, err := r.log.Term(at.Index)
 	if logLags := !r.logOnly && at.Index > 0 && (err != nil || term != at.Term); logLags {
 		if !r.applier.wasInstalling && !r.log.Verified() {

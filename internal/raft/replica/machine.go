@@ -2,11 +2,11 @@ package replica
 
 import (
 	"encoding/binary"
-	"errors"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/store"
 )
@@ -50,8 +50,6 @@ type Env interface {
 	// Propose logs a command of the state machine's own, if this replica still leads. Its flow
 	// must be of a class that is never refused. reply is called on Loop.
 	Propose(ticket flow.Ticket, command []byte, reply Reply)
-	// ClusterVersion is the latest that the group has switched to; see record.ClusterVersion.
-	ClusterVersion() uint32
 	// Now estimates the Earliest of a Stamp taken now. It may be behind while no quorum of clocks has agreed.
 	Now() int64
 	// Pace says how a leader is to size its own work. It is zero until that is known.
@@ -76,8 +74,8 @@ type Env interface {
 	CountReplies(replies, chained int)
 }
 
-// entryFormat is the first byte of an entry. The stamp and the commands follow.
-const entryFormat = 1
+// entryFormat is the first byte of an entry, and names its rules. The stamp and the commands follow.
+const entryFormat = record.ClusterVersion
 
 func encodeEntry(at Stamp, commands [][]byte, size int) []byte {
 	data := append(make([]byte, 0, 32+size+4*len(commands)), entryFormat)
@@ -89,10 +87,7 @@ func encodeEntry(at Stamp, commands [][]byte, size int) []byte {
 }
 
 // decodeEntry appends the commands of an entry, which has passed its checksum.
-func decodeEntry(data []byte, commands [][]byte) (Stamp, [][]byte, error) {
-	if data[0] != entryFormat {
-		return Stamp{}, nil, errors.New("the log has an entry in a newer format: run a newer build")
-	}
+func decodeEntry(data []byte, commands [][]byte) (Stamp, [][]byte) {
 	earliest, n := binary.Varint(data[1:])
 	uncertainty, m := binary.Varint(data[1+n:])
 	for data = data[1+n+m:]; len(data) > 0; {
@@ -100,5 +95,5 @@ func decodeEntry(data []byte, commands [][]byte) (Stamp, [][]byte, error) {
 		commands = append(commands, data[n:][:length])
 		data = data[n+int(length):]
 	}
-	return Stamp{earliest, earliest + uncertainty}, commands, nil
+	return Stamp{earliest, earliest + uncertainty}, commands
 }

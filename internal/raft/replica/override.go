@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
@@ -36,7 +37,10 @@ import (
 // after the override. If the leader has not halted, the override names no entry and runs in its own place.
 
 // overrideFormat is the first byte of an override's entry. The index that it names and the command follow.
-const overrideFormat = 0x7A
+const overrideFormat = overrideFormats + record.ClusterVersion
+
+// overrideFormats is followed by one format for each cluster version.
+const overrideFormats = 0x79
 
 type override struct {
 	// index is that of its own entry, and before that of the entry that it is run before, or zero.

@@ -35,6 +35,8 @@ type Replica struct {
 	shared uint64
 	// restartLogAt, if set, is where the log is to continue once the store has been reopened.
 	restartLogAt *store.Position
+	// lastForeignEntry is the latest entry that could not be applied because of its rules; see earlier_rules.go.
+	lastForeignEntry uint64
 	// latestCalls has the greatest call id that has arrived of each sequence; see Host.Serve.
 	latestCalls map[callSequence]uint64
 

@@ -307,7 +307,7 @@ func (f *snapshotFetcher) onStaged(d *download, c *wire.Chunk, err error) {
 	case err != nil:
 		r.logger.Error("cannot stage a snapshot", "error", err)
 		f.stop()
-	case r.logOnly && c.Index < r.logBase():
+	case r.logOnly && c.Index < r.leastStored():
 		f.stop() // This checkpoint would leave a gap before the log. A later one will not.
 	case !c.Last && r.isObserver():
 		r.host.Loop.After(time.Duration(len(c.Data))*time.Second/moveBytesPerSecond, func() {

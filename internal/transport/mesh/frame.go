@@ -3,11 +3,15 @@ package mesh
 import (
 	"encoding/binary"
 	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // Version is the first byte of every frame of the mesh. The same links also carry the greetings of
 // nodes that are not members yet, which begin with another byte.
-const Version = 1
+//
+// Frames carry commands and envelopes, so nodes that follow different rules must not hear each other.
+const Version = record.ClusterVersion
 
 // A Kind says which handler a message is for.
 type Kind byte

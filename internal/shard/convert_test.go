@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+	"github.com/millrace-io/millrace/internal/storage/store"
+)
+
+func storeInFormat(t *testing.T, number uint32) *store.Store {
+	cache := store.NewCache(1 << 20)
+	t.Cleanup(cache.Close)
+	stored, err := store.Open("shard", store.Options{FS: vfs.NewMem(), Cache: cache})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, stored.Close()) })
+	meta, err := (&record.Meta{Format: number, Now: 7, Passed: 5, Settings: &record.Settings{}, SweepFloor: Never, Width: 1}).MarshalVT()
+	require.NoError(t, err)
+	stored.Put(rows.In(tableMeta), meta)
+	return stored
+}
+
+func TestRowsOfAnEarlierFormatAreConvertedOnce(t *testing.T) {
+	var ran []string
+	defer func(real []conversion) { conversions = real }(conversions)
+	conversions = []conversion{
+		{before: format, apply: func(s *Shard) {
+			require.EqualValues(t, 7, s.meta.Now)
+			ran = append(ran, "apply")
+		}},
+		{before: format, rewrite: func(*store.Store, Config) { ran = append(ran, "rewrite") }},
+		{before: oldestFormat, rewrite: func(*store.Store, Config) { ran = append(ran, "needless") }},
+	}
+	stored := storeInFormat(t, oldestFormat)
+	for range 2 {
+		_, err := Open(stored, Config{Slots: keys.Range{}})
+		require.NoError(t, err)
+		require.Equal(t, []string{"rewrite", "apply"}, ran)
+	}
+}
+
+func TestRowsOfAnUnknownFormatAreRefused(t *testing.T) {
+	_, err := Open(storeInFormat(t, format+1), Config{})
+	require.ErrorContains(t, err, "run a newer build")
+	_, err = Open(storeInFormat(t, oldestFormat-1), Config{})
+	require.ErrorContains(t, err, "reads none before")
+}
