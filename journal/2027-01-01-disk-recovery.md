@@ -1,8 +1,8 @@
 # Disk recovery as one state machine, and recovery beside a dead replica
 
 Date: 2027-01-01
-Status: current. It supersedes the implementation in [lost-disks](lost-disks.md), and keeps its idea. The rules for [two bad disks](2027-01-02-bug-two-bad-disks-forget.md) have since
-become stricter than "What cannot be done" says, and [fences are off by default](2027-01-02-bug-fence-blocks-majority.md).
+Status: current. It supersedes the implementation in [lost-disks](lost-disks.md), and keeps its idea. The rules for [two bad disks](bugs/2027-01-02-two-bad-disks-forget.md) have since
+become stricter than "What cannot be done" says, and [fences are off by default](bugs/2027-01-02-fence-blocks-majority.md).
 
 ## The problem
 

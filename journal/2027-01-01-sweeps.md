@@ -47,4 +47,4 @@ The 420 runs with relays at `4e65293` were repeated under the strict rule, and p
 | `TestSeedsWithFences`, 11002015 | A shard with two bad disks waited for good, and said why. | The test was wrong. |
 
 In the last case, the log shows that the wiped node had recovered that shard and led it. The simulated operator then put its former disk back, while the other bad replica was down.
-That disk was by then an older copy, so the wait was right and the script wrong. `spoilTwoDisks` [has since been changed](2027-01-02-bug-two-bad-disks-forget.md).
+That disk was by then an older copy, so the wait was right and the script wrong. `spoilTwoDisks` [has since been changed](bugs/2027-01-02-two-bad-disks-forget.md).

@@ -7,7 +7,7 @@ might lead to a signal wait. Each gap in that list lost a message, and each repa
 - A publication is answered when every process that was known to wait has taken it, and the takers' next waits are in place.
 - A broadcast is answered when it has been delivered, and the receivers' next waits are in place.
 - A request whose step throws a signal waits for that signal's deliveries.
-- A wait that a timer opens has no request to hold, and any other can be seen before its request is answered. So a publication that some process could yet take [asks every shard](2027-01-02-bug-timer-message-signal.md).
+- A wait that a timer opens has no request to hold, and any other can be seen before its request is answered. So a publication that some process could yet take [asks every shard](bugs/2027-01-02-timer-message-signal.md).
 
 `shard/barrier.go` and `shard/message_barrier.go` have the protocol. The marks `Followed` and `Reopens`, the flags and counts that carried them to the mailboxes, and
 the settling of earlier subscriptions at a deployment are deleted.
@@ -28,7 +28,7 @@ is not waited for. That is plain reachability, and it errs only towards waiting.
 
 ## Where the barrier still ends
 
-- A chain of thrown signals is followed for 64 links, a circle only while its thrower's outbox is nearly empty, and a loop with no exit for 64 steps that throw, because both can go on for ever. See [that bug](2027-01-02-bug-thrown-signal-chain.md).
+- A chain of thrown signals is followed for 64 links, a circle only while its thrower's outbox is nearly empty, and a loop with no exit for 64 steps that throw, because both can go on for ever. See [that bug](bugs/2027-01-02-thrown-signal-chain.md).
 
 That is listed among the README's known issues.
 

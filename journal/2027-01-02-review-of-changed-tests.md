@@ -126,5 +126,5 @@ These are the verdicts on the changes from `b01bd91` to `f3e1d67`. The reviewer 
 
 Two later commits remove lines from tests. In `99f480a`, `TestARecoveredCatalogUsesNoKeyAgainAlthoughAllNodesRestart` was an expected failure, and is stricter now: it has 28 cases, and demands that the order succeeds.
 Its original case, a kill after 5 s, has another seed, and passes with the original seed too. `TestARecoveredCatalogUsesNoKeyOfALostDeployment` only moved its check into a helper.
-In `bb9ace8`, the expected failures for the inbox at a fork and behind a decision became ordinary tests. `c1899b3` has [undone that fix](2027-01-02-bug-inbox-variables-at-fork.md), and both are expected failures again, exactly as before.
+In `bb9ace8`, the expected failures for the inbox at a fork and behind a decision became ordinary tests. `c1899b3` has [undone that fix](bugs/2027-01-02-inbox-variables-at-fork.md), and both are expected failures again, exactly as before.
 In `84fd7f0`, `TestTimersAreOnTimeWhenASlowVoterDiesAndTheThirdReplicaIsBack` became an ordinary test with the same script, seeds and limit. It fails without that fix.

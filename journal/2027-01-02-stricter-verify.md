@@ -10,7 +10,7 @@ and of the simulation, with the contract, and added the stories and episodes tha
 
 | excuse | what became of it |
 |---|---|
-| A slow replica excused its whole shard. | Removed. Deadlines hold over any link with a known delay, and a lossy link counts as cut. A pair that is over 600 ms apart is put down to `slow-pair-late`. This found [a bug in the router](2027-01-02-bug-route-stuck-on-slow-node.md), and the known issue [`lossy-leader-stays`](2027-01-02-bug-lossy-leader-stays.md). |
+| A slow replica excused its whole shard. | Removed. Deadlines hold over any link with a known delay, and a lossy link counts as cut. A pair that is over 600 ms apart is put down to `slow-pair-late`. This found [a bug in the router](bugs/2027-01-02-route-stuck-on-slow-node.md), and the known issue [`lossy-leader-stays`](bugs/2027-01-02-lossy-leader-stays.md). |
 | A slow link anywhere excused late signals, and any 504. | Narrowed to the links between the node that was asked and the quorums. The contract lets a fault cost a request time. |
 | A busy key could refuse at a backlog of 16. | Narrowed. P2 grants a refusal only if a message was acknowledged before it was taken, and P7 if the queue of 2,048 is full. |
 | `busy-key-loses-nothing` held only while connected. | Removed. |

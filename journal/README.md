@@ -4,7 +4,7 @@ Each entry records one decision: the problem, what was tried, and what failed. I
 decision still stands. Entries are not rewritten when the code changes, so they may name files that have moved, and many use
 [words that we have since replaced](#old-and-new-names). [Architecture](../docs/architecture.md) describes the system as it is now.
 
-[Bugs](bugs.md) lists the short entries that each describe one bug, its cause, its fix and its test.
+The folder [bugs](bugs/README.md) holds the short entries that each describe one bug, its cause, its fix and its test.
 
 ## The overall design
 

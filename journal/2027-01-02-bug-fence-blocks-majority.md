@@ -1,24 +1,0 @@
-# With the default flags, a fence kept two sound replicas from serving
-
-**How it showed.** C was stopped for over a minute. A died, and C was started again on its own disk. The shards waited for A.
-
-**Cause.** Only its holder can release a fence, and [no design among three machines avoids that](2027-01-01-disk-recovery.md#a-reboot-beside-a-dead-replica).
-
-**Fix.** Fences are off unless an operator sets `--fence-after`. The contract allows the wait that a fence avoids, and not the one that it causes.
-
-**Still open.** With `--fence-after`, a fenced replica does not count within the contract's 10 s while the holder of its fence is down. `TestAFencedReplicaCountsBesideADeadOne` in
-`internal/testing/sim/witness_test.go` shows that and is expected to fail. It also checks that the same story passes without fences.
-
-The flag lets B go on with A alone after a reboot, and that rules a fix out. Suppose that B readmitted C once A had been silent for 10 s, and take two histories. In the first, C stays dead, and B's machine is down for a minute.
-In the second, A is cut off for that minute; C returns and acknowledges a write with B; C dies again, and B reboots on a copy from before. A and B see the same in both. If they go on, the second history loses a write with only one bad disk.
-If they wait, the flag does nothing.
-
-The aimed schedule of `millrace verify` sets the flag, and met this at seed 12008: one episode ended a partition, and the next killed the fence's holder 0.3 s later. A quicker release would only narrow that window.
-So the report now [puts such violations down to this issue](../docs/verify.md#slow-links-and-known-issues) if a node's `/readyz` names the fence and the log of faults bears it out. That explains all 658 violations in that run's record.
-
-**Test.** `TestFencesAreOffByDefault` in `cmd/millrace/fence_test.go` fails without the fix. The reproduction with default flags now fires its timers on time. The one that sets `--fence-after 3s` still waits, as that flag now says.
-
-**Cost.** With the default flags, a replica that reboots or loses its disk now [waits](2027-01-02-bug-reboot-beside-dead.md) for a dead third one, however long that has been dead.
-
-**Review.** A second person reran the reproduction with default flags, and the random runs with fences on new seeds. Those held, and the reproduction with `--fence-after` still waits. A third person wrote the proof out, and weighed two ways round it on paper.
-A fence that lapses within 10 s escapes the proof, but helps only a machine that reboots in less than that, and rests on B's clock. A refused connection does not prove that A and its memory of the fence are gone, because a firewall refuses in the same way.

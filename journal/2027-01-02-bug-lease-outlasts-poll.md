@@ -1,15 +1,0 @@
-# A job reads as leased to a poll that was answered without it
-
-**How it showed.** Beside a fault or on saturated cores, a job's wait named a worker whose poll got no job (M25 in [the list of promises](../docs/promises.md)). `0bc56e4` showed it too.
-In the four cases that were traced, another poll had the job within 6 s, although the lease was for 20 s. No job was lost, or held by two workers.
-
-**Cause.** This is what [leased-to-nobody](2027-01-02-bug-leased-to-nobody.md) has left. A leader leases jobs when it serves a fetch. If the answer takes too long, the worker's node gives the fetch up, and may answer the poll at once.
-It tells the shard only at its next tick, up to 100 ms later, and the lease stands until that call has been served (`internal/cluster/dispatch/abandon.go`).
-If the node dies or is cut off first, the lease lasts until it runs out, the shard changes leader, or the node is in touch again.
-
-**Still open.** A fix is possible, and none was tried. A node could answer 504 to a poll whose fetch is in doubt, so that it would not claim that the poll has no lease. The job would wait just as long.
-Or a lease could stay provisional, and hidden from reads, until the node has confirmed it, at the price of another call for each fetch.
-
-**Test.** `TestNoJobReadsAsLeasedToAPollThatWasAnsweredWithoutIt` in `internal/testing/sim/demand_test.go` is expected to fail. Its read begins after the poll's answer. It also demands that another poll then gets the job within about 2 s.
-
-**Cost.** None.

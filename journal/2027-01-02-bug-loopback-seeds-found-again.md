@@ -1,16 +1,0 @@
-# On loopback, wiped seeds founded a second cluster after a reboot
-
-**How it showed.** The nodes of `--join` were wiped, their notes in `--mark-dir` were gone, and the rest of their cluster was out of reach. They founded a second cluster, and served until the first reached them. What they acknowledged in that time is lost.
-
-**Cause.** Nothing on those nodes differed from their first start, and on loopback a first start needs no `millrace init`.
-
-**Fix.** Each node notes its cluster and its data folder in `--state-dir`, which outlives both. On loopback all members share a machine, so a blank node looks at the folders of its former cluster, and needs `millrace init` if any still holds that cluster's data (`engine/lasting_note.go`). A user who has deleted all the folders, or who names new ones, begins afresh as before.
-
-**Still open.** The notes may be lost too, or each node may have its own, as under different users. Then take one run in which the seeds start for the first time, and another in which they were wiped and their cluster is out of reach. Their flags, their files and the answers that they get are the same in both. The contract has that command line found a cluster in the first run, so it does in the second. Off loopback the project [asks for an order](2027-01-02-bug-seeds-found-second-cluster.md) instead.
-
-**Test.** `TestWipedSeedsOnLoopbackFoundNoSecondClusterAfterAReboot` in `internal/testing/sim/earlier_life_test.go` fails without the fix, and `TestNodesOnLoopbackBeginAfreshOnceAllTheirFoldersAreDeleted` guards the fresh start. `TestWipedSeedsOnLoopbackWithoutTheirNotesFoundNoSecondCluster` in `known_losses_test.go` is expected to fail.
-
-**Cost.** A new flag, and one small file for each address and data folder that a node has used, which nothing deletes. It is written again when a node joins or a move begins. `up` and the other tools keep theirs in the cluster's folder.
-
-**Review.** A second person saw the test fail without the note, and ran real nodes with no home, with a home that cannot be written or read, and with a damaged note. All served, at most with a warning. Clusters that took turns on the same ports started, and a wiped seed waited while its peers' folders were there. One installation test wrote into the real home, and no longer does.
-A third person checked the proof, which holds as long as a first start on loopback needs no order.

@@ -1,17 +1,0 @@
-# A rebooted replica waits for a dead third one, although a majority is up
-
-**How it showed.** C died, and B's machine rebooted 3 s later. A and B were sound, and their timers were late for as long as C stayed away.
-
-**Cause.** After a reboot, B cannot tell its disk from an older copy, and only C can say what the two acknowledged without A.
-
-**Still open.** The contract names this conflict, and lets safety win. Take two histories. In the first, A is cut off for a moment, C dies, and B reboots. In the second, B and C elect a leader and acknowledge a write while A is cut off; C then dies, and B reboots on a copy
-from just before. A has heard nothing in either, and B's disk and memory are the same in both. So A and B act alike in both. If they go on, the second history loses an acknowledged write with only one bad disk. So they wait in the first too.
-
-Only evidence from outside ends the wait: C's answer, `--trust-disks`, `millrace recover`, or a promise that B made to A before the reboot. That promise is a fence, which B may give only after C has been silent for a while, and which
-[has a wait of its own](2027-01-02-bug-fence-blocks-majority.md). The other options are in [the earlier entry](2027-01-01-disk-recovery.md#a-reboot-beside-a-dead-replica).
-
-**Test.** `TestARebootedReplicaCountsBesideADeadOne` in `internal/testing/sim/witness_test.go` is expected to fail. The reproduction still shows the wait.
-
-**Cost.** None.
-
-**Review.** A second person checked the proof. It assumes no availability that the contract gives up, and its second history has only one bad disk, so it holds.

@@ -1,25 +1,0 @@
-# A timer is journalled in time, but its instance moves on much later
-
-**How it showed.** After [late timers got a fixed cost](2027-01-02-bug-unfit-timers-accepted.md), a check of the promises found every `TIMER_FIRED` of a flood on time, and the script after it up to 33 s later.
-P5 asks that the instance has moved on. Such an instance has only left the event, and not even that if the event has a costly output mapping. Neither the metrics nor the README said so.
-
-**Cause.** The steps are more work than the shard can do in 5 s. Postponing them keeps the other timers and deliveries on time, but does not make them less work.
-
-**Fix.** Only in part. The backlog of postponed steps refuses its process's starts, and [the gauge and the alert show it](2027-01-02-bug-postponed-lateness-unseen.md).
-
-**Still open.** The starts that were accepted before the first timer fired can already be too many. In that flood, nearly all came in the first 5 s. No general fix exists: the cost of a step can depend on variables that arrive after the timer was set, and an accepted instance may not be dropped.
-To run the later steps of a few starts on trial would catch a flood like this one. That was not built.
-A deadline around postponed steps fires only after them. To cut them off would change the outcome, which the order of promises puts above the 5 s. The steps after a signal are late in the same way.
-If each step is very costly, the starts of other processes are refused too, although a process should be slowed alone. On simulated nodes with a twentieth of the usual speed, scripts over 30,000 items got 33 of a light process's 40 starts refused, and scripts over 15,000 got up to 14 refused, in 9 timings of 24.
-A step cannot be divided. In those runs one took 163 ms, and up to 489 ms where three shards shared a core. A start waits behind it, and the next start of its process is refused, because none may join a queue that is over 200 ms old.
-That rule is what makes refusals prompt under overload. No fix has been tried.
-
-**Test.** `TestTheCostlyStepsAfterAStormOfTimersRunInTime` and `TestADeadlineAroundPostponedStepsFiresInTime` in `internal/shard/known_issues_test.go` are expected to fail.
-So is `TestVeryCostlyPostponedStepsGetNoStartOfAnotherProcessRefused` in `internal/testing/sim/postponed_steps_test.go`, which tries up to five seeds. `TestPostponedStepsGetTheStartsOfTheirProcessRefused` there fails without the refusal.
-
-**Cost.** None.
-
-**Review.** The gauge has [its own review](2027-01-02-bug-postponed-lateness-unseen.md). A second person sent starts all through simulated storms with three sizes of script, and once restarted a node meanwhile, and wrote the last two tests.
-The refusals began within a second. A few starts got through after the restart, and between very costly steps. With the smallest script they were accepted again as the backlog ended.
-That person also found the refusal of other processes' starts. The fix has not caused it, for 32 of the 40 are refused without the fix.
-Someone who had not written it checked the change from one seed to five, and found it as strict. The load and the assertion are the same, seed 1 still comes first and gets 33 starts refused, and the issue counts as mended only if all five get none refused.

@@ -1,17 +1,0 @@
-# Strangers who keep connecting get new connections with a token refused
-
-**How it showed.** This is what remains of [strangers-connections](2027-01-02-bug-strangers-connections.md). 12,000 callers without a token each sent one byte, and connected again as soon as they were closed.
-With default flags, 64 of 97 new connections with a token failed within 1.2 s. With 1,000 places and 4,000 silent strangers, 3 of 99 did. Open connections went on, and timers were on time.
-
-**Cause.** A token can be checked only on a connection that has a place, and only so many may wait for one. Until then a caller differs from a stranger at most in having sent something.
-With 1,000 places, the waiting connections turned over in about 50 ms, so a caller had no longer than that to send its first byte. On Windows the listener does not see input at all.
-
-**Still open.** Serving connections with input first mended the case of silent strangers. Looking for a token in that input would not help, since a stranger can send a false one, and TLS hides it.
-Leaving all in the kernel's backlog was tried before, and kept callers out for 50 s with no answer. A share for each address has not been tried. It would not help behind a load balancer.
-
-The peer port has the same weakness. Costly handshakes there take all the turns of [their room](2027-01-02-bug-flood-keeps-node-out.md), and a node in that room gets no link while they last.
-That is a node at a host that the others do not know, as after a restart of all, or any node if the strangers share a known host. Only a finished handshake tells a node from a stranger.
-
-**Test.** `TestStrangersWhoSendAByteDoNotCrowdOutAClient` in `internal/gateway/serve/peek_unix_test.go` is expected to fail, and so is `TestANodeAtANewHostGetsPastStrangers` in `internal/transport/tcp/tls_test.go`.
-
-**Cost.** None.

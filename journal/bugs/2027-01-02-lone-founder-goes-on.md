@@ -1,0 +1,16 @@
+# A founder that returned alone with an empty or old disk served, and what it acknowledged was lost
+
+**How it showed.** A node founded a cluster alone, and others joined. It was then rebooted with an empty disk, or with a copy from before they joined, while they could not reach it. It served until they did.
+
+**Cause.** Its flags, its disk and the silence were those of its first days.
+
+**Fix.** With an empty disk it waits for a member or for `millrace init`; see [the seeds](2027-01-02-seeds-found-second-cluster.md), also [on loopback](2027-01-02-loopback-seeds-found-again.md). For the older copy, it notes in `--state-dir` how far its cluster has grown, before it hears of the first move. An only replica whose disk knows less waits for a member, for the true disk or for `millrace recover`.
+
+**Still open.** The whole machine is set back, or `--state-dir` is lost. Take one run in which the node stays alone and loses power at some moment, and another in which its disks are copied at that moment, the cluster grows, and the node is rebooted on the copies out of reach. It sees the same in both. The contract has a cluster come back from a loss of power by itself, so it serves in the first run, and therefore in the second. Only other flags could tell them apart, but the contract has the same command line found, join and restart a node.
+
+**Test.** `TestAWipedClusterOfOneFoundsAnotherOnlyByOrder` in `internal/testing/sim/earlier_life_test.go` and `TestAFounderWithADiskFromBeforeItsClusterGrewWaitsForItsCluster` in `founder_test.go` fail without the fix. `TestAFounderWithAMachineFromBeforeItsClusterGrewGivesNoWrongAnswer` is expected to fail.
+
+**Cost.** That of `millrace init` and of `--state-dir`.
+
+**Review.** A second person ran the tests of the empty disk with 30 timings, and checked the argument for the older copy, which holds. A third saw the test of the older copy fail without the note, and rebooted a real founder on an early copy. It waited, went on after `millrace recover`, and needed no order at the next reboot.
+A fourth found the proof sound. Kills and losses of power at random moments of the growth, with `--state-dir` kept, needed no operator.

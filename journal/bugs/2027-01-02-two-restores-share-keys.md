@@ -1,0 +1,11 @@
+# Two restores of one backup can hand out the same key
+
+**How it showed.** By reading [the fix for restored keys](2027-01-02-restore-reuses-keys.md). Each restored cluster begins at an offset that it takes from its random id. If two offsets are close, a client of the first restore can reach something else in the second with an old key. For definitions that happens about once in two million for each that is deployed, and for instances and jobs far more rarely.
+
+**Cause.** The two clusters know nothing of each other.
+
+**Still open.** No fix exists. A restore has only the backup, its flags, its clocks and random numbers, and a backup may be copied or read-only, so nothing can count the restores. The first two are the same for both restores, and the clocks may be. Whatever range of keys one of them can choose, the other can then choose too. A range for each moment of time does not fit either: a key has 42 bits for its block, and at 100,000 blocks a second those last for 17 months. A catalog that is [recovered](2027-01-02-recover-reuses-definition-keys.md) twice from the same state is in the same position, with odds of one in 16,000.
+
+**Test.** `TestTwoRestoresOfOneBackupShareNoKey` in `internal/cluster/catalog/restore_test.go` is expected to fail.
+
+**Cost.** None.
