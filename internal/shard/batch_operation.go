@@ -6,12 +6,11 @@ import (
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// batchOperations holds the shard's parts of batch operations. It owns tableBatch.
+// batchOperations holds the shard's parts of batch operations. It owns tableBatch and tableBatchTurn.
 //
 // The problem: one request may change millions of instances. Each must be changed once, although leaders
 // fail and shards split meanwhile. Only the view's index can find the instances cheaply, but it differs
@@ -29,6 +28,7 @@ import (
 //  3. Every replica gives the slice's instances their turns until it has done enough for one entry
 //     (applySlice). An instance that has changed since the search is judged by the filter again. Slices
 //     are numbered, and one that was made for an earlier cursor is ignored.
+//  4. An instance that is not at rest gets its turn as an input, and the part is not complete until it has had that.
 //
 // Both successors of a split keep the part, and go on from its cursor with their own instances.
 type batchOperations struct {
@@ -40,6 +40,10 @@ type batchOperations struct {
 	fanouts   *signalFanouts
 	outbox    *outbox
 	sweeps    *sweepQueue
+	families  *familyTable
+
+	// slicing is the part whose slice is being applied, or nil.
+	slicing *record.BatchPart
 }
 
 // The kinds of row in tableBatch, with the rest of each key and, after the arrow, the value.
@@ -79,9 +83,6 @@ func (bo *batchOperations) load(operation uint64) *record.BatchPart {
 		part.Batch.Completed = 0
 		part.Batch.Failed = 0
 		part.Batch.Failures = nil
-	}
-	if part.Unfinished != nil && !bo.Slots.Contains(keys.Slot(part.Unfinished.Instance)) {
-		part.Unfinished = nil
 	}
 	return part
 }
@@ -147,26 +148,56 @@ func (bo *batchOperations) applySlice(slice *record.BatchSlice) {
 		part.Batch.Expected = slice.Expected
 	}
 	part.Slices++
-	run := newSliceRun(bo, part)
-	run.walk(slice)
-	if part.Walked && part.Unfinished == nil {
+	bo.slicing = part
+	newSliceRun(bo, part).walk(slice)
+	bo.slicing = nil
+	bo.saveProgress(part)
+}
+
+func (bo *batchOperations) saveProgress(part *record.BatchPart) {
+	if part.Walked && part.Batch.State == api.Batch_ACTIVE && !bo.rows.Any(queuedTurns(part.Batch.Key)) {
 		bo.setState(part.Batch, api.Batch_COMPLETED)
 	}
 	bo.save(part)
 }
 
-// NextBatch returns the part of the active operation that follows a key, or else of the first, so that
-// operations take turns. It returns nil if none is active.
-func (s *Shard) NextBatch(after uint64) *record.BatchPart {
-	all := rows.In(tableBatch).Kind(batchActive)
-	found := s.rows.FirstKeys(batchKey(batchActive, after+1), all.End(), 1)
-	if len(found) > 0 {
-		return s.batches.load(rows.Number(found[0][len(all):]))
+func queuedTurns(operation uint64) rows.Key { return rows.In(tableBatchTurn).Number(operation) }
+
+// queue leaves an instance's turn to its family.
+func (bo *batchOperations) queue(i *instance, in *record.Input) {
+	bo.rows.Put(queuedTurns(in.Batch.Batch).Key(i.Key), []byte{})
+	bo.families.enqueue(i.Instance, in)
+}
+
+// take gives an instance, which may be nil, the turn that was queued for it.
+func (bo *batchOperations) take(i *instance, in *record.Input) {
+	bo.rows.Delete(queuedTurns(in.Batch.Batch).Key(in.Instance))
+	part := bo.slicing
+	if part.GetBatch().GetKey() != in.Batch.Batch {
+		part = bo.load(in.Batch.Batch)
 	}
-	if after != 0 {
+	if part == nil || part.Batch.Ended() {
+		return
+	}
+	if i != nil && !newSliceRun(bo, part).change(i, in.Batch) {
+		bo.queue(i, &record.Input{Instance: i.Key, Batch: in.Batch, At: bo.meta.Now, Path: in.Path})
+	}
+	bo.saveProgress(part)
+}
+
+// NextBatch returns the part of the active operation that follows a key, or else of the first, so that
+// operations take turns. It leaves out those that only wait for queued turns, and returns nil if none is left.
+func (s *Shard) NextBatch(after uint64) (next *record.BatchPart) {
+	s.rows.Scan(batchKey(batchActive, after+1), rows.In(tableBatch).Kind(batchActive).End(), func(_, operation []byte) bool {
+		if part := s.batches.load(rows.Number(operation)); !part.Walked || !s.rows.Any(queuedTurns(part.Batch.Key)) {
+			next = part
+		}
+		return next == nil
+	})
+	if next == nil && after != 0 {
 		return s.NextBatch(0)
 	}
-	return nil
+	return next
 }
 
 // read answers a GetBatches request. It lists more operations than a client gets, because shards may

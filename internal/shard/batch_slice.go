@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -54,10 +55,6 @@ func (r *sliceRun) spent() bool {
 // walk goes through the targets in order, and leaves the cursor at the first that has not had its turn.
 func (r *sliceRun) walk(slice *record.BatchSlice) {
 	part := r.part
-	if part.Unfinished != nil {
-		r.resolveIncidents()
-		r.endTurn()
-	}
 	if part.Walked {
 		return
 	}
@@ -70,7 +67,7 @@ func (r *sliceRun) walk(slice *record.BatchSlice) {
 			part.Walked = true
 			return
 		}
-		if part.Unfinished != nil || r.spent() {
+		if r.spent() {
 			return
 		}
 		hadTurn := r.takeTurn(target)
@@ -98,37 +95,49 @@ func (r *sliceRun) takeTurn(target *record.BatchTarget) bool {
 	if !r.fanouts.catchUp(i) {
 		return false
 	}
-	if i.Version != target.Version && !r.stillMatches(i) {
+	turn := &record.BatchTurn{Batch: r.part.Batch.Key, Version: target.Version, Cancels: r.plan.Type == api.BatchPlan_CANCEL_PROCESS_INSTANCE}
+	in := &record.Input{Batch: turn}
+	if mayGo := r.families.admits(i, in) || r.plan.Type == api.BatchPlan_SUSPEND_PROCESS_INSTANCE; !mayGo || !r.change(i, turn) {
+		r.queue(i, in)
+	}
+	return true
+}
+
+// change does to an instance what the plan says. It returns false if that needs another turn.
+func (r *sliceRun) change(i *instance, turn *record.BatchTurn) bool {
+	if turn.Incidents == nil && i.Version != turn.Version && !r.stillMatches(i) {
 		return true
 	}
+	var req api.Request
 	switch r.plan.Type {
 	case api.BatchPlan_CANCEL_PROCESS_INSTANCE:
-		return r.change(i.Key, &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: i.Key}}})
+		req.Op = &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: i.Key}}
 	case api.BatchPlan_MIGRATE_PROCESS_INSTANCE:
-		migrate := &api.Migrate{InstanceKey: i.Key, DefinitionKey: r.plan.DefinitionKey, Mappings: r.plan.Mappings}
-		return r.change(i.Key, &api.Request{Op: &api.Request_Migrate{Migrate: migrate}})
+		req.Op = &api.Request_Migrate{Migrate: &api.Migrate{InstanceKey: i.Key, DefinitionKey: r.plan.DefinitionKey, Mappings: r.plan.Mappings}}
 	case api.BatchPlan_MODIFY_PROCESS_INSTANCE:
 		modify := r.modification(i)
 		if len(modify.Terminate) == 0 {
 			return true // Its sources have been terminated already.
 		}
-		return r.change(i.Key, &api.Request{Op: &api.Request_Modify{Modify: modify}})
+		req.Op = &api.Request_Modify{Modify: modify}
 	case api.BatchPlan_SUSPEND_PROCESS_INSTANCE, api.BatchPlan_RESUME_PROCESS_INSTANCE:
 		resume := r.plan.Type == api.BatchPlan_RESUME_PROCESS_INSTANCE
 		if r.plan.FollowsDefinition && r.definitionSuspended(i.DefinitionKey) == resume {
 			return true // A later request has changed the definition back.
 		}
-		return r.change(i.Key, &api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: i.Key, Resume: resume}}})
+		req.Op = &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: i.Key, Resume: resume}}
 	case api.BatchPlan_RESOLVE_INCIDENT:
-		r.part.Unfinished = &record.IncidentCursor{Instance: i.Key, Through: i.Version}
-		r.resolveIncidents()
+		turn.Incidents = cmp.Or(turn.Incidents, &record.IncidentCursor{Instance: i.Key, Through: i.Version})
+		return r.resolveIncidents(i, turn)
 	case api.BatchPlan_DELETE_PROCESS_INSTANCE:
 		if i.State == api.State_ACTIVE {
 			panic(fmt.Sprintf("shard: batch operation %d would erase instance %d, which is active at version %d", r.part.Batch.Key, i.Key, i.Version))
 		}
 		r.eraser.erase(i, i.EndedAt+r.idLife())
 		r.part.Batch.Completed++
+		return true
 	}
+	r.count(i.Key, r.send(i, &req))
 	return true
 }
 
@@ -145,18 +154,12 @@ func (r *sliceRun) stillMatches(i *instance) bool {
 	return judgement.Matches
 }
 
-func (r *sliceRun) send(req *api.Request) Result {
+func (r *sliceRun) send(i *instance, req *api.Request) Result {
 	req.RequestId = r.requestID
-	return r.requests.apply(&record.Command{Request: req, Fingerprint: r.part.Batch.Fingerprint, Actor: r.part.Batch.Actor})
-}
-
-// change sends an instance its one request and counts the outcome. It returns false if the request was put off.
-func (r *sliceRun) change(instance uint64, req *api.Request) bool {
-	result := r.send(req)
-	if !result.PutOff {
-		r.count(instance, result)
+	if r.instances.disk.refuses(i.Key, req) {
+		return growsTooQuickly
 	}
-	return !result.PutOff
+	return r.requests.take(i, &record.Command{Request: req, Fingerprint: r.part.Batch.Fingerprint, Actor: r.part.Batch.Actor})
 }
 
 func (r *sliceRun) count(instance uint64, result Result) {
@@ -201,34 +204,28 @@ type openIncident struct {
 	lacksRetries bool
 }
 
-// resolveIncidents goes on with the part's unfinished instance. An instance can have thousands of
-// incidents, so this may take many slices. Each element is tried once, even if it fails again.
-func (r *sliceRun) resolveIncidents() {
-	cursor := r.part.Unfinished
-	meant, refusal := r.incidentsMeant(cursor)
+// resolveIncidents goes on with an instance's incidents, and reports whether it is done. An instance can have thousands,
+// so this may take many turns. Each element is tried once, even if it fails again.
+func (r *sliceRun) resolveIncidents(i *instance, turn *record.BatchTurn) bool {
+	meant, refusal := r.incidentsMeant(turn.Incidents)
 	if refusal != nil {
-		r.count(cursor.Instance, Result{Code: refusal.Code, Detail: refusal.Detail})
-		r.part.Unfinished = nil
-		return
+		r.count(i.Key, Result{Code: refusal.Code, Detail: refusal.Detail})
+		return true
 	}
 	for n, incident := range meant {
-		if n > 0 && r.spent() {
-			return
-		}
-		result := r.resolve(incident)
-		if result.PutOff {
-			return
+		path, _ := i.PathOfKey(incident.Key)
+		if n > 0 && (r.spent() || !r.families.admits(i, &record.Input{Batch: turn, Path: []byte(path)})) {
+			return false
 		}
 		// The resolution of one incident can end the elements that have others.
-		if result.Code != api.Code_OK && result.Code != api.Code_NOT_FOUND {
-			r.count(cursor.Instance, result)
-			r.part.Unfinished = nil
-			return
+		if result := r.resolve(i, incident); result.Code != api.Code_OK && result.Code != api.Code_NOT_FOUND {
+			r.count(i.Key, result)
+			return true
 		}
-		cursor.After = incident.element
+		turn.Incidents.After = incident.element
 	}
-	r.count(cursor.Instance, Result{})
-	r.part.Unfinished = nil
+	r.count(i.Key, Result{})
+	return true
 }
 
 // incidentsMeant returns the open incidents that meet the filter's conditions on incidents, or why those could not be tried.
@@ -262,12 +259,12 @@ func (r *sliceRun) openIncidents(cursor *record.IncidentCursor) (open []openInci
 }
 
 // resolve first gives a job that has no retries one more, as Camunda does.
-func (r *sliceRun) resolve(incident openIncident) Result {
+func (r *sliceRun) resolve(i *instance, incident openIncident) Result {
 	if incident.lacksRetries {
-		result := r.send(&api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{JobKey: incident.JobKey, Retries: 1}}})
-		if result.PutOff || result.Code != api.Code_OK {
+		result := r.send(i, &api.Request{Op: &api.Request_UpdateJob{UpdateJob: &api.UpdateJob{JobKey: incident.JobKey, Retries: 1}}})
+		if result.Code != api.Code_OK {
 			return result
 		}
 	}
-	return r.send(&api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: incident.Key}}})
+	return r.send(i, &api.Request{Op: &api.Request_ResolveIncident{ResolveIncident: &api.ResolveIncident{IncidentKey: incident.Key}}})
 }

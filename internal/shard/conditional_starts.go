@@ -31,8 +31,6 @@ type conditionalStarts struct {
 	models    *modelTable
 	instances *instanceTable
 	starts    *startTable
-	outbox    *outbox
-	barriers  *ackBarriers
 	sweeps    *sweepQueue
 }
 
@@ -58,7 +56,7 @@ func (cs *conditionalStarts) evaluate(cmd *record.Command, op *api.EvaluateCondi
 	case !isDone(e) && !cs.meta.DiskNearlyFull:
 		cs.advance(row, e)
 	}
-	return cs.answer(row, e)
+	return answerEvaluation(e)
 }
 
 // maxEvaluationBytes bounds the copies of its variables that one evaluation may store.
@@ -74,7 +72,7 @@ func (cs *conditionalStarts) advance(row rows.Key, e *record.ConditionalEvaluati
 		cs.evaluateNext(e)
 	}
 	for len(e.Definitions) == 0 && len(e.Holding) > 0 && cs.mayStartMore() {
-		cs.startNext(e)
+		cs.causedBy(cs.heldBy(holdOfStart(e.Key)), func() { cs.startNext(e) })
 	}
 	if isDone(e) {
 		e.Variables = nil
@@ -132,8 +130,8 @@ func (cs *conditionalStarts) forget(row rows.Key) {
 	cs.rows.Delete(row)
 }
 
-// answer returns the reply to an evaluation as it stands now.
-func (cs *conditionalStarts) answer(row rows.Key, e *record.ConditionalEvaluation) Result {
+// answerEvaluation returns the reply to an evaluation as it stands now.
+func answerEvaluation(e *record.ConditionalEvaluation) Result {
 	if !isDone(e) {
 		return putOff
 	}
@@ -141,26 +139,5 @@ func (cs *conditionalStarts) answer(row rows.Key, e *record.ConditionalEvaluatio
 		return refuse(api.Code_TOO_LARGE, "each instance that this would start gets a copy of the variables, and together those exceed %d MiB, so none was started: "+
 			"send fewer variables, or evaluate one process definition at a time", maxEvaluationBytes>>20)
 	}
-	cs.outbox.deliverLocal()
-	before := e.Unblocked
-	result := cs.passBarriers(e)
-	if e.Unblocked != before {
-		cs.rows.Put(row, cs.encode(e))
-	}
-	return result
-}
-
-// passBarriers goes through the new instances until one has a barrier, or the meter is exhausted.
-func (cs *conditionalStarts) passBarriers(e *record.ConditionalEvaluation) Result {
-	for _, started := range e.Started[e.Unblocked:] {
-		if cs.meter.Exhausted() {
-			return putOff
-		}
-		if cs.barriers.blocks(cs.instances.get(started.Key)) {
-			return Result{Barrier: started.Key, Provisional: true}
-		}
-		cs.instances.cache.release()
-		e.Unblocked++
-	}
-	return Result{Key: e.Key, Started: &api.StartedInstances{Instances: e.Started}}
+	return Result{Key: e.Key, Started: &api.StartedInstances{Instances: e.Started}, Hold: holdOfStart(e.Key)}
 }

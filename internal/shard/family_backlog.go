@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -29,7 +30,29 @@ func awaitsResumption(i *instance, in *record.Input) bool {
 	return in.Signal != nil || in.Envelope.GetChild() != nil || in.Envelope.GetThrow() != nil
 }
 
-func backlogOf(inst *process.Instance) rows.Key { return lane(inst.Family(), laneBacklog).Key(inst.Key) }
+// describeInput returns what the journal shows of such an input.
+func describeInput(in *record.Input) (requestID, what string, variables []byte) {
+	switch req := in.Request.GetRequest(); {
+	case req.GetSendMessage() != nil:
+		return req.RequestId, "message " + req.GetSendMessage().Name, req.GetSendMessage().Variables
+	case req.GetCompleteJob() != nil:
+		return req.RequestId, fmt.Sprint("completion of job ", req.GetCompleteJob().JobKey), req.GetCompleteJob().Variables
+	case req.GetFailJob() != nil:
+		return req.RequestId, fmt.Sprint("failure of job ", req.GetFailJob().JobKey), req.GetFailJob().Variables
+	case req != nil:
+		return req.RequestId, fmt.Sprint("error of job ", req.GetThrowError().JobKey), req.GetThrowError().Variables
+	case in.Signal != nil:
+		return in.Signal.Signal.RequestId, "signal " + in.Signal.Signal.Name, in.Signal.Variables
+	case in.Envelope.Child != nil:
+		return "", fmt.Sprint("result of child ", in.Envelope.Child.Child), in.Envelope.Child.Variables
+	default:
+		return "", "throw of " + in.Envelope.Throw.Code, in.Envelope.Throw.Variables
+	}
+}
+
+func backlogOf(inst *process.Instance) rows.Key {
+	return lane(inst.Family(), laneBacklog).Key(inst.Key)
+}
 
 // backlog returns what an instance's annex says about its backlog.
 func (ft *familyTable) backlog(instance uint64) *record.Backlog {

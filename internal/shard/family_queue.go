@@ -197,7 +197,9 @@ func (ft *familyTable) take(f *family, q queued, hurried bool) {
 	ft.holds.remove(c.holds)
 }
 
-func asideFor(f *family, instance, wait uint64) rows.Key { return lane(f.key, laneAside).Key(instance).Number(wait) }
+func asideFor(f *family, instance, wait uint64) rows.Key {
+	return lane(f.key, laneAside).Key(instance).Number(wait)
+}
 
 func (ft *familyTable) stepAside(f *family, q queued, blocker *unconfirmed) {
 	ft.drop(f, q)

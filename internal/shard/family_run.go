@@ -23,15 +23,13 @@ const (
 	maxStall = 3 * second
 )
 
-// runSoFar returns the work of the run that an instance's next step belongs to, and whether that has to end now.
-func (ft *familyTable) runSoFar(inst *process.Instance) (work int, mustStop bool) {
-	f := ft.loaded[inst.Family()]
+// runSoFar returns the work of the run that an instance's step belongs to.
+func (ft *familyTable) runSoFar(inst *process.Instance) int {
 	ft.workGiven = 0
-	if f == nil || f.Run == nil {
-		return 0, false
+	if f := ft.loaded[inst.Family()]; f != nil {
+		ft.workGiven = int(f.Work)
 	}
-	ft.workGiven = int(f.Work)
-	return ft.workGiven, f.mustStop()
+	return ft.workGiven
 }
 
 func (f *family) mustStop() bool {
@@ -46,6 +44,7 @@ func (ft *familyTable) noteStep(i *instance) {
 	if f := ft.loaded[i.Family()]; f != nil && f.Run != nil {
 		f.Work += int64(ft.runner.RunWork() - ft.workGiven)
 	}
+	ft.workGiven = 0
 }
 
 func (ft *familyTable) notePause(i *instance) {
@@ -100,6 +99,7 @@ func (ft *familyTable) endRunIfDone(f *family) {
 // addTask adds a task to the run of an instance's family. order ranks those that one member's work gives rise to.
 func (ft *familyTable) addTask(inst *process.Instance, order uint64, task *record.Input) {
 	f := ft.running(inst)
+	f.yields = f.yields || ft.postponing
 	turn := f.Turn + 1
 	if task.Envelope.GetDecide() != nil {
 		turn = 0

@@ -54,7 +54,9 @@ func unconfirmedKey(family uint64, path []byte, instance, wait uint64) rows.Key 
 func (u *unconfirmed) isOwed() bool { return u != nil && u.Owed != nil }
 
 // sparesOtherItems reports whether both the wait and an input that it blocks lie within an item.
-func (u *unconfirmed) sparesOtherItems(in *record.Input) bool { return u.key[pathAt] == inItem && len(in.Path) > 0 }
+func (u *unconfirmed) sparesOtherItems(in *record.Input) bool {
+	return u.key[pathAt] == inItem && len(in.Path) > 0
+}
 
 // ask makes a wait unconfirmed and unanswered. If it was unconfirmed already, it keeps its cause, which is returned.
 func (ft *familyTable) ask(inst *process.Instance, path []byte, wait uint64, c cause) cause {
@@ -174,7 +176,9 @@ func (ft *familyTable) blocks(key []byte, u *record.Unconfirmed, in *record.Inpu
 	}
 }
 
-func owedBy(o *record.Offer) *record.Owed { return &record.Owed{StoredAt: o.StoredAt, Message: o.Message} }
+func owedBy(o *record.Offer) *record.Owed {
+	return &record.Owed{StoredAt: o.StoredAt, Message: o.Message}
+}
 
 // storedBefore reports whether a message that was stored at some local time came before an input. Within one
 // millisecond on one shard, as always in a sandbox, the order of the log decides.

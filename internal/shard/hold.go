@@ -58,7 +58,9 @@ func holdOfEnvelope(m *record.Envelope) uint64 {
 	return holdNamed(m.Slot, xxhash.Sum64(outboxKey(make(rows.Key, 0, 128), m).Number(m.Serial)))
 }
 
-func holdNamed(slot uint32, hash uint64) uint64 { return madeUp | keys.New(slot, 0) | hash%keys.New(1, 0) }
+func holdNamed(slot uint32, hash uint64) uint64 {
+	return madeUp | keys.New(slot, 0) | hash%keys.New(1, 0)
+}
 
 func slotOfHold(name uint64) uint32 { return keys.Slot(name &^ madeUp) }
 

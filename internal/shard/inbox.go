@@ -22,7 +22,6 @@ type inbox struct {
 	signalWaits  *signalWaits
 	fanouts      *signalFanouts
 	fallback     *fallbackBroadcasts
-	barriers     *ackBarriers
 }
 
 // receive applies an envelope. cmd is the command that brought it, with the resource that its binding
@@ -31,9 +30,15 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 	if !ib.addresseeIsCaughtUp(m) {
 		return putOff
 	}
-	ib.barriers.causedBy(causeOf(m), func() { result = ib.passOn(m, cmd) })
-	if m.BroadcastRequest == nil { // That waits at the depth of its signal.
-		result.Depth = m.BarrierDepth
+	c := ib.arrivedWith(m)
+	ib.causedBy(c, func() { result = ib.passOn(m, cmd) })
+	switch {
+	case m.Settle != nil:
+		result.Hold = m.Settle.Hold
+	case len(c.holds) == 0 || m.Wait != nil: // A family's rest depends on a mailbox's answer, so that never waits.
+		result.Hold = 0
+	case result.Hold == 0:
+		result.Hold = c.holds[0]
 	}
 	return result
 }
@@ -46,11 +51,11 @@ func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result)
 		for _, earlier := range m.Before {
 			ib.mailboxes.suspectStale(earlier)
 		}
-		result = ib.mailboxes.onSubscriptionUpdate(m.Slot, m.Wait, m.Before)
+		result = ib.mailboxes.onSubscriptionUpdate(m)
 	case m.Offer != nil:
-		result.Barrier = ib.barrierAfter(m, m.Offer.Subscription.Instance, func() { ib.messageWaits.onOffer(m) })
+		result = ib.messageWaits.onOffer(m)
 	case m.StartedInstanceEnded != nil:
-		result = ib.mailboxes.onStartedInstanceEnded(m)
+		ib.mailboxes.onStartedInstanceEnded(m)
 	case m.InstanceQuery != nil:
 		result.Receipt = &record.Receipt{KeptUntil: ib.instances.keptUntil(m.InstanceQuery.Instance)}
 	case m.Interest != nil:
@@ -93,18 +98,6 @@ func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result)
 	return result
 }
 
-// barrierAfter lets an envelope move an instance, and returns the barrier that its reply has to wait for, or zero.
-func (ib *inbox) barrierAfter(m *record.Envelope, instance uint64, move func()) uint64 {
-	if !MayWaitAtBarrier(m) {
-		move()
-		return 0
-	}
-	i := ib.instances.get(instance)
-	mark := ib.barriers.mark(i)
-	move()
-	return ib.barriers.keySince(mark, i)
-}
-
 // addresseeIsCaughtUp delivers the signals that are owed to the instance which an envelope may move,
 // as far as the meter allows. It reports whether the envelope can be received now.
 func (ib *inbox) addresseeIsCaughtUp(m *record.Envelope) bool {
@@ -138,8 +131,8 @@ func (ib *inbox) addresseeIsCaughtUp(m *record.Envelope) bool {
 // onConfirmed tells the part that sent an envelope that the receiver has committed it.
 func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	switch {
-	case m.Offer.GetAwaited():
-		ib.mailboxes.onOfferConfirmed(m.Offer)
+	case m.Wait.GetAskingFamily() != 0:
+		ib.messageWaits.onAnswer(m.Wait, receipt)
 	case m.BroadcastRequest != nil:
 		ib.fallback.onRequestConfirmed(m.BroadcastRequest, receipt.GetSignal())
 		ib.directory.confirmThrow(m)

@@ -13,7 +13,7 @@ import (
 
 // jobQueues keeps one queue of open jobs for each job type, oldest first. It owns tableJob.
 //
-// A job has a row exactly while its wait is open and its instance is not suspended. Which worker holds a job is not stored: leases live
+// A job has a row exactly while its wait is open, its instance is not suspended and no result of it is queued. Which worker holds a job is not stored: leases live
 // in the leader's memory, and the leader follows the queues through Effects.Jobs.
 type jobQueues struct {
 	*state
@@ -67,11 +67,45 @@ func (jq *jobQueues) dequeue(inst *process.Instance, w *process.Wait) {
 	jq.effects.Jobs = append(jq.effects.Jobs, JobChange{Type: w.Name, Place: place})
 }
 
-// withhold takes the job of an instance that has been suspended out of its queue.
+// withhold takes an open job out of its queue, if it is there.
 func (jq *jobQueues) withhold(w *process.Wait) {
-	place := JobPlace{w.OpenedAt, w.JobKey}
-	jq.rows.Delete(jobKey(w.Name, place))
-	jq.effects.Jobs = append(jq.effects.Jobs, JobChange{Type: w.Name, Place: place, Withheld: true})
+	if place := (JobPlace{w.OpenedAt, w.JobKey}); jq.rows.Get(jobKey(w.Name, place)) != nil {
+		jq.rows.Delete(jobKey(w.Name, place))
+		jq.effects.Jobs = append(jq.effects.Jobs, JobChange{Type: w.Name, Place: place, Withheld: true})
+	}
+}
+
+// restore undoes withhold, unless there is still a reason for that.
+func (jq *jobQueues) restore(inst *process.Instance, w *process.Wait) {
+	if !inst.Suspended() && jq.rows.Get(queuedResultKey(inst, w.JobKey)) == nil && jq.rows.Get(jobKey(w.Name, JobPlace{w.OpenedAt, w.JobKey})) == nil {
+		jq.insert(inst, w)
+	}
+}
+
+func queuedResultKey(inst *process.Instance, job uint64) rows.Key {
+	return annex(inst.Key, annexJobResult).Number(job)
+}
+
+// reserve withholds a job because its result is queued, unless it has an earlier one.
+func (jq *jobQueues) reserve(inst *process.Instance, job uint64, requestID string) {
+	if w := inst.JobWait(job); w != nil && jq.rows.Get(queuedResultKey(inst, job)) == nil {
+		jq.rows.Insert(queuedResultKey(inst, job), []byte(requestID))
+		jq.withhold(w)
+	}
+}
+
+// hasOtherResult reports whether a job is reserved for another request.
+func (jq *jobQueues) hasOtherResult(inst *process.Instance, job uint64, requestID string) bool {
+	first := jq.rows.Get(queuedResultKey(inst, job))
+	return first != nil && string(first) != requestID
+}
+
+// release undoes reserve. The job is still open only if its result was refused.
+func (jq *jobQueues) release(inst *process.Instance, job uint64) {
+	jq.rows.Delete(queuedResultKey(inst, job))
+	if w := inst.JobWait(job); w != nil {
+		jq.restore(inst, w)
+	}
 }
 
 // update applies an UpdateJob request. A new timeout concerns only the lease, so it is passed to the

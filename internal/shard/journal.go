@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/model/bpmn"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -39,7 +38,7 @@ type instanceTable struct {
 	calls     *callTable
 	mailboxes *mailboxTable
 	fanouts   *signalFanouts
-	barriers  *ackBarriers
+	families  *familyTable
 	sweeps    *sweepQueue
 	disk      *diskGuard
 
@@ -68,6 +67,7 @@ const (
 )
 
 // The kinds of row in an instance's annex, with the rest of each key and, after the arrow, the value.
+// Rows of the kind 'h' are left from format 2, and go with their journals.
 const (
 	annexChunk        = 'c' // last version → first version, steps
 	annexDeferredPath = 'd' // holder, version → variables; see deferred_paths.go
@@ -79,10 +79,12 @@ const (
 	annexAlias        = 'x' // block of keys
 	annexReceipt      = 'y' // target, request id → fingerprint
 	annexResult       = 'z' // → what an awaited start is told once the journal has gone
-	annexTook         = 't' // wait → its answer to the last offer that it accepted, or when it first declined one, while it stays open
+	annexWait         = 't' // message wait → WaitRecord
+	annexMissed       = 'm' // name, correlation key → Stay; see missedKey
+	annexBacklog      = 'b' // → Backlog
+	annexJobResult    = 'j' // job → the request id of its queued result
 	annexThrow        = 'e' // thrower, wait → ThrowReceipt
 	annexOrphan       = 'o' // → the loss after which its parent had no call for it, while it runs
-	annexBarriers     = 'h' // → its barrierRow
 	annexSetAside     = 'q' // → the instance's row, once an operator has set it aside
 	annexTask         = 'u' // user task → the task as it ended
 )
@@ -104,10 +106,6 @@ type instance struct {
 	replayBuffer []byte
 	// coreBytes is the size of the snapshot's core.
 	coreBytes int
-	// unsettled says that the instance had work of its own left after its last recorded step; see ackBarriers.
-	unsettled bool
-	// threw says that the step which is running has thrown a signal.
-	threw bool
 	// reportedVersion is the last version that the change log has for it.
 	reportedVersion uint64
 	// weight is what the cache has counted for it.
@@ -187,7 +185,6 @@ func (it *instanceTable) load(key uint64) *instance {
 		panic(fmt.Sprintf("shard: instance %d is at version %d, with chunks up to %d and a snapshot at %d", key, i.Version, i.head.chunked, i.head.snapshot))
 	}
 	i.reportedVersion = i.Version
-	i.unsettled = i.HeadsFor(bpmn.AllGoals)
 	it.cache.add(i)
 	return i
 }
@@ -276,7 +273,7 @@ func (it *instanceTable) record(i *instance, step []byte) {
 			it.calls.childEnded(i)
 		}
 	}
-	it.barriers.noteStep(i)
+	it.families.noteStep(i)
 }
 
 // moveBookmark brings the bookmark up to date after a step. An instance that has ended gets none,
@@ -354,20 +351,6 @@ func (it *instanceTable) owner(member uint64) (uint64, *instance) {
 		return rows.Number(alias), it.get(rows.Number(alias))
 	}
 	return key, nil
-}
-
-// activeAndCaughtUp delivers the signals that an instance is owed, and returns it if it is then still
-// active. Otherwise it returns nil.
-func (it *instanceTable) activeAndCaughtUp(key uint64) *instance {
-	i := it.get(key)
-	if i == nil {
-		return nil
-	}
-	it.fanouts.deliverOwed(i)
-	if i.State != api.State_ACTIVE {
-		return nil
-	}
-	return i
 }
 
 // charge charges for an instance as if it had not been cached. A short one is replayed for each

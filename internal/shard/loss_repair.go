@@ -196,7 +196,7 @@ func (lr *lossRepair) announceWaits(key, after uint64) (stoppedAt uint64) {
 		case w.ID <= after:
 			continue
 		case w.Kind == process.MessageWait && lost.Contains(keys.SlotOf(lr.Salt, w.CorrelationKey)):
-			lr.messageWaits.announceAgain(i.Instance, w)
+			lr.messageWaits.announceAgain(lr.messageWaits.load(i.Instance, w))
 		case w.Kind == process.ChildWait:
 			lr.calls.askAfterLoss(i.Instance, w, lost)
 		case w.Kind == process.ParentWait:
@@ -212,15 +212,16 @@ func (lr *lossRepair) announceWaits(key, after uint64) (stoppedAt uint64) {
 }
 
 // announceAgain queues an open wait at a mailbox that may not have it.
-func (mw *messageWaits) announceAgain(inst *process.Instance, w *process.Wait) {
-	update := mw.opening(inst, w)
-	// This replaces the wait's last update in the outbox, and so must also say what the wait took. An answer
-	// queues no wait, so the opening goes before it.
-	if copyTook(update.Wait, mw.took(inst.Key, w.ID)) {
-		update.Before = append(update.Before, mw.updateForOpen(inst, w).Wait)
-		update.BarrierInstance = 0
+func (mw *messageWaits) announceAgain(w *messageWait) {
+	update := mw.opening(w)
+	if w.Took != 0 { // An answer queues no wait, so the opening goes before it.
+		update.Before = append(update.Before, openingOf(update.Wait))
 	}
-	mw.outbox.send(update)
+	if w.inst.Suspended() {
+		mw.outbox.send(update)
+	} else {
+		mw.ask(w, update, mw.unheld())
+	}
 }
 
 // offerAgain repeats the unanswered offers of some mailboxes from a cursor on, and returns how many mailboxes it has read.
@@ -258,27 +259,23 @@ func (mb *mailboxTable) offerAgainAfterLoss(b *mailbox, consumer *record.Consume
 	}
 	t := consumer.OfferedTo
 	consumer.OfferedTo = nil
-	mb.offer(b, consumer, match{
-		subscription: t, message: mb.message(consumer.OfferedMessage),
-		buffered: &record.BufferedMessage{
-			Message: consumer.OfferedMessage, Position: consumer.OfferedPosition,
-			TimeToLive: mb.bufferedAfter(b, consumer.OfferedPosition-1).GetTimeToLive(),
-		},
-	})
+	mb.offer(b, consumer, match{t, mb.bufferedAfter(b, consumer.OfferedPosition-1), mb.message(consumer.OfferedMessage)})
 }
 
-// isRepeat reports whether a wait that stays open has had an offer before, given what it took last, which may be nil.
+// isRepeat reports whether a wait has taken or declined an offer before.
 //
-// Such a wait is offered a mailbox's messages in order, so their positions tell, unless there has been a loss in between.
+// A wait that stays open is offered a mailbox's messages in order, so their positions tell, unless there has been a loss in between.
 // Then the mailbox may have given the same positions to other messages, or may have lost the answer, which is sent again.
-func (mw *messageWaits) isRepeat(i *instance, o *record.Offer, took *record.SubscriptionUpdate) bool {
+func (mw *messageWaits) isRepeat(w *messageWait, o *record.Offer) bool {
 	switch {
-	case took == nil || o.Message == 0 || o.AfterLoss == took.AfterLoss:
-		return o.Position <= took.GetTookThrough()
-	case o.AfterLoss < took.AfterLoss:
+	case o.Serial < w.DeclinedBefore:
 		return true
-	case o.Message == took.Took:
-		mw.announceAgain(i.Instance, i.Wait(o.Subscription.Wait))
+	case w.Took == 0 || o.AfterLoss == w.AfterLoss:
+		return o.Position <= w.TookThrough
+	case o.AfterLoss < w.AfterLoss:
+		return true
+	case o.Message == w.Took:
+		mw.announceAgain(w)
 		return true
 	default:
 		return false

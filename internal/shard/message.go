@@ -2,8 +2,11 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -29,7 +32,7 @@ import (
 //  2. An instance that opens a message wait sends a SubscriptionUpdate, and the consumer queues it.
 //  3. When a consumer has both a message and a subscription, advance sends an offer
 //     (message_offer.go).
-//  4. The instance takes the message if its wait is still open. Either way it answers with another
+//  4. The instance takes the message in its turn, if its wait is still open. Either way it answers with another
 //     SubscriptionUpdate, and the consumer goes on to its next offer.
 //  5. A consumer with nothing to offer lets a message start an instance, if the process has a start
 //     event for it and the instance that it last started has ended.
@@ -45,10 +48,11 @@ type mailboxTable struct {
 	starts      *startTable
 	startEvents *startEventTable
 	outbox      *outbox
-	barriers    *ackBarriers
 	sweeps      *sweepQueue
 
 	pool mailboxPool
+	// freeingKey is set while the end of an instance lets the next message start one.
+	freeingKey bool
 }
 
 // A mailbox is the decoded row of one name and correlation key. Changes to it are lost unless it is
@@ -108,7 +112,9 @@ func (mb *mailboxTable) loadFor(key uint64, msg *record.Message) *mailbox {
 // save writes a mailbox's row, or deletes it if the mailbox has nothing left to remember.
 func (mb *mailboxTable) save(b *mailbox) {
 	if b.Newest == nil && b.OlderCount == 0 {
-		b.Consumers = slices.DeleteFunc(b.Consumers, func(consumer *record.Consumer) bool { return consumer.First == nil && consumer.Started == 0 })
+		b.Consumers = slices.DeleteFunc(b.Consumers, func(consumer *record.Consumer) bool {
+			return consumer.First == nil && consumer.Started == 0 && consumer.Parked == 0
+		})
 	}
 	switch empty := b.Newest == nil && b.OlderCount == 0 && len(b.Consumers) == 0; {
 	case !empty && b.stored:
@@ -152,7 +158,6 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		boxID = ""
 	}
 	b := mb.load(cmd.Slot, op.Name, op.CorrelationKey, boxID)
-	b.AwaitsOffers = b.AwaitsOffers || cmd.AwaitsHorizon
 	if first := mb.bufferedWithID(b, id); first != nil {
 		if first.Fingerprint != cmd.Fingerprint {
 			return reused(id)
@@ -180,11 +185,6 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
 			"%d messages of this name and correlation key are already waiting to be taken by process %q; nothing was stored, try again later", maxDelayedAcks, consumer.ProcessId)
 	}
-	if len(b.AwaitedOffers) >= maxDelayedAcks {
-		mb.noteRefusal(b)
-		return refuse(api.Code_RESOURCE_EXHAUSTED,
-			"%d messages of this name and correlation key have been taken, and the waits that follow them are not open yet; nothing was stored, try again later", maxDelayedAcks)
-	}
 	if consumer := mb.overdueConsumer(b, op.TimeToLive); consumer != nil {
 		mb.noteRefusal(b)
 		return refuse(api.Code_RESOURCE_EXHAUSTED,
@@ -203,7 +203,7 @@ func (mb *mailboxTable) publish(cmd *record.Command, op *api.Publish) Result {
 	mb.rows.Insert(rows.In(tableMessage).Key(key), mb.encode(msg))
 	mb.sweeps.at(msg.ExpiresAt+mb.meta.Settings.DedupWindow, sweepMessage, rows.NumberValue(key))
 	mb.enqueue(b, &record.BufferedMessage{Message: key, Fingerprint: cmd.Fingerprint, MessageId: id}, msg, op.TimeToLive)
-	return mb.publicationResult(cmd, b, key)
+	return mb.publicationResult(b, key)
 }
 
 // keptAnswer returns the reply to the repeat of a message that has been deleted, and reports whether its id is still known.
@@ -256,14 +256,14 @@ func (mb *mailboxTable) publishAgain(cmd *record.Command, b *mailbox, known *rec
 			mb.renew(cmd, b, known, msg)
 		}
 	}
-	return mb.publicationResult(cmd, b, known.Message)
+	return mb.publicationResult(b, known.Message)
 }
 
 // awaitAnswer has the publication of a message repeated once a consumer's offer has been answered.
 func (mb *mailboxTable) awaitAnswer(b *mailbox, consumer *record.Consumer, key uint64) Result {
 	consumer.OfferAwaited = true
 	mb.save(b)
-	return Result{Key: key, Barrier: consumer.OfferedMessage, Provisional: true}
+	return Result{Key: key, Hold: consumer.OfferedMessage, Provisional: true}
 }
 
 // expiredUntaken returns a buffered message if its own time to live is over and no delivery of it is known, or else nil.
@@ -295,7 +295,6 @@ func (mb *mailboxTable) renew(cmd *record.Command, b *mailbox, known *record.Buf
 	msg.Position = b.Last + 1
 	timeToLive := cmd.Request.GetPublish().TimeToLive
 	msg.ExpiresAt = mb.meta.Now + timeToLive
-	msg.Expired = false
 	msg.Starts = cmd.Definitions
 	mb.rows.Put(rows.In(tableMessage).Key(known.Message), mb.encode(msg))
 	mb.enqueue(b, &record.BufferedMessage{Message: known.Message, Fingerprint: known.Fingerprint, MessageId: msg.MessageId, Renewal: true}, msg, timeToLive)
@@ -314,8 +313,8 @@ func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, ms
 		}
 	}
 	for _, consumer := range b.Consumers {
-		if consumer.BarrierFrom == 0 && consumer.First != nil {
-			consumer.BarrierFrom = buffered.Position
+		if consumer.HeldFrom == 0 && consumer.First != nil {
+			consumer.HeldFrom = buffered.Position
 		}
 	}
 	mb.advanceConsumers(b, buffered.Message)
@@ -323,13 +322,14 @@ func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, ms
 }
 
 // onSubscriptionUpdate applies what an instance says about one of its waits, which may be the answer
-// to an offer. before has the updates of earlier waits that were sent along with it.
-func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.SubscriptionUpdate, before []*record.SubscriptionUpdate) Result {
-	b := mb.load(slot, update.Name, update.CorrelationKey, "")
+// to an offer. The updates of earlier waits that were sent along with it go first.
+func (mb *mailboxTable) onSubscriptionUpdate(m *record.Envelope) Result {
+	update := onOwnClock(m.Wait, m.ClockOffset)
+	b := mb.load(m.Slot, update.Name, update.CorrelationKey, "")
 	consumer := b.consumer(update.ProcessId)
-	for _, earlier := range before {
+	for _, earlier := range m.Before {
 		its := b.consumer(earlier.ProcessId)
-		mb.applyUpdate(b, its, earlier)
+		mb.applyUpdate(b, its, onOwnClock(earlier, m.ClockOffset))
 		if its != consumer { // A migration has moved the instance to another process.
 			mb.advance(b, its)
 		}
@@ -337,36 +337,71 @@ func (mb *mailboxTable) onSubscriptionUpdate(slot uint32, update *record.Subscri
 	mb.applyUpdate(b, consumer, update)
 	mb.advance(b, consumer)
 	mb.save(b)
-
-	if update.Closed {
-		return Result{}
-	}
-	if b.awaitsFormerAnswer(update.Subscription) {
+	if !update.Closed && b.awaitsFormerAnswer(update.Subscription) {
 		return putOff
 	}
-	return askAgainIfOwing(consumer)
+	return Result{Receipt: mb.receiptFor(b, update)}
+}
+
+// onOwnClock converts the times of an update from another shard. That of a wait's opening also names the wait, so its leeway changes instead.
+func onOwnClock(update *record.SubscriptionUpdate, offset int64) *record.SubscriptionUpdate {
+	if offset == 0 {
+		return update
+	}
+	update = proto.CloneOf(update)
+	if update.LeftAt != 0 {
+		update.LeftAt += offset
+	}
+	for _, t := range []*record.Subscription{update.Subscription, update.Successor} {
+		if t != nil {
+			t.Leeway -= offset
+		}
+		if away := t.GetAway(); away != nil {
+			away.Since += offset
+			away.Until += offset
+		}
+	}
+	return update
 }
 
 // applyUpdate changes a consumer's offer, stays and queue. The consumer must be advanced afterwards.
 func (mb *mailboxTable) applyUpdate(b *mailbox, consumer *record.Consumer, update *record.SubscriptionUpdate) {
-	answersOffer := sameWait(consumer.OfferedTo, update.Subscription) && (update.Closed || update.Took == consumer.OfferedMessage)
+	answersOffer := sameWait(consumer.OfferedTo, update.Subscription) &&
+		(update.Closed || update.Took == consumer.OfferedMessage || update.DeclinedBefore > consumer.OfferSerial)
 	if answersOffer {
 		mb.endOffer(b, consumer, update)
 	}
 	mb.noteDeparture(b, consumer, update, answersOffer)
-	// An answer does not queue a wait that is not in the queue: the wait's closing has overtaken that
-	// answer.
-	if update.Closed {
-		mb.removeSubscription(b, consumer, update.Subscription)
-	} else if update.Took == 0 || mb.isSubscribed(b, consumer, update.Subscription) {
-		mb.addSubscription(b, consumer, update.Subscription)
-	}
+	mb.placeSubscription(b, consumer, update)
 	switch {
 	case update.Successor == nil:
 	case update.SuccessorProcessId != "" && update.SuccessorProcessId != consumer.ProcessId:
 		mb.handOver(b, consumer, b.consumer(update.SuccessorProcessId), update.Successor)
 	case update.SuccessorProcessId != "" || answersOffer:
-		mb.addSubscription(b, consumer, update.Successor)
+		mb.addSubscription(b, consumer, update.Successor, nil)
+	}
+}
+
+// placeSubscription queues, parks or removes the subscription of an update.
+func (mb *mailboxTable) placeSubscription(b *mailbox, consumer *record.Consumer, update *record.SubscriptionUpdate) {
+	t := update.Subscription
+	if update.Closed {
+		mb.removeSubscription(b, consumer, t)
+		mb.unpark(b, consumer, t)
+		return
+	}
+	switch known := cmp.Or(mb.findSubscription(b, consumer, t), mb.parked(b, consumer, t)); {
+	case known == nil && update.Took != 0: // The wait's closing has overtaken this answer.
+	case known != nil && known.Epoch >= t.Epoch:
+	case update.Parked:
+		mb.removeSubscription(b, consumer, t)
+		parked := cmp.Or(known, mb.received(b, t))
+		parked.Epoch = t.Epoch
+		mb.park(b, consumer, parked)
+	default:
+		mb.removeSubscription(b, consumer, t)
+		mb.unpark(b, consumer, t)
+		mb.addSubscription(b, consumer, t, known)
 	}
 }
 
@@ -381,12 +416,12 @@ func (mb *mailboxTable) endOffer(b *mailbox, consumer *record.Consumer, answer *
 		consumer.LastFollowing = uint32(len(answer.TookFollowing))
 		mb.noteTaken(b, consumer, answer.Subscription.Instance, answer.TookThrough)
 	}
-	// The answer of a wait that declined may repeat what it took of an earlier offer, which lies before this one.
-	b.shortenAwaitedOffer(consumer.OfferedTo, consumer.OfferedPosition, answer.TookThrough)
 	mb.effects.Released = append(mb.effects.Released, consumer.OfferedMessage)
 	consumer.OfferedTo = nil
 	consumer.OfferedMessage = 0
 	consumer.OfferedPosition = 0
+	consumer.OfferedThrough = 0
+	consumer.OfferSerial = 0
 	consumer.OfferedAfterLoss = 0
 	consumer.OfferAwaited = false
 }
@@ -397,7 +432,7 @@ func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 	if consumer.Cursor > b.Last {
 		panic(fmt.Sprintf("shard: the cursor of %q is at %d, but mailbox %q/%q ends at %d", consumer.ProcessId, consumer.Cursor, b.name, b.correlationKey, b.Last))
 	}
-	if consumer.BarrierFrom != 0 && consumer.First == nil {
+	if consumer.HeldFrom != 0 && consumer.First == nil {
 		mb.releasePublications(b, consumer)
 	}
 	if consumer.OfferedTo != nil {
@@ -411,10 +446,10 @@ func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 			return
 		}
 	}
-	if consumer.BarrierFrom != 0 && consumer.Cursor < b.Last && !consumer.Searching {
+	if consumer.HeldFrom != 0 && consumer.Cursor < b.Last && !consumer.Searching {
 		mb.releasePublications(b, consumer) // Its waits have overtaken the messages that are left.
 	}
-	consumer.BarrierFrom = 0 // The process has taken all that it may of the messages whose acknowledgements were delayed.
+	consumer.HeldFrom = 0 // The process has taken all that it may of the messages whose acknowledgements were delayed.
 	if consumer.Startable {
 		mb.startInstances(b, consumer)
 	}
@@ -425,14 +460,17 @@ func (mb *mailboxTable) advance(b *mailbox, consumer *record.Consumer) {
 func (mb *mailboxTable) startInstances(b *mailbox, consumer *record.Consumer) {
 	for first := true; consumer.Started == 0; first = false {
 		buffered, msg := mb.nextForStart(b, consumer)
-		if buffered == nil {
+		if buffered == nil || b.correlationKey != "" && mb.isReservedFor(b, consumer, msg) {
 			return
 		}
 		if !first && !mb.mayStartMore() {
 			mb.putOffStarts(b, buffered.Message)
 			return
 		}
-		i := mb.starts.startByMessage(mb.startedBy(msg, consumer.ProcessId), buffered.Message, msg)
+		var i *instance
+		mb.causedBy(mb.causeOfStart(consumer, buffered), func() {
+			i = mb.starts.startByMessage(mb.startedBy(msg, consumer.ProcessId), buffered.Message, msg)
+		})
 		mb.markTaken(consumer, buffered.Position, buffered.Message, i.Key)
 		if b.correlationKey != "" || msg.Referred { // Otherwise no wait can come to this mailbox.
 			mb.noteStarted(b, consumer, i.Key, buffered.Position)
@@ -442,6 +480,18 @@ func (mb *mailboxTable) startInstances(b *mailbox, consumer *record.Consumer) {
 			consumer.Started = i.Key
 		}
 	}
+}
+
+// causeOfStart returns the cause of the instance that a message starts. Its publication waits for that, or else
+// whatever has ended the instance before it.
+func (mb *mailboxTable) causeOfStart(consumer *record.Consumer, buffered *record.BufferedMessage) cause {
+	c := mb.heldBy(buffered.Message)
+	if mb.freeingKey {
+		c = mb.cause
+	}
+	c.from = max(storedAt(buffered), consumer.StartedEndedAt)
+	c.late = c.late || c.from < mb.meta.Now
+	return c
 }
 
 // startedBy returns the version of a process that a message can start, or nil.
@@ -481,43 +531,27 @@ func (mb *mailboxTable) recordDelivery(consumer *record.Consumer, key, instance 
 // running the instance.
 func (mb *mailboxTable) reportStartedInstanceEnded(i *instance) {
 	if i.StartCorrelationKey != "" {
-		mb.barriers.sendExit(i, &record.Envelope{Slot: keys.Slot(i.Key), StartedInstanceEnded: &record.StartedInstanceEnded{
-			Name: i.StartMessage, CorrelationKey: i.StartCorrelationKey, ProcessId: i.ModelAt(1).ID, Instance: i.Key, Since: mb.meta.Now,
+		mb.outbox.follow(&record.Envelope{Slot: keys.Slot(i.Key), StartedInstanceEnded: &record.StartedInstanceEnded{
+			Name: i.StartMessage, CorrelationKey: i.StartCorrelationKey, ProcessId: i.ModelAt(1).ID, Instance: i.Key, Since: mb.cause.from,
 		}})
 	}
 }
 
 // onStartedInstanceEnded lets the next buffered message start an instance.
-func (mb *mailboxTable) onStartedInstanceEnded(m *record.Envelope) Result {
+func (mb *mailboxTable) onStartedInstanceEnded(m *record.Envelope) {
 	v := m.StartedInstanceEnded
 	b := mb.load(m.Slot, v.Name, v.CorrelationKey, "")
 	consumer := b.consumer(v.ProcessId)
-	if consumer.Started == v.Instance {
-		consumer.Started = 0
-		consumer.StartedEndedAt = v.Since
-		consumer.StartedEndedAfter = mb.lastBeforeClaim(b)
-		mb.advance(b, consumer)
-		mb.save(b)
-		mb.noteSuccessor(m, consumer.Started)
+	if consumer.Started != v.Instance {
+		return
 	}
-	switch {
-	case m.BarrierInstance == 0:
-		return Result{}
-	case v.Successor != 0:
-		return Result{Barrier: mb.barriers.await(v.Successor, chainOfEnvelope(m))}
-	case consumer.Started == 0: // A start may yet follow the answer to an offer.
-		return askAgainIfOwing(consumer)
-	default:
-		return Result{Barrier: mb.barriers.await(consumer.Started, chainOfEnvelope(m))}
-	}
-}
-
-// noteSuccessor writes an instance, if any, into the envelope that has started it. The envelope is this shard's own.
-func (mb *mailboxTable) noteSuccessor(m *record.Envelope, successor uint64) {
-	m.StartedInstanceEnded.Successor = successor
-	if successor != 0 && mb.rows.Get(OutboxKey(m)) != nil {
-		mb.rows.Put(OutboxKey(m), mb.encode(m))
-	}
+	consumer.Started = 0
+	consumer.StartedEndedAt = v.Since
+	consumer.StartedEndedAfter = mb.lastBeforeClaim(b)
+	mb.freeingKey = true
+	mb.advance(b, consumer)
+	mb.freeingKey = false
+	mb.save(b)
 }
 
 func messageSubscriptionKey(b *mailbox, consumer *record.Consumer, t *record.Subscription) rows.Key {
@@ -526,7 +560,7 @@ func messageSubscriptionKey(b *mailbox, consumer *record.Consumer, t *record.Sub
 
 // appendPlace appends the fields by which subscriptions are ordered in their queue.
 func appendPlace(key rows.Key, t *record.Subscription) rows.Key {
-	return key.Time(t.OpenedAt).Key(t.Instance).Number(t.Wait)
+	return key.Time(t.OpenedAt - t.Lateness).Key(t.Instance).Number(t.Wait)
 }
 
 func (mb *mailboxTable) isSubscribed(b *mailbox, consumer *record.Consumer, t *record.Subscription) bool {
@@ -544,18 +578,23 @@ func (mb *mailboxTable) findSubscription(b *mailbox, consumer *record.Consumer, 
 	return rows.Load[record.Subscription](mb.rows, messageSubscriptionKey(b, consumer, t))
 }
 
-// addSubscription queues a subscription by the time that it opened. The first in the queue then has a
-// claim to every message that a later one has a claim to, apart from extensions.
-func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, received *record.Subscription) {
-	if mb.isSubscribed(b, consumer, received) || b.awaitsFormerAnswer(received) {
+// received returns what the mailbox keeps of a subscription that it has just heard of.
+func (mb *mailboxTable) received(b *mailbox, t *record.Subscription) *record.Subscription {
+	return &record.Subscription{
+		Instance: t.Instance, Wait: t.Wait, OpenedAt: t.OpenedAt, Lateness: t.Lateness, Away: t.Away, Epoch: t.Epoch, TopInstance: t.TopInstance,
+		Returns: t.Returns, StaysOpen: t.StaysOpen, QueuedAfter: mb.lastBeforeClaim(b),
+		Leeway: max(t.Leeway, t.OpenedAt-mb.meta.Now), // However the two shards' clocks differ, the wait is open by now.
+	}
+}
+
+// addSubscription queues a subscription by the time from which it counts as open. The first in the queue then has a
+// claim to every message that a later one has a claim to, apart from extensions. known is what the mailbox had of it in an earlier epoch, or nil.
+func (mb *mailboxTable) addSubscription(b *mailbox, consumer *record.Consumer, received, known *record.Subscription) {
+	if mb.isSubscribed(b, consumer, received) || mb.parked(b, consumer, received) != nil || b.awaitsFormerAnswer(received) {
 		return
 	}
-	t := &record.Subscription{
-		Instance: received.Instance, Wait: received.Wait, OpenedAt: received.OpenedAt, TopInstance: received.TopInstance,
-		Returns: received.Returns, StaysOpen: received.StaysOpen, QueuedAfter: mb.lastBeforeClaim(b),
-	}
-	// However the two shards' clocks differ, the wait is open by now.
-	t.Leeway = max(received.Leeway, t.OpenedAt-mb.meta.Now)
+	t := cmp.Or(known, mb.received(b, received))
+	t.Epoch = received.Epoch
 	mb.carryOver(b, consumer, t, received.FormerProcessIds)
 	if consumer.First == nil {
 		consumer.First = t
@@ -587,21 +626,4 @@ func (mb *mailboxTable) removeSubscription(b *mailbox, consumer *record.Consumer
 	}
 	mb.rows.Delete(key)
 	consumer.Queued--
-}
-
-// status describes a message for a client.
-func (mb *mailboxTable) status(key uint64, msg *record.Message, now int64) *api.MessageStatus {
-	status := &api.MessageStatus{
-		Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, MessageId: msg.MessageId,
-		PublishedAt: msg.PublishedAt, ExpiresAt: msg.ExpiresAt, Deliveries: msg.Deliveries,
-	}
-	switch {
-	case len(msg.Deliveries) > 0:
-		status.State = api.MessageStatus_DELIVERED
-	case msg.Expired:
-		status.State = api.MessageStatus_EXPIRED
-	default:
-		status.Overdue = mb.hasLapsed(key, msg, now)
-	}
-	return status
 }

@@ -105,7 +105,7 @@ func (mb *mailboxTable) bufferedAfter(b *mailbox, position uint64) (first *recor
 type claim struct {
 	// since is when the claim began. It does not cover a message that had expired by then.
 	since int64
-	// consumer is that of a wait, and nil for a start. Its messages from Consumer.barrier_from on
+	// consumer is that of a wait, and nil for a start. Its messages from Consumer.held_from on
 	// are not acknowledged yet, and so do not expire.
 	consumer *record.Consumer
 	// stays extend the messages. They are those of the wait's instance, or the consumer's if ofProcess is set.
@@ -115,6 +115,8 @@ type claim struct {
 	instance uint64
 	// after is the last position that came before the claim in the log, or zero if only times count.
 	after uint64
+	// away, if set, is a gap in the claim. It does not cover a message that came and expired within that.
+	away *record.Stay
 }
 
 // lastBeforeClaim returns claim.after for a claim that begins now.
@@ -146,13 +148,10 @@ func (c claim) covers(buffered *record.BufferedMessage) bool {
 	if buffered.TimeToLive == 0 && c.after != 0 && buffered.Position <= c.after {
 		since++ // A running clock would have moved on.
 	}
-	if buffered.ExpiresAt >= since {
-		return true
+	if c.away != nil && storedAt(buffered) > c.away.Since {
+		since = max(since, c.away.Until)
 	}
-	if from := c.consumer.GetBarrierFrom(); from != 0 && buffered.Position >= from {
-		return true
-	}
-	return c.expiry(buffered) >= since
+	return buffered.ExpiresAt >= since || isHeld(c.consumer, buffered.Position) || c.expiry(buffered) >= since
 }
 
 // earliestExpiry returns a time before which no acknowledged message that the claim covers was to expire.
@@ -164,7 +163,7 @@ func claimedSince(t *record.Subscription) int64 { return t.OpenedAt - t.Leeway }
 
 // claimOf returns the claim of one subscription.
 func (mb *mailboxTable) claimOf(b *mailbox, consumer *record.Consumer, t *record.Subscription) claim {
-	return claim{since: claimedSince(t), consumer: consumer, stays: mb.instanceStays(b, consumer, t), instance: t.Instance, after: t.QueuedAfter}
+	return claim{since: claimedSince(t), consumer: consumer, stays: mb.instanceStays(b, consumer, t), instance: t.Instance, after: t.QueuedAfter, away: t.Away}
 }
 
 // claimOfProcess returns a claim that covers all that any of a consumer's subscriptions may take.
@@ -180,7 +179,7 @@ func (c claim) expiryUpTo(buffered *record.BufferedMessage) int64 {
 // skipExpired does a binary search from a position to at most last, which is in the segment that follows it. It jumps over
 // messages that had all expired before the claim began, and returns the new position and a time by which those had expired.
 func (mb *mailboxTable) skipExpired(b *mailbox, position, last uint64, c claim) (_ uint64, expiredAt int64) {
-	if from := c.consumer.GetBarrierFrom(); from != 0 {
+	if from := c.consumer.GetHeldFrom(); from != 0 {
 		last = min(last, from-1)
 	}
 	jumpPast := func(after uint64) bool {
@@ -318,6 +317,10 @@ func (mb *mailboxTable) forgetMessage(key uint64) bool {
 	b := mb.loadFor(key, msg)
 	if keptUntil := mb.expiryOf(b, msg) + mb.meta.Settings.DedupWindow; keptUntil > mb.meta.Passed {
 		mb.sweeps.at(keptUntil, sweepMessage, rows.NumberValue(key)) // It was renewed or extended after this sweep was scheduled.
+		return true
+	}
+	if mb.isReserved(b, msg) {
+		mb.sweeps.at(mb.meta.Now+max(mb.meta.Settings.DedupWindow, second), sweepMessage, rows.NumberValue(key))
 		return true
 	}
 	return mb.deleteUnlessOffered(b, key, msg)

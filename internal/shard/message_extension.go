@@ -63,7 +63,7 @@ func (mb *mailboxTable) noteDeparture(b *mailbox, consumer *record.Consumer, upd
 	if answersOffer && update.Took != 0 {
 		notePace(consumer, update.LeftAt, 1+len(update.TookFollowing))
 	}
-	mb.addStays(b, consumer, t, []*record.Stay{{Since: claimedSince(t), Until: update.LeftAt}})
+	mb.addStays(b, consumer, t, []*record.Stay{{Since: cmp.Or(t.Away.GetUntil(), claimedSince(t)), Until: update.LeftAt}})
 }
 
 func dropStays(consumer *record.Consumer) {

@@ -51,11 +51,11 @@ func (mb *mailboxTable) carryOver(b *mailbox, consumer *record.Consumer, t *reco
 // handOver queues the wait that a migration has opened in place of one under another process. The
 // acknowledgements that waited for the old wait now wait for the new.
 func (mb *mailboxTable) handOver(b *mailbox, from, to *record.Consumer, successor *record.Subscription) {
-	mb.addSubscription(b, to, successor)
+	mb.addSubscription(b, to, successor, nil)
 	// The wait is offered nothing that its new consumer has passed for good, so nothing would release those messages.
 	passed, _ := rewound(to, min(claimedSince(successor), mb.meta.Now))
-	if untaken := max(from.BarrierFrom, from.Cursor+1, passed+1); from.BarrierFrom != 0 {
-		to.BarrierFrom = min(untaken, cmp.Or(to.BarrierFrom, untaken))
+	if untaken := max(from.HeldFrom, from.Cursor+1, passed+1); from.HeldFrom != 0 {
+		to.HeldFrom = min(untaken, cmp.Or(to.HeldFrom, untaken))
 	}
 	mb.advance(b, to)
 }

@@ -43,8 +43,8 @@ func notePace(consumer *record.Consumer, leftAt int64, taken int) {
 // acknowledgedInLine counts the messages that a consumer has yet to be offered, apart from those whose senders are still waiting for it.
 func (b *mailbox) acknowledgedInLine(consumer *record.Consumer) int64 {
 	last := b.Last
-	if consumer.BarrierFrom != 0 {
-		last = consumer.BarrierFrom - 1
+	if consumer.HeldFrom != 0 {
+		last = consumer.HeldFrom - 1
 	}
 	return int64(last) - int64(max(consumer.Cursor, consumer.OfferedPosition))
 }

@@ -39,7 +39,7 @@ func (mb *mailboxTable) reviewSubscription(encodedNews []byte) {
 	var update record.SubscriptionUpdate
 	rows.Decode(encodedNews, &update)
 	b := mb.load(keys.SlotOf(mb.Salt, update.CorrelationKey), update.Name, update.CorrelationKey, "")
-	if mb.isSubscribed(b, b.consumer(update.ProcessId), update.Subscription) {
+	if consumer := b.consumer(update.ProcessId); mb.isSubscribed(b, consumer, update.Subscription) || mb.parked(b, consumer, update.Subscription) != nil {
 		mb.outbox.send(&record.Envelope{Slot: keys.Slot(update.Subscription.Instance), Offer: &record.Offer{
 			Name: update.Name, CorrelationKey: update.CorrelationKey, ProcessId: update.ProcessId, Subscription: update.Subscription,
 		}})

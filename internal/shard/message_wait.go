@@ -14,7 +14,7 @@ import (
 )
 
 // messageWaits is the instance's side of message correlation; see mailboxTable for the protocol. It
-// owns the annex rows of kind annexTook.
+// owns the annex rows of the kinds annexWait and annexMissed.
 //
 // An instance sends the mailbox a SubscriptionUpdate whenever one of its message waits opens, takes a
 // message or closes. The same update serves as the answer to an offer. All updates of one wait share
@@ -22,10 +22,8 @@ import (
 type messageWaits struct {
 	*state
 	instances *instanceTable
-	calls     *callTable
-	fanouts   *signalFanouts
+	families  *familyTable
 	outbox    *outbox
-	barriers  *ackBarriers
 
 	// answering is the offer that an instance is taking now, or nil.
 	answering *offerTaking
@@ -34,44 +32,142 @@ type messageWaits struct {
 // maxEarlierUpdates bounds what the opening of one wait reads and carries.
 const maxEarlierUpdates = 64
 
-// updateFor returns an envelope that names a wait to its mailbox.
-func (mw *messageWaits) updateFor(inst *process.Instance, w *process.Wait) *record.Envelope {
-	return &record.Envelope{
-		Slot: keys.SlotOf(mw.Salt, w.CorrelationKey),
-		Wait: &record.SubscriptionUpdate{
-			Name:           w.Name,
-			CorrelationKey: w.CorrelationKey,
-			ProcessId:      w.ProcessID(),
-			Subscription:   &record.Subscription{Instance: inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, TopInstance: inst.Caller.TopCall().Instance},
-		},
+// A messageWait is a wait and its record. Changes to that are lost unless it is saved.
+type messageWait struct {
+	*process.Wait
+	record.WaitRecord
+	inst   *process.Instance
+	stored bool
+	// cause is set where the wait has just opened, or is taking an offer.
+	cause cause
+}
+
+func waitKey(instance, wait uint64) rows.Key { return annex(instance, annexWait).Number(wait) }
+
+func (mw *messageWaits) load(inst *process.Instance, wait *process.Wait) *messageWait {
+	row := mw.rows.Get(waitKey(inst.Key, wait.ID))
+	w := &messageWait{Wait: wait, inst: inst, stored: row != nil}
+	rows.Decode(row, w)
+	return w
+}
+
+func (mw *messageWaits) save(w *messageWait) {
+	if w.stored || w.SizeVT() > 0 {
+		mw.rows.Put(waitKey(w.inst.Key, w.ID), mw.encode(w))
+		w.stored = true
 	}
 }
 
-// updateForOpen is like updateFor, and adds what the mailbox must know of an open wait.
-func (mw *messageWaits) updateForOpen(inst *process.Instance, w *process.Wait) *record.Envelope {
-	update := mw.updateFor(inst, w)
-	subscription := update.Wait.Subscription
-	subscription.Leeway = mw.meta.Now - mw.meta.Passed
-	subscription.Returns = w.Returns()
-	subscription.StaysOpen = w.StaysOpen()
-	subscription.FormerProcessIds = inst.FormerProcesses()
+func (mw *messageWaits) deleteRecord(w *messageWait) {
+	if w.stored {
+		mw.rows.Delete(waitKey(w.inst.Key, w.ID))
+	}
+}
+
+// update returns an envelope that tells the mailbox all that it must know of a wait.
+func (mw *messageWaits) update(w *messageWait) *record.Envelope {
+	return &record.Envelope{Slot: keys.SlotOf(mw.Salt, w.CorrelationKey), Wait: &record.SubscriptionUpdate{
+		Name: w.Name, CorrelationKey: w.CorrelationKey, ProcessId: w.ProcessID(),
+		Took: w.Took, TookFollowing: w.TookFollowing, TookThrough: w.TookThrough, DeclinedBefore: w.DeclinedBefore, Parked: w.Parked,
+		Subscription: &record.Subscription{
+			Instance: w.inst.Key, Wait: w.ID, OpenedAt: w.OpenedAt, TopInstance: w.inst.Caller.TopCall().Instance,
+			Leeway: mw.meta.Now - mw.meta.Passed, Lateness: w.Lateness, Away: w.Away, Epoch: w.Epoch,
+			Returns: w.Returns(), StaysOpen: w.StaysOpen(), FormerProcessIds: w.inst.FormerProcesses(),
+		},
+	}}
+}
+
+// opening is like update, for a wait that the mailbox may not have heard of.
+func (mw *messageWaits) opening(w *messageWait) *record.Envelope {
+	update := mw.update(w)
+	if hasOtherMessageWait(w.inst, w.Wait) || w.inst.HasLeftMessageWait() {
+		update.Before = mw.earlierUpdates(w.inst, update)
+	}
 	return update
+}
+
+// openingOf returns an update without what its wait took, which a mailbox needs before it queues the wait.
+func openingOf(u *record.SubscriptionUpdate) *record.SubscriptionUpdate {
+	return &record.SubscriptionUpdate{Name: u.Name, CorrelationKey: u.CorrelationKey, ProcessId: u.ProcessId, Subscription: u.Subscription, Parked: u.Parked}
+}
+
+// ask sends an update, and leaves its wait unconfirmed until a receipt says that nothing is owed to it.
+func (mw *messageWaits) ask(w *messageWait, update *record.Envelope, c cause) {
+	update.Wait.AskingFamily = w.inst.Family()
+	mw.outbox.sendFor(cause{holds: mw.families.ask(w.inst, w.Path, w.ID, c).holds}, update)
+}
+
+// confirm ends what ask began. It returns nil if the wait was confirmed already.
+func (mw *messageWaits) confirm(w *messageWait) *record.Unconfirmed {
+	return mw.families.answer(w.inst.Family(), w.Path, w.inst.Key, w.ID, nil)
+}
+
+// onAnswer applies the receipt of an update that asks.
+func (mw *messageWaits) onAnswer(update *record.SubscriptionUpdate, receipt *record.Receipt) {
+	t := update.Subscription
+	path := rows.Load[record.WaitRecord](mw.rows, waitKey(t.Instance, t.Wait)).GetPath()
+	mw.families.answer(update.AskingFamily, path, t.Instance, t.Wait, receipt)
+}
+
+// missedKey is where a family keeps the claim of a wait that an impatient input has closed before it was confirmed.
+// The messages that were owed to that wait stay owed to the family's next one.
+func missedKey(inst *process.Instance, w *process.Wait) rows.Key {
+	return annex(inst.Family(), annexMissed).Text(w.Name).Text(w.CorrelationKey)
+}
+
+// newWait returns the record of a wait that the running step has opened.
+func (mw *messageWaits) newWait(inst *process.Instance, wait *process.Wait) *messageWait {
+	w := &messageWait{Wait: wait, inst: inst, cause: mw.cause}
+	w.Path = []byte(inst.PathOf(wait))
+	w.Lateness = wait.OpenedAt - mw.cause.from
+	w.Parked = inst.Suspended()
+	if !inst.HasLeftMessageWait() && inst.Caller.Family == 0 {
+		return w
+	}
+	if missed := rows.Load[record.Stay](mw.rows, missedKey(inst, wait)); missed != nil {
+		w.Lateness = max(w.Lateness, wait.OpenedAt-missed.Since)
+		w.Away = &record.Stay{Since: missed.Until, Until: mw.cause.from - (mw.meta.Now - mw.meta.Passed)}
+	}
+	return w
 }
 
 // open tells the mailbox of a wait that has just opened.
-func (mw *messageWaits) open(inst *process.Instance, w *process.Wait) {
-	if !mw.answering.defersOpening(inst, w) {
-		mw.outbox.send(mw.opening(inst, w))
+func (mw *messageWaits) open(inst *process.Instance, wait *process.Wait) {
+	w := mw.newWait(inst, wait)
+	if w.Away != nil {
+		mw.rows.Delete(missedKey(inst, wait))
+	}
+	mw.save(w)
+	switch {
+	case w.Parked:
+		mw.outbox.send(mw.opening(w))
+	case !mw.answering.defersOpening(w):
+		mw.ask(w, mw.opening(w), mw.cause)
 	}
 }
 
-func (mw *messageWaits) opening(inst *process.Instance, w *process.Wait) *record.Envelope {
-	update := mw.updateForOpen(inst, w)
-	update.BarrierInstance = inst.Key
-	if hasOtherMessageWait(inst, w) || inst.HasLeftMessageWait() {
-		update.Before = mw.earlierUpdates(inst, update)
+// suspend parks an unconfirmed wait of an instance that has been suspended. Any other is parked when it gets an offer.
+func (mw *messageWaits) suspend(inst *process.Instance, wait *process.Wait) {
+	if w := mw.load(inst, wait); mw.confirm(w) != nil {
+		mw.park(w)
 	}
-	return update
+}
+
+func (mw *messageWaits) park(w *messageWait) {
+	w.Parked = true
+	w.Epoch++
+	mw.save(w)
+	mw.outbox.send(mw.update(w))
+}
+
+// resume announces a wait again if it is parked.
+func (mw *messageWaits) resume(inst *process.Instance, wait *process.Wait) {
+	if w := mw.load(inst, wait); w.Parked {
+		w.Parked = false
+		w.Epoch++
+		mw.save(w)
+		mw.ask(w, mw.opening(w), mw.cause)
+	}
 }
 
 // hasOtherMessageWait reports whether an instance has a message wait that opened before w. For a wide
@@ -127,20 +223,25 @@ func opens(update *record.SubscriptionUpdate) bool {
 }
 
 // close tells the mailbox of a wait that has just closed.
-func (mw *messageWaits) close(inst *process.Instance, w *process.Wait) {
-	if mw.answering.absorbsClosing(inst, w) {
+func (mw *messageWaits) close(inst *process.Instance, wait *process.Wait) {
+	if mw.answering.absorbsClosing(inst, wait) {
 		return
 	}
-	update := mw.updateFor(inst, w)
-	update.Wait.Closed = true
-	took := mw.took(inst.Key, w.ID)
-	// A wait that has declined an offer left then. A later time would revive the messages that have expired since.
-	update.Wait.LeftAt = cmp.Or(took.GetLeftAt(), mw.leftAt(inst))
-	if copyTook(update.Wait, took) {
-		mw.rows.Delete(tookKey(inst.Key, w.ID))
+	w := mw.load(inst, wait)
+	closing := mw.update(w)
+	if wasUnconfirmed := mw.forget(w, closing.Wait); wasUnconfirmed && mw.cause.hurried && closing.Wait.LeftAt != 0 {
+		mw.rows.Put(missedKey(inst, wait), mw.encode(&record.Stay{Since: claimedSince(closing.Wait.Subscription), Until: mw.meta.Now}))
 	}
-	mw.nameSuccessor(update, inst, w)
-	mw.outbox.send(update)
+	mw.nameSuccessor(closing, inst, wait)
+	mw.outbox.send(closing)
+}
+
+// forget deletes the rows of a wait that has closed, and makes an update say so. It reports whether the wait was unconfirmed.
+func (mw *messageWaits) forget(w *messageWait, update *record.SubscriptionUpdate) bool {
+	update.Closed = true
+	update.LeftAt = mw.leftAt(w.inst)
+	mw.deleteRecord(w)
+	return mw.confirm(w) != nil
 }
 
 // reportStay tells the mailbox of a wait that opened and closed in one step. The instance has come back, so
@@ -149,7 +250,9 @@ func (mw *messageWaits) reportStay(inst *process.Instance, w *process.Wait) {
 	if mw.leftAt(inst) == 0 {
 		return
 	}
-	update := mw.updateFor(inst, w)
+	served := &messageWait{Wait: w, inst: inst}
+	served.Lateness = w.OpenedAt - mw.cause.from
+	update := mw.update(served)
 	update.Wait.Closed = true
 	update.Wait.LeftAt = mw.meta.Now
 	mw.outbox.send(update)
@@ -168,45 +271,28 @@ func (mw *messageWaits) leftAt(inst *process.Instance) int64 {
 // sees the instance absent, and goes on holding the messages that were on their way to the first.
 func (mw *messageWaits) nameSuccessor(closing *record.Envelope, inst *process.Instance, closed *process.Wait) {
 	w := mw.runner.Successor(closed)
-	if w == nil || mw.answering.concerns(inst, w) { // The answer to an offer names its own successor.
+	if w == nil || inst.Suspended() || mw.answering.concerns(inst, w) { // The answer to an offer names its own successor.
 		return
 	}
-	opening := mw.opening(inst, w)
+	opening := mw.opening(mw.newWait(inst, w))
 	closing.Before = opening.Before
 	closing.Wait.SuccessorProcessId = w.ProcessID()
 	closing.Wait.Successor = opening.Wait.Subscription
 }
 
-func tookKey(instance, wait uint64) rows.Key { return annex(instance, annexTook).Number(wait) }
-
-// took returns what a wait that stayed open took from the last offer that it accepted, or nil. For a wait that is closed to
-// publications and has declined an offer, LeftAt says when it first did.
-func (mw *messageWaits) took(instance, wait uint64) *record.SubscriptionUpdate {
-	return rows.Load[record.SubscriptionUpdate](mw.rows, tookKey(instance, wait))
-}
-
-// copyTook copies the fields that say what a wait took, and reports whether there were any.
-func copyTook(to, from *record.SubscriptionUpdate) bool {
-	if from == nil {
-		return false
-	}
-	to.Took = from.Took
-	to.TookFollowing = from.TookFollowing
-	to.TookThrough = from.TookThrough
-	return true
-}
-
 // answerForClosedWait answers an offer to a wait that is gone. The update about its closing says what
 // it took, which nothing else here remembers. So while that update is unconfirmed, it is the answer.
 // It is sent again, because it may have arrived before the offer was made.
-func (mw *messageWaits) answerForClosedWait(o *record.Offer, answer *record.Envelope) {
-	subscription := answer.Wait.Subscription
+func (mw *messageWaits) answerForClosedWait(o *record.Offer) {
+	subscription := o.Subscription
 	for _, m := range mw.outbox.local {
 		if w := m.GetWait(); w.GetClosed() && sameWait(w.Subscription, subscription) {
 			return
 		}
 	}
-	answer.Wait.Closed = true
+	answer := &record.Envelope{Slot: keys.SlotOf(mw.Salt, o.CorrelationKey), Wait: &record.SubscriptionUpdate{
+		Name: o.Name, CorrelationKey: o.CorrelationKey, ProcessId: o.ProcessId, Subscription: subscription, Closed: true,
+	}}
 	key := OutboxKey(answer)
 	switch pending := rows.Load[record.Envelope](mw.rows, key); {
 	case !sameWait(pending.GetWait().GetSubscription(), subscription):
@@ -216,9 +302,9 @@ func (mw *messageWaits) answerForClosedWait(o *record.Offer, answer *record.Enve
 		answer.Wait = pending.Wait
 		answer.Before = pending.Before
 	default:
-		// The closing was a local envelope, and so did not replace this older update in the outbox. That
-		// would queue the wait again each time that it is sent.
+		// Its instance has been set aside. This update would queue the wait again each time that it is sent.
 		mw.outbox.remove(key, pending)
+		mw.onAnswer(pending.Wait, nil)
 	}
 	mw.replaceCarriedOpenings(answer)
 	mw.outbox.send(answer)

@@ -26,6 +26,7 @@ import (
 //  2. The leader sends it to the owner of its slot, again and again until it has a reply.
 //  3. The receiver logs and applies it; see inbox.
 //  4. The sender logs a Confirmation, which deletes the row unless a newer envelope has replaced it.
+//     If a hold waits for the envelope and its consequences are not in place yet, a Settle takes its place.
 //
 // Neither side keeps sequence numbers or a channel for the other. Instead each kind of envelope
 // states a fact that the receiver's own rows recognize the second time. That costs nothing as shards
@@ -38,11 +39,13 @@ type outbox struct {
 	instances *instanceTable
 	mailboxes *mailboxTable
 	inbox     *inbox
-	barriers  *ackBarriers
-	unheard   *unheardClaims
+	families  *familyTable
+	holds     *holdTable
 
 	// local holds the envelopes that the shard has sent to itself and not yet received.
 	local []*record.Envelope
+	// unsettled has those that it has received, and that may have to be sent again or be followed by a Settle.
+	unsettled []unsettledEnvelope
 	// localQuota is how many more of those the current commit may receive.
 	localQuota int
 }
@@ -70,6 +73,8 @@ func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
 		return key
 	case m.Offer != nil:
 		return key.Kind('o').Number(m.Offer.Subscription.Instance).Number(m.Offer.Subscription.Wait).Number(m.Offer.Message)
+	case m.Settle != nil:
+		return key.Kind('z').Number(m.Settle.Serial)
 	case m.StartedInstanceEnded != nil:
 		return key.Kind('v').Number(m.StartedInstanceEnded.Instance)
 	case m.Interest != nil:
@@ -97,16 +102,34 @@ func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
 	}
 }
 
+// follow sends an envelope as a further link of the present cause.
+func (ob *outbox) follow(m *record.Envelope) { ob.sendFor(ob.cause.onward(), m) }
+
+// sendFor sends an envelope with a cause, whose holds then stand until the envelope is settled.
+func (ob *outbox) sendFor(c cause, m *record.Envelope) {
+	switch {
+	case c.late:
+		m.Cause = &record.Cause{Holds: c.holds, Links: c.links, From: c.from, Late: true}
+	case len(c.holds) > 0:
+		m.Cause = &record.Cause{Holds: c.holds, Links: c.links}
+	}
+	ob.send(m)
+}
+
 // send queues an envelope. A local one bypasses the outbox, unless a node has to look up its binding.
 func (ob *outbox) send(m *record.Envelope) {
-	if m.BarrierInstance != 0 {
-		ob.barriers.raise(m)
-	}
-	if ob.Slots.Contains(m.Slot) && m.Binding == nil {
-		ob.local = append(ob.local, m)
-	} else {
+	if !ob.Slots.Contains(m.Slot) || m.Binding != nil {
 		ob.persist(m)
+		return
 	}
+	if m.Wait != nil {
+		ob.withdraw(OutboxKey(m))
+	}
+	if holds := m.Cause.GetHolds(); len(holds) > 0 {
+		m.Serial = ob.nextSerial()
+		ob.holds.add(holds)
+	}
+	ob.local = append(ob.local, m)
 }
 
 // persist writes an envelope to the outbox. The row leaves out the variables, which the message's or
@@ -117,108 +140,62 @@ func (ob *outbox) persist(m *record.Envelope) {
 	m.Variables = nil
 	m.FollowingVariables = nil
 	m.Serial = ob.nextSerial()
-	m.BarrierPaths = ob.meta.BarrierPaths
-	if m.BarrierInstance != 0 && m.BarrierSince == 0 {
-		m.BarrierSince = m.Serial
-	}
-	ob.barriers.countEnvelope(m, true)
+	ob.holds.add(m.Cause.GetHolds())
 	key := outboxKey(rows.In(tableOutbox), m)
-	if replaced := rows.Load[record.Envelope](ob.rows, key); replaced == nil {
-		ob.rows.Insert(key, ob.encode(m))
-	} else {
-		ob.barriers.countEnvelope(replaced, false)
-		ob.unheard.remove(replaced)
-		ob.rows.Put(key, ob.encode(m))
-	}
-	ob.unheard.add(m)
+	ob.withdraw(key)
+	ob.rows.Insert(key, ob.encode(m))
 	m.Variables = variables
 	m.FollowingVariables = following
 	ob.effects.Envelopes = append(ob.effects.Envelopes, m)
 }
 
-// deliverLocal receives the local envelopes, and those that they cause in turn. It must be called
-// only while no instance or mailbox is half changed.
-func (ob *outbox) deliverLocal() {
-	since := ob.runner.Work()
-	for len(ob.local) > 0 {
-		// An envelope's barrier depends on the envelopes that it has caused, so those are settled first.
-		for _, h := range slices.Backward(ob.receiveLocal(since)) {
-			if ob.isStillHeld(h) {
-				ob.persist(h.envelope)
-			} else {
-				ob.inbox.onConfirmed(h.envelope, h.result.Receipt)
-			}
-			ob.instances.cache.release()
-		}
-	}
+// persistLocal moves a local envelope to the outbox.
+func (ob *outbox) persistLocal(m *record.Envelope) {
+	ob.persist(m)
+	ob.holds.remove(m.Cause.GetHolds())
 }
 
-// A heldEnvelope is a local one whose reply could not be given as it was received.
-type heldEnvelope struct {
-	envelope *record.Envelope
-	result   Result
-}
-
-// receiveLocal empties the queue of local envelopes, and returns those that may have to be sent again.
-func (ob *outbox) receiveLocal(since int) (held []heldEnvelope) {
-	for next := 0; next < len(ob.local); next++ {
-		m := ob.local[next]
-		// A signal costs little until it is delivered, and must arrive before the instances that it starts.
-		if m.Signal == nil && (ob.localQuota == 0 || ob.batchSpent(since)) {
-			ob.persist(m)
-			continue
-		}
-		ob.localQuota = max(0, ob.localQuota-1-len(m.FollowingVariables))
-		switch result := ob.inbox.receive(m, nil); {
-		case result.Provisional:
-			ob.persist(m)
-		case result.Barrier != 0 || result.Receipt.GetAskAgain():
-			held = append(held, heldEnvelope{m, result})
-		default:
-			ob.inbox.onConfirmed(m, result.Receipt)
-		}
-		ob.instances.cache.release()
-	}
-	clear(ob.local)
-	ob.local = ob.local[:0]
-	return held
-}
-
-// isStillHeld reports whether the local envelopes that followed one have left its reply waiting.
-func (ob *outbox) isStillHeld(h heldEnvelope) bool {
-	if h.envelope.Wait != nil {
-		return ob.mailboxes.isUnanswered(h.envelope)
-	}
-	i := ob.instances.get(instanceOfBarrier(h.result.Barrier))
-	return i == nil || ob.barriers.stands(i, h.result.Barrier, h.result.Depth)
-}
-
-// Confirmation returns what the sender of an envelope is to log once the receiver has committed it.
-func Confirmation(m *record.Envelope, receipt *record.Receipt) *record.Confirmation {
-	plain := receipt == nil && m.BarrierInstance == 0 && (m.Wait.GetTook() != 0 || m.Offer != nil && !m.Offer.Awaited)
-	return &record.Confirmation{OutboxKey: OutboxKey(m), Serial: m.Serial, Receipt: receipt, Plain: plain}
-}
-
-// confirm removes an envelope from the outbox. It ignores a confirmation that is repeated, or whose
-// envelope has been replaced.
-func (ob *outbox) confirm(c *record.Confirmation) {
-	switch row := ob.rows.Get(c.OutboxKey); {
-	case row == nil || serialOf(row) != c.Serial:
-	case c.Plain:
-		ob.rows.Delete(c.OutboxKey)
-	default:
-		m := new(record.Envelope)
-		rows.Decode(row, m)
-		ob.remove(c.OutboxKey, m)
-		ob.inbox.onConfirmed(m, c.Receipt)
+// withdraw deletes the envelope with an outbox key, if there is one.
+func (ob *outbox) withdraw(key []byte) {
+	if m := rows.Load[record.Envelope](ob.rows, key); m != nil {
+		ob.remove(key, m)
 	}
 }
 
 // remove deletes the row of an envelope.
 func (ob *outbox) remove(key []byte, m *record.Envelope) {
 	ob.rows.Delete(key)
-	ob.barriers.countEnvelope(m, false)
-	ob.unheard.remove(m)
+	ob.holds.remove(m.Cause.GetHolds())
+}
+
+// Confirmation returns what the sender of an envelope is to log once the receiver has committed it.
+func Confirmation(m *record.Envelope, receipt *record.Receipt) *record.Confirmation {
+	plain := m.Cause == nil && (m.Offer != nil || m.Wait != nil && m.Wait.AskingFamily == 0)
+	return &record.Confirmation{OutboxKey: OutboxKey(m), Serial: m.Serial, Receipt: receipt, Plain: plain}
+}
+
+// confirm removes an envelope from the outbox, unless its wait is still owed a message. It ignores a confirmation
+// that is repeated, or whose envelope has been replaced.
+func (ob *outbox) confirm(c *record.Confirmation) {
+	switch row := ob.rows.Get(c.OutboxKey); {
+	case row == nil || serialOf(row) != c.Serial:
+	case c.Plain:
+		ob.rows.Delete(c.OutboxKey)
+	default:
+		m := rows.Parse[record.Envelope](row)
+		if c.Receipt.GetOwed() == nil {
+			ob.remove(c.OutboxKey, m)
+		}
+		ob.inbox.onConfirmed(m, c.Receipt)
+		ob.settleLater(m, c.Receipt.GetUnsettled())
+	}
+}
+
+// settleLater sends the Settle that takes the place of an envelope, if a hold of its receiver's stands for it.
+func (ob *outbox) settleLater(m *record.Envelope, hold uint64) {
+	if holds := m.Cause.GetHolds(); hold != 0 && len(holds) > 0 {
+		ob.persist(&record.Envelope{Slot: m.Slot, Cause: &record.Cause{Holds: holds}, Settle: &record.Settle{Hold: hold, Serial: m.Serial}})
+	}
 }
 
 // serialOf reads Envelope.serial from a row of the outbox without decoding the row. At most the slot

@@ -21,14 +21,15 @@ type parts struct {
 	trees        cancelledTrees
 	mailboxes    mailboxTable
 	messageWaits messageWaits
-	unheard      unheardClaims
 	directory    signalDirectory
 	signalWaits  signalWaits
 	fanouts      signalFanouts
 	fallback     fallbackBroadcasts
 	outbox       outbox
 	inbox        inbox
-	barriers     ackBarriers
+	families     familyTable
+	dispatch     dispatcher
+	holds        holdTable
 	sweeps       sweepQueue
 	sweeper      sweeper
 	splitRepair  splitRepair
@@ -43,79 +44,84 @@ func (s *Shard) connectParts() {
 	s.models = modelTable{state: &s.state}
 	s.instances = instanceTable{
 		state: &s.state, models: &s.models, changes: &s.changes, calls: &s.calls,
-		mailboxes: &s.mailboxes, fanouts: &s.fanouts, barriers: &s.barriers, sweeps: &s.sweeps, disk: &s.disk,
+		mailboxes: &s.mailboxes, fanouts: &s.fanouts, families: &s.families, sweeps: &s.sweeps, disk: &s.disk,
 	}
 	s.disk = diskGuard{state: &s.state}
 	s.changes = changeLog{state: &s.state, sweeps: &s.sweeps}
 	s.requests = instanceRequests{
 		state: &s.state, instances: &s.instances, jobs: &s.jobs,
-		fanouts: &s.fanouts, barriers: &s.barriers, suspensions: &s.suspensions,
+		fanouts: &s.fanouts, families: &s.families, holds: &s.holds, suspensions: &s.suspensions,
 	}
 	s.host = processHost{
 		state: &s.state, instances: &s.instances, timers: &s.timers, jobs: &s.jobs,
 		decisions: &s.decisions, calls: &s.calls, messageWaits: &s.messageWaits, signalWaits: &s.signalWaits,
-		fallback: &s.fallback, outbox: &s.outbox, barriers: &s.barriers,
+		fallback: &s.fallback, outbox: &s.outbox, families: &s.families,
 	}
-	s.starts = startTable{state: &s.state, models: &s.models, instances: &s.instances, barriers: &s.barriers}
+	s.starts = startTable{state: &s.state, models: &s.models, instances: &s.instances}
 	s.startEvents = startEventTable{state: &s.state, models: &s.models}
 	s.conditionals = conditionalStarts{
 		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
-		outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
+		sweeps: &s.sweeps,
 	}
 	s.keptIDs = keptIDs{state: &s.state, outbox: &s.outbox, sweeps: &s.sweeps}
 	s.schedules = scheduleTable{state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts, timers: &s.timers}
 	s.timers = timerQueue{
 		overdue: overdueTimers{state: &s.state},
-		state:   &s.state, instances: &s.instances, schedules: &s.schedules, fanouts: &s.fanouts,
+		state:   &s.state, instances: &s.instances, schedules: &s.schedules, fanouts: &s.fanouts, families: &s.families,
 	}
 	s.jobs = jobQueues{state: &s.state}
 	s.decisions = decisionTasks{state: &s.state, models: &s.models, instances: &s.instances, outbox: &s.outbox}
 	s.calls = callTable{
 		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
-		outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps, trees: &s.trees,
+		outbox: &s.outbox, sweeps: &s.sweeps, trees: &s.trees,
 	}
 	s.trees = cancelledTrees{state: &s.state, sweeps: &s.sweeps}
 	s.mailboxes = mailboxTable{
 		state: &s.state, keptIDs: &s.keptIDs, models: &s.models, instances: &s.instances, starts: &s.starts,
-		startEvents: &s.startEvents, outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
+		startEvents: &s.startEvents, outbox: &s.outbox, sweeps: &s.sweeps,
 	}
 	s.messageWaits = messageWaits{
-		state: &s.state, instances: &s.instances, calls: &s.calls, fanouts: &s.fanouts, outbox: &s.outbox,
-		barriers: &s.barriers,
+		state: &s.state, instances: &s.instances, families: &s.families, outbox: &s.outbox,
 	}
-	s.unheard = unheardClaims{state: &s.state}
 	s.directory = signalDirectory{
 		state: &s.state, keptIDs: &s.keptIDs, models: &s.models, instances: &s.instances, starts: &s.starts,
-		fanouts: &s.fanouts, outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
+		fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,
 	}
 	s.signalWaits = signalWaits{
 		state: &s.state, fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,
 	}
 	s.fanouts = signalFanouts{
 		state: &s.state, instances: &s.instances, signalWaits: &s.signalWaits, fallback: &s.fallback,
-		outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
+		outbox: &s.outbox, sweeps: &s.sweeps,
 	}
 	s.fallback = fallbackBroadcasts{state: &s.state, signalWaits: &s.signalWaits, fanouts: &s.fanouts, outbox: &s.outbox}
 	s.outbox = outbox{
 		state: &s.state, instances: &s.instances, mailboxes: &s.mailboxes, inbox: &s.inbox,
-		barriers: &s.barriers, unheard: &s.unheard,
+		families: &s.families, holds: &s.holds,
 	}
 	s.inbox = inbox{
 		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, decisions: &s.decisions, calls: &s.calls,
 		mailboxes: &s.mailboxes, messageWaits: &s.messageWaits, directory: &s.directory, signalWaits: &s.signalWaits,
-		fanouts: &s.fanouts, fallback: &s.fallback, barriers: &s.barriers,
+		fanouts: &s.fanouts, fallback: &s.fallback,
 	}
-	s.barriers = ackBarriers{state: &s.state, instances: &s.instances, fanouts: &s.fanouts, outbox: &s.outbox}
+	s.families = familyTable{
+		state: &s.state, instances: &s.instances, holds: &s.holds, timers: &s.timers, bindings: &s.bindings, dispatch: &s.dispatch,
+	}
+	s.dispatch = dispatcher{
+		state: &s.state, instances: &s.instances, families: &s.families, requests: &s.requests, timers: &s.timers,
+		messageWaits: &s.messageWaits, fanouts: &s.fanouts, calls: &s.calls, decisions: &s.decisions, batches: &s.batches,
+	}
+	s.holds = holdTable{state: &s.state, mailboxes: &s.mailboxes, directory: &s.directory, fanouts: &s.fanouts}
 	s.sweeps = sweepQueue{state: &s.state}
 	s.sweeper = sweeper{
 		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, changes: &s.changes, starts: &s.starts,
 		calls: &s.calls, mailboxes: &s.mailboxes, directory: &s.directory, signalWaits: &s.signalWaits,
 		fanouts: &s.fanouts, sweeps: &s.sweeps, splitRepair: &s.splitRepair, lossRepair: &s.lossRepair, batches: &s.batches, conditionals: &s.conditionals,
 	}
-	s.suspensions = suspensions{state: &s.state, jobs: &s.jobs, timers: &s.timers}
+	s.suspensions = suspensions{state: &s.state, families: &s.families, messageWaits: &s.messageWaits, jobs: &s.jobs, timers: &s.timers}
 	s.eraser = eraser{state: &s.state, instances: &s.instances, sweeper: &s.sweeper}
 	s.batches = batchOperations{
-		state: &s.state, shard: s, instances: &s.instances, requests: &s.requests, eraser: &s.eraser,
+		state: &s.state, shard: s, instances: &s.instances, requests: &s.requests, eraser: &s.eraser, families: &s.families,
 		fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,
 	}
 	s.lossRepair = lossRepair{

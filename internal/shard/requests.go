@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
@@ -10,17 +13,21 @@ import (
 // incidents.
 //
 // These are idempotent. The step that a request causes carries its request id and fingerprint in the
-// journal, so a repeat is recognized for as long as the journal, or the dedup window, lasts.
+// journal, so a repeat is recognized for as long as the journal, or the dedup window, lasts. While a request
+// is in its family's queue, its hold has the fingerprint instead.
 type instanceRequests struct {
 	*state
 	instances   *instanceTable
 	jobs        *jobQueues
 	fanouts     *signalFanouts
-	barriers    *ackBarriers
+	families    *familyTable
+	holds       *holdTable
 	suspensions *suspensions
 }
 
-// apply answers a repeat from its receipt. Otherwise it runs the request and records its step.
+var growsTooQuickly = refuseForDisk("and this instance's journal has been growing quickly")
+
+// apply answers a repeat as the first attempt is answered. Any other request becomes an input.
 func (ir *instanceRequests) apply(cmd *record.Command) Result {
 	req := cmd.Request
 	target, noun := req.Target()
@@ -28,72 +35,135 @@ func (ir *instanceRequests) apply(cmd *record.Command) Result {
 	if noun == api.NounInstance && key != target {
 		return notFound(noun, target)
 	}
-	if fingerprint := ir.instances.receipt(i, key, target, req.RequestId); fingerprint == cmd.Fingerprint {
-		return Result{Barrier: key}
-	} else if fingerprint != 0 {
+	hold := holdOfRequest(req)
+	queued := ir.holds.read(hold).GetQueued()
+	switch fingerprint := cmp.Or(queued, ir.instances.receipt(i, key, target, req.RequestId)); {
+	case fingerprint == cmd.Fingerprint:
+		return Result{Hold: hold, Provisional: queued != 0}
+	case fingerprint != 0:
 		return reused(req.RequestId)
+	case i == nil:
+		return notFound(noun, target)
+	case cmd.Deleted:
+		return deleted(cmd)
+	case ir.instances.disk.refuses(key, req):
+		return growsTooQuickly
+	case !ir.fanouts.catchUp(i):
+		return putOff
 	}
+	ir.cause = ir.heldBy(hold)
+	result := ir.submit(i, cmd, hold)
+	if result.Code == api.Code_OK {
+		result.Hold = hold
+	}
+	return result
+}
+
+func holdOfRequest(req *api.Request) uint64 {
+	target, _ := req.Target()
+	return holdFor(keys.Slot(target), target, req.RequestId)
+}
+
+func (ir *instanceRequests) submit(i *instance, cmd *record.Command, hold uint64) Result {
+	target, _ := cmd.Request.Target()
+	path, exists := i.PathOfKey(target)
+	// A key never comes back, so a request for one that is gone can only be refused. A suspension waits for nothing.
+	if suspend := cmd.Request.GetSuspend(); !exists || suspend != nil && !suspend.Resume {
+		return ir.take(i, cmd)
+	}
+	in := &record.Input{Request: cmd, Path: []byte(path)}
+	if !ir.families.hasRoom(i.Instance) && !isImpatient(in) {
+		return refuse(api.Code_RESOURCE_EXHAUSTED, "too many requests are waiting for their turn at instance %d; nothing was stored, try again later", i.Key)
+	}
+	result, isQueued := ir.families.submit(i, in)
+	if isQueued {
+		ir.holds.change(hold).Queued = cmd.Fingerprint
+		ir.withholdJob(i, in)
+		result.Provisional = true
+	}
+	return result
+}
+
+// answer passes on the result of an input that has left the queue, if that is a request.
+func (ir *instanceRequests) answer(in *record.Input, result Result) {
+	if in.Request != nil {
+		result.Hold = holdOfRequest(in.Request.Request)
+		ir.holds.change(result.Hold).Queued = 0
+		ir.effects.Outcomes = append(ir.effects.Outcomes, result)
+	}
+}
+
+// take runs a request in its turn and records its step. i may be nil.
+func (ir *instanceRequests) take(i *instance, cmd *record.Command) Result {
+	req := cmd.Request
+	target, noun := req.Target()
 	if i == nil {
 		return notFound(noun, target)
 	}
-	if cmd.Deleted {
-		return deleted(cmd)
+	if _, exists := i.PathOfKey(target); exists && i.Suspended() && !isRepair(req) && ir.suspensions.hasWorkAhead(i) {
+		return refuse(api.Code_INVALID_STATE, "instance %d is suspended, and has earlier inputs to take first: resume it, and try again", i.Key)
 	}
-	if ir.instances.disk.refuses(key, req) {
-		return refuseForDisk("and this instance's journal has been growing quickly")
-	}
-
-	if !ir.fanouts.catchUp(i) {
-		return putOff
-	}
-	if pause := pauseBefore(req, i.Instance, ir.meta.Now); pause != nil {
-		ir.instances.record(i, ir.runner.FireTimer(i.Instance, process.Cause{Time: ir.meta.Now}, pause.ID))
-	}
-	if req.GetCompleteJob() != nil || req.GetCompleteUserTask() != nil {
-		ir.runPathsBeforeResult(i, target)
-	}
-	mark := ir.barriers.mark(i)
-	step, refusal := ir.run(i.Instance, req, process.Cause{
-		Time:      ir.meta.Now,
-		RequestID: req.RequestId,
-		Actor:     cmd.Actor,
-		Receipt:   process.Receipt{Target: target, Fingerprint: cmd.Fingerprint},
-	})
+	step, refusal := ir.run(i.Instance, req, ir.causeOfStep(cmd))
 	if refusal != nil {
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
 	ir.instances.record(i, step)
-	return Result{Barrier: ir.barriers.keySince(mark, i)}
+	if req.GetSuspend() != nil {
+		ir.suspensions.apply(i)
+	}
+	return Result{}
 }
 
-// runPathsBeforeResult lets a paused instance take a few more steps, if those may interrupt the task that is about to get its result.
-// It does not put the request off until the instance has caught up, because the task's timer could then beat that result.
-func (ir *instanceRequests) runPathsBeforeResult(i *instance, task uint64) {
-	for since := ir.runner.Work(); ir.runner.Work()-since < process.BatchWork && !ir.meter.Exhausted(); {
-		pause := i.DuePause(ir.meta.Now)
-		if pause == nil || !ir.runner.MayOvertakeCondition(i.Instance, task) {
-			return
-		}
-		ir.instances.record(i, ir.runner.FireTimer(i.Instance, process.Cause{Time: ir.meta.Now}, pause.ID))
+func (ir *instanceRequests) causeOfStep(cmd *record.Command) process.Cause {
+	target, _ := cmd.Request.Target()
+	return process.Cause{
+		Time: ir.meta.Now, RequestID: cmd.Request.RequestId, Actor: cmd.Actor, Receipt: process.Receipt{Target: target, Fingerprint: cmd.Fingerprint},
 	}
 }
 
-// pauseBefore returns the timer of a pause that is to end before a request runs, or nil.
-func pauseBefore(req *api.Request, inst *process.Instance, now int64) *process.Wait {
-	switch {
-	case req.GetCancel() != nil:
-		// The step may be one that a late timer or signal has postponed, and that would otherwise have run by now.
-		return inst.DuePause(now)
-	case bringsResult(req):
-		return inst.PauseBefore(nil, now)
+// isRepair reports whether a request is one of an operator's, which a suspended instance takes ahead of its backlog.
+func isRepair(req *api.Request) bool {
+	switch req.Op.(type) {
+	case *api.Request_CompleteUserTask, *api.Request_AssignUserTask, *api.Request_UpdateUserTask, *api.Request_ActivateAdHoc:
+		return false
 	default:
-		return nil
+		return !isJobResult(req)
 	}
 }
 
-// bringsResult reports whether a request can end a wait.
-func bringsResult(req *api.Request) bool {
-	return req.GetCompleteJob() != nil || req.GetThrowError() != nil || req.GetCompleteUserTask() != nil || req.GetSendMessage() != nil
+func isJobResult(req *api.Request) bool { return endsJob(req) || req.GetFailJob() != nil }
+
+// endsJob reports whether a request, which may be nil, is the last result of a job.
+func endsJob(req *api.Request) bool { return req.GetCompleteJob() != nil || req.GetThrowError() != nil }
+
+// withholdJob keeps a job from being handed out again while an input that ends it waits for its turn.
+func (ir *instanceRequests) withholdJob(i *instance, in *record.Input) {
+	if req := in.Request.GetRequest(); endsJob(req) {
+		job, _ := req.Target()
+		ir.jobs.reserve(i.Instance, job, req.RequestId)
+	}
+}
+
+// restoreJob undoes withholdJob once the input has had its turn. i may be nil.
+func (ir *instanceRequests) restoreJob(i *instance, in *record.Input) {
+	if req := in.Request.GetRequest(); i != nil && endsJob(req) {
+		job, _ := req.Target()
+		ir.jobs.release(i.Instance, job)
+	}
+}
+
+// refuseToPark returns why a suspended instance cannot queue a request. Its code is OK if it can.
+func (ir *instanceRequests) refuseToPark(i *instance, in *record.Input) Result {
+	req := in.Request.Request
+	job, _ := req.Target()
+	switch {
+	case endsJob(req) && ir.jobs.hasOtherResult(i.Instance, job, req.RequestId):
+		return refuse(api.Code_NOT_FOUND, "job %d has had a result already, which its instance will take when it is resumed", job)
+	case !endsJob(req) && int(ir.families.backlog(i.Key).Bytes)+in.SizeVT()+i.Weight() > api.MaxInstanceVariables:
+		return refuse(api.Code_TOO_LARGE, "instance %d is suspended, and has no room to queue this: resume it, and try again", i.Key)
+	default:
+		return Result{}
+	}
 }
 
 // run passes a request to the runner, and returns the step or the refusal.
@@ -118,7 +188,7 @@ func (ir *instanceRequests) run(inst *process.Instance, req *api.Request, cause 
 	case *api.Request_MoveTimer:
 		return ir.runner.MoveTimer(inst, cause, op.MoveTimer)
 	case *api.Request_Suspend:
-		return ir.suspensions.apply(inst, cause, op.Suspend)
+		return ir.runner.Suspend(inst, cause, op.Suspend)
 	case *api.Request_Migrate:
 		ir.instances.models.pay(op.Migrate.DefinitionKey)
 		return ir.runner.Migrate(inst, cause, op.Migrate)

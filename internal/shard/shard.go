@@ -11,7 +11,8 @@
 //
 //   - A start: startTable.start, then instanceTable.record, which stores the step. While the step
 //     runs, processHost is told of each wait that opens.
-//   - A job's completion, or any other request to an instance: instanceRequests.apply.
+//   - A job's completion, or any other request to an instance: instanceRequests.apply, then
+//     familyTable.submit, which is the entrance for every input. holdTable says when the reply leaves.
 //   - A timer: timerQueue.set, and later timerQueue.fireDue.
 //   - A message: mailboxTable.publish, then messageWaits.onOffer on the shard of the instance.
 //   - A signal: signalDirectory.broadcast, then signalFanouts.onSignal on each shard with
@@ -74,18 +75,10 @@ type Result struct {
 	Ended *api.Instance
 	// Unparsed is the definition at which a batch has stopped, for the leader to parse.
 	Unparsed uint64
-	// Message answers an Expiry.
-	Message *api.MessageStatus
-	// Barrier, if set, is a key that must appear in Effects.Released before the
-	// result may be passed on.
-	Barrier uint64
-	// Depth is the depth at which the reply waits for that barrier. It is zero for a request.
-	Depth uint32
-	// ListsTakers says that the reply is to carry what Shard.Takers returns for Key when the barrier has ended.
-	ListsTakers bool
-	// Provisional says that the command is to be repeated, because another barrier may follow this one or
-	// because it was put off. The shard does not keep the command: the leader answers NOT_YET, and the
-	// sender's router sends it again.
+	// Hold, if set, must have ended before the result is passed on; see holdTable.
+	Hold uint64
+	// Provisional says that the command is to be repeated, because it was put off or its outcome is not known yet.
+	// The leader answers NOT_YET, and the sender's router sends it again.
 	Provisional bool
 	// PutOff says that the entry's budget did not suffice for all of the command's work; see package
 	// rows.
@@ -94,9 +87,9 @@ type Result struct {
 	Cost Cost
 	// Process is the first definition of the instance that the command moved last, or zero.
 	Process uint64
-	// SkipBarrierWait says that the sender wants a reply at once, and will ask again, instead of waiting
-	// for the barrier to end.
-	SkipBarrierWait bool
+	// CannotWait says that the sender wants a reply at once, and will ask again, instead of waiting
+	// for the hold to end.
+	CannotWait bool
 	// NeedsModel, if set, is a definition that the command needs and the shard has not logged. Nothing
 	// was done.
 	NeedsModel uint64
@@ -113,8 +106,11 @@ type Effects struct {
 	Envelopes []*record.Envelope
 	// Jobs joined or left their queues, in this order.
 	Jobs []JobChange
-	// Released holds the keys of the barriers that have ended.
+	// Released has the holds that may have ended.
 	Released []uint64
+	// Outcomes has the results of the requests that have had their turn in a queue. Each replaces
+	// the provisional result with the same hold.
+	Outcomes []Result
 	// Booked has the bookings of the timers that were set.
 	Booked []Booking
 	Tally  Tally
@@ -135,6 +131,10 @@ type Shard struct {
 // state is what all the parts of a shard share.
 type state struct {
 	Config
+	// cause is that of the steps that are running. Each command begins with an unheld one.
+	cause cause
+	// postponing is set while a step is to leave its tasks for later; see stepAfterEvent.
+	postponing bool
 	// applying is set from Begin to Commit.
 	applying bool
 	// movedProcess is the first definition of the instance that the running command moved last, or zero.
@@ -174,6 +174,8 @@ func (s *Shard) Reload() {
 	s.models.used = map[uint64]usedModel{}
 	s.models.processOf = s.models.lookUpProcess
 	s.changes.listener = listener
+	s.families.loaded = map[uint64]*family{}
+	s.holds.loaded = map[uint64]*hold{}
 	s.instances.cache = newInstanceCache(s.CacheBytes)
 	s.signalWaits.interests = map[string]*record.Interest{}
 
@@ -201,11 +203,13 @@ func (s *Shard) Begin(earliest, latest int64) {
 	s.meta.Passed = max(s.meta.Passed, earliest)
 	s.meta.Now = max(s.meta.Now, latest)
 	s.effects = Effects{Envelopes: s.effects.Envelopes[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0], Booked: s.effects.Booked[:0], Usage: s.effects.Usage[:0]}
+	s.cause = s.unheld()
 	s.outbox.localQuota = localEnvelopesPerCommit
 	s.decisions.work = 0
 	s.forgiveStepDebts()
 	if s.splitRepair.needed() {
 		s.splitRepair.begin()
+		s.finishCommand()
 	}
 }
 
@@ -241,17 +245,12 @@ func (s *Shard) execute(cmd *record.Command) Result {
 		}
 	}
 	s.mailboxes.pool.used = 0
-	s.meta.BarrierPaths |= cmd.BarrierPaths | cmd.Envelope.GetBarrierPaths()
 	var result Result
 	switch {
 	case cmd.Request != nil:
 		result = s.request(cmd)
 	case cmd.Envelope != nil:
-		if update := cmd.Envelope.Wait; update != nil {
-			s.mailboxes.suspectStale(update)
-		}
-		result = s.inbox.receive(cmd.Envelope, cmd)
-		result.SkipBarrierWait = cmd.SkipBarrierWait
+		result = s.receive(cmd)
 	case cmd.Work != nil:
 		result = s.work(cmd.Work)
 	case cmd.Model != nil:
@@ -265,10 +264,6 @@ func (s *Shard) execute(cmd *record.Command) Result {
 		}
 	case cmd.StartEvents != nil:
 		result = s.startEvents.apply(cmd.StartEvents)
-	case cmd.HorizonQuery != nil:
-		result.Receipt = &record.Receipt{Horizon: s.unheard.horizon(cmd.HorizonQuery)}
-	case cmd.Expiry != nil:
-		result = s.mailboxes.expire(cmd.Expiry)
 	case cmd.Batch != nil:
 		result = s.batches.update(cmd.Batch)
 	case cmd.BatchSlice != nil:
@@ -291,8 +286,50 @@ func (s *Shard) execute(cmd *record.Command) Result {
 			s.outbox.confirm(c)
 		}
 	}
-	s.outbox.deliverLocal()
+	s.finishCommand()
+	return s.completed(cmd, result)
+}
+
+// receive applies an envelope from another shard.
+func (s *Shard) receive(cmd *record.Command) Result {
+	if !s.knowsClockOffset(cmd) {
+		return Result{Receipt: &record.Receipt{AskAgain: true}}
+	}
+	m := cmd.Envelope
+	m.ClockOffset = cmd.GetClockOffset()
+	if m.Wait != nil {
+		s.mailboxes.suspectStale(m.Wait)
+	}
+	result := s.inbox.receive(m, cmd)
+	result.CannotWait = cmd.CannotWait
+	return result
+}
+
+// finishCommand does what a command has led to on this shard, and writes what was kept in memory meanwhile.
+func (s *Shard) finishCommand() {
+	s.cause = s.unheld()
+	s.outbox.finishLocal()
+	s.families.save()
 	s.instances.cache.release()
+}
+
+// completed adds to the result of a command what is known only at its end.
+func (s *Shard) completed(cmd *record.Command, result Result) Result {
+	switch {
+	case result.Hold == 0:
+	case cmd.Envelope != nil && cmd.Envelope.Settle == nil:
+		if s.holds.stands(result.Hold, nil) {
+			result.Receipt = cmp.Or(result.Receipt, new(record.Receipt))
+			result.Receipt.Unsettled = result.Hold
+		}
+		result.Hold = 0
+	case result.Provisional && s.holds.read(result.Hold).GetQueued() == 0:
+		for _, outcome := range slices.Backward(s.effects.Outcomes) {
+			if outcome.Hold == result.Hold {
+				return outcome
+			}
+		}
+	}
 	return result
 }
 
@@ -313,8 +350,7 @@ func (s *Shard) work(batch *record.Work) (result Result) {
 
 func (s *Shard) runTimersAndDeliveries(batch *record.Work) {
 	s.inSlice(int(cmp.Or(batch.Slice, int64(Budget.Work))), func() {
-		// No request waits for a timer.
-		s.barriers.causedBy(stepCause{chain: chain{depth: unfollowed}}, func() { s.timers.runBatch(batch) })
+		s.timers.runBatch(batch)
 		s.fanouts.runBatch(int(batch.Deliveries))
 	})
 }
@@ -342,19 +378,13 @@ func (s *state) sliceSpent(since int) bool {
 // Commit ends the commit. The effects are valid until the next one begins.
 func (s *Shard) Commit() *Effects {
 	s.meter.Bill(rows.Envelopes)
-	s.barriers.review()
-	if n := len(s.outbox.local); n > 0 {
-		panic(fmt.Sprintf("shard: a commit would lose %d local envelopes, the first having %v", n, fieldsOf(s.outbox.local[0])))
-	}
+	s.finishCommand() // A conversion is no command.
 	s.changes.save()
 	s.sweeps.save()
 	s.fanouts.save()
 	s.models.save()
 	s.rows.Put(rows.In(tableMeta), s.encode(s.meta))
 	s.effects.Tally.Events = s.runner.TakeTally()
-	for _, late := range s.runner.TakeTimersFiredInTurn() {
-		s.effects.Tally.fired(late)
-	}
 	s.effects.Tally.Envelopes = uint64(len(s.effects.Envelopes))
 	s.effects.Cost = s.meter.EntryCost()
 	s.instances.cache.unpin()
@@ -367,7 +397,7 @@ func (s *Shard) request(cmd *record.Command) Result {
 	case *api.Request_Start:
 		return s.starts.start(cmd, op.Start)
 	case *api.Request_Publish:
-		return s.mailboxes.publishBeforeHorizon(cmd, op.Publish)
+		return s.mailboxes.publish(cmd, op.Publish)
 	case *api.Request_EvaluateConditions:
 		return s.conditionals.evaluate(cmd, op.EvaluateConditions)
 	case *api.Request_Erase:

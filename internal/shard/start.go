@@ -31,7 +31,6 @@ type startTable struct {
 	*state
 	models    *modelTable
 	instances *instanceTable
-	barriers  *ackBarriers
 }
 
 // The kinds of row in the start table, with the rest of each key. A business id's row stands for its
@@ -75,10 +74,9 @@ func (st *startTable) start(cmd *record.Command, op *api.Start) Result {
 		}
 	}
 
-	cause := process.Cause{Time: st.meta.Now, RequestID: requestID}
 	inst := st.instances.blank(cmd.Slot, m)
-	mark := st.barriers.mark(inst)
-	step, refusal := st.runner.Start(inst.Instance, m.definition.Key, cause, op)
+	st.cause = st.heldBy(holdOfStart(inst.Key))
+	step, refusal := st.runner.Start(inst.Instance, m.definition.Key, process.Cause{Time: st.meta.Now, RequestID: requestID}, op)
 	if refusal != nil {
 		st.instances.cache.drop(inst.Key)
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
@@ -90,8 +88,12 @@ func (st *startTable) start(cmd *record.Command, op *api.Start) Result {
 		st.rows.Put(startKey(cmd.Slot, startEarlier, m.ID, op.BusinessId).Text(latest.RequestId), st.encode(latest))
 	}
 	st.rows.Put(key, st.encode(answer))
-	return Result{Key: inst.Key, Definition: m.definition, Barrier: st.barriers.keySince(mark, st.instances.create(inst, step))}
+	st.instances.create(inst, step)
+	return Result{Key: inst.Key, Definition: m.definition, Hold: holdOfStart(inst.Key)}
 }
+
+// holdOfStart names the hold of a request by the key that it has been given.
+func holdOfStart(key uint64) uint64 { return madeUp | key }
 
 // findStart returns the key of a start's row in the start table, the start that is in that row
 // now, and the one that was made under the request id. Either start may be nil.
@@ -126,7 +128,7 @@ func (s *Shard) FirstAnswer(cmd *record.Command) Result {
 		return Result{Code: api.Code_NOT_FOUND}
 	}
 	result := s.starts.repeatStart(cmd, first)
-	if result.Barrier != 0 && s.HasBarrier(result.Barrier) {
+	if result.Hold != 0 && s.HoldStands(result.Hold) {
 		return refuse(api.Code_UNKNOWN, "this start is stored, but the waits that it leads to are not open yet: repeat it with the same request id")
 	}
 	return result
@@ -146,7 +148,7 @@ func (st *startTable) repeatStart(cmd *record.Command, first *record.Answer) Res
 			return result
 		}
 	}
-	return Result{Key: first.Key, Definition: st.models.definition(first.Definition), Barrier: first.Key}
+	return Result{Key: first.Key, Definition: st.models.definition(first.Definition), Hold: holdOfStart(first.Key)}
 }
 
 // startByMessage starts an instance in the message's own slot, so that its mailbox learns of its end

@@ -49,7 +49,9 @@ func (s *state) stepAfterEvent(inst *process.Instance, late int64, step func(bri
 	debt := &s.meta.StepDebts[xxhash.Sum64String(inst.Model.ID)%debtBuckets]
 	brief := *debt > maxStepDebt
 	since := s.runner.Work()
+	s.postponing = true
 	step(brief)
+	s.postponing = false
 	if !brief {
 		*debt += int64(s.runner.Work() - since)
 	}

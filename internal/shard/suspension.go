@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
-	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // suspensions suspends and resumes instances; process/suspend.go says what that means for one.
@@ -13,29 +12,67 @@ import (
 // pass over them, however many instances are suspended.
 type suspensions struct {
 	*state
-	jobs   *jobQueues
-	timers *timerQueue
+	families     *familyTable
+	jobs         *jobQueues
+	timers       *timerQueue
+	messageWaits *messageWaits
 }
 
-// apply runs a Suspend request, and removes or restores the rows of the instance's jobs and timers.
-func (su *suspensions) apply(inst *process.Instance, cause process.Cause, op *api.Suspend) ([]byte, *process.Refusal) {
-	step, refusal := su.runner.Suspend(inst, cause, op)
-	if refusal != nil {
-		return nil, refusal
+// apply brings the rows of an instance that has just been suspended or resumed into line with that.
+func (su *suspensions) apply(i *instance) {
+	if i.Suspended() {
+		su.suspend(i)
+	} else {
+		su.resume(i)
 	}
-	for w := range inst.Waits() {
+}
+
+func (su *suspensions) suspend(i *instance) {
+	su.families.suspend(i)
+	for w := range i.Waits() {
 		switch {
-		case w.Kind == process.JobWait && op.Resume:
-			su.jobs.insert(inst, w)
 		case w.Kind == process.JobWait:
 			su.jobs.withhold(w)
-		case w.Kind == process.TimerWait && op.Resume:
-			su.timers.insert(inst, w)
 		case w.Kind == process.TimerWait:
-			su.timers.remove(inst, w)
+			su.timers.remove(i.Instance, w)
+		case w.Kind == process.MessageWait:
+			su.messageWaits.suspend(i.Instance, w)
+		case w.Pending:
+			su.families.answered(i.Instance, w)
 		}
 	}
-	return step, nil
+}
+
+func (su *suspensions) resume(i *instance) {
+	for w := range i.Waits() {
+		switch {
+		case w.Kind == process.JobWait:
+			su.jobs.restore(i.Instance, w)
+		case w.Kind == process.TimerWait:
+			su.timers.insert(i.Instance, w)
+		case w.Kind == process.MessageWait:
+			su.messageWaits.resume(i.Instance, w)
+		case w.Pending:
+			su.families.awaitAnswer(i.Instance, w, true)
+		}
+	}
+	su.families.resume(i)
+}
+
+// hasWorkAhead reports whether a suspended instance has, or may be owed, anything that belongs before a new input.
+func (su *suspensions) hasWorkAhead(i *instance) bool {
+	if i.Running() || su.families.backlog(i.Key).Bytes > 0 {
+		return true
+	}
+	if !i.Awaits(process.MessageWait) {
+		return false
+	}
+	for w := range i.Waits() {
+		if w.Kind == process.MessageWait && su.messageWaits.load(i.Instance, w).Parked {
+			return true
+		}
+	}
+	return false
 }
 
 // StartsSuspended implements process.Host.

@@ -26,6 +26,8 @@ const (
 	tableLastTaken   = 13 // mailbox, process, instance, first message
 	tableStays       = 14 // mailbox, process, instance
 	tableKeptID      = 15 // slot, kind, name, ...
+	tableFamily      = 16 // family
+	tableHold        = 17 // hold
 	tableCall        = 30 // slot, parent, wait
 	tableSchedule    = 31 // slot, process
 	tableEvaluation  = 33 // slot, request id
@@ -51,7 +53,11 @@ const (
 	tableMessageStart        = store.Ordered | 20 // name
 	tableSignalStart         = store.Ordered | 21 // name
 	tableTreeSample          = store.Ordered | 22 // the instance and the wait of a top call, child
-	tableUnheard             = store.Ordered | 23 // hash of a mailbox, time of a claim, instance, wait
+	tableUnheard             = store.Ordered | 23 // only in format 2
+	tableInput               = store.Ordered | 24 // family, lane, ...
+	tableUnconfirmed         = store.Ordered | 25 // family, path, instance, wait
+	tableParked              = store.Ordered | 26 // mailbox, process, opening time, instance, wait
+	tableBatchTurn           = store.Ordered | 27 // operation, instance
 	tableBooking             = store.Ordered | 29 // due time, instance, wait
 	tableBatch               = store.Ordered | 40 // kind, ...
 )

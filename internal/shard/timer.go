@@ -18,7 +18,7 @@ import (
 // The problem: a timer must fire once and never early, on every replica at the same place in the log,
 // although their clocks differ. So no replica looks at a clock.
 //
-// The invariant: each open timer wait has one row, unless its instance is suspended. Each process has a queue of its own, so that a backlog
+// The invariant: each open timer wait has one row, unless it is queued or its instance is suspended. Each process has a queue of its own, so that a backlog
 // in one does not make the timers of another late. The timers that end its instances' pauses have a second queue. They have no
 // deadline, and may each take a whole step, so they get what the first queue leaves of a batch.
 //
@@ -27,15 +27,17 @@ import (
 //  1. When a timer wait opens, set writes a row that is keyed by its process and its due time.
 //  2. The leader sees each queue's first due time in TimerQueues, and logs a Work command when that time has come.
 //  3. fireDue fires the rows whose time has surely passed, by the time in the log entry.
-//  4. The step closes the wait, which deletes the row in the same commit.
+//  4. The step closes the wait, which deletes the row in the same commit. If the family is not at rest, the
+//     timer moves to its queue instead.
 type timerQueue struct {
 	*state
 	instances *instanceTable
 	schedules *scheduleTable
 	fanouts   *signalFanouts
+	families  *familyTable
 	floors    timerFloors
 	overdue   overdueTimers
-	// withoutSteps is that of the last batch, and postponed says that it has fired a timer without its step.
+	// withoutSteps is that of the running batch, and postponed says that the last one has fired a timer without its step.
 	withoutSteps, postponed bool
 }
 
@@ -96,6 +98,7 @@ const manySignalWaits = 64
 // runBatch fires the timers that a Work command asks for.
 func (tq *timerQueue) runBatch(batch *record.Work) {
 	tq.withoutSteps = batch.WithoutSteps
+	defer func() { tq.withoutSteps = false }()
 	tq.postponed = false
 	limit := int(batch.Timers)
 	since := tq.runner.Work()
@@ -216,42 +219,77 @@ func (tq *timerQueue) fire(row rows.Key, since int, postponeStarts bool) bool {
 		}
 		return true
 	}
+	if waitID == 0 {
+		tq.goOn(row, key)
+		return true
+	}
 	i := tq.instances.get(key)
 	if i == nil {
 		tq.rows.Delete(row) // Its instance has been set aside.
 		return true
 	}
+	if w := i.Wait(waitID); w != nil && w.Resumes() {
+		tq.families.adoptWork(i)
+		tq.goOn(row, i.Family())
+		return tq.rows.Get(row) == nil
+	}
 	longDelivery := tq.fanouts.open().delivering() && i.Count(process.SignalWait) > manySignalWaits && tq.fanouts.firstOwed(i) != nil
 	caughtUp := !longDelivery && tq.fanouts.catchUp(i)
-	switch w := i.Wait(waitID); {
-	case w == nil: // An earlier timer or a signal has cancelled it.
-	case caughtUp:
-		return tq.fireInOrder(i, waitID, timerDue(row), since)
-	case w.Resumes() && late >= second:
-		// This timer only resumes a step that was paused, and the instance pauses again at once. Left due, it
-		// would make the shard look late and refuse starts.
-		tq.instances.record(i, tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now, Brief: true}, waitID))
-		return false
-	default:
-		return false
+	w := i.Wait(waitID)
+	if w == nil || !caughtUp {
+		return w == nil // An earlier timer or a signal has cancelled it.
 	}
+	in := record.Input{Timer: waitID, At: timerDue(row), Path: []byte(i.PathOf(w))}
+	if tq.families.admits(i, &in) {
+		return tq.fireInOrder(i, &in, since)
+	}
+	tq.queue(i, &in)
 	return true
+}
+
+// goOn gives a family the turn that a row has been waiting for.
+func (tq *timerQueue) goOn(row rows.Key, family uint64) {
+	usage := tq.usageOf(timerProcess(row) &^ ofPauses)
+	usage.TimersFired++
+	usage.Pause = max(usage.Pause, time.Duration(tq.meta.Now-timerDue(row))*time.Millisecond)
+	tq.families.takeTurn(family)
+}
+
+// queue moves a timer that is due to its family's queue.
+func (tq *timerQueue) queue(i *instance, in *record.Input) {
+	w := i.Wait(in.Timer)
+	tq.rows.Delete(timerKey(rows.In(tableTimer), i.Instance, w))
+	tq.families.enqueue(i.Instance, in)
+}
+
+// take fires a timer that was queued. One whose instance has been suspended meanwhile gets a row again at the resumption.
+func (tq *timerQueue) take(i *instance, in *record.Input) {
+	if i == nil || i.Suspended() || i.Wait(in.Timer) == nil {
+		return
+	}
+	tq.inSlice(process.StepWork, func() {
+		if !tq.fireInOrder(i, in, tq.runner.Work()) {
+			tq.queue(i, in)
+		}
+	})
 }
 
 // repeatsPerTurn bounds how often one row of a queue lets its instance fire a timer that sets an overdue one, as
 // a cycle does that catches up.
 const repeatsPerTurn = 16
 
-// fireInOrder gives an instance the turn that one of its timers was queued for. It fires that timer and the
-// overdue ones that were due before the turn, earliest first. It reports false if it has not got as far as that timer.
-func (tq *timerQueue) fireInOrder(i *instance, waitID uint64, turn int64, since int) bool {
+// fireInOrder gives an instance the turn of one of its timers. It fires that timer and the overdue ones that were due
+// before the turn, earliest first, for as long as the family stays at rest. It reports false if it has not got as far as that timer.
+func (tq *timerQueue) fireInOrder(i *instance, in *record.Input, since int) bool {
 	enough := tq.overdue.added + repeatsPerTurn
-	for w := tq.overdue.first(i, waitID, turn); w != nil; w = tq.overdue.first(i, waitID, turn) {
+	waitID := in.Timer
+	for w := tq.overdue.first(i, waitID, in.At); w != nil; {
 		if w.ID == waitID {
 			waitID = 0
 		}
 		tq.fireWait(i, w)
-		if tq.overdue.added >= enough || tq.sliceSpent(since) {
+		w = tq.overdue.first(i, waitID, in.At)
+		if w != nil && (tq.overdue.added >= enough || tq.sliceSpent(since) || !tq.families.admits(i, in)) {
 			return waitID == 0 || i.Wait(waitID) == nil
 		}
 	}
@@ -263,27 +301,16 @@ func (tq *timerQueue) fireWait(i *instance, w *process.Wait) {
 		panic(fmt.Sprintf("shard: timer %d of instance %d is due at %d, and would fire at %d", w.ID, i.Key, w.DueAt, tq.meta.Passed))
 	}
 	late := tq.meta.Now - owedSince(i.Instance, w)
-	usage := tq.usageOf(i.FirstDefinition())
-	usage.TimersFired++
-	postponed := false
-	fire := func(brief bool) {
+	tq.usageOf(i.FirstDefinition()).TimersFired++
+	tq.effects.Tally.fired(late)
+	tq.stepAfterEvent(i.Instance, late, func(brief bool) {
 		brief = brief || tq.withoutSteps
 		tq.postponed = tq.postponed || brief
 		tq.overdue.firing = w.DueAt
 		step := tq.runner.FireTimer(i.Instance, process.Cause{Time: tq.meta.Now, Brief: brief}, w.ID)
 		tq.overdue.firing = 0
-		postponed = tq.runner.PostponedTimer()
 		tq.instances.record(i, step)
-	}
-	if w.Resumes() {
-		usage.Pause = max(usage.Pause, time.Duration(late)*time.Millisecond)
-		fire(false)
-		return
-	}
-	tq.stepAfterEvent(i.Instance, late, fire)
-	if !postponed {
-		tq.effects.Tally.fired(late)
-	}
+	})
 }
 
 // owedSince returns the time from which a timer counts as late. An occurrence of a cycle is owed from its

@@ -1,0 +1,222 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// This file is the instance's side of an offer; message_offer.go has the steps.
+
+// maxOfferWork leaves most of a batch to the other commands of the commit.
+const maxOfferWork = process.BatchWork / 6
+
+// onOffer makes an offer an input of its instance, at the time that the message was stored.
+func (mw *messageWaits) onOffer(m *record.Envelope) Result {
+	i := mw.instances.get(m.Offer.Subscription.Instance)
+	if i == nil || i.Suspended() || m.Offer.Message == 0 || !awaitsOffer(i.Wait(m.Offer.Subscription.Wait), m.Offer) {
+		return mw.take(i, m) // It cannot move the instance, so it need not wait for its turn.
+	}
+	path := i.PathOf(i.Wait(m.Offer.Subscription.Wait))
+	result, _ := mw.families.submit(i, &record.Input{Envelope: m, At: mw.localTime(m, m.Offer.StoredAt), Path: []byte(path)})
+	return result
+}
+
+// offeredWait returns the wait that an offer is for. If that is gone it answers the offer, and if the offer is a
+// repeat it does nothing. It then returns nil. i may be nil.
+func (mw *messageWaits) offeredWait(i *instance, o *record.Offer) *messageWait {
+	if i == nil || !awaitsOffer(i.Wait(o.Subscription.Wait), o) {
+		mw.answerForClosedWait(o)
+		return nil
+	}
+	w := mw.load(i.Instance, i.Wait(o.Subscription.Wait))
+	if o.Message == 0 || mw.isRepeat(w, o) {
+		return nil
+	}
+	return w
+}
+
+// decline tells the mailbox that a wait will never take an offer, so that it can make another.
+func (mw *messageWaits) decline(i *instance, o *record.Offer) {
+	w := mw.offeredWait(i, o)
+	if w == nil {
+		return
+	}
+	w.DeclinedBefore = o.Serial + 1
+	if i.Suspended() {
+		mw.park(w)
+		return
+	}
+	mw.save(w)
+	mw.ask(w, mw.update(w), mw.cause)
+}
+
+// take lets an instance, which may be nil, take what it can of an offer, and answers.
+func (mw *messageWaits) take(i *instance, m *record.Envelope) Result {
+	o := m.Offer
+	if i != nil && i.Suspended() {
+		mw.decline(i, o)
+		return Result{}
+	}
+	w := mw.offeredWait(i, o)
+	if w == nil {
+		return Result{}
+	}
+	if mw.answering != nil {
+		panic(fmt.Sprintf("shard: instance %d is offered a message while instance %d is taking one", i.Key, mw.answering.instance.Key))
+	}
+	a := &offerTaking{waits: mw, instance: i, envelope: m, first: w}
+	w.cause = cause{from: w.OpenedAt - w.Lateness}
+	unconfirmed := mw.families.causeOfWait(i.Instance, w.Path, w.ID)
+	if unconfirmed != nil {
+		w.cause.holds, w.cause.links = unconfirmed.Holds, unconfirmed.Links
+	}
+	mw.answering = a
+	a.takeRun()
+	mw.answering = nil
+	a.answer(unconfirmed != nil)
+	return Result{Receipt: &record.Receipt{TookThrough: w.TookThrough}}
+}
+
+// An offerTaking is an instance taking the messages of one offer.
+type offerTaking struct {
+	waits    *messageWaits
+	instance *instance
+	envelope *record.Envelope
+	// first is the wait that the offer was made to. Its record collects what is taken.
+	first *messageWait
+	// opened holds the waits at the offer's mailbox that the steps have opened, and that are still
+	// open, oldest first. The mailbox has not been told of them.
+	opened []*messageWait
+}
+
+// takeRun takes the offer's messages for as long as each leaves the family at rest, and waiting for the next.
+func (a *offerTaking) takeRun() {
+	mw := a.waits
+	o := a.envelope.Offer
+	since := mw.runner.Work()
+	a.first.Took = o.Message
+	a.first.TookFollowing = nil
+	a.first.AfterLoss = o.AfterLoss
+	a.take(a.first, &record.FollowingMessage{Message: o.Message, MessageId: o.MessageId, Position: o.Position, StoredAt: o.StoredAt}, a.envelope.Variables)
+	for n, next := range o.Following {
+		w := a.nextWait()
+		if w == nil || mw.runner.Work()-since >= maxOfferWork || mw.meter.Exhausted() || !a.mayTake(w, next) {
+			return
+		}
+		a.take(w, next, a.envelope.FollowingVariables[n])
+		a.first.TookFollowing = append(a.first.TookFollowing, next.Message)
+	}
+}
+
+// mayTake reports whether the family would take an offer of the next message at once.
+func (a *offerTaking) mayTake(w *messageWait, next *record.FollowingMessage) bool {
+	offer := &record.Offer{Subscription: a.envelope.Offer.Subscription, Message: next.Message, StoredAt: next.StoredAt}
+	return a.waits.families.admits(a.instance, &record.Input{Envelope: &record.Envelope{Offer: offer}, Path: w.Path})
+}
+
+func (a *offerTaking) take(w *messageWait, msg *record.FollowingMessage, variables []byte) {
+	mw := a.waits
+	mw.causedBy(a.causeOf(w, msg), func() {
+		taken := process.Message{Key: msg.Message, Name: w.Name, CorrelationKey: w.CorrelationKey, Variables: variables}
+		mw.instances.record(a.instance, mw.runner.Correlate(w.inst, process.Cause{Time: mw.meta.Now, RequestID: msg.MessageId}, w.ID, taken))
+	})
+	a.first.TookThrough = msg.Position
+}
+
+// causeOf returns the cause of the run that a message begins. The publisher of an acknowledged message has gone on, so
+// that run is late. It is a further link for the request that opened the wait, if that is still held.
+func (a *offerTaking) causeOf(w *messageWait, msg *record.FollowingMessage) cause {
+	c := a.waits.cause
+	if heldFrom := a.envelope.Offer.HeldFrom; heldFrom != 0 && msg.Position >= heldFrom {
+		return c
+	}
+	onward := w.cause.onward()
+	return cause{onward.holds, onward.links, max(onward.from, a.waits.localTime(a.envelope, msg.StoredAt)), true, c.hurried}
+}
+
+// nextWait returns the wait that can take the next message, or nil.
+func (a *offerTaking) nextWait() *messageWait {
+	if a.instance.Wait(a.first.ID) != nil {
+		return a.first // The mailbox has judged its claim.
+	}
+	// A wait that has just opened has a claim to all that the last one had, because no time lies between them.
+	if len(a.opened) == 0 {
+		return nil
+	}
+	return a.opened[0]
+}
+
+// answer tells the mailbox what was taken, and of the waits that were kept back.
+func (a *offerTaking) answer(wasUnconfirmed bool) {
+	mw := a.waits
+	o := a.envelope.Offer
+	w := a.first
+	answer := mw.update(w)
+	for n, next := range a.opened {
+		opening := mw.opening(next)
+		isSuccessor := n == 0 && !slices.ContainsFunc(opening.Before, opens)
+		if isSuccessor {
+			answer.Wait.Successor = opening.Wait.Subscription
+		}
+		if isSuccessor && o.NothingOwed {
+			mw.outbox.send(opening) // The mailbox goes on holding publications for this instance, so the wait can miss nothing.
+		} else {
+			mw.ask(next, opening, next.cause)
+		}
+	}
+	if a.instance.Wait(w.ID) == nil {
+		mw.forget(w, answer.Wait)
+		mw.outbox.send(answer)
+		return
+	}
+	if o.AfterLoss < mw.latestLoss() {
+		// The mailbox may have dropped the wait since it made the offer, and this answer replaces the wait's announcement.
+		answer.Before = []*record.SubscriptionUpdate{openingOf(answer.Wait)}
+	}
+	mw.save(w)
+	if wasUnconfirmed && !o.NothingOwed {
+		mw.ask(w, answer, w.cause)
+	} else {
+		mw.confirm(w)
+		mw.outbox.send(answer)
+	}
+}
+
+// openingOfSuccessor returns the update which says that the wait named in Successor has opened.
+func openingOfSuccessor(answer *record.SubscriptionUpdate) *record.SubscriptionUpdate {
+	processID := cmp.Or(answer.SuccessorProcessId, answer.ProcessId)
+	return &record.SubscriptionUpdate{Name: answer.Name, CorrelationKey: answer.CorrelationKey, ProcessId: processID, Subscription: answer.Successor}
+}
+
+// concerns reports whether a wait is one of the taking instance, at the offer's mailbox. a may be nil.
+func (a *offerTaking) concerns(inst *process.Instance, w *process.Wait) bool {
+	return a != nil && inst.Key == a.instance.Key && w.Name == a.first.Name && w.CorrelationKey == a.first.CorrelationKey
+}
+
+// defersOpening reports whether the opening of a wait is kept back, because the wait may yet take a
+// message of the offer. a may be nil.
+func (a *offerTaking) defersOpening(w *messageWait) bool {
+	if !a.concerns(w.inst, w.Wait) {
+		return false
+	}
+	a.opened = append(a.opened, w)
+	return true
+}
+
+// absorbsClosing reports whether a wait's closing needs no update of its own, because the answer will
+// tell of it or because its opening was kept back. a may be nil.
+func (a *offerTaking) absorbsClosing(inst *process.Instance, w *process.Wait) bool {
+	if a == nil || inst.Key != a.instance.Key {
+		return false
+	}
+	if n := slices.IndexFunc(a.opened, func(kept *messageWait) bool { return kept.ID == w.ID }); n >= 0 {
+		a.waits.deleteRecord(a.opened[n])
+		a.opened = slices.Delete(a.opened, n, n+1)
+		return true
+	}
+	return w.ID == a.first.ID
+}
