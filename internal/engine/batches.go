@@ -192,8 +192,7 @@ func (c batchCoordinator) steer(ctx context.Context, requestID string, op *api.S
 // logged this request already, so that it can no longer be refused. It runs on the control loop.
 func (c batchCoordinator) spread(b *api.Batch, stored bool, deadline time.Duration, success *api.Response, done func(*api.Response)) {
 	cmd := &record.Command{
-		Batch:        &api.Batch{Key: b.Key, Plan: b.Plan, Fingerprint: b.Fingerprint, Actor: b.Actor, CreatedAt: b.CreatedAt, Orders: b.Orders},
-		BarrierPaths: c.calls.catalog.Map().BarrierPaths(),
+		Batch: &api.Batch{Key: b.Key, Plan: b.Plan, Fingerprint: b.Fingerprint, Actor: b.Actor, CreatedAt: b.CreatedAt, Orders: b.Orders},
 	}
 	s := &batchSpread{calls: c.calls, deadline: deadline, stored: stored, success: success, done: done}
 	if target := b.Plan.DefinitionKey; target != 0 {

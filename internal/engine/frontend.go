@@ -35,7 +35,6 @@ type frontend struct {
 	calls       *caller
 	parking     *parking
 	broadcaster *broadcaster
-	horizons    *horizonFinder
 	dispatcher  *dispatch.Dispatcher
 	surveyor    *surveyor
 	backups     *backups
@@ -182,7 +181,7 @@ func (f *frontend) readFeed(req *api.Request, deadline time.Duration, done func(
 func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, done func(*api.Response)) {
 	m := f.catalog.Map()
 	kind := wire.Call_WRITE
-	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), BarrierPaths: m.BarrierPaths(), Actor: req.Actor}
+	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), Actor: req.Actor}
 	switch op := req.Op.(type) {
 	case *api.Request_Deploy:
 		f.deploy(cmd, op.Deploy, deadline, done)

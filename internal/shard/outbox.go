@@ -217,19 +217,30 @@ func (s *Shard) Outbox(slots keys.Range, afterKey []byte, visit func(*record.Env
 		from = rows.After(afterKey)
 	}
 	s.rows.Scan(from, rows.In(tableOutbox).Slot(slots.Last+1), func(_, value []byte) bool {
-		m := new(record.Envelope)
-		rows.Decode(value, m)
-		// A message or a signal is swept only once this envelope has had its effect.
-		if m.Offer != nil {
-			m.Variables = s.mailboxes.message(m.Offer.Message).GetVariables()
-			for _, next := range m.Offer.Following {
-				m.FollowingVariables = append(m.FollowingVariables, s.mailboxes.message(next.Message).GetVariables())
-			}
-		} else if m.Signal != nil {
-			m.Variables = s.directory.broadcastRow(m.Signal.Key).GetVariables()
-		}
-		return visit(m)
+		return visit(s.withVariables(value))
 	})
+}
+
+// Unconfirmed returns the envelope with an outbox key and a serial, or nil if it has been confirmed or replaced.
+func (s *Shard) Unconfirmed(key []byte, serial uint64) *record.Envelope {
+	if row := s.rows.Get(key); row != nil && serialOf(row) == serial {
+		return s.withVariables(row)
+	}
+	return nil
+}
+
+// withVariables decodes a row of the outbox. Its message or signal is swept only once the envelope has had its effect.
+func (s *Shard) withVariables(row []byte) *record.Envelope {
+	m := rows.Parse[record.Envelope](row)
+	if m.Offer != nil {
+		m.Variables = s.mailboxes.message(m.Offer.Message).GetVariables()
+		for _, next := range m.Offer.Following {
+			m.FollowingVariables = append(m.FollowingVariables, s.mailboxes.message(next.Message).GetVariables())
+		}
+	} else if m.Signal != nil {
+		m.Variables = s.directory.broadcastRow(m.Signal.Key).GetVariables()
+	}
+	return m
 }
 
 // fieldsOf describes an envelope for a failed assertion. It leaves out the values, because variables must not be logged.

@@ -120,6 +120,16 @@ type Effects struct {
 	Cost Cost
 }
 
+// OutcomeOf returns the latest outcome for a provisional result, or else that result.
+func (e *Effects) OutcomeOf(result Result) Result {
+	for n := len(e.Outcomes) - 1; n >= 0 && result.Provisional; n-- {
+		if e.Outcomes[n].Hold == result.Hold {
+			return e.Outcomes[n]
+		}
+	}
+	return result
+}
+
 // A Shard applies commands and answers reads. It must be used by one goroutine at a time.
 type Shard struct {
 	state
@@ -324,11 +334,7 @@ func (s *Shard) completed(cmd *record.Command, result Result) Result {
 		}
 		result.Hold = 0
 	case result.Provisional && s.holds.read(result.Hold).GetQueued() == 0:
-		for _, outcome := range slices.Backward(s.effects.Outcomes) {
-			if outcome.Hold == result.Hold {
-				return outcome
-			}
-		}
+		return s.effects.OutcomeOf(result)
 	}
 	return result
 }
@@ -413,6 +419,9 @@ func (s *Shard) request(cmd *record.Command) Result {
 
 // Passed returns the latest time that has surely come, by the entries applied so far.
 func (s *Shard) Passed() int64 { return s.meta.Passed }
+
+// Now returns the latest time that may have come.
+func (s *Shard) Now() int64 { return s.meta.Now }
 
 // FirstTimer returns a time before which no timer of any process is due, nor the end of any pause, or Never.
 func (s *Shard) FirstTimer() int64 {

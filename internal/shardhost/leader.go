@@ -25,7 +25,7 @@ type leaderState struct {
 	// proposingLosses says that news of accepted losses is on its way into the log.
 	proposingLosses bool
 
-	barriers       ackBarriers
+	replies        heldReplies
 	timers         *timerScheduler
 	admission      *timerAdmission
 	schedules      *scheduleSync
@@ -34,6 +34,7 @@ type leaderState struct {
 	versionWaiters *versionWaiters
 	reads          *readScheduler
 	endWaiters     *endWaiters
+	statusWaiters  *statusWaiters
 	batches        *batchRunner
 	census         *queueCensus
 	readAhead      *readAhead
@@ -44,7 +45,7 @@ type leaderState struct {
 }
 
 func newLeaderState(s *Host) *leaderState {
-	l := &leaderState{Host: s, barriers: ackBarriers{held: map[uint64][]heldReply{}}}
+	l := &leaderState{Host: s, replies: heldReplies{held: map[uint64][]heldReply{}}}
 	l.schedules = &scheduleSync{leader: l}
 	l.timers = newTimerScheduler(l)
 	l.parses = &parseQueue{leaderState: l, awaited: map[flow.ID]*awaitedModel{}, taken: map[flow.ID]int{}}
@@ -54,6 +55,7 @@ func newLeaderState(s *Host) *leaderState {
 	l.versionWaiters = &versionWaiters{leaderState: l}
 	l.reads = newReadScheduler(l)
 	l.endWaiters = &endWaiters{leaderState: l, waiting: map[uint64][]endWaiter{}}
+	l.statusWaiters = &statusWaiters{leaderState: l}
 	l.census = &queueCensus{leader: l, counts: map[string]*queueCount{}}
 	l.readAhead = newReadAhead(l)
 	l.batches = &batchRunner{leader: l}
@@ -67,12 +69,13 @@ func newLeaderState(s *Host) *leaderState {
 func (l *leaderState) end() {
 	l.ended = true
 	l.gate.clear()
-	l.barriers.dropAll()
+	l.replies.dropAll()
 	l.jobs.end()
 	l.Counters.setQueues(l.ID, nil)
 	l.versionWaiters.end()
 	l.reads.end()
 	l.endWaiters.end()
+	l.statusWaiters.end()
 }
 
 // after runs f on the loop, unless the term has ended by then.
@@ -100,7 +103,7 @@ func (l *leaderState) proposeAs(ticket flow.Ticket, cmd *record.Command, done fu
 
 func (l *leaderState) tick() {
 	now := l.Runtime.Now()
-	l.barriers.expire(now)
+	l.replies.expire(now)
 	l.disk.poll()
 	l.pollLosses()
 	l.startEvents.poll()
@@ -113,6 +116,7 @@ func (l *leaderState) tick() {
 	l.jobs.reviewTypes(now)
 	l.versionWaiters.expire(now)
 	l.endWaiters.expire(now)
+	l.statusWaiters.review()
 	l.batches.poll()
 	l.census.tick(now)
 	l.after(tick, l.tick)
@@ -123,54 +127,39 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	held := 0
 	for i, reply := range replies {
 		r := results[i]
-		if r.ListsTakers {
-			reply = l.withTakers(r.Key, reply)
-		}
 		switch {
 		case r.PutOff && l.env.BackedUp():
 			// The command ran out of its budget of writes. Its repeat may write as much again, so the reply is delayed
 			// to let checkpoints catch up.
 			l.loop.After(tick, func() { reply(replyTo(r)) })
-		case r.Barrier == 0 || !l.shard.HasBarrierAt(r.Barrier, r.Depth):
-			// A barrier can be raised and released within one commit.
-			reply(replyTo(r))
-		case r.SkipBarrierWait:
+		case r.Hold == 0 || !l.shard.HoldStands(r.Hold):
+			reply(replyTo(effects.OutcomeOf(r)))
+		case r.CannotWait:
 			reply(replyTo(shard.Result{Receipt: &record.Receipt{AskAgain: true}}))
 		default:
-			l.barriers.hold(r.Barrier, heldReply{reply, replyTo(r), l.Runtime.Now(), l.shard.Serial(), r.Depth})
+			l.replies.add(r.Hold, heldReply{reply, replyTo(r), l.Runtime.Now()})
 			held++
 		}
 	}
 	l.env.CountReplies(len(replies), held)
-	for _, key := range effects.Released {
-		switch {
-		case !l.barriers.holds(key):
-		case l.shard.HasBarrier(key):
-			l.barriers.releasePassed(key, l.shard.HasPassedBarrier)
-			l.barriers.releaseDeeper(key, l.shard.HasBarrierAt)
-		default:
-			l.barriers.release(key)
+	for _, outcome := range effects.Outcomes {
+		l.replies.decide(outcome.Hold, func() *wire.Reply { return replyTo(outcome) })
+	}
+	for _, hold := range effects.Released {
+		if l.replies.waitFor(hold) && !l.shard.HoldStands(hold, l.outbox.unlogged[hold]...) {
+			l.replies.release(hold)
 		}
 	}
 	l.Counters.add(&effects.Tally)
 	l.versionWaiters.committed()
 	l.outbox.send(effects.Envelopes)
 	l.endWaiters.committed()
+	l.statusWaiters.review()
 	l.env.ReportLateness(l.lateness(at, effects))
 	l.startEvents.poll()
 	l.timers.committed()
 	l.admission.committed(effects.Booked)
 	l.readAhead.committed(&effects.Tally)
-}
-
-// withTakers adds to the answer about a message who has taken it by the time that the answer is given.
-func (l *leaderState) withTakers(message uint64, reply replica.Reply) replica.Reply {
-	return func(answer *wire.Reply) {
-		if answer.Response != nil {
-			answer.Receipt = l.shard.Takers(message)
-		}
-		reply(answer)
-	}
 }
 
 // lateness returns how far the shard's timers are behind after a commit. Paused instances count, because the
@@ -198,8 +187,6 @@ func replyTo(r shard.Result) *wire.Reply {
 		response.Result = &api.Response_StartedInstances{StartedInstances: r.Started}
 	} else if r.Ended != nil {
 		response.Result = &api.Response_Instance{Instance: r.Ended}
-	} else if r.Message != nil {
-		response.Result = &api.Response_Message{Message: r.Message}
 	}
 	return &wire.Reply{Response: response, Receipt: r.Receipt}
 }

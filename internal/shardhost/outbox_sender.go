@@ -1,9 +1,7 @@
 package shardhost
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
@@ -17,10 +15,10 @@ import (
 // delay the envelopes for others.
 const window = 2048
 
-// maxAtBarrier is the part of the window that may wait at the receiver's acknowledgement barriers. A
-// barrier is released only when other envelopes get through, so a window full of waiting envelopes could
+// maxWaiting is the part of the window that may wait for the receiver's holds, as a Settle does. A
+// hold ends only when other envelopes get through, so a window full of waiting envelopes could
 // deadlock. The rest is told not to wait, and is sent again after askAgainAfter.
-const maxAtBarrier, askAgainAfter = window / 4, 500 * time.Millisecond
+const maxWaiting, askAgainAfter = window / 4, 500 * time.Millisecond
 
 const (
 	// A topic with less than topicShare in flight is not held up by a window that other topics have filled.
@@ -57,18 +55,20 @@ type outboxSender struct {
 	// These gather for the next command of confirmations.
 	confirmations []*record.Confirmation
 	confirming    []inFlightEnvelope
-	// signalConfirmations has those of each signal's envelopes, from their receipts until they are logged.
-	signalConfirmations map[uint64][]*record.Confirmation
+	answeredHolds []uint64
+	// unlogged has the confirmations of each hold's envelopes, from their receipts until they are logged.
+	unlogged map[uint64][]*record.Confirmation
 }
 
 // A destination is the state of the traffic to one other shard.
 type destination struct {
 	slots keys.Range
-	// load is the weight in flight, and atBarrier the part of it that maxAtBarrier bounds.
-	load, atBarrier int
+	clock clockOffset
+	// load is the weight in flight, and waiting the part of it that maxWaiting bounds.
+	load, waiting int
 	// resting counts the envelopes that are kept back before they are sent again; see retryLater.
 	resting int
-	// retries is the part of the window that the backlog may fill. What waits at a barrier does not count.
+	// retries is the part of the window that the backlog may fill. What waits for a hold does not count.
 	retries flow.RetryWindow
 	// backlog says that the outbox has envelopes for these slots that are not in flight. The outbox is then
 	// scanned from its start. scanning says that a scan has stopped at cursor and is to go on.
@@ -124,7 +124,7 @@ func (dest *destination) hasRoomToCancel(envelope *record.Envelope) bool {
 }
 
 func (dest *destination) retriesAreFull() bool {
-	return dest.load-dest.atBarrier >= dest.retries.Size()
+	return dest.load-dest.waiting >= dest.retries.Size()
 }
 
 func (dest *destination) addLoad(t topic, weight int) {
@@ -138,18 +138,21 @@ func (dest *destination) addLoad(t topic, weight int) {
 // An inFlightEnvelope is the share of the window that one sent envelope holds.
 type inFlightEnvelope struct {
 	destination *destination
+	envelope    *record.Envelope
 	topic       topic
 	slot        uint32
 	serial      uint64
-	// signal is the key of the signal that the envelope carries, or zero.
-	signal uint64
-	// atBarrier equals weight if the envelope may wait at a barrier, and is zero otherwise.
-	weight, atBarrier int
+	// at is Command.sent_at.
+	at int64
+	// askAgainAfter is set if the envelope is to be sent again, although its receipt is logged.
+	askAgainAfter time.Duration
+	// waiting equals weight if the envelope may wait for a hold, and is zero otherwise.
+	weight, waiting int
 }
 
 func newOutboxSender(l *leaderState) *outboxSender {
 	s := &outboxSender{leaderState: l, destinations: map[uint32]*destination{}, inFlight: map[uint64]struct{}{}}
-	s.signalConfirmations = map[uint64][]*record.Confirmation{}
+	s.unlogged = map[uint64][]*record.Confirmation{}
 	s.findBacklogs(keys.Range{Last: keys.Slots - 1})
 	return s
 }
@@ -210,39 +213,45 @@ func (s *outboxSender) send(envelopes []*record.Envelope) {
 // dispatch makes one attempt to deliver an envelope.
 func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 	cmd := &record.Command{Envelope: envelope}
-	sent := inFlightEnvelope{destination: dest, topic: topicOf(envelope), slot: envelope.Slot, serial: envelope.Serial, weight: 1 + envelope.SizeVT()/1024}
-	sent.signal = envelope.Signal.GetKey()
-	if mayWait := shard.MayWaitAtBarrier(envelope); mayWait && dest.atBarrier+sent.weight > maxAtBarrier {
-		cmd.SkipBarrierWait = true
-	} else if mayWait {
-		sent.atBarrier = sent.weight
+	sent := inFlightEnvelope{destination: dest, envelope: envelope, topic: topicOf(envelope), slot: envelope.Slot, serial: envelope.Serial, weight: 1 + envelope.SizeVT()/1024}
+	if !s.shard.Slots.Contains(envelope.Slot) {
+		sent.at, _ = s.shardTime()
+		cmd.SentAt = sent.at
+		cmd.ClockOffset = dest.clock.outward()
+	}
+	if envelope.Settle != nil && dest.waiting+sent.weight > maxWaiting {
+		cmd.CannotWait = true
+	} else if envelope.Settle != nil {
+		sent.waiting = sent.weight
 	}
 	command, _ := cmd.MarshalVT()
 	dest.addLoad(sent.topic, sent.weight)
-	dest.atBarrier += sent.atBarrier
+	dest.waiting += sent.waiting
 	s.inFlight[envelope.Serial] = struct{}{}
 	if envelope.LastSlot > dest.slots.Last {
 		// The envelope is for a range of slots that more than one shard now owns. This receipt makes the shard
 		// split it at the border.
-		s.confirm(sent, envelope, shard.ProbableBorder(dest.slots.Last+1))
+		s.confirm(sent, shard.ProbableBorder(dest.slots.Last+1))
 		return
 	}
 	s.Node.Deliver(envelope.Slot, envelope.Binding, command, func(receipt *record.Receipt, outcome Outcome) {
 		s.after(0, func() {
-			switch {
+			switch receipt = s.measureClock(sent, receipt); {
+			case receipt.GetAskAgain() && (cmd.ClockOffset == nil || *cmd.ClockOffset != *dest.clock.outward()) && sent.at != 0:
+				s.retryLater(sent, askAgainSoon)
 			case receipt.GetAskAgain():
-				s.retryLater(sent)
+				s.retryLater(sent, askAgainAfter)
 			case outcome == Logged:
 				dest.retries.Accepted(sent.weight)
-				s.confirm(sent, envelope, receipt)
+				s.confirm(sent, receipt)
 			case outcome == Postponed && sent.topic != topic{}:
 				s.postpone(sent)
 			case outcome == StartsPostponed:
 				// Later signals of the name must go on, since running instances may be waiting for them.
-				s.retryLater(sent)
+				s.retryLater(sent, askAgainAfter)
 			default:
 				dest.retries.Refused(s.Runtime.Now())
-				s.settle(sent, false)
+				s.endAttempt(sent, false)
 			}
 		})
 	})
@@ -260,101 +269,38 @@ func (s *outboxSender) postpone(sent inFlightEnvelope) {
 	}
 }
 
-// retryLater frees an envelope's share of the window, and keeps it from being sent for askAgainAfter. The more
+// retryLater frees an envelope's share of the window, and keeps it from being sent for a while. The more
 // envelopes rest like this, the longer they do, so that repeating them costs the receiver a bounded part of its time.
-func (s *outboxSender) retryLater(sent inFlightEnvelope) {
+func (s *outboxSender) retryLater(sent inFlightEnvelope, pause time.Duration) {
 	sent.destination.addLoad(sent.topic, -sent.weight)
-	sent.weight = 0
+	sent.destination.waiting -= sent.waiting
+	sent.weight, sent.waiting = 0, 0
+	key := shard.OutboxKey(sent.envelope)
+	sent.envelope = nil
 	sent.destination.resting++
-	s.after(askAgainAfter*time.Duration(1+sent.destination.resting/window), func() {
+	s.after(pause*time.Duration(1+sent.destination.resting/window), func() {
 		sent.destination.resting--
-		s.settle(sent, false)
+		s.release(sent)
+		if envelope := s.shard.Unconfirmed(key, sent.serial); envelope != nil {
+			s.send([]*record.Envelope{envelope})
+		}
 	})
 	s.catchUp(sent.destination)
-}
-
-// confirm queues a confirmation. Those that arrive together are logged as one command.
-func (s *outboxSender) confirm(sent inFlightEnvelope, envelope *record.Envelope, receipt *record.Receipt) {
-	if len(s.confirming) == 0 {
-		s.after(0, s.logConfirmations)
-	}
-	if envelope.Signal != nil && sent.destination.load >= window/2 {
-		receipt = cmp.Or(receipt, new(record.Receipt))
-		receipt.Crowded = true
-	}
-	s.confirming = append(s.confirming, sent)
-	confirmation := shard.Confirmation(envelope, receipt)
-	s.confirmations = append(s.confirmations, confirmation)
-	if sent.signal != 0 {
-		s.signalConfirmations[sent.signal] = append(s.signalConfirmations[sent.signal], confirmation)
-	}
-}
-
-// signalsIn returns the keys of the signals that some envelopes carry.
-func signalsIn(batch []inFlightEnvelope) (signals []uint64) {
-	for _, sent := range batch {
-		if sent.signal != 0 {
-			signals = append(signals, sent.signal)
-		}
-	}
-	slices.Sort(signals)
-	return slices.Compact(signals)
-}
-
-// acknowledgeEarly answers the broadcasts whose last receipts have come, one commit before their barriers end.
-func (s *outboxSender) acknowledgeEarly(signals []uint64) {
-	for _, signal := range signals {
-		if s.barriers.holds(signal) && s.shard.IsDeliveredEverywhere(signal, s.signalConfirmations[signal]) {
-			s.barriers.release(signal)
-		}
-	}
-}
-
-// forgetSettled removes the confirmations of some signals that have been logged, or have failed to be.
-func (s *outboxSender) forgetSettled(signals []uint64) {
-	for _, signal := range signals {
-		s.signalConfirmations[signal] = slices.DeleteFunc(s.signalConfirmations[signal], func(c *record.Confirmation) bool {
-			_, inFlight := s.inFlight[c.Serial]
-			return !inFlight
-		})
-		if len(s.signalConfirmations[signal]) == 0 {
-			delete(s.signalConfirmations, signal)
-		}
-	}
-}
-
-func (s *outboxSender) logConfirmations() {
-	batch := s.confirming
-	signals := signalsIn(batch)
-	s.propose(&record.Command{Confirmations: s.confirmations}, func(ok bool) {
-		for _, sent := range batch {
-			s.settle(sent, ok)
-		}
-		s.forgetSettled(signals)
-		if ok {
-			for _, sent := range batch {
-				s.catchUp(sent.destination)
-			}
-		}
-	})
-	s.acknowledgeEarly(signals)
-	s.confirming = make([]inFlightEnvelope, 0, min(len(batch), window))
-	s.confirmations = s.confirmations[:0]
 }
 
 // release takes an envelope out of flight.
 func (s *outboxSender) release(sent inFlightEnvelope) {
 	delete(s.inFlight, sent.serial)
 	sent.destination.addLoad(sent.topic, -sent.weight)
-	sent.destination.atBarrier -= sent.atBarrier
-	if dest := sent.destination; dest.load < 0 || dest.atBarrier < 0 {
-		panic(fmt.Sprintf("shard %d: envelope %d leaves the window to slot %d with a load of %d, and %d at barriers",
-			s.ID, sent.serial, dest.slots.First, dest.load, dest.atBarrier))
+	sent.destination.waiting -= sent.waiting
+	if dest := sent.destination; dest.load < 0 || dest.waiting < 0 {
+		panic(fmt.Sprintf("shard %d: envelope %d leaves the window to slot %d with a load of %d, and %d waiting",
+			s.ID, sent.serial, dest.slots.First, dest.load, dest.waiting))
 	}
 }
 
-// settle ends an attempt. An envelope that was not confirmed becomes part of the backlog.
-func (s *outboxSender) settle(sent inFlightEnvelope, confirmed bool) {
+// endAttempt ends an attempt. An envelope that was not confirmed becomes part of the backlog.
+func (s *outboxSender) endAttempt(sent inFlightEnvelope, confirmed bool) {
 	s.release(sent)
 	if !confirmed {
 		s.destination(sent.slot).backlog = true

@@ -1,0 +1,106 @@
+package shardhost
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard"
+)
+
+// This file is what an outboxSender does with a receipt.
+
+// askAgainSoon is the least time before an envelope is sent again.
+const askAgainSoon = 5 * time.Millisecond
+
+// shardTime returns the bounds of the shard's time now.
+func (s *outboxSender) shardTime() (earliest, latest int64) {
+	earliest = max(s.env.Now(), s.shard.Passed())
+	return earliest, earliest + s.shard.Now() - s.shard.Passed()
+}
+
+// measureClock takes the receiver's time out of a receipt, and returns what is left of that, or nil.
+func (s *outboxSender) measureClock(sent inFlightEnvelope, receipt *record.Receipt) *record.Receipt {
+	if receipt.GetLatest() == 0 {
+		return receipt
+	}
+	clock := &sent.destination.clock
+	if _, now := s.shardTime(); sent.at != 0 {
+		// Each of the times has been cut to a whole millisecond.
+		clock.measure(receipt.Earliest-now-1, receipt.Latest-sent.at)
+	}
+	receipt.Earliest, receipt.Latest = 0, 0
+	if receipt.SizeVT() == 0 {
+		return nil
+	}
+	receipt.ClockOffset, receipt.ClockDoubt = clock.inward()
+	return receipt
+}
+
+// confirm queues a confirmation. Those that arrive together are logged as one command.
+func (s *outboxSender) confirm(sent inFlightEnvelope, receipt *record.Receipt) {
+	envelope := sent.envelope
+	if len(s.confirming) == 0 {
+		s.after(0, s.logConfirmations)
+	}
+	if envelope.Signal != nil && sent.destination.load >= window/2 {
+		receipt = cmp.Or(receipt, new(record.Receipt))
+		receipt.Crowded = true
+	}
+	if receipt.GetOwed() != nil {
+		// The offer normally replaces this envelope. If the message goes to another wait, a young one learns that soon.
+		age := time.Duration(s.shard.Now()-envelope.Wait.Subscription.OpenedAt) * time.Millisecond
+		sent.askAgainAfter = min(max(age, askAgainSoon), askAgainAfter)
+	}
+	confirmation := shard.Confirmation(envelope, receipt)
+	for _, hold := range envelope.Cause.GetHolds() {
+		if s.replies.waitFor(hold) {
+			s.unlogged[hold] = append(s.unlogged[hold], confirmation)
+			s.answeredHolds = append(s.answeredHolds, hold)
+		}
+	}
+	s.confirming = append(s.confirming, sent)
+	s.confirmations = append(s.confirmations, confirmation)
+}
+
+// logConfirmations proposes the queued confirmations, and sends the replies that only those still hold back.
+func (s *outboxSender) logConfirmations() {
+	batch := s.confirming
+	slices.Sort(s.answeredHolds)
+	holds := slices.Compact(s.answeredHolds)
+	s.propose(&record.Command{Confirmations: s.confirmations}, func(ok bool) { s.onLogged(batch, holds, ok) })
+	for _, hold := range holds {
+		if s.replies.waitFor(hold) && !s.shard.HoldStands(hold, s.unlogged[hold]...) {
+			s.replies.release(hold)
+		}
+	}
+	s.confirming = make([]inFlightEnvelope, 0, min(len(batch), window))
+	s.confirmations = s.confirmations[:0]
+	s.answeredHolds = nil
+}
+
+func (s *outboxSender) onLogged(batch []inFlightEnvelope, holds []uint64, ok bool) {
+	serials := make(map[uint64]bool, min(len(holds), len(batch)))
+	for _, sent := range batch {
+		if len(holds) > 0 {
+			serials[sent.serial] = true
+		}
+		if sent.askAgainAfter != 0 {
+			s.retryLater(sent, sent.askAgainAfter)
+		} else {
+			s.endAttempt(sent, ok)
+		}
+	}
+	for _, hold := range holds {
+		s.unlogged[hold] = slices.DeleteFunc(s.unlogged[hold], func(c *record.Confirmation) bool { return serials[c.Serial] })
+		if len(s.unlogged[hold]) == 0 {
+			delete(s.unlogged, hold)
+		}
+	}
+	if ok {
+		for _, sent := range batch {
+			s.catchUp(sent.destination)
+		}
+	}
+}
