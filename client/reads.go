@@ -161,7 +161,9 @@ type MessageStatus struct {
 	CorrelationKey string
 	MessageID      string
 	// State is BUFFERED, DELIVERED or EXPIRED.
-	State       string
+	State string
+	// Final says that State will not change. An expired message is still delivered to a wait that turns out to have opened in time.
+	Final       bool
 	PublishedAt time.Time
 	ExpiresAt   time.Time
 	Deliveries  []Delivery
@@ -183,7 +185,7 @@ func (c *Client) MessageStatus(ctx context.Context, messageKey int64) (MessageSt
 	}
 	return MessageStatus{
 		Key: int64(m.Key), Name: m.Name, CorrelationKey: m.CorrelationKey, MessageID: m.MessageId,
-		State: m.State.String(), PublishedAt: timeOf(m.PublishedAt), ExpiresAt: timeOf(m.ExpiresAt),
+		State: m.State.String(), Final: m.Final, PublishedAt: timeOf(m.PublishedAt), ExpiresAt: timeOf(m.ExpiresAt),
 		Deliveries: convert(m.Deliveries, func(d *api.Delivery) Delivery {
 			return Delivery{ProcessID: d.ProcessId, InstanceKey: int64(d.InstanceKey)}
 		}),

@@ -104,8 +104,6 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, held time.Durat
 		f.calls.send(router.Catalog, wire.Call_WRITE, marshal(&record.CatalogCommand{Drain: op.Drain}), deadline, done)
 	case *api.Request_GetInstance:
 		f.getInstance(ctx, op.GetInstance, done)
-	case *api.Request_GetMessage:
-		f.getMessage(req, done)
 	case *api.Request_GetView, *api.Request_GetUserTask, *api.Request_GetJournal, *api.Request_GetSignal:
 		f.read(req, done)
 	default:

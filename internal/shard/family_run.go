@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // A run is all the work that one input leads to in a family.
@@ -85,6 +87,18 @@ func (ft *familyTable) beginRunOf(i *instance) {
 		f.Paused = append(f.Paused, i.Key)
 	}
 	ft.dispatch.repeatLookUps(i)
+}
+
+// wakeRunOf wakes the family whose run waits for an instance that can no longer be loaded, if there is one.
+func (ft *familyTable) wakeRunOf(instance uint64) {
+	var found uint64
+	ft.rows.Scan(rows.In(tableFamily), rows.In(tableFamily).End(), func(key, value []byte) bool {
+		if slices.Contains(rows.Parse[record.Family](value).Paused, instance) {
+			found = keys.FromAge(key[1:])
+		}
+		return found == 0
+	})
+	ft.wake(found)
 }
 
 func (ft *familyTable) endRunIfDone(f *family) {

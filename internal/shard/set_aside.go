@@ -82,5 +82,5 @@ func (s *Shard) setAside(order *record.SetAside) {
 	s.instances.cache.drop(key)
 	s.meta.IdsOutliveJournals = true
 	s.changes.add(Change{Instance: key}, nil)
-	s.barriers.reviews = append(s.barriers.reviews, key)
+	s.families.wakeRunOf(key)
 }
