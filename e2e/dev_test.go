@@ -86,3 +86,19 @@ func TestADevNodeShowsItsVersionAndADeploymentItsWarnings(t *testing.T) {
 	require.NoError(t, os.WriteFile(file, bpmntest.Sketch("leftover", "look: userTask; with userTask; job old\nstart -> look"), 0o600))
 	require.Regexp(t, `^Warning: .*leftover.bpmn:.* ignores zeebe:taskDefinition.*\nDeployed leftover`, d.run("deploy", file))
 }
+
+func TestMovingTheClockPastTimersGetsNoStartRefused(t *testing.T) {
+	t.Parallel()
+	d, _, _ := launchDev(t)
+	now := time.Date(2031, time.May, 1, 8, 0, 0, 0, time.UTC)
+	d.must(pinning(now))
+	d.must(deployment(string(bpmntest.Sketch("p", "nap: serviceTask; job nap\nlate: boundaryEvent; on nap; duration PT9H\n"+
+		"tick: boundaryEvent; on nap; cycle R/PT1H; non-interrupting\nstart -> nap"))))
+	// A new leader excuses any lateness for its first second.
+	for began := time.Now(); time.Since(began) < 2*time.Second; {
+		d.must(post(object{"processDefinitionId": "p"}, "/v2/process-instances"))
+		now = now.Add(24 * time.Hour)
+		d.must(pinning(now))
+		require.Equal(t, 200, d.try(post(object{"processDefinitionId": "p"}, "/v2/process-instances")).status)
+	}
+}

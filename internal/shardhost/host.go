@@ -197,8 +197,8 @@ func (h *Host) Costs() ([]flow.Work, []flow.Usage) {
 	usage := slices.Clone(h.usage)
 	for i := range usage {
 		usage[i].Process = h.processOf(usage[i].Process)
-		if h.leader != nil && !h.leader.timers.hadTimeToCatchUp() {
-			usage[i].CycleLag = 0
+		if h.leader != nil && usage[i].CycleLag > 0 {
+			usage[i].CycleLag = h.leader.timers.owedToLoad(usage[i].CycleLag)
 		}
 	}
 	return costs, usage

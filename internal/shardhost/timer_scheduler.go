@@ -51,6 +51,7 @@ type timerScheduler struct {
 	bursts int
 	// committedAt is the time of the last commit, and resumedAt that of the first since an outage. Both begin with the term.
 	committedAt, resumedAt time.Duration
+	jumps                  clockJumps
 }
 
 // batches describes one flow's.
@@ -107,6 +108,7 @@ func (t *timerScheduler) pause() time.Duration {
 func (t *timerScheduler) poll() {
 	t.schedules.poll()
 	now := t.env.Now()
+	t.jumps.observe(now, t.Runtime.Now())
 	due, next := t.findDue(now)
 	slices.SortStableFunc(due, func(a, b dueWork) int { return cmp.Compare(t.writes.lastTurn(a.flow), t.writes.lastTurn(b.flow)) })
 	for _, work := range due {
@@ -176,7 +178,7 @@ func (t *timerScheduler) batchFor(work dueWork, now int64) (flow.Ticket, *record
 	}
 	slices.SortStableFunc(work.queues, byUrgency)
 	first := work.queues[0]
-	ticket.Late = !first.OfPauses() && now-first.Next > flow.MaxLateness.Milliseconds() && t.hadTimeToCatchUp()
+	ticket.Late = !first.OfPauses() && now-max(first.Next, t.jumps.landedAt) > flow.MaxLateness.Milliseconds() && t.hadTimeToCatchUp()
 	batch.Timers = timersPerBatch
 	batch.Process = first.Definition()
 	batch.TimersFrom = t.shard.Passed()
