@@ -52,3 +52,25 @@ func TestMappingsThatAMigrationAddsReadAHeldResult(t *testing.T) {
 	h.resolve()
 	require.Equal(t, `"x"`, string(h.live.root.lookup("first")))
 }
+
+func TestMappingsOfOneElementSeeOnlyEachOthersTargets(t *testing.T) {
+	const before = `{"claim":{"id":1,"state":"open","amount":900}}`
+	const result = `{"claim":{"state":"approved","amount":250,"note":"private"}}`
+	for mappings, want := range map[string]string{
+		"output claim.state =claim.state; output claim.amount =claim.amount":            `{"claim":{"id":1,"state":"approved","amount":250}}`,
+		"output claim.state =claim.state; output paid =claim.amount":                    `{"claim":{"id":1,"state":"approved","amount":900},"paid":250}`,
+		"output claim.amount =claim.amount * 2; output claim.tax =claim.amount / 10":    `{"claim":{"id":1,"state":"open","amount":500,"tax":50}}`,
+		`output claim =1; output on.day =date("2031-06-02"); output year =on.day.year`:  `{"claim":1,"on":{"day":"2031-06-02"},"year":2031}`,
+		"input claim.id =claim.id; input n =1; input claim.amount =claim.amount":        `{"claim":{"id":1,"amount":900},"n":1}`,
+		"input claim.id =claim.id; input claim.state =claim.state; input sent =claim":   `{"claim":{"id":1,"state":"open"},"sent":{"id":1,"state":"open"}}`,
+		`input claim =duration("P3D"); input slow =claim > @"P1D"; input n =claim.days`: `{"claim":"PT72H","slow":true,"n":3}`,
+	} {
+		h, _ := started(t, "work: serviceTask; job work; "+mappings+"\nstart -> work", before)
+		got := h.live.waits[0].token.visible()
+		if len(h.live.waits[0].element.Outputs) > 0 {
+			h.must(end(h.live.waits[0], []byte(result)))
+			got = h.live.Variables(nil)
+		}
+		require.JSONEq(t, want, string(got), mappings)
+	}
+}

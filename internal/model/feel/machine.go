@@ -247,9 +247,7 @@ func (m *machine) load(name string) Value {
 	if known {
 		return value
 	}
-	if raw, ok := m.scope.Variable(name); ok {
-		value, _ = m.decodeJSON(raw)
-	}
+	value = m.readVariable(name)
 	if m.decoded != nil {
 		m.decoded[name] = value
 	}
