@@ -60,8 +60,8 @@ func (a ActiveElement) Element() *bpmn.Element { return a.token.element }
 // Version returns the version of the event that activated the element, or zero for the process.
 func (a ActiveElement) Version() uint64 { return a.token.id }
 
-// Key returns the key by which clients address it, or zero.
-func (a ActiveElement) Key() uint64 { return a.token.key }
+// Key returns the key by which clients address it.
+func (a ActiveElement) Key() uint64 { return a.token.shownKey() }
 
 // IsItem reports whether this is one item of a multi-instance activity, and not the activity as a whole.
 func (a ActiveElement) IsItem() bool { return a.token.item != 0 }
@@ -99,7 +99,7 @@ func (a ActiveElement) HasUserTask() bool { return a.token.waitFor(UserTaskWait)
 // journal has it.
 func (a ActiveElement) Describe() *api.ElementInstance {
 	t := a.token
-	shown := &api.ElementInstance{Key: t.key, ElementId: t.element.ID, Name: t.element.Name, Type: t.element.Type, ScopeKey: t.scopeKey()}
+	shown := &api.ElementInstance{Key: t.shownKey(), ElementId: t.element.ID, Name: t.element.Name, Type: t.element.Type, ScopeKey: t.scopeKey()}
 	if i := t.incident; i != nil {
 		shown.Incident = &api.Incident{Key: i.key, Type: i.kind, Message: i.message, RaisedAt: i.raisedAt, JobKey: t.job.key}
 	}

@@ -275,8 +275,8 @@ func (inst *Instance) applyCompletion(t *token, e *event) bool {
 	if t.element.Kind == bpmn.TerminateEnd && scope.parent == nil {
 		inst.interrupt(scope) // The instance completes only when it has no work left, and until then its inbox is drained.
 	}
-	if t.undo != nil || t.element.Undo != nil {
-		t.noteUndoable()
+	if !t.undo.empty() || t.element.Undo != nil {
+		inst.noteUndoable(t, e)
 	}
 	if !inst.removeToken(t) {
 		return false

@@ -16,6 +16,7 @@ func (inst *Instance) Job(jobKey uint64, fetch []string) *api.Job {
 	}
 	described := t.describeJob()
 	described.InstanceKey = inst.Key
+	described.RootInstanceKey = inst.RootKey()
 	described.BusinessId = inst.BusinessID
 	described.Tags = inst.Tags()
 	if t.held != nil {
@@ -33,7 +34,7 @@ func (t *token) describeJob() *api.Job {
 	owner := t.listenedTo(at)
 	described := &api.Job{
 		Key: t.job.key, Type: t.job.kind, Retries: t.job.retries, CustomHeaders: t.jobHeaders(),
-		ElementId: owner.element.ID, ElementInstanceKey: owner.key, Kind: t.jobKind(), ListenerEvent: at.event(),
+		ElementId: owner.element.ID, ElementInstanceKey: owner.shownKey(), Kind: t.jobKind(), ListenerEvent: at.event(),
 	}
 	if at.changesTask() {
 		described.TaskChange = t.taskChange()
@@ -81,6 +82,9 @@ func (t *token) mergeVisible(merged *store) {
 	}
 }
 
+// RootKey returns the key of the instance at the top of a child's tree of calls. It is zero for an instance without a parent.
+func (inst *Instance) RootKey() uint64 { return inst.Caller.TopCall().Instance }
+
 // A Summary is what a view shows of an instance.
 type Summary struct {
 	Version, DefinitionKey uint64
@@ -91,14 +95,16 @@ type Summary struct {
 	SuspendedAt            int64
 	// These are the keys of the instance and of the call activity that started it, if one did.
 	Parent, ParentElement uint64
-	options               *startOptions
+	// Root is what Instance.RootKey returns.
+	Root    uint64
+	options *startOptions
 }
 
 // Summary returns the instance in brief.
 func (inst *Instance) Summary() Summary {
 	summary := Summary{
 		Version: inst.Version, DefinitionKey: inst.DefinitionKey, State: inst.ShownState(), BusinessID: inst.BusinessID,
-		StartedAt: inst.StartedAt, EndedAt: inst.EndedAt,
+		StartedAt: inst.StartedAt, EndedAt: inst.EndedAt, Root: inst.RootKey(),
 		HasIncident: inst.incidents > 0, Parent: inst.Caller.Instance, ParentElement: inst.Caller.Element, options: inst.options,
 	}
 	if summary.State == api.State_SUSPENDED {
@@ -113,7 +119,7 @@ func (s Summary) View(key uint64) *api.View {
 	return &api.View{
 		InstanceKey: key, JournalVersion: s.Version, State: s.State, BusinessId: s.BusinessID,
 		StartedAt: s.StartedAt, EndedAt: s.EndedAt, SuspendedAt: s.SuspendedAt, HasIncident: s.HasIncident,
-		ParentInstanceKey: s.Parent, ParentElementInstanceKey: s.ParentElement, Tags: s.options.tags(),
+		ParentInstanceKey: s.Parent, ParentElementInstanceKey: s.ParentElement, RootInstanceKey: s.Root, Tags: s.options.tags(),
 	}
 }
 
@@ -128,7 +134,7 @@ func (inst *Instance) Describe(fetch ...string) *api.Instance {
 			continue // A reader would take it for open, and send a signal that it misses.
 		}
 		shown := &api.Wait{
-			Kind: w.Kind.String(), ElementId: elementID(w.element), ElementInstanceKey: w.token.key,
+			Kind: w.Kind.String(), ElementId: elementID(w.element), ElementInstanceKey: w.token.shownKey(),
 			Since: w.OpenedAt, Name: w.Name, CorrelationKey: w.CorrelationKey, DueAt: w.DueAt,
 		}
 		switch {
@@ -145,7 +151,7 @@ func (inst *Instance) Describe(fetch ...string) *api.Instance {
 	for _, t := range inst.tokens {
 		if i := t.incident; i != nil {
 			described.Waits = append(described.Waits, &api.Wait{
-				Kind: "INCIDENT", ElementId: t.element.ID, ElementInstanceKey: t.key,
+				Kind: "INCIDENT", ElementId: t.element.ID, ElementInstanceKey: t.shownKey(),
 				Since: i.raisedAt, Key: i.key, Name: i.kind, ErrorMessage: i.message, Retries: t.job.retries,
 			})
 		}

@@ -115,6 +115,7 @@ func (r *recorder) replay(steps []byte, note func(*recorder, *moment)) error {
 		m = moment{event: &c.event, time: c.at.time, token: inst.token(c.event.subject)}
 		if m.endsElement() && m.token != nil {
 			removed = *m.token
+			removed.key = removed.shownKey() // Its parent may be removed too.
 			m.token = &removed
 		}
 		arrivals := len(inst.arrivals)
@@ -265,7 +266,7 @@ func createdJob(m *moment) *api.Item {
 	}
 	return &api.Item{
 		State: "CREATED", Job: job, JobProgress: &api.JobProgress{CreatedAt: m.time},
-		Wait: &api.Wait{Key: m.key, Name: m.name, Retries: m.retries, Since: m.time, ElementId: t.element.ID, ElementInstanceKey: t.key},
+		Wait: &api.Wait{Key: m.key, Name: m.name, Retries: m.retries, Since: m.time, ElementId: t.element.ID, ElementInstanceKey: t.shownKey()},
 	}
 }
 
@@ -346,7 +347,7 @@ func ItemOfJob(w *Wait, eventAt func(version uint64) *api.Event) *api.Item {
 // ItemOfWait returns an open job or message subscription as a search finds it.
 func ItemOfWait(w *Wait) *api.Item {
 	return &api.Item{State: "CREATED", Wait: &api.Wait{
-		ElementId: w.element.ID, ElementInstanceKey: w.token.key, Since: w.OpenedAt,
+		ElementId: w.element.ID, ElementInstanceKey: w.token.shownKey(), Since: w.OpenedAt,
 		Key: w.JobKey, Name: w.Name, CorrelationKey: w.CorrelationKey, Retries: w.token.job.retries,
 	}}
 }
@@ -366,7 +367,7 @@ func (r *recorder) noteSubscription(m *moment) {
 		delete(r.open, w.ID)
 		record.Item = ItemOfWait(w)
 		if m.endsElement() {
-			record.Item.Wait.ElementInstanceKey = m.token.key // The wait's own token has been removed.
+			record.Item.Wait.ElementInstanceKey = m.token.shownKey() // The wait's own token has been removed.
 		}
 		record.Item.Wait.Since = m.time
 		record.Item.EndedAt = m.time
@@ -399,9 +400,9 @@ func (r *recorder) noteCorrelation(m *moment) {
 	}
 	taken := &api.Wait{Key: m.key, Name: m.name, CorrelationKey: m.correlationKey, Since: m.time, ElementId: m.element.ID}
 	if w := r.inst.Wait(m.subject); w != nil {
-		taken.ElementInstanceKey = w.token.key
+		taken.ElementInstanceKey = w.token.shownKey()
 	} else if at := slices.IndexFunc(m.closed, func(w *Wait) bool { return w.ID == m.subject }); at >= 0 {
-		taken.ElementInstanceKey = m.closed[at].token.key
+		taken.ElementInstanceKey = m.closed[at].token.shownKey()
 	}
 	r.add(r.inst.Version, &api.Item{Wait: taken})
 }
@@ -412,7 +413,7 @@ func (r *recorder) noteDecision(m *moment) {
 		record := r.open[m.subject]
 		delete(r.open, m.subject)
 		record.Item.DecisionInstance.Failure = m.text
-		record.Item.Element.Key = m.token.key
+		record.Item.Element.Key = m.token.shownKey()
 	}
 	// Without a key, no such decision was deployed, and nothing was evaluated.
 	if m.kind != decisionEvaluated && m.kind != decisionFailed || m.key == 0 {

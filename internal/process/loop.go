@@ -267,7 +267,7 @@ func (r *Runner) leaveItem(t *token, writes []write) (f *failure) {
 	if done {
 		r.emitAbout(body, &event{kind: completionConditionMet})
 	}
-	r.emitAbout(t, &event{kind: elementCompleted})
+	r.emitAbout(t, new(t.completion()))
 	if done {
 		r.empty(body)
 	}

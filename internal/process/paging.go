@@ -197,6 +197,7 @@ func describePage(tokens []*token, hash uint64) *page {
 	for _, t := range tokens {
 		described.owns = t.variables.appendBlobs(described.owns)
 		described.owns = t.loop.appendRows(described.owns, t.id)
+		described.owns = t.undo.log.appendBlobs(described.owns)
 		if tokens[0].id == 0 {
 			continue
 		}

@@ -79,14 +79,15 @@ const callerMark, suspensionMark, backlogMark, earlyMark = math.MaxUint64, math.
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
 func (t *token) appendRest(b []byte, migrations []migration, pages *pageWriter) []byte {
+	b = t.appendUndoLog(b, pages)
 	leaving := t.incident != nil && t.incident.leaving
-	if !leaving && !t.interrupted && t.listeners.stage == noListeners && t.item == 0 && t.loop == nil && len(t.undo)+len(migrations) == 0 && t.termination == (termination{}) {
+	if !leaving && !t.interrupted && t.listeners.stage == noListeners && t.item == 0 && t.loop == nil && len(t.undo.counted)+len(migrations) == 0 && t.termination == (termination{}) {
 		return b
 	}
 	b = appendNumbers(b, t.id, bit(leaving), bit(t.interrupted), uint64(t.listeners.stage), uint64(t.listeners.done))
 	b = appendNumbers(b, bit(t.termination.begun), t.termination.sequel, uint64(t.termination.awaited))
-	b = appendNumbers(b, uint64(t.item), uint64(len(t.undo)))
-	for _, u := range t.undo {
+	b = appendNumbers(b, uint64(t.item), uint64(len(t.undo.counted)))
+	for _, u := range t.undo.counted {
 		b = appendNumbers(b, uint64(u.activity.Index), uint64(u.count))
 	}
 	b = appendNumbers(b, uint64(len(migrations)))
@@ -185,6 +186,8 @@ func (r *restorer) instance() {
 func (r *restorer) rests() {
 	for r.more() {
 		switch id := r.uint(); id {
+		case undoLogMark:
+			r.undoLog()
 		case suspensionMark:
 			r.inst.suspendedAt = int64(r.uint())
 			r.inst.resumedAt = int64(r.uint())

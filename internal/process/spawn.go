@@ -32,7 +32,7 @@ func (t *token) hasDeferredChild() bool {
 	case t.loop != nil:
 		return len(t.loop.items) > 0 && !t.element.Loop.Sequential
 	}
-	return len(t.undo) > 0
+	return !t.undo.empty()
 }
 
 // resumeSpawning lets a deferred child take the place of one that has been terminated. A completion does that by itself.
@@ -46,8 +46,8 @@ func (r *Runner) resumeSpawning(scope *token) {
 func (inst *Instance) queueChild(t *token) {
 	switch {
 	case t.arrivals > 0:
-	case t.loop == nil && len(t.undo) > 0:
-		inst.addArrival(t, t.undo.next().Entry)
+	case t.loop == nil && !t.undo.empty():
+		inst.addArrival(t, t.undo.next(inst.Model).Entry)
 	case t.loop != nil && len(t.loop.items) > 0 && (!t.element.Loop.Sequential || !t.hasChildTokens()):
 		inst.addArrival(t, t.element.Loop.Activity.Entry)
 	}
@@ -56,8 +56,8 @@ func (inst *Instance) queueChild(t *token) {
 func (inst *Instance) applySpawn(child *token) {
 	if t := child.parent; t.loop != nil {
 		inst.beginItem(child)
-	} else if len(t.undo) > 0 {
-		t.undo.dropNext()
+	} else if !t.undo.empty() {
+		inst.beginHandler(child)
 	}
 	inst.queueChild(child.parent)
 }

@@ -55,6 +55,12 @@ func (x *index) get(name string) []byte {
 		return e.value
 	}
 	e.blob.paging.rows.Charge(e.blob.key, 1, e.blob.size)
+	return x.load(name)
+}
+
+// load is get without a charge.
+func (x *index) load(name string) []byte {
+	e := x.entries[name]
 	if e.value == nil {
 		e.value = e.blob.load()
 		x.entries[name] = e
@@ -211,6 +217,17 @@ func (s *store) document() []byte {
 	doc := make([]byte, 0, s.bound+1)
 	for name, value := range s.all() {
 		doc = variables.Append(doc, name, value)
+	}
+	return doc
+}
+
+// copyForFold returns a copy of the document. It charges nothing for blobs, because a replay calls it too.
+func (s *store) copyForFold() (doc []byte) {
+	if s.index == nil {
+		return bytes.Clone(s.document())
+	}
+	for _, name := range s.index.names() {
+		doc = variables.Append(doc, []byte(name), s.index.load(name))
 	}
 	return doc
 }

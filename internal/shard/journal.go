@@ -353,6 +353,9 @@ func (it *instanceTable) owner(member uint64) (uint64, *instance) {
 	if alias := it.rows.Get(rows.In(tableAlias).Key(key)); alias != nil {
 		return rows.Number(alias), it.get(rows.Number(alias))
 	}
+	if instance, _, ok := keys.SplitElement(member); ok {
+		return instance, it.get(instance)
+	}
 	return key, nil
 }
 

@@ -1,0 +1,48 @@
+package process
+
+import (
+	"github.com/millrace-io/millrace/internal/model/bpmn"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+)
+
+// shownKey returns the key by which clients know a token, which must not have been removed. Unless an event has
+// given it one, that is computed, and so costs the journal nothing.
+func (t *token) shownKey() uint64 {
+	if t.key != 0 || t.parent == nil {
+		return t.key
+	}
+	root := t
+	for root.parent != nil {
+		root = root.parent
+	}
+	return keys.OfElement(root.key, t.id)
+}
+
+// tokenShownAs undoes shownKey. It returns nil unless the token is active.
+func (inst *Instance) tokenShownAs(key uint64) *token {
+	if key == inst.Key {
+		return &inst.root
+	}
+	if instance, id, ok := keys.SplitElement(key); ok && instance == inst.Key {
+		return inst.token(id)
+	}
+	if t := inst.tokenWith(key); t != nil && t.key == key {
+		return t
+	}
+	return nil
+}
+
+// waitsWithoutKey reports whether an element waits although no event of its waits gives it a key.
+func waitsWithoutKey(e *bpmn.Element) bool {
+	return e.Kind == bpmn.ReceiveTask || e.Kind == bpmn.CatchEvent || e.Kind == bpmn.EventGateway
+}
+
+// needsKeyAtActivation reports whether the next event, which activates an element, has to give it a key.
+func (inst *Instance) needsKeyAtActivation(e *bpmn.Element) bool {
+	return e.IsScope() || waitsWithoutKey(e) && keys.OfElement(inst.Key, inst.Version+1) == 0
+}
+
+// keepsComputedKey reports whether a client may have seen t's computed key, which an incident must then not replace.
+func (r *Runner) keepsComputedKey(t *token) bool {
+	return t.id <= r.closings.before && waitsWithoutKey(t.element) && t.shownKey() != 0
+}
