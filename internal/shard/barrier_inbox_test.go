@@ -32,7 +32,7 @@ func startEndlessLoop(t *testing.T) endlessLoop {
 // passesBarrierWithin reports whether the instance's barrier ends before some seconds have passed.
 func (l endlessLoop) passesBarrierWithin(seconds int) bool {
 	home := l.home(l.key)
-	for ; seconds > 0 && home.HasBarrier(l.key); seconds-- {
+	for ; seconds > 0 && home.HoldStands(l.key); seconds-- {
 		l.now += second
 		l.commit(home, work(1, 4, 0))
 		for _, r := range l.shards {
@@ -43,7 +43,7 @@ func (l endlessLoop) passesBarrierWithin(seconds int) bool {
 			}
 		}
 	}
-	return !home.HasBarrier(l.key)
+	return !home.HoldStands(l.key)
 }
 
 func (l endlessLoop) awaits(name string) bool {

@@ -81,7 +81,7 @@ func (n *holdingNetwork) request(r *replica, apply func(*replica) Result, answer
 		if result.Provisional || result.Receipt.GetAskAgain() {
 			give = func() { n.request(r, apply, answered) }
 		}
-		if on := (barrierOn{r, result.Barrier}); result.Barrier != 0 && r.HasBarrierAt(result.Barrier, result.Depth) {
+		if on := (barrierOn{r, result.Hold}); result.Hold != 0 && r.HoldStands(result.Hold) {
 			n.held[on] = append(n.held[on], heldReply{r.Serial(), result.Depth, give})
 		} else {
 			n.later(give)

@@ -127,8 +127,8 @@ func waitIsOpenBehind(t *testing.T, thrower string, links int) bool {
 	c.deploy("last", fmt.Sprintf("hear: intermediateCatchEvent; signal link%d\nsent: receiveTask; message sent k3\nstart -> hear -> sent", links))
 	last := c.then("last", start("last", "", nil))
 	c.deploy("p", thrower)
-	barrier := c.submit(c.command("r", "k1", start("p", "", nil))).Barrier
-	for steps := 0; c.shards[0].HasBarrier(barrier); steps++ {
+	barrier := c.submit(c.command("r", "k1", start("p", "", nil))).Hold
+	for steps := 0; c.shards[0].HoldStands(barrier); steps++ {
 		require.Less(t, steps, 20_000)
 		if !c.carryOneFollowed() {
 			c.now += 10 // A throttled instance waits for some time.
@@ -440,10 +440,10 @@ func TestABusyKeyDoesNotHoldUpTheRequestsToItsInstance(t *testing.T) {
 		c.carryOnce()
 	}
 	flood(0)
-	barrier := c.submit(c.command("j", "", complete(c.openJobs()["work"], nil))).Barrier
-	require.True(t, c.home(key).HasBarrier(barrier))
+	barrier := c.submit(c.command("j", "", complete(c.openJobs()["work"], nil))).Hold
+	require.True(t, c.home(key).HoldStands(barrier))
 	flood(1)
-	require.False(t, c.home(key).HasBarrier(barrier))
+	require.False(t, c.home(key).HoldStands(barrier))
 }
 
 func TestARequestWithoutConsequencesIsAcknowledgedWhileAKeysShardIsDown(t *testing.T) {
@@ -451,7 +451,7 @@ func TestARequestWithoutConsequencesIsAcknowledgedWhileAKeysShardIsDown(t *testi
 	c.deploy("p", "take: receiveTask; message item k2\nwork: serviceTask; job work\nstart -> take\nstart -> work")
 	started := c.submit(c.command("r", "k1", start("p", "", nil)))
 	c.settleWithout(c.shards[1])
-	require.True(t, c.shards[0].HasBarrier(started.Barrier))
+	require.True(t, c.shards[0].HoldStands(started.Hold))
 	require.True(t, c.acknowledged("j", complete(c.openJobs()["work"], nil)))
 	c.mustLeaveNothing()
 }

@@ -60,6 +60,8 @@ type replica struct {
 	// dir grows by a letter with each split, and successors counts those that have taken one.
 	dir        string
 	successors int
+	// skew is the error of its clock.
+	skew int64
 }
 
 func newReplica(t testing.TB, slots keys.Range, cacheBytes int) *replica {
@@ -118,7 +120,7 @@ var tableNames = map[byte]string{
 	tableBuffered: "buffered", tableMessageSubscription: "message-subscription", tableDirectory: "directory", tableFanout: "fan-out",
 	tableSignalSubscription: "subscription", tableTimer: "timer", tableBooking: "booking", tableJob: "job", tableOutbox: "outbox",
 	tablePastSignals: "past", tableFanoutBarrier: "fan-out-barrier", tableCall: "call", tableLastTaken: "last-taken", tableStays: "stays", tableKeptID: "kept-id",
-	tableUnheard: "unheard",
+	tableFamily: "family", tableInput: "input", tableUnconfirmed: "unconfirmed", tableHold: "hold", tableParked: "parked",
 }
 
 // A cluster is some shards, a clock, and no outbox sender: envelopes move when a test moves them.
@@ -131,11 +133,9 @@ type cluster struct {
 	definitions map[string]uint64
 	deployments uint64
 	// caught has the names of the messages that some process waits for.
-	caught map[string]bool
-	// barrierPaths takes any process for one that is called.
-	barrierPaths uint32
-	dmnFiles     []*record.Model
-	schedules    []*record.Schedule
+	caught    map[string]bool
+	dmnFiles  []*record.Model
+	schedules []*record.Schedule
 	// committing and committed, if set, are called before and after every commit.
 	committing func(*replica)
 	committed  func(*replica, entry, []Result, *Effects)
@@ -156,7 +156,7 @@ func (c *cluster) owner(slot uint32) *replica {
 func (c *cluster) home(key uint64) *replica { return c.owner(keys.Slot(key)) }
 
 func (c *cluster) commit(r *replica, commands ...*record.Command) []Result {
-	e := entry{earliest: c.now, latest: c.now + c.doubt}
+	e := entry{earliest: c.now + r.skew, latest: c.now + r.skew + c.doubt}
 	for _, cmd := range commands {
 		e.commands = append(e.commands, marshal(cmd))
 	}
@@ -187,7 +187,6 @@ func (c *cluster) deploy(processID, sketch string) {
 	processes, err := bpmn.Parse("sketch.bpmn", xml)
 	require.NoError(c.t, err)
 	c.definitions[processID] = key
-	c.addBarrierPaths(processes[0])
 	model := &record.Model{Xml: xml, ParseWork: int64(processes[0].Excerpt.Work), Definition: &api.Definition{Key: key, ProcessId: processID}}
 	c.everywhere(&record.Command{Model: model})
 	if len(processes[0].TimerStarts) > 0 {
@@ -216,12 +215,6 @@ func (c *cluster) addStartEvent(signal bool, name string, definitions ...uint64)
 	}
 }
 
-func (c *cluster) addBarrierPaths(p *bpmn.Process) {
-	if p.ListensAtStart() || p.ListensAfterCall() || len(p.MessageStarts) > 0 && p.Leads&bpmn.ToChild != 0 {
-		c.barrierPaths |= record.ByCall
-	}
-}
-
 // schedule is what a leader logs when its node's catalog changes.
 func (c *cluster) schedule(order *record.Schedule) {
 	c.schedules = append(c.schedules, order)
@@ -246,7 +239,7 @@ func (c *cluster) bound(m *record.Envelope) *record.Command {
 
 // command wraps a request as a node does. A start goes to the slot of the name place.
 func (c *cluster) command(id, place string, req *api.Request) *record.Command {
-	cmd := &record.Command{Request: req, Fingerprint: xxhash.Sum64(marshal(req)) | 1, BarrierPaths: c.barrierPaths}
+	cmd := &record.Command{Request: req, Fingerprint: xxhash.Sum64(marshal(req)) | 1}
 	req.RequestId = id
 	switch op := req.Op.(type) {
 	case *api.Request_Start:
@@ -286,7 +279,7 @@ func (c *cluster) deliver(m *record.Envelope) *record.Command {
 }
 
 func (r *replica) confirmation(m *record.Envelope, result Result) *record.Command {
-	if result.Code == api.Code_RESOURCE_EXHAUSTED || result.Provisional || result.Receipt.GetAskAgain() || result.Barrier != 0 && r.HasBarrierAt(result.Barrier, result.Depth) {
+	if result.Code == api.Code_RESOURCE_EXHAUSTED || result.Provisional || result.Receipt.GetAskAgain() || result.Hold != 0 && r.HoldStands(result.Hold) {
 		return nil
 	}
 	return &record.Command{Confirmations: []*record.Confirmation{Confirmation(m, result.Receipt)}}
@@ -307,7 +300,7 @@ func work(timers, deliveries, sweeps uint32) *record.Command {
 // workOff has each shard do what is due, and reports whether there was anything.
 func (c *cluster) workOff() (worked bool) {
 	for _, r := range c.shards {
-		for b := r.Backlog(); b.Delivering || min(r.FirstTimer(), b.NextSweep) <= c.now; b = r.Backlog() {
+		for b := r.Backlog(); b.Delivering || min(r.FirstTimer(), b.NextSweep) <= c.now+r.skew; b = r.Backlog() {
 			c.commit(r, work(512, 512, 256))
 			worked = true
 		}

@@ -141,7 +141,7 @@ func TestAStartIsAcknowledgedAlthoughItsScriptsNeverReachTheirThrow(t *testing.T
 			c.now++
 			c.commit(c.home(key), work(512, 512, 256))
 		}
-		return !c.home(key).HasBarrier(key)
+		return !c.home(key).HoldStands(key)
 	}
 	require.True(t, isAcknowledged("endEvent"))
 	acknowledged := isAcknowledged("endEvent; signal s1")

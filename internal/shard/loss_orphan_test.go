@@ -26,7 +26,6 @@ func (c *losingCluster) runningChildrenOf(parent uint64) (found []uint64) {
 
 func TestAChildWhoseParentIsLostCanBeCancelledWithAllBelowIt(t *testing.T) {
 	c := newLosingCluster(t, "call: callActivity; call middle\nstart -> call -> end")
-	c.barrierPaths = record.ByCall
 	c.deploy("middle", "call: callActivity; call child\nstart -> call -> end")
 	c.deploy("child", "work: serviceTask; job work\nstart -> work -> end")
 	var top, middle, child uint64
@@ -101,7 +100,6 @@ func TestNoChildOfAMultiInstanceWhoseCallsAreOpenCanBeCancelled(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newLosingCluster(t, model)
-			c.barrierPaths = record.ByCall
 			c.deploy("child", "work: serviceTask; job work\nstart -> work -> end")
 			parent := c.must("parent", "k1", start("p", "", nil))
 			c.workOff()

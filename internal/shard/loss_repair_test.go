@@ -438,7 +438,6 @@ func TestAWaitThatHasTheIDOfAForgottenOneLeavesItsMailbox(t *testing.T) {
 // The parent has heard of the first child, but its call is still unconfirmed and so is sent again.
 func TestACallFollowsTheChildThatReplacesALostOne(t *testing.T) {
 	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
-	c.barrierPaths = record.ByCall
 	parent, childShard := c.beginCall()
 	c.lose(childShard, func() {
 		c.must("pack", "", complete(c.latestJob(parent), nil))
@@ -612,7 +611,6 @@ func TestAThrowIsCaughtOnceAndGoesOnWhateverPartOfItsWayIsLost(t *testing.T) {
 		for kept := range envelopes {
 			for lost := range envelopes - kept {
 				c := newLosingCluster(t, "call: callActivity; call middle\nseen: boundaryEvent; on call; escalation E; non-interrupting\nstart -> call -> end")
-				c.barrierPaths = record.ByCall
 				c.deploy("middle", "call: callActivity; call child\nstart -> call -> end")
 				c.deploy("child", "work: serviceTask; job work\nwarn: intermediateThrowEvent; escalation E\nlast: serviceTask; job last\nstart -> work -> warn -> last -> end")
 				top, child := c.beginCallsOverAllShards()
@@ -893,7 +891,7 @@ func TestAMessageThatARepeatedOfferLeavesOutIsAcknowledgedWithTheRestOfItsRun(t 
 	log := c.committed
 	c.committed = func(r *replica, e entry, results []Result, effects *Effects) {
 		log(r, e, results, effects)
-		woken = woken || slices.Contains(effects.Released, last) && !r.HasBarrier(last)
+		woken = woken || slices.Contains(effects.Released, last) && !r.HoldStands(last)
 	}
 	c.settle()
 	require.True(t, woken)

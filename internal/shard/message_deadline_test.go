@@ -15,7 +15,7 @@ func (c *cluster) acknowledged(id string, req *api.Request) bool {
 	cmd := c.command(id, "", req)
 	result := c.submit(cmd)
 	require.Equal(c.t, api.Code_OK, result.Code, result.Detail)
-	return !result.Provisional && (result.Barrier == 0 || !c.owner(cmd.Slot).HasBarrier(result.Barrier))
+	return !result.Provisional && (result.Hold == 0 || !c.owner(cmd.Slot).HoldStands(result.Hold))
 }
 
 func (c *cluster) hasEvent(instance uint64, eventType string) bool {
@@ -254,7 +254,7 @@ func TestAMessageThatEndsAChildIsAcknowledgedOnlyOnceItHasBeatenTheParentsTimer(
 				c.settle()
 				message := c.must("m", "", publish("paid", "k2", hour, nil))
 				c.settleWithout(c.shards[0])
-				require.Equal(t, api.MessageStatus_BUFFERED, c.finalStatus(message).State, "no child may take it while the parent cannot hear of that")
+				require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(message).State, "no child may take it while the parent cannot hear of that")
 				require.False(t, c.acknowledged("m", publish("paid", "k2", hour, nil)), "the parent's timer can still fire")
 				c.settle()
 				require.True(t, c.acknowledged("m", publish("paid", "k2", hour, nil)))
@@ -270,10 +270,10 @@ func TestAMessageWaitsForAPathThatWasDeployedAfterItsWaitOpened(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("ship", "cleared: receiveTask; message cleared k2\ncall: callActivity; call leg\nstart -> cleared -> call")
 	started := c.submit(c.command("r", "k1", start("ship", "", nil)))
-	require.True(t, c.shards[0].HasBarrier(started.Barrier), "the mailbox has not heard of the wait")
+	require.True(t, c.shards[0].HoldStands(started.Hold), "the mailbox has not heard of the wait")
 	c.deploy("leg", "news: intermediateCatchEvent; signal s3\nstart -> news")
 	c.settle()
-	require.False(t, c.shards[0].HasBarrier(started.Barrier))
+	require.False(t, c.shards[0].HoldStands(started.Hold))
 
 	newImpatientClient(c, 1).ask("m", "", publish("cleared", "k2", hour, nil))
 	require.True(t, c.anyHasEvent("SIGNAL_WAIT_OPENED"))

@@ -414,12 +414,12 @@ func TestTheStatusOfAMessageInLineFollowsItsExtensions(t *testing.T) {
 			last := c.must("last", "", publish("item", "k2", 5*second, nil))
 			for range 10 {
 				c.finishTurn(instance, 4*second)
-				require.Equal(t, api.MessageStatus_BUFFERED, c.finalStatus(last).State)
+				require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(last).State)
 			}
 			c.now += 5 * second
-			require.Equal(t, api.MessageStatus_BUFFERED, c.finalStatus(last).State)
+			require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(last).State)
 			c.now++
-			require.Equal(t, api.MessageStatus_EXPIRED, c.finalStatus(last).State)
+			require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(last).State)
 			for range 100 {
 				c.finishTurn(instance, 1)
 			}
@@ -441,9 +441,9 @@ func TestAnInstanceThatDoesNotComeBackExtendsAMessageOnceAndForNoOther(t *testin
 		c.settle()
 	}
 	c.now += second
-	require.Equal(t, api.MessageStatus_BUFFERED, c.finalStatus(left).State)
+	require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(left).State)
 	c.now++
-	require.Equal(t, api.MessageStatus_EXPIRED, c.finalStatus(left).State)
+	require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(left).State)
 	c.mustLeaveNothing()
 }
 
@@ -486,7 +486,7 @@ func TestALineOutlastsAnyBackOffOfItsLoopsWorker(t *testing.T) {
 				instance := c.must("r", place, start("p", "", nil))
 				accepted := c.fillLine(instance, timeToLive)
 				c.now += hour
-				require.Equal(t, api.MessageStatus_BUFFERED, c.finalStatus(accepted[len(accepted)-1]).State)
+				require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(accepted[len(accepted)-1]).State)
 				if retries {
 					accepted = append(accepted, c.must("retry", "", publish("item", "k2", timeToLive, nil)))
 				}
@@ -517,7 +517,7 @@ func TestALineExpiresOnceItsLoopCannotBeWaitingForARefusedSender(t *testing.T) {
 			accepted := c.fillLine(instance, timeToLive)
 			end(c, instance)
 			c.now += timeToLive + 1
-			require.Equal(t, api.MessageStatus_EXPIRED, c.finalStatus(accepted[len(accepted)-1]).State)
+			require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(accepted[len(accepted)-1]).State)
 			c.mustLeaveNothing()
 		})
 	}

@@ -50,7 +50,7 @@ func TestAnInstanceDoesNotExtendAMessageThatItHasOvertaken(t *testing.T) {
 		c.must(fmt.Sprint(n), "", publish("item", "k2", 5*second, nil))
 		c.settle()
 		c.finishTurn(near, 2*second)
-		states = append(states, c.finalStatus(left).State.String())
+		states = append(states, c.messageStatus(left).State.String())
 	}
 	require.Equal(t, []string{"BUFFERED", "BUFFERED", "EXPIRED", "EXPIRED"}, states)
 	require.Len(t, c.messagesTakenBy(near), 4)
@@ -86,7 +86,7 @@ type sentMessage struct {
 func (c *cluster) publishAtRandom(random *rand.Rand, id string) sentMessage {
 	timeToLive := []int64{0, second, 5 * second}[random.IntN(3)]
 	result := c.submit(c.command(id, "", publish("item", "k2", timeToLive, nil)))
-	return sentMessage{key: result.Key, expiresAt: c.now + timeToLive, timeToLive: timeToLive, held: result.Barrier != 0}
+	return sentMessage{key: result.Key, expiresAt: c.now + timeToLive, timeToLive: timeToLive, held: result.Hold != 0}
 }
 
 func (c *cluster) shareAKeyAtRandom(random *rand.Rand, round int) (instances []uint64, sent []sentMessage) {

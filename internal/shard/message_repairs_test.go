@@ -252,7 +252,7 @@ func TestInstancesThatWaitOnceDoNotPassAnExtensionOn(t *testing.T) {
 		c.settle()
 		c.now += 100
 		if turn >= 110 {
-			require.NotEqual(t, api.MessageStatus_BUFFERED, c.finalStatus(lastOfTurn[turn-110]).State, "turn %d", turn)
+			require.NotEqual(t, api.MessageStatus_BUFFERED, c.messageStatus(lastOfTurn[turn-110]).State, "turn %d", turn)
 		}
 	}
 	c.mustLeaveNothing()
@@ -470,11 +470,11 @@ func TestAMigrationHoldsNoPublicationThatItsNewProcessHasSkipped(t *testing.T) {
 	c.deliver(c.home(native).outbox()[0])
 	c.publishMany("later", 1, hour)
 	c.must("migrate", "", c.migrationTo("q", moves, "take"))
-	require.True(t, c.home(skipped).HasBarrier(skipped))
+	require.True(t, c.home(skipped).HoldStands(skipped))
 
 	isAnswered := false
 	c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
-		isAnswered = isAnswered || slices.Contains(effects.Released, skipped) && !r.HasBarrier(skipped)
+		isAnswered = isAnswered || slices.Contains(effects.Released, skipped) && !r.HoldStands(skipped)
 	}
 	c.settleWithout(c.home(native))
 	c.settle()
@@ -495,11 +495,11 @@ func TestAPublicationIsAnsweredWhenNoWaitThatIsLeftMayTakeIt(t *testing.T) {
 	last := c.publishMany("m", 2, hour)[1]
 	c.must("migrate", "", c.migrationTo("p", moves, "take"))
 	c.must("cancel", "", cancel(slow))
-	require.True(t, c.home(last).HasBarrier(last))
+	require.True(t, c.home(last).HoldStands(last))
 
 	isAnswered := false
 	c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
-		isAnswered = isAnswered || slices.Contains(effects.Released, last) && !r.HasBarrier(last)
+		isAnswered = isAnswered || slices.Contains(effects.Released, last) && !r.HoldStands(last)
 	}
 	c.settle()
 	require.True(t, isAnswered)

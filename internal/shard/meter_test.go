@@ -78,14 +78,14 @@ func padded(name string, size int) []byte {
 
 const nearlyMaximal = api.MaxRequestVariables - 2000
 
-// insist repeats a command, as a router does, until it has its answer. Envelopes move only while a barrier waits for them.
+// insist repeats a command, as a router does, until it has its answer. Envelopes move only while a hold waits for them.
 func (c *cluster) insist(cmd *record.Command) Result {
 	for range 10_000 {
 		result := c.submit(cmd)
 		if !result.Provisional {
 			return result
 		}
-		if result.Barrier != 0 && !result.PutOff {
+		if result.Hold != 0 && !result.PutOff {
 			c.carryOnce()
 		}
 	}

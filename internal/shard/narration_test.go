@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -44,10 +46,15 @@ func (s *script) narrate(r *replica, e entry, results []Result, effects *Effects
 	for _, change := range r.AppendChanges(nil, r.LastChange()) {
 		s.newEvents(change.Instance)
 	}
-	for _, key := range effects.Released {
-		if s.held[key] && r == s.home(key) && !r.HasBarrier(key) {
-			delete(s.held, key)
-			s.printf("reply about %s released", s.names[key])
+	for _, outcome := range effects.Outcomes {
+		if about := s.held[outcome.Hold]; about != 0 && outcome.Hold != results[0].Hold {
+			s.printf("the request to %s has had its turn: %s", s.names[about], outcome.Code)
+		}
+	}
+	for _, hold := range effects.Released {
+		if about := s.held[hold]; about != 0 && r == s.home(about) && !r.HoldStands(hold) {
+			delete(s.held, hold)
+			s.printf("reply about %s released", s.names[about])
 		}
 	}
 	for _, m := range effects.Envelopes {
@@ -69,9 +76,13 @@ func (s *script) answer(r *replica, req *api.Request, result Result) {
 	default:
 		text += " " + s.name("i", result.Key)
 	}
-	if result.Barrier != 0 && r.HasBarrier(result.Barrier) {
-		text = text + ", held"
-		s.held[result.Barrier] = true
+	if result.Hold != 0 && r.HoldStands(result.Hold) {
+		target, _ := req.Target()
+		text += ", held"
+		if target != 0 && result.Provisional {
+			text = "queued"
+		}
+		s.held[result.Hold] = cmp.Or(result.Key, keys.Head(target))
 	}
 	s.printf("%s", text)
 }
@@ -121,7 +132,12 @@ func (s *script) gist(m *record.Envelope) string {
 		if m.Wait.Closed {
 			return text + " has left"
 		}
+		if m.Wait.Parked {
+			return text + " is parked"
+		}
 		return text + " waits"
+	case m.Settle != nil:
+		return "is that settled?"
 	case m.Offer != nil && m.Offer.Message == 0:
 		return "does " + s.names[m.Offer.Subscription.Instance] + " still wait?"
 	case m.Offer != nil:
@@ -174,7 +190,7 @@ func (s *script) gist(m *record.Envelope) string {
 
 func (s *script) status(name string) {
 	key := s.keys[name]
-	if m := s.finalStatus(key); m != nil {
+	if m := s.messageStatus(key); m != nil {
 		var receivers []uint64
 		for _, d := range m.Deliveries {
 			receivers = append(receivers, d.InstanceKey)

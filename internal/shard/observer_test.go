@@ -29,11 +29,13 @@ type observer struct {
 	sentAt    map[string]int
 	// accepted has the first answer to each request that was not refused.
 	accepted map[string]acceptance
-	// barriers has the keys whose replies wait, and queuedJobs what a leader would believe.
-	barriers   map[barrierOn]bool
-	queuedJobs map[JobChange]bool
-	signals    map[string]*seenSignal
-	messages   map[uint64]*seenMessage
+	// inQueue has the requests that wait for their turn, by their holds.
+	inQueue map[uint64]*api.Request
+	// held has the holds that replies wait for, and queuedJobs what a leader would believe.
+	held                     map[holdOn]bool
+	queuedJobs, withheldJobs map[JobChange]bool
+	signals                  map[string]*seenSignal
+	messages                 map[uint64]*seenMessage
 	// openWaits has each instance's message waits, and stays those that were left by an instance which may come back.
 	openWaits map[uint64][]process.Wait
 	stays     map[consumerID][]stay
@@ -63,7 +65,7 @@ type seenSignal struct {
 }
 
 // A signal's key can hold replies on several shards.
-type barrierOn struct {
+type holdOn struct {
 	shard *replica
 	key   uint64
 }
@@ -74,8 +76,8 @@ func newObserver(t testing.TB) *observer {
 	o := &observer{
 		cluster: newCluster(t), judging: true, logs: map[*replica][]logged{},
 		processOf: map[uint64]string{}, journals: map[uint64][]seenEvent{}, sentAt: map[string]int{}, accepted: map[string]acceptance{},
-		barriers: map[barrierOn]bool{}, queuedJobs: map[JobChange]bool{}, signals: map[string]*seenSignal{}, messages: map[uint64]*seenMessage{},
-		openWaits: map[uint64][]process.Wait{}, stays: map[consumerID][]stay{},
+		held: map[holdOn]bool{}, queuedJobs: map[JobChange]bool{}, signals: map[string]*seenSignal{}, messages: map[uint64]*seenMessage{},
+		withheldJobs: map[JobChange]bool{}, inQueue: map[uint64]*api.Request{}, openWaits: map[uint64][]process.Wait{}, stays: map[consumerID][]stay{},
 	}
 	o.committed = o.observe
 	return o
@@ -85,7 +87,7 @@ func newObserver(t testing.TB) *observer {
 func (r *replica) outcome(results []Result, effects *Effects) string {
 	var text strings.Builder
 	for _, result := range results {
-		fmt.Fprintln(&text, result.Code, result.Detail, result.Key, result.Definition.GetKey(), result.Barrier, result.Cost)
+		fmt.Fprintln(&text, result.Code, result.Detail, result.Key, result.Definition.GetKey(), result.Hold, result.Cost)
 	}
 	for _, m := range effects.Envelopes {
 		fmt.Fprintf(&text, "%x\n", marshal(m))
@@ -145,26 +147,33 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 			}
 		}
 	}
+	for _, outcome := range effects.Outcomes {
+		if req := o.inQueue[outcome.Hold]; req != nil {
+			o.answered(req, outcome)
+		}
+	}
 	o.sawCommit(r, r.meta.Now)
 	for _, result := range results {
-		if result.Barrier != 0 && r.HasBarrier(result.Barrier) {
-			o.barriers[barrierOn{r, result.Barrier}] = true
+		if result.Hold != 0 && r.HoldStands(result.Hold) {
+			o.held[holdOn{r, result.Hold}] = true
 		}
 	}
 	for _, key := range effects.Released {
-		if !r.HasBarrier(key) {
-			delete(o.barriers, barrierOn{r, key})
+		if !r.HoldStands(key) {
+			delete(o.held, holdOn{r, key})
 		}
 	}
 	for _, g := range o.signals {
-		if g.key != 0 && g.ackedAt == 0 && !o.barriers[barrierOn{o.home(g.key), g.key}] {
+		if g.key != 0 && g.ackedAt == 0 && !o.held[holdOn{o.home(g.key), g.key}] {
 			g.ackedAt = o.tick
 			g.owed = slices.DeleteFunc(g.owed, func(w waitOf) bool { return !o.isOpen(w) })
 		}
 	}
 	for _, change := range effects.Jobs {
 		job := JobChange{Type: change.Type, Place: change.Place}
-		require.NotEqual(o.t, change.Queued, o.queuedJobs[job], "%+v changes nothing", change)
+		// A job that was withheld is reported once more as it ends.
+		require.True(o.t, change.Queued != o.queuedJobs[job] || o.withheldJobs[job] && !change.Withheld, "%+v changes nothing", change)
+		o.withheldJobs[job] = change.Withheld
 		o.queuedJobs[job] = change.Queued
 	}
 }
@@ -189,7 +198,9 @@ func (o *observer) readOn(r *replica, key uint64, earliest int64) {
 }
 
 func (o *observer) answered(req *api.Request, result Result) {
-	if first, repeat := o.accepted[req.RequestId]; repeat {
+	if target, _ := req.Target(); target != 0 && result.Provisional {
+		o.inQueue[result.Hold] = req
+	} else if first, repeat := o.accepted[req.RequestId]; repeat {
 		require.Equal(o.t, api.Code_OK, result.Code, "the repeat of %v", req)
 		require.Equal(o.t, first.key, result.Key, "the repeat of %v", req)
 	} else if isPutOff := req.GetBroadcast() != nil && result.Provisional && result.Key == 0; result.Code == api.Code_OK && !isPutOff {

@@ -25,7 +25,7 @@ type impatientClient struct {
 	random *rand.Rand
 	// slow is a shard that is seldom sent anything, or nil.
 	slow *replica
-	// released has the barriers whose end has been announced.
+	// released has the holds whose end has been announced.
 	released map[uint64]bool
 	// repeats has it repeat some requests while they wait, as it would after a change of leader or a split.
 	repeats bool
@@ -37,7 +37,7 @@ func newImpatientClient(c *cluster, seed uint64) *impatientClient {
 	client := &impatientClient{cluster: c, random: rand.New(rand.NewPCG(seed, 1)), released: map[uint64]bool{}, maxSteps: 20_000}
 	c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
 		for _, key := range effects.Released {
-			client.released[key] = client.released[key] || !r.HasBarrier(key)
+			client.released[key] = client.released[key] || !r.HoldStands(key)
 		}
 	}
 	return client
@@ -94,13 +94,13 @@ func (c *impatientClient) complete(cmd *record.Command) Result {
 	c.slow = c.shards[c.random.IntN(len(c.shards))]
 	for {
 		result := c.submit(cmd)
-		if r := c.owner(cmd.Slot); result.Barrier != 0 && r.HasBarrier(result.Barrier) {
+		if r := c.owner(cmd.Slot); result.Hold != 0 && r.HoldStands(result.Hold) {
 			if c.repeats && c.random.IntN(8) == 0 {
 				c.interrupt()
 				continue
 			}
-			delete(c.released, result.Barrier)
-			c.stepUntil(fmt.Sprint("the reply to ", cmd.Request), func() bool { return c.released[result.Barrier] })
+			delete(c.released, result.Hold)
+			c.stepUntil(fmt.Sprint("the reply to ", cmd.Request), func() bool { return c.released[result.Hold] })
 		} else if result.Provisional {
 			c.now += 100 // A signal can be put off for a while.
 			c.step()
@@ -307,7 +307,6 @@ func newTwinClusters(t *testing.T, seed uint64) *twinClusters {
 		for n, id := range w.models.ids {
 			c.deploy(id, w.models.sketches[n])
 		}
-		c.everywhere(&record.Command{BarrierPaths: c.barrierPaths})
 	}
 	w.many.repeats = true
 	if w.IntN(2) == 0 {

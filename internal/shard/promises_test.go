@@ -12,7 +12,7 @@ import (
 
 // mustHaveKeptPromises judges a cluster that has settled.
 func (o *observer) mustHaveKeptPromises() {
-	require.Empty(o.t, o.barriers, "replies that are still held")
+	require.Empty(o.t, o.held, "replies that are still held")
 	o.checkRequests()
 	o.checkInstances()
 	for _, key := range o.instances {

@@ -35,8 +35,9 @@ type script struct {
 	keys   map[string]uint64
 	counts map[string]int
 	// shown is how much of each journal has been printed.
-	shown     map[uint64]uint64
-	held      map[uint64]bool
+	shown map[uint64]uint64
+	// held has the key that each waiting reply is about, by its hold.
+	held      map[uint64]uint64
 	envelopes []sentEnvelope
 	requests  int
 	// quiet keeps envelopes out of the output while the network is healthy.
@@ -52,7 +53,7 @@ type sentEnvelope struct {
 }
 
 func newScript(t *testing.T) *script {
-	s := &script{cluster: newCluster(t), names: map[uint64]string{}, keys: map[string]uint64{}, counts: map[string]int{}, shown: map[uint64]uint64{}, held: map[uint64]bool{}}
+	s := &script{cluster: newCluster(t), names: map[uint64]string{}, keys: map[string]uint64{}, counts: map[string]int{}, shown: map[uint64]uint64{}, held: map[uint64]uint64{}}
 	s.configure(time.Hour, 24*time.Hour)
 	s.committed = s.narrate
 	return s
@@ -218,6 +219,8 @@ func (s *script) request(verb string, l line) *api.Request {
 		return send(target, l.words[1], l.variables())
 	case "cancel":
 		return cancel(target)
+	case "suspend", "resume":
+		return &api.Request{Op: &api.Request_Suspend{Suspend: &api.Suspend{InstanceKey: target, Resume: verb == "resume"}}}
 	case "set":
 		return set(target, l.variables())
 	case "complete":

@@ -24,7 +24,7 @@ func (r *replica) successor(slots keys.Range) *replica {
 	return successor
 }
 
-// split parts a shard at any moment: its envelopes, its fan-outs and its barriers are all under way.
+// split parts a shard at any moment: its envelopes, its fan-outs and its holds are all under way.
 func (s *storm) split() {
 	at := s.IntN(len(s.shards))
 	parent := s.shards[at]
@@ -35,12 +35,12 @@ func (s *storm) split() {
 	border := parent.Slots.First + s.Uint32N(parent.width()-1)
 	successors := []*replica{parent.successor(keys.Range{First: parent.Slots.First, Last: border}), parent.successor(keys.Range{First: border + 1, Last: parent.Slots.Last})}
 	s.shards = slices.Replace(s.shards, at, at+1, successors...)
-	for barrier := range s.barriers {
-		if barrier.shard == parent {
-			delete(s.barriers, barrier)
+	for hold := range s.held {
+		if hold.shard == parent {
+			delete(s.held, hold)
 			for _, successor := range successors {
-				if successor.HasBarrier(barrier.key) {
-					s.barriers[barrierOn{successor, barrier.key}] = true
+				if successor.HoldStands(hold.key) {
+					s.held[holdOn{successor, hold.key}] = true
 				}
 			}
 		}

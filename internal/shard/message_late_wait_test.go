@@ -3,7 +3,6 @@ package shard
 import (
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,47 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
-
-// horizon asks every shard about one mailbox, as a node does. It reports whether the mailbox has heard of all claims.
-func (c *cluster) horizon(name, correlationKey string) (horizon int64, hasHeard bool) {
-	mailbox := MailboxHash(name, correlationKey)
-	horizon = math.MaxInt64
-	hasHeard = true
-	for _, r := range c.shards {
-		h := c.commit(r, &record.Command{HorizonQuery: &record.HorizonQuery{FirstMailbox: mailbox, LastMailbox: mailbox}})[0].Receipt.Horizon
-		horizon = min(horizon, slices.Min(append(h.ClaimedSince, h.Passed)))
-		hasHeard = hasHeard && len(h.Mailboxes) == 0
-	}
-	return horizon, hasHeard
-}
-
-// finalStatus is messageStatus as a node reads it, by finding out whether an overdue message has expired.
-func (c *cluster) finalStatus(key uint64) *api.MessageStatus {
-	status := c.messageStatus(key)
-	if !status.GetOverdue() {
-		return status
-	}
-	horizon, _ := c.horizon(status.Name, status.CorrelationKey)
-	return c.commit(c.home(key), &record.Command{Expiry: &record.Expiry{Message: key, Horizon: horizon}})[0].Message
-}
-
-// publishPastHorizon returns when a node would acknowledge a message for which the process p can wait.
-func (c *impatientClient) publishPastHorizon(id string, req *api.Request) {
-	op := req.GetPublish()
-	cmd := c.command(id, "", req)
-	cmd.AwaitsHorizon = true
-	if key := c.complete(cmd).Key; slices.Contains(c.home(key).Takers(key).Takers, "p") {
-		return
-	}
-	c.stepUntil("the horizon", func() bool {
-		_, hasHeard := c.horizon(op.Name, op.CorrelationKey)
-		return hasHeard
-	})
-	cmd.AfterHorizon = true
-	c.complete(cmd)
-}
 
 // openWaitByTimer starts an instance whose timer has just opened a message wait, of which the mailbox has not heard.
 func (c *cluster) openWaitByTimer(rest string) uint64 {
@@ -89,7 +49,7 @@ func TestNothingOvertakesAMessageForAWaitThatATimerOpened(t *testing.T) {
 					c.must(fmt.Sprint("paid", n), "", publish("paid", "k2", hour, nil))
 				}
 				instance := c.openWaitByTimer(story.rest)
-				c.publishPastHorizon("m", publish("paid", "k2", hour, nil))
+				c.ask("m", "", publish("paid", "k2", hour, nil))
 				c.ask("next", "", story.next())
 				c.now += second
 				c.settle()
@@ -100,35 +60,16 @@ func TestNothingOvertakesAMessageForAWaitThatATimerOpened(t *testing.T) {
 	}
 }
 
-func TestAPublicationThatIsTakenNeedsNoSecondCommit(t *testing.T) {
-	for name, place := range places {
-		t.Run(name, func(t *testing.T) {
-			c := newDayLongCluster(t)
-			c.deploy("p", "take: receiveTask; message paid k2\nstart -> take")
-			c.must("r", place, start("p", "", nil))
-			c.settle()
-			cmd := c.command("m", "", publish("paid", "k2", hour, nil))
-			cmd.AwaitsHorizon = true
-			result := c.submit(cmd)
-			require.False(t, result.Provisional)
-			require.True(t, result.ListsTakers)
-			c.settle()
-			require.False(t, c.home(result.Key).HasBarrier(result.Barrier))
-			require.Equal(t, []string{"p"}, c.home(result.Key).Takers(result.Key).Takers)
-		})
-	}
-}
-
-func TestAMessageThatWillBeDeliveredDoesNotReadExpired(t *testing.T) {
+func TestAMessageThatReadsExpiredStillReachesAWaitThatOpenedInTime(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.openWaitByTimer("")
 	message := c.must("m", "", publish("paid", "k2", second, nil))
-	other := c.must("other", "", publish("shipped", "k2", second, nil))
 	c.now += 2 * second
-	require.Equal(t, api.MessageStatus_BUFFERED, c.finalStatus(message).State)
-	require.Equal(t, api.MessageStatus_EXPIRED, c.finalStatus(other).State, "only the mailbox of that wait is held up")
+	require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(message).State)
+	require.False(t, c.messageStatus(message).Final)
 	c.settle()
-	require.Equal(t, api.MessageStatus_DELIVERED, c.finalStatus(message).State)
+	require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(message).State)
+	require.True(t, c.messageStatus(message).Final)
 }
 
 // The loop's first turn extends the second message until second 18. The mailbox hears of another instance's wait at second 20,
@@ -155,55 +96,25 @@ func TestASkippedMessageReadsExpiredOnlyIfItsExtensionEndedBeforeItsTakerCameBac
 			c.now = begin + 20*second
 			c.must("other", "k2", start("p", "", nil))
 			c.workOff()
-			require.Equal(t, story.before, c.finalStatus(message).State)
+			require.Equal(t, story.before, c.messageStatus(message).State)
 			c.settle()
-			require.Equal(t, story.then, c.finalStatus(message).State)
+			require.Equal(t, story.then, c.messageStatus(message).State)
 			c.mustLeaveNothing()
 		})
 	}
 }
 
-func TestAnExpiredMessageStaysSoWithoutAskingAgainUntilItIsRenewed(t *testing.T) {
+func TestAnExpiredMessageStaysSoUntilItIsRenewed(t *testing.T) {
 	c := newDayLongCluster(t)
 	message := c.must("m", "", publish("paid", "k2", second, nil))
 	c.now += 2 * second
-	require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(message).State)
-	require.Equal(t, api.MessageStatus_EXPIRED, c.finalStatus(message).State)
 	require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(message).State)
 	c.must("m", "", publish("paid", "k2", second, nil))
-	require.Equal(t, api.MessageStatus_BUFFERED, c.finalStatus(message).State)
-}
-
-func TestAHorizonComesInPagesAndCostsTheSameBehindAnyNumberOfWaitsAtOneMailbox(t *testing.T) {
-	const mailboxes = maxHorizonMailboxes + 10
-	query := func(crowd int) (pages [][]uint64, cost int) {
-		c := newDayLongCluster(t)
-		c.deploy("spread", fmt.Sprintf("take: receiveTask; message =string(n) k2; each n =for i in 1..%d return i\nstart -> take", mailboxes-1))
-		c.deploy("crowd", fmt.Sprintf("take: receiveTask; message item k2; each n =for i in 1..%d return i\nstart -> take", crowd))
-		c.must("spread", "k1", start("spread", "", nil))
-		c.must("crowd", "k1", start("crowd", "", nil))
-		c.workOff()
-		for q := (&record.HorizonQuery{LastMailbox: math.MaxUint64}); ; {
-			result := c.commit(c.shards[0], &record.Command{HorizonQuery: q})[0]
-			h := result.Receipt.Horizon
-			pages = append(pages, h.Mailboxes)
-			cost += result.Cost.Work
-			if h.LastMailbox == q.LastMailbox {
-				return pages, cost
-			}
-			q.FirstMailbox = h.LastMailbox + 1
-		}
-	}
-	pages, cost := query(2)
-	require.Len(t, pages[0], maxHorizonMailboxes)
-	require.Len(t, slices.Compact(slices.Concat(pages...)), mailboxes)
-	crowdedPages, crowdedCost := query(1000)
-	require.Equal(t, pages, crowdedPages)
-	require.Equal(t, cost, crowdedCost)
+	require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(message).State)
 }
 
 // The client waits for no acknowledgement here, and envelopes are held up for longer than messages live.
-func FuzzAnExpiredMessageIsNeverDelivered(f *testing.F) {
+func FuzzAMessageThatExpiresWithNothingUnderWayIsNeverDelivered(f *testing.F) {
 	for seed := range uint64(100) {
 		f.Add(seed)
 	}
@@ -240,8 +151,14 @@ func FuzzAnExpiredMessageIsNeverDelivered(f *testing.F) {
 			case kind == 10:
 				c.slow = c.shards[c.random.IntN(len(c.shards))]
 			case kind < 14:
+				if c.random.IntN(4) == 0 {
+					c.carryOnce()
+				}
+				if !c.isQuiet() {
+					continue
+				}
 				messages = slices.DeleteFunc(messages, func(key uint64) bool {
-					state := c.finalStatus(key).State
+					state := c.messageStatus(key).State
 					if state == api.MessageStatus_EXPIRED {
 						expired = append(expired, key)
 					}
@@ -264,5 +181,12 @@ func FuzzAnExpiredMessageIsNeverDelivered(f *testing.F) {
 			require.Equal(t, api.MessageStatus_EXPIRED, status.State, "%v", status)
 		}
 		c.mustLeaveNothing()
+	})
+}
+
+// isQuiet reports whether no shard has an envelope or a run under way, from which a late wait could come.
+func (c *cluster) isQuiet() bool {
+	return !slices.ContainsFunc(c.shards, func(r *replica) bool {
+		return len(r.outbox()) > 0 || r.Backlog().Delivering || r.rows.Any(rows.In(tableFamily))
 	})
 }
