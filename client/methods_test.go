@@ -115,7 +115,7 @@ func TestReadsComeBackInGoTerms(t *testing.T) {
 			JournalVersion: 2, Events: []client.Event{{Version: 2, Type: "TIMER_SCHEDULED", Time: now, ElementID: "hold", DueAt: due}},
 		}, must(c.Journal(ctx, key, 2, 0)))
 		require.Equal(t, client.MessageStatus{
-			Key: key, Name: "cleared", CorrelationKey: "S-1", State: "DELIVERED", PublishedAt: now, ExpiresAt: due,
+			Key: key, Name: "cleared", CorrelationKey: "S-1", State: "DELIVERED", Final: true, PublishedAt: now, ExpiresAt: due,
 			Deliveries: []client.Delivery{{ProcessID: "shipment", InstanceKey: key}},
 		}, must(c.MessageStatus(ctx, key)))
 		require.Equal(t, client.SignalStatus{Key: key, Name: "closed", BroadcastAt: now, Delivered: 5, Shards: 2, ShardsDone: 1}, must(c.SignalStatus(ctx, key)))

@@ -3,6 +3,7 @@ package shardhost
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,60 +15,80 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
-// Each request makes one instance call a child, and each call is confirmed only after the next request.
-func TestRepliesPassABarrierThatLaterRequestsKeepUp(t *testing.T) {
-	r := newRig(t)
-	var unconfirmed []func(*record.Receipt, Outcome)
-	r.host.Node = &receiver{Node: r.host.Node, calls: map[string]int{}, answer: func(done func(*record.Receipt, Outcome)) {
-		unconfirmed = append(unconfirmed, done)
-	}}
-	r.log(&record.Command{Model: &record.Model{
-		Definition: &api.Definition{Key: 2, ProcessId: "caller", Version: 1},
-		Xml:        bpmntest.Sketch("caller", "work: serviceTask; job work\ncall: callActivity; call flooded\nstart -> work -> call"),
-	}})
-	var replies []*wire.Reply
-	ask := func(cmd *record.Command) {
-		r.requests++
-		cmd.Request.RequestId = fmt.Sprint(r.requests)
-		cmd.Fingerprint = 1
-		cmd.BarrierPaths = record.ByCall
-		command, _ := cmd.MarshalVT()
-		r.Propose(flow.Ticket{}, command, func(reply *wire.Reply) { replies = append(replies, reply) })
-		r.clock.Advance(2 * roundTrip)
-	}
-	ask(&record.Command{Request: &api.Request{Op: &api.Request_Start{Start: &api.Start{Variables: []byte("{}")}}}, Definitions: []uint64{2}})
-	instance := keys.New(0, 1)
-	call := func() {
-		modify := &api.Modify{InstanceKey: instance, Activate: []*api.Activation{{ElementId: "call"}}}
-		ask(&record.Command{Request: &api.Request{Op: &api.Request_Modify{Modify: modify}}})
-	}
-	require.Len(t, replies, 1)
-	replies = nil
-
-	call()
-	const calls = 8
-	for confirmed := range calls {
-		call()
-		require.LessOrEqual(t, len(replies), confirmed)
-		unconfirmed[confirmed](nil, Logged)
-		r.clock.Advance(2 * roundTrip)
-	}
-	require.GreaterOrEqual(t, len(replies), calls-1)
-	for _, reply := range replies {
-		require.NotEqual(t, wire.Reply_NOT_YET, reply.Status)
-		require.Equal(t, api.Code_OK, reply.Response.Code)
-	}
+// A farMailbox is a rig whose shard has only the first slot. The test answers what it sends to the others.
+type farMailbox struct {
+	*rig
+	sent    []*record.Command
+	answer  []func(*record.Receipt, Outcome)
+	replies []*wire.Reply
 }
 
-func TestRepliesPassABarrierAtTheDepthsAtWhichItHasEnded(t *testing.T) {
-	const key = 8
-	barriers := ackBarriers{held: map[uint64][]heldReply{}}
-	var released []uint32
-	for _, depth := range []uint32{0, 9, 3, 20, 8} {
-		barriers.hold(key, heldReply{reply: func(*wire.Reply) { released = append(released, depth) }, depth: depth})
-	}
-	barriers.releaseDeeper(key, func(_ uint64, depth uint32) bool { return depth <= 8 })
-	require.Equal(t, []uint32{9, 20}, released)
-	barriers.release(key)
-	require.Equal(t, []uint32{9, 20, 0, 3, 8}, released)
+func newFarMailbox(t *testing.T) *farMailbox {
+	f := &farMailbox{rig: newRig(t)}
+	f.host.Node = f
+	f.host.shard.Slots = keys.Range{}
+	f.log(&record.Command{Model: &record.Model{
+		Definition: &api.Definition{Key: 2, ProcessId: "order", Version: 1},
+		Xml:        bpmntest.Sketch("order", "paid: receiveTask; message paid k\nstart -> paid"),
+	}})
+	f.ask(&record.Command{Request: &api.Request{Op: &api.Request_Start{Start: &api.Start{}}}, Definitions: []uint64{2}})
+	return f
+}
+
+func (f *farMailbox) Deliver(_ uint32, _ *record.Binding, command []byte, done func(*record.Receipt, Outcome)) {
+	cmd := new(record.Command)
+	require.NoError(f.t, cmd.UnmarshalVT(command))
+	f.sent = append(f.sent, cmd)
+	f.answer = append(f.answer, done)
+}
+
+func (f *farMailbox) ask(cmd *record.Command) {
+	f.requests++
+	cmd.Request.RequestId = fmt.Sprint(f.requests)
+	cmd.Fingerprint = 1
+	command, _ := cmd.MarshalVT()
+	f.Propose(flow.Ticket{}, command, func(reply *wire.Reply) { f.replies = append(f.replies, reply) })
+	f.clock.Advance(2 * roundTrip)
+}
+
+func TestAReplyLeavesBeforeTheLastReceiptIsLogged(t *testing.T) {
+	f := newFarMailbox(t)
+	require.Empty(t, f.replies)
+	f.answer[0](nil, Logged)
+	f.clock.Advance(time.Millisecond)
+	require.Len(t, f.replies, 1)
+	require.Equal(t, api.Code_OK, f.replies[0].Response.Code)
+	f.clock.Advance(2 * roundTrip)
+	require.Empty(t, f.host.leader.outbox.unlogged)
+}
+
+func TestAWaitThatIsOwedAMessageHoldsTheReplyAndAsksAgain(t *testing.T) {
+	f := newFarMailbox(t)
+	f.answer[0](&record.Receipt{Owed: &record.Owed{StoredAt: 1, Message: 1}}, Logged)
+	f.clock.Advance(askAgainAfter)
+	require.Empty(t, f.replies)
+	require.Len(t, f.sent, 2)
+	f.answer[1](nil, Logged)
+	f.clock.Advance(time.Millisecond)
+	require.Len(t, f.replies, 1)
+}
+
+func TestAQueuedRequestGetsItsOutcomeWithoutBeingRepeated(t *testing.T) {
+	f := newFarMailbox(t)
+	modify := &api.Modify{InstanceKey: keys.New(0, 1), Activate: []*api.Activation{{ElementId: "nowhere"}}}
+	f.ask(&record.Command{Request: &api.Request{Op: &api.Request_Modify{Modify: modify}}})
+	require.Empty(t, f.replies)
+	f.answer[0](nil, Logged)
+	f.clock.Advance(2 * roundTrip)
+	require.Len(t, f.replies, 2)
+	require.Contains(t, f.replies[1].Response.Detail, "nowhere")
+}
+
+func TestAnEnvelopeIsSentAgainWithTheOffsetThatItsReceiptShowed(t *testing.T) {
+	const behind = 60_000
+	f := newFarMailbox(t)
+	require.Nil(t, f.sent[0].ClockOffset)
+	f.answer[0](&record.Receipt{AskAgain: true, Earliest: f.Now() - behind, Latest: f.Now() - behind}, Logged)
+	f.clock.Advance(roundTrip)
+	require.InDelta(t, -behind, f.sent[1].GetClockOffset(), 1)
 }

@@ -90,10 +90,10 @@ func TestRefusedEnvelopesAreSentAgainSlowlyUntilOneIsLogged(t *testing.T) {
 	require.Equal(t, envelopes, logged)
 }
 
-// A stuckReceiver holds back every reply that it may, as a shard does whose barriers stand.
+// A stuckReceiver holds back every reply that it may, as a shard does whose holds stand.
 type stuckReceiver struct {
 	Node
-	// updates counts the envelopes by which barriers end.
+	// updates counts the envelopes by which holds end.
 	updates int
 }
 
@@ -102,23 +102,22 @@ func (r *stuckReceiver) Deliver(_ uint32, _ *record.Binding, command []byte, don
 	if err := cmd.UnmarshalVT(command); err != nil {
 		panic(err)
 	}
-	if cmd.Envelope.Offer == nil {
+	if cmd.Envelope.Settle == nil {
 		r.updates++
 		done(nil, Logged)
-	} else if cmd.SkipBarrierWait {
+	} else if cmd.CannotWait {
 		done(&record.Receipt{AskAgain: true}, Logged)
 	}
 }
 
-func TestOffersAtBarriersLeaveRoomForTheEnvelopesThatEndThem(t *testing.T) {
+func TestEnvelopesThatWaitForHoldsLeaveRoomForTheEnvelopesThatEndThem(t *testing.T) {
 	r := newRig(t)
 	to := &stuckReceiver{Node: r.host.Node}
 	r.host.Node = to
-	for n := range uint64(4) {
-		offer := &record.Offer{Subscription: &record.Subscription{Instance: 1, Wait: n}, Message: 1, Awaited: true}
-		r.host.leader.outbox.send([]*record.Envelope{{Serial: n + 1, Offer: offer, Variables: make([]byte, 1<<20)}})
-		r.clock.Advance(time.Millisecond)
+	for n := range uint64(2 * window) {
+		r.host.leader.outbox.send([]*record.Envelope{{Serial: n + 1, Settle: &record.Settle{Hold: 1, Serial: n}}})
+		r.clock.Advance(time.Microsecond)
 	}
-	r.host.leader.outbox.send([]*record.Envelope{{Serial: 5, Interest: &record.InterestUpdate{Name: "s"}}})
+	r.host.leader.outbox.send([]*record.Envelope{{Serial: 3 * window, Interest: &record.InterestUpdate{Name: "s"}}})
 	require.Equal(t, 1, to.updates)
 }

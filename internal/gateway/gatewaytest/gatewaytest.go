@@ -99,7 +99,7 @@ func Sample(req *api.Request) *api.Response {
 		resp.Result = &api.Response_Journal{Journal: journalPage(op.GetJournal.From, variables)}
 	case *api.Request_GetMessage:
 		resp.Result = &api.Response_Message{Message: &api.MessageStatus{
-			Key: Key, Name: "cleared", CorrelationKey: "S-1", State: api.MessageStatus_DELIVERED, PublishedAt: Time,
+			Key: Key, Name: "cleared", CorrelationKey: "S-1", State: api.MessageStatus_DELIVERED, Final: true, PublishedAt: Time,
 			ExpiresAt: Time + 1000, Deliveries: []*api.Delivery{{ProcessId: "shipment", InstanceKey: Key}},
 		}}
 	case *api.Request_GetSignal:

@@ -52,6 +52,7 @@ type messageStatus struct {
 	CorrelationKey string     `json:"correlationKey"`
 	MessageID      string     `json:"messageId,omitempty"`
 	State          string     `json:"state" doc:"BUFFERED, DELIVERED or EXPIRED."`
+	Final          bool       `json:"final" doc:"The state will not change. EXPIRED becomes DELIVERED if a wait turns out to have opened in time."`
 	PublishedAt    Time       `json:"publishedAt"`
 	ExpiresAt      Time       `json:"expiresAt"`
 	Deliveries     []delivery `json:"deliveries"`
@@ -66,7 +67,7 @@ func messageStatusOf(resp *api.Response) messageStatus {
 	m := resp.GetMessage()
 	return messageStatus{
 		MessageKey: Key(m.GetKey()), Name: m.GetName(), CorrelationKey: m.GetCorrelationKey(), MessageID: m.GetMessageId(),
-		State: m.GetState().String(), PublishedAt: timeOf(m.GetPublishedAt()), ExpiresAt: timeOf(m.GetExpiresAt()),
+		State: m.GetState().String(), Final: m.GetFinal(), PublishedAt: timeOf(m.GetPublishedAt()), ExpiresAt: timeOf(m.GetExpiresAt()),
 		Deliveries: list(m.GetDeliveries(), func(d *api.Delivery) delivery { return delivery{d.ProcessId, Key(d.InstanceKey)} }),
 	}
 }
