@@ -5,7 +5,6 @@
 //
 //   - The frontend decides which group a client's request is for (frontend.go). Start reading there.
 //   - The caller sends requests through the router, and turns the outcomes into answers (calls.go).
-//   - The broadcaster sends signals (broadcast.go).
 //   - The horizonFinder asks all shards for message waits that their mailboxes have not heard of (horizon.go).
 //   - The parking holds the writes that must wait for the catalog (parked.go).
 //   - The shardNode serves the shards on this node, and delivers their envelopes (shard_node.go).
@@ -438,9 +437,8 @@ func (e *Engine) makeParts() {
 	e.frontend = &frontend{
 		logger: e.Logger, host: e.host,
 		core: &e.core, calls: calls, dispatcher: e.dispatcher, surveyor: e.surveyor, backups: backups, idPrefix: e.idPrefix,
-		localReads:  newLocalReads(e.runtime, e.background),
-		horizons:    &horizonFinder{core: &e.core},
-		broadcaster: &broadcaster{core: &e.core, calls: calls, fallback: fallbackSender{core: &e.core, shards: map[uint64]*nameShard{}}},
+		localReads: newLocalReads(e.runtime, e.background),
+		horizons:   &horizonFinder{core: &e.core},
 	}
 	e.frontend.parking = &parking{core: &e.core, load: &calls.load, write: e.frontend.write}
 	e.holdings = &holdings{

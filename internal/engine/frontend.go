@@ -32,16 +32,15 @@ import (
 // Its methods are safe on any goroutine.
 type frontend struct {
 	*core
-	calls       *caller
-	parking     *parking
-	broadcaster *broadcaster
-	horizons    *horizonFinder
-	dispatcher  *dispatch.Dispatcher
-	surveyor    *surveyor
-	backups     *backups
-	localReads  *localReads
-	host        *replica.Host
-	logger      *slog.Logger
+	calls      *caller
+	parking    *parking
+	horizons   *horizonFinder
+	dispatcher *dispatch.Dispatcher
+	surveyor   *surveyor
+	backups    *backups
+	localReads *localReads
+	host       *replica.Host
+	logger     *slog.Logger
 
 	// A request without an id gets this prefix and the next number.
 	idPrefix string
@@ -239,7 +238,11 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		return
 	case *api.Request_Broadcast:
 		cmd.Slot = keys.SlotOf(m.Salt, op.Broadcast.Name)
-		f.broadcaster.broadcast(cmd, op.Broadcast, deadline, done)
+		// The shard decides what a signal starts. This node's cache of the catalog only decides how it is admitted.
+		if cmd.Definitions = m.StartedBySignal(op.Broadcast.Name); len(cmd.Definitions) > 0 {
+			kind = wire.Call_START
+		}
+		f.calls.send(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, done)
 		return
 	default:
 		key, _ := req.Target()

@@ -91,7 +91,7 @@ func (s *Shard) HasBarrierAt(key uint64, depth uint32) bool {
 		return s.mailboxes.loadFor(key, msg).barrierStands(key, msg)
 	}
 	b := s.directory.broadcastRow(key)
-	return len(b.GetDelivering()) > 0 || b.GetContested() || s.barriers.hasEnvelopes(key)
+	return len(b.GetDelivering()) > 0 || s.barriers.hasEnvelopes(key)
 }
 
 // MayWaitAtBarrier reports whether the receiver of an envelope may hold its reply back.

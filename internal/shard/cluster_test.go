@@ -292,14 +292,6 @@ func (r *replica) confirmation(m *record.Envelope, result Result) *record.Comman
 	return &record.Command{Confirmations: []*record.Confirmation{Confirmation(m, result.Receipt)}}
 }
 
-// fallback is a broadcast as a node sends it to a shard, past the shard of its name.
-func fallback(cmd *record.Command, to *replica) *record.Command {
-	op := cmd.Request.GetBroadcast()
-	return &record.Command{Envelope: &record.Envelope{Slot: to.Slots.First, LastSlot: to.Slots.Last, Variables: op.Variables, Signal: &record.Signal{
-		Name: op.Name, RequestId: cmd.Request.RequestId, Fingerprint: cmd.Fingerprint,
-	}}}
-}
-
 func work(timers, deliveries, sweeps uint32) *record.Command {
 	return &record.Command{Work: &record.Work{Timers: timers, Deliveries: deliveries, Sweeps: sweeps}}
 }

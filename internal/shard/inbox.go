@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 
-	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -21,7 +20,6 @@ type inbox struct {
 	directory    *signalDirectory
 	signalWaits  *signalWaits
 	fanouts      *signalFanouts
-	fallback     *fallbackBroadcasts
 	barriers     *ackBarriers
 }
 
@@ -52,20 +50,12 @@ func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result)
 	case m.StartedInstanceEnded != nil:
 		result = ib.mailboxes.onStartedInstanceEnded(m)
 	case m.InstanceQuery != nil:
-		result.Receipt = &record.Receipt{KeptUntil: ib.instances.keptUntil(m.InstanceQuery.Instance)}
+		result.Receipt = ib.instances.answerQuery(m.InstanceQuery)
 	case m.Interest != nil:
-		result.Receipt = ib.directory.onInterestUpdate(m.Interest)
-	case m.Signal != nil && m.Signal.Key == 0:
-		if !ib.fallback.onSignal(m) {
-			result.Code = api.Code_NOT_FOUND
-		}
-		result.Receipt = ib.directory.restOfSpan(m)
+		ib.directory.onInterestUpdate(m.Interest)
 	case m.Signal != nil:
 		result.Receipt = ib.directory.restOfSpan(m)
-		if !ib.fanouts.onSignal(m) {
-			result.Receipt = &record.Receipt{Rest: result.Receipt.GetRest(), Declined: true}
-			break
-		}
+		ib.fanouts.onSignal(m)
 		if ib.fanouts.open().isUnfinished(m.Signal.Key) {
 			result.Receipt = &record.Receipt{Rest: result.Receipt.GetRest(), Unfinished: true, Backlog: ib.fanouts.backlogOf(m.Signal.Name)}
 		} else if backlog := ib.fanouts.backlogOf(m.Signal.Name); backlog != nil {
@@ -141,12 +131,11 @@ func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	case m.Offer.GetAwaited():
 		ib.mailboxes.onOfferConfirmed(m.Offer)
 	case m.BroadcastRequest != nil:
-		ib.fallback.onRequestConfirmed(m.BroadcastRequest, receipt.GetSignal())
 		ib.directory.confirmThrow(m)
 	case m.InstanceQuery != nil:
-		ib.keptIDs.onQueryConfirmed(m.InstanceQuery, receipt.GetKeptUntil())
+		ib.keptIDs.onQueryConfirmed(m.InstanceQuery, receipt)
 	case m.Interest != nil:
-		ib.signalWaits.onInterestConfirmed(m.Interest, receipt.GetPast())
+		ib.signalWaits.onInterestConfirmed(m.Interest)
 	case m.Signal != nil:
 		ib.directory.onSignalConfirmed(m, receipt)
 	case m.FanoutResult != nil:

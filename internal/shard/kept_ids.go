@@ -10,7 +10,7 @@ import (
 
 // keptIDs remembers the ids of messages and signals that have been deleted. It owns tableKeptID.
 //
-// The problem: a message or a signal is deleted after the dedup window, but an instance that it has started, or that has taken the message, can
+// The problem: a message or a signal is deleted after the dedup window, but an instance that it has started or reached can
 // be kept for much longer. A repeat would then take effect again. That instance may be on another shard.
 //
 // The invariant: an id is remembered for at least minIDLife, and for as long as any of those instances is kept.
@@ -20,6 +20,8 @@ import (
 //  1. The sweep of a message or a signal leaves a small row with its first answer and its instances.
 //  2. Another sweep sends an InstanceQuery about the first of those. It changes nothing, and so is harmless twice.
 //  3. The receipt says when to ask again, or that the instance is gone. The row is deleted once all are gone.
+//
+// A signal can reach millions of instances, so its row has ranges that include them: the oldest and the newest on each shard.
 type keptIDs struct {
 	*state
 	outbox *outbox
@@ -50,7 +52,7 @@ func (ki *keptIDs) keep(row rows.Key, id *record.KeptID, storedAt int64) {
 	if storedAt+minIDLife > ki.meta.Passed {
 		ki.rows.Put(row, ki.encode(id))
 		ki.sweeps.at(storedAt+minIDLife, sweepKeptID, row)
-	} else if len(id.Instances) > 0 {
+	} else if len(id.Instances)+len(id.Reaches) > 0 {
 		ki.rows.Put(row, ki.encode(id))
 		ki.review(row)
 	}
@@ -68,10 +70,18 @@ func (ki *keptIDs) answer(row rows.Key, requestID string, fingerprint uint64) (_
 	}
 }
 
-// review asks about a row's first instance, or deletes the row if it has none left.
+// review asks about a row's first instance or range, or deletes the row if it has none left.
 func (ki *keptIDs) review(row rows.Key) {
 	id := rows.Load[record.KeptID](ki.rows, row)
-	if len(id.GetInstances()) == 0 {
+	query := &record.InstanceQuery{Row: bytes.Clone(row)}
+	switch {
+	case len(id.GetInstances()) > 0:
+		query.Instance = id.Instances[0]
+		ki.outbox.send(&record.Envelope{Slot: keys.Slot(query.Instance), InstanceQuery: query})
+	case len(id.GetReaches()) > 0:
+		query.Reach = id.Reaches[0]
+		ki.outbox.send(&record.Envelope{Slot: query.Reach.FirstSlot, InstanceQuery: query})
+	default:
 		if id.GetHasStatus() {
 			ki.rows.Delete(keptStatusKey(id.Key))
 		}
@@ -79,24 +89,57 @@ func (ki *keptIDs) review(row rows.Key) {
 			ki.rows.Delete(lastTaken)
 		}
 		ki.rows.Delete(row)
-		return
 	}
-	query := &record.InstanceQuery{Instance: id.Instances[0], Row: bytes.Clone(row)}
-	ki.outbox.send(&record.Envelope{Slot: keys.Slot(query.Instance), InstanceQuery: query})
 }
 
-// onQueryConfirmed receives the time until which an instance is kept, which is zero if it is gone.
-func (ki *keptIDs) onQueryConfirmed(query *record.InstanceQuery, keptUntil int64) {
+// onQueryConfirmed receives the time until which an instance is kept, which is zero if it is gone. A row has one query at a time.
+func (ki *keptIDs) onQueryConfirmed(query *record.InstanceQuery, receipt *record.Receipt) {
 	id := rows.Load[record.KeptID](ki.rows, query.Row)
 	switch {
-	case len(id.GetInstances()) == 0 || id.Instances[0] != query.Instance:
-	case keptUntil != 0:
-		ki.sweeps.at(max(keptUntil, ki.meta.Passed), sweepKeptID, query.Row)
-	default:
+	case receipt.GetKeptUntil() != 0:
+		ki.sweeps.at(max(receipt.KeptUntil, ki.meta.Passed), sweepKeptID, query.Row)
+		return
+	case len(id.GetInstances()) > 0 && id.Instances[0] == query.Instance:
 		id.Instances = id.Instances[1:]
-		ki.rows.Put(query.Row, ki.encode(id))
-		ki.review(query.Row)
+	case query.Reach == nil || len(id.GetReaches()) == 0:
+		return
+	case receipt.GetRest() != 0:
+		id.Reaches[0].FirstSlot = receipt.Rest
+	default:
+		id.Reaches = id.Reaches[1:]
 	}
+	ki.rows.Put(query.Row, ki.encode(id))
+	ki.review(query.Row)
+}
+
+// maxReaches bounds the row of a wide signal.
+const maxReaches = 16
+
+// addReach adds a range of instances to a list. If that is full, the last range grows to include it.
+func addReach(reaches []*record.Reach, r *record.Reach) []*record.Reach {
+	if len(reaches) < maxReaches {
+		return append(reaches, r)
+	}
+	last := reaches[maxReaches-1]
+	last.FirstSlot, last.LastSlot = min(last.FirstSlot, r.FirstSlot), max(last.LastSlot, r.LastSlot)
+	last.Oldest, last.Newest = min(last.Oldest, r.Oldest), max(last.Newest, r.Newest)
+	return reaches
+}
+
+// answerQuery answers for this shard's slots, and says where those end if the query is about more.
+func (it *instanceTable) answerQuery(query *record.InstanceQuery) *record.Receipt {
+	r := query.Reach
+	if r == nil {
+		return &record.Receipt{KeptUntil: it.keptUntil(query.Instance)}
+	}
+	receipt := new(record.Receipt)
+	if r.LastSlot > it.Slots.Last {
+		receipt.Rest = it.Slots.Last + 1
+	}
+	for _, key := range it.rows.FirstKeys(rows.In(tableInstance).Key(keys.New(0, r.Oldest)), rows.In(tableInstance).Key(keys.New(0, r.Newest+1)), 1) {
+		receipt.KeptUntil = it.keptUntil(keys.FromAge(key[1:]))
+	}
+	return receipt
 }
 
 // keptUntil returns a time until which the request ids of one of this shard's instances are surely needed, or zero if it is gone.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-// repeatable has requests that each move one instance of a model. The instance of the last is started beforehand, on another shard than its key.
+// repeatable has requests that each move one instance of a model. One that waits is started beforehand, on another shard than its key.
 var repeatable = map[string]struct {
 	model   string
 	request func(variables []byte) *api.Request
@@ -18,6 +19,7 @@ var repeatable = map[string]struct {
 	"a message without a key":     {"start: startEvent; message go", func(doc []byte) *api.Request { return publish("go", "", 0, doc) }},
 	"a message that is referred":  {"start: startEvent; message go\ntake: receiveTask; message go k3\nwork -> take", func(doc []byte) *api.Request { return publish("go", "", 0, doc) }},
 	"a signal that starts":        {"start: startEvent; signal s2", func(doc []byte) *api.Request { return broadcast("s2", doc) }},
+	"a signal that a wait takes":  {"take: boundaryEvent; on work; signal s2; non-interrupting", func(doc []byte) *api.Request { return broadcast("s2", doc) }},
 	"an evaluation of conditions": {"start: startEvent; when =true", evaluationOf},
 	"a message that a wait takes": {"take: boundaryEvent; on work; message go k2; non-interrupting", func(doc []byte) *api.Request { return publish("go", "k2", 0, doc) }},
 }
@@ -29,7 +31,7 @@ func evaluationOf(doc []byte) *api.Request {
 // sendFirst deploys a model of repeatable and sends its request. It returns the answer's key and the instance.
 func (c *cluster) sendFirst(name string) (key, instance uint64) {
 	c.deploy("p", "work: serviceTask; job work\n"+repeatable[name].model+"\nstart -> work")
-	if name == "a message that a wait takes" {
+	if strings.HasSuffix(name, "that a wait takes") {
 		c.must("r", "k1", start("p", "", nil))
 		c.settle()
 	}

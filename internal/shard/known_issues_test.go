@@ -182,22 +182,3 @@ func TestAResultMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog(t *testing.
 	require.NotZero(t, c.openJobs()["second"])
 	knownissue.Expect(t, "timer-waits-for-decision", func(t testing.TB) { require.True(t, movedOn) })
 }
-
-// The first content reaches one shard by a fallback broadcast, while the shard of the name is out of reach.
-func TestASignalIDThatIsReusedInAnOutageGets422(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deploy("p", "closed: intermediateCatchEvent; signal s2\nstart -> closed -> closed")
-	c.must("r", "k1", start("p", "", nil))
-	c.must("r", "k3", start("p", "", nil))
-	c.settle()
-	calais := c.command("one id", "", broadcast("s2", []byte(`{"port":"Calais"}`)))
-	dover := c.command("one id", "", broadcast("s2", []byte(`{"port":"Dover"}`)))
-	c.commit(c.shards[0], fallback(calais, c.shards[0]))
-	c.submit(dover)
-	c.settle()
-	c.now += 9 * second
-	answers := []api.Code{c.submit(calais).Code, c.submit(dover).Code}
-	knownissue.Expect(t, "signal-id-reused", func(t testing.TB) {
-		require.ElementsMatch(t, []api.Code{api.Code_OK, api.Code_REQUEST_ID_REUSED}, answers)
-	})
-}

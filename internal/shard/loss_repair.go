@@ -449,6 +449,16 @@ func (sf *signalFanouts) repeatsLostSignal(signal *record.Signal, seen *record.S
 		keys.Block(signal.Key) > keys.Block(seen.Key)+lossBlockGap/2
 }
 
+// adopt makes the delivery of a lost signal count as that of its repeat.
+func (sf *signalFanouts) adopt(signal *record.Signal, seen *record.SeenSignal) {
+	former := seen.Key
+	seen.Key = signal.Key
+	sf.rows.Put(seenSignalKey(signal.Name, signal.RequestId), sf.encode(seen))
+	if !sf.open().giveKey(former, signal) {
+		sf.outbox.send(sf.resultEnvelope(signal, 0))
+	}
+}
+
 // reportAgain answers a reminder, unless the result is still to come. The count has been lost with the first answer.
 func (sf *signalFanouts) reportAgain(signal *record.Signal) {
 	if m := sf.resultEnvelope(signal, 0); !sf.open().isUnfinished(signal.Key) && sf.rows.Get(OutboxKey(m)) == nil {

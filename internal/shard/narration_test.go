@@ -136,6 +136,8 @@ func (s *script) gist(m *record.Envelope) string {
 		return "interest in " + m.Interest.Name
 	case m.Signal != nil:
 		return "signal " + s.names[m.Signal.Key]
+	case m.InstanceQuery.GetReach() != nil:
+		return "is an instance that a signal reached still kept?"
 	case m.InstanceQuery != nil:
 		return "is " + s.names[m.InstanceQuery.Instance] + " still kept?"
 	case m.Decide != nil:

@@ -25,7 +25,6 @@ type parts struct {
 	directory    signalDirectory
 	signalWaits  signalWaits
 	fanouts      signalFanouts
-	fallback     fallbackBroadcasts
 	outbox       outbox
 	inbox        inbox
 	barriers     ackBarriers
@@ -54,7 +53,7 @@ func (s *Shard) connectParts() {
 	s.host = processHost{
 		state: &s.state, instances: &s.instances, timers: &s.timers, jobs: &s.jobs,
 		decisions: &s.decisions, calls: &s.calls, messageWaits: &s.messageWaits, signalWaits: &s.signalWaits,
-		fallback: &s.fallback, outbox: &s.outbox, barriers: &s.barriers,
+		outbox: &s.outbox, barriers: &s.barriers,
 	}
 	s.starts = startTable{state: &s.state, models: &s.models, instances: &s.instances, barriers: &s.barriers}
 	s.startEvents = startEventTable{state: &s.state, models: &s.models}
@@ -92,10 +91,9 @@ func (s *Shard) connectParts() {
 		state: &s.state, fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,
 	}
 	s.fanouts = signalFanouts{
-		state: &s.state, instances: &s.instances, signalWaits: &s.signalWaits, fallback: &s.fallback,
+		state: &s.state, instances: &s.instances, signalWaits: &s.signalWaits,
 		outbox: &s.outbox, barriers: &s.barriers, sweeps: &s.sweeps,
 	}
-	s.fallback = fallbackBroadcasts{state: &s.state, signalWaits: &s.signalWaits, fanouts: &s.fanouts, outbox: &s.outbox}
 	s.outbox = outbox{
 		state: &s.state, instances: &s.instances, mailboxes: &s.mailboxes, inbox: &s.inbox,
 		barriers: &s.barriers, unheard: &s.unheard,
@@ -103,7 +101,7 @@ func (s *Shard) connectParts() {
 	s.inbox = inbox{
 		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, decisions: &s.decisions, calls: &s.calls,
 		mailboxes: &s.mailboxes, messageWaits: &s.messageWaits, directory: &s.directory, signalWaits: &s.signalWaits,
-		fanouts: &s.fanouts, fallback: &s.fallback, barriers: &s.barriers,
+		fanouts: &s.fanouts, barriers: &s.barriers,
 	}
 	s.barriers = ackBarriers{state: &s.state, instances: &s.instances, fanouts: &s.fanouts, outbox: &s.outbox}
 	s.sweeps = sweepQueue{state: &s.state}

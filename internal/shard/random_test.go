@@ -212,14 +212,7 @@ func (s *storm) act() {
 
 func (s *storm) repeat(requests []*record.Command) {
 	cmd := pick(s, requests...)
-	if cmd.Request.GetBroadcast() == nil || s.IntN(2) == 0 {
-		s.enqueue(s.owner(cmd.Slot), cmd)
-		return
-	}
-	s.dispatch(packet{nil, s.owner(cmd.Slot), cmd})
-	for _, r := range s.shards {
-		s.dispatch(packet{nil, r, fallback(cmd, r)})
-	}
+	s.enqueue(s.owner(cmd.Slot), cmd)
 }
 
 // calm lets the network heal, and the instances that are parked finish.
@@ -230,7 +223,7 @@ func (s *storm) calm() {
 	s.now = s.now + maxDoubt
 	s.doubt = 0
 	s.settle()
-	// Those that went by a fallback broadcast may not have been answered yet.
+	// Some signals may have been put off.
 	for _, cmd := range s.requests {
 		if cmd.Request.GetBroadcast() != nil {
 			s.submit(cmd)

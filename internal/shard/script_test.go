@@ -136,12 +136,6 @@ func (s *script) do(verb string, args []datadriven.CmdArg) {
 		s.commit(s.shards[l.number(l.words[0])-1], work(batch, batch, batch))
 	case "deliver", "confirm", "carry":
 		s.move(verb, l)
-	case "fallback":
-		cmd := s.command(l.take("id", ""), "", broadcast(l.words[0], l.variables()))
-		for _, number := range l.words[1:] {
-			r := s.shards[l.number(number)-1]
-			s.commit(r, fallback(cmd, r))
-		}
 	case "unschedule":
 		s.unschedule(l.words[0])
 	case "reschedule":

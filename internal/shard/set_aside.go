@@ -45,9 +45,6 @@ func identity(cmd *record.Command) uint64 {
 		key = key.Text(cmd.Request.RequestId).Number(cmd.Fingerprint)
 	case cmd.GetEnvelope() != nil:
 		key = outboxKey(key, cmd.Envelope).Number(cmd.Envelope.Serial)
-		if signal := cmd.Envelope.Signal; signal != nil {
-			key = key.Text(signal.Name).Text(signal.RequestId) // A fallback broadcast has neither a key nor a serial.
-		}
 	default:
 		return 0
 	}

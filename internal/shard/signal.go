@@ -31,8 +31,7 @@ import (
 //     leader need not wait for that; see IsDeliveredEverywhere.
 //  5. After the dedup window, a sweep deletes the broadcast.
 //
-// signal_span.go deals with shards that have split since they registered, and fallbackBroadcasts with
-// the time when this shard has no quorum. signal_admission.go says when a signal is refused.
+// signal_span.go deals with shards that have split since they registered. signal_admission.go says when a signal is refused.
 type signalDirectory struct {
 	*state
 	models    *modelTable
@@ -48,7 +47,7 @@ type signalDirectory struct {
 // onInterestUpdate keeps the latest update for each slot. An update or a row may be that of a shard
 // which has split since, so their ranges can overlap in any way. Where they do, the higher epoch
 // wins.
-func (sd *signalDirectory) onInterestUpdate(update *record.InterestUpdate) *record.Receipt {
+func (sd *signalDirectory) onInterestUpdate(update *record.InterestUpdate) {
 	next := update.FirstSlot
 	var busyUntil int64
 	for _, known := range sd.overlapping(update) {
@@ -63,10 +62,6 @@ func (sd *signalDirectory) onInterestUpdate(update *record.InterestUpdate) *reco
 		sd.register(known, update.LastSlot+1, known.LastSlot+1, known.BusyUntil)
 	}
 	sd.register(update, next, update.LastSlot+1, busyUntil)
-	if update.Withdrawn || update.Listening {
-		return nil
-	}
-	return sd.listPast(update)
 }
 
 func directoryKey(name string, lastSlot uint32) rows.Key {
@@ -112,11 +107,8 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 	definitions := cmd.GetDefinitions()
 	if first := rows.Load[record.Answer](sd.rows, signalIDKey(op.Name, id)); first != nil {
 		b := sd.broadcastRow(first.Key)
-		if cmd.GetRequest() != nil && sd.isPartlyDelivered(b, first.Fingerprint == op.Fingerprint) {
-			return partlyDelivered(id)
-		}
 		if first.Fingerprint != op.Fingerprint {
-			return idTakenResult(first.Key, b)
+			return reused(id)
 		}
 		if b.StartsDue && len(definitions) > 0 {
 			b = sd.startBySignal(first.Key, op, definitions)
@@ -130,11 +122,8 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 	}
 
 	directory := sd.overlapping(&record.InterestUpdate{Name: op.Name, LastSlot: keys.Slots - 1})
-	// Some shard is delivering a fallback broadcast already, so it can no longer be refused.
-	if isFallback := cmd.GetRequest() == nil && op.Thrower == 0; !isFallback {
-		if refusal := sd.refusal(op, directory); refusal.Code != api.Code_OK || refusal.Provisional {
-			return refusal
-		}
+	if refusal := sd.refusal(op, directory); refusal.Code != api.Code_OK || refusal.Provisional {
+		return refusal
 	}
 	key := sd.newKey(slot)
 	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: sd.meta.Now, Depth: op.Depth, ChainNames: op.ChainNames, Repeatable: op.Thrower != 0, StartsDue: cmd.GetPostponeStarts()}
@@ -159,9 +148,7 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 
 // broadcastResult returns the reply to a broadcast as it stands now.
 func (sd *signalDirectory) broadcastResult(key uint64, b *record.Broadcast) Result {
-	if b.Contested {
-		return contestedResult(key, b)
-	} else if len(b.Unstarted) > 0 {
+	if len(b.Unstarted) > 0 {
 		return Result{Key: key, Provisional: true, PutOff: true}
 	} else if len(b.Delivering) > 0 {
 		sd.remindAfterLoss(key, b)
@@ -223,9 +210,10 @@ func (sd *signalDirectory) forgetBroadcast(key uint64) bool {
 	if len(b.Unstarted) > 0 {
 		return false
 	}
-	if !b.Contested {
+	if !api.IsThrownSignalID(b.RequestId) { // A thrower has said that it will send no repeat.
 		first := rows.Load[record.Answer](sd.rows, signalIDKey(b.Name, b.RequestId))
-		sd.keptIDs.keep(keptSignalKey(keys.Slot(key), b.Name, b.RequestId), &record.KeptID{Key: key, Fingerprint: first.GetFingerprint(), Instances: b.Started}, b.At)
+		id := &record.KeptID{Key: key, Fingerprint: first.GetFingerprint(), Instances: b.Started, Reaches: b.Reaches}
+		sd.keptIDs.keep(keptSignalKey(keys.Slot(key), b.Name, b.RequestId), id, b.At)
 	}
 	sd.rows.Delete(signalIDKey(b.Name, b.RequestId))
 	sd.rows.Delete(rows.In(tableBroadcast).Key(key))

@@ -280,3 +280,9 @@ func unlessNegligible(cost int64) int64 {
 	}
 	return cost
 }
+
+// refuseSignal is the refusal of a signal for overload, after its request id has been looked for.
+func refuseSignal(format string, args ...any) Result {
+	refusal := api.NoEarlierAttempt(api.RefuseForNow(api.Code_RESOURCE_EXHAUSTED, format, args...))
+	return Result{Code: refusal.Code, Detail: refusal.Detail}
+}

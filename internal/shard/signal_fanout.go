@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -42,7 +43,6 @@ type signalFanouts struct {
 	*state
 	instances   *instanceTable
 	signalWaits *signalWaits
-	fallback    *fallbackBroadcasts
 	outbox      *outbox
 	barriers    *ackBarriers
 	sweeps      *sweepQueue
@@ -103,43 +103,26 @@ func seenSignalKey(name, requestID string) rows.Key {
 	return rows.In(tableSeenSignal).Text(name).Text(requestID)
 }
 
-// onSignal receives a signal from the shard of its name. It reports false if this shard declines it,
-// because a fallback broadcast has brought other content under the same request id.
-func (sf *signalFanouts) onSignal(m *record.Envelope) bool {
+// onSignal receives a signal from the shard of its name.
+func (sf *signalFanouts) onSignal(m *record.Envelope) {
 	signal := m.Signal
 	if signal.Reminder {
 		sf.reportAgain(signal)
-		return true
+		return
 	}
 	seen := rows.Load[record.SeenSignal](sf.rows, seenSignalKey(signal.Name, signal.RequestId))
 	// An id that is used again, once it has been forgotten, gets a greater key.
 	if seen.GetKey() >= signal.Key {
-		return seen.Key > signal.Key || seen.Fingerprint == signal.Fingerprint
-	}
-	if seen != nil && seen.Key == 0 {
-		sf.rows.Delete(OutboxKey(sf.fallback.broadcastRequest(signal, nil)))
-		if seen.Fingerprint != signal.Fingerprint {
-			sf.fallback.decline(signal, seen)
-			return false
-		}
-		sf.fallback.adopt(signal, seen)
-		return true
+		return
 	}
 	if sf.repeatsLostSignal(signal, seen) {
-		sf.fallback.adopt(signal, seen)
-		return true
+		sf.adopt(signal, seen)
+		return
 	}
 	if sf.signalWaits.interest(signal.Name) == nil {
 		// A late copy of an old registration may have put this shard back in the directory.
 		sf.signalWaits.withdraw(signal.Name)
 	}
-	sf.beginSignal(m)
-	return true
-}
-
-// beginSignal records that the shard has seen a signal, and begins its fan-out.
-func (sf *signalFanouts) beginSignal(m *record.Envelope) {
-	signal := m.Signal
 	sf.rows.Put(seenSignalKey(signal.Name, signal.RequestId), sf.encode(&record.SeenSignal{Key: signal.Key, Fingerprint: signal.Fingerprint, At: sf.meta.Now}))
 	sf.begin(&record.Fanout{Name: signal.Name, Signal: signal, Variables: m.Variables, Slot: sf.Slots.First})
 }
@@ -263,13 +246,12 @@ func (sf *signalFanouts) end(f *fanout) {
 	if f.stored {
 		sf.rows.Delete(rows.In(tableFanout).Number(f.Serial))
 	}
-	switch {
-	case f.Signal == nil:
-	case f.Signal.Key == 0:
-		sf.fallback.onFanoutEnded(f)
-	default:
+	if f.Signal != nil {
 		m := sf.resultEnvelope(f.Signal, f.Reached)
 		m.FanoutResult.Cost = unlessNegligible(sf.timeFor(f.Work))
+		if f.Newest != 0 {
+			m.FanoutResult.Reach = &record.Reach{FirstSlot: sf.Slots.First, LastSlot: sf.Slots.Last, Oldest: f.Oldest, Newest: f.Newest}
+		}
 		sf.outbox.send(m)
 	}
 }
@@ -378,6 +360,8 @@ func (sf *signalFanouts) deliverSignal(f *fanout, i *instance, w *process.Wait, 
 		// Admission must see the steps that are still to come, or a flood of signals would pile them up without end.
 		work = max(work, f.Work/f.Deliveries)
 	}
+	block := keys.Block(i.Key)
+	f.Oldest, f.Newest = min(cmp.Or(f.Oldest, block), block), max(f.Newest, block)
 	f.Deliveries++
 	f.Work += work
 	sf.open().touch(f)

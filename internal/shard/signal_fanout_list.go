@@ -27,7 +27,7 @@ type fanoutList struct {
 
 	// bySerial and bySignal also have the fan-outs that only wait for barriers to end.
 	bySerial map[uint64]*fanout
-	bySignal map[signalID]*fanout
+	bySignal map[uint64]*fanout
 	// blockedBy has the fan-outs that wait for each instance's barrier, and unblocked those that have
 	// nothing left to do since the last of their barriers ended.
 	blockedBy map[uint64][]blockedFanout
@@ -58,19 +58,6 @@ type blockedFanout struct {
 	since uint64
 }
 
-// A signalID is a signal's key, or the name and request id of a fallback broadcast, which has none.
-type signalID struct {
-	key             uint64
-	name, requestID string
-}
-
-func idOf(signal *record.Signal) signalID {
-	if signal.Key != 0 {
-		return signalID{key: signal.Key}
-	}
-	return signalID{name: signal.Name, requestID: signal.RequestId}
-}
-
 func bySerial(a, b *fanout) int { return cmp.Compare(a.Serial, b.Serial) }
 
 // fanoutBarrierKey is the row which says that a fan-out waits for an instance's barrier.
@@ -81,7 +68,7 @@ func fanoutBarrierKey(f *fanout, instance uint64) rows.Key {
 // loadFanouts is not metered, because replicas load the list at different places in the log.
 func loadFanouts(stored *rows.Store) *fanoutList {
 	l := &fanoutList{
-		byName: map[string]*fanoutQueue{}, bySerial: map[uint64]*fanout{}, bySignal: map[signalID]*fanout{}, blockedBy: map[uint64][]blockedFanout{},
+		byName: map[string]*fanoutQueue{}, bySerial: map[uint64]*fanout{}, bySignal: map[uint64]*fanout{}, blockedBy: map[uint64][]blockedFanout{},
 	}
 	stored.Unmetered.Scan(rows.In(tableFanout), rows.In(tableFanout).End(), func(_, value []byte) bool {
 		f := &fanout{Fanout: new(record.Fanout), stored: true}
@@ -122,13 +109,13 @@ func (l *fanoutList) all() []*fanout { return slices.SortedFunc(maps.Values(l.by
 
 // isUnfinished reports whether a signal has a fan-out that has not ended.
 func (l *fanoutList) isUnfinished(signal uint64) bool {
-	return l.bySignal[signalID{key: signal}] != nil
+	return l.bySignal[signal] != nil
 }
 
 func (l *fanoutList) add(f *fanout) {
 	l.bySerial[f.Serial] = f
 	if f.Signal != nil {
-		l.bySignal[idOf(f.Signal)] = f
+		l.bySignal[f.Signal.Key] = f
 	}
 	if f.Walked {
 		return
@@ -181,7 +168,7 @@ func (l *fanoutList) forget(f *fanout) {
 	f.ended = true
 	delete(l.bySerial, f.Serial)
 	if f.Signal != nil {
-		delete(l.bySignal, idOf(f.Signal))
+		delete(l.bySignal, f.Signal.Key)
 	}
 }
 
@@ -202,14 +189,14 @@ func (l *fanoutList) setCost(f *fanout, cost, estimatedAt int64) {
 }
 
 // giveKey gives a fan-out its signal's new key, and reports whether there is one.
-func (l *fanoutList) giveKey(former signalID, signal *record.Signal) bool {
+func (l *fanoutList) giveKey(former uint64, signal *record.Signal) bool {
 	f := l.bySignal[former]
 	if f == nil {
 		return false
 	}
 	delete(l.bySignal, former)
 	f.Signal = signal
-	l.bySignal[idOf(signal)] = f
+	l.bySignal[signal.Key] = f
 	l.touch(f)
 	return true
 }

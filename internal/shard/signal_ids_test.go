@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,7 +54,10 @@ func TestASignalPassesOverTheInstanceThatItStartsLater(t *testing.T) {
 	c.must("first", "", broadcast("s2", nil))
 	c.settle()
 	r := c.shards[1]
-	request := r.fallback.broadcastRequest(&record.Signal{Name: "s2", RequestId: "second", Fingerprint: 1}, nil)
+	request := &record.Envelope{
+		Slot: keys.SlotOf(testSalt, "s2"), Binding: &record.Binding{Kind: record.Binding_SIGNAL_STARTS, Id: "s2"},
+		BroadcastRequest: &record.BroadcastRequest{Name: "s2", RequestId: "second", Fingerprint: 1},
+	}
 	r.Begin(c.now, c.now)
 	r.Shard.outbox.localQuota = 0
 	signal := r.Apply(&record.Command{Envelope: request, PostponeStarts: true}).Receipt.Signal
@@ -63,25 +68,70 @@ func TestASignalPassesOverTheInstanceThatItStartsLater(t *testing.T) {
 	require.Equal(t, 1, c.countEvents(r.directory.broadcastRow(signal).Started[0], "SIGNAL_RECEIVED"))
 }
 
-// One shard has had one content by a fallback broadcast, and another gets the second from the name's shard.
-func TestTheRepeatsOfASignalIDWithTwoContentsGetAFinalAnswer(t *testing.T) {
+func (c *cluster) signalsReceivedBy(instance uint64) (ids []string) {
+	for _, e := range c.journal(instance, 1) {
+		if e.Type == "SIGNAL_RECEIVED" {
+			ids = append(ids, e.RequestId)
+		}
+	}
+	return ids
+}
+
+const listensInALoop = "closed: intermediateCatchEvent; signal s2\nstart -> closed -> closed"
+
+// The first content has reached only one of the two shards with subscribers when the second comes.
+func TestASignalIDThatIsReusedInAnOutageGets422(t *testing.T) {
 	c := newDayLongCluster(t)
-	c.deploy("p", "closed: intermediateCatchEvent; signal s2\nstart -> closed -> closed")
+	c.deploy("p", listensInALoop)
 	instances := []uint64{c.must("r", "k1", start("p", "", nil)), c.must("r", "k3", start("p", "", nil))}
 	c.settle()
 	calais := c.command("one id", "", broadcast("s2", []byte(`{"port":"Calais"}`)))
 	dover := c.command("one id", "", broadcast("s2", []byte(`{"port":"Dover"}`)))
-	c.commit(c.shards[0], fallback(calais, c.shards[0]))
-	c.submit(dover)
-	c.settle()
-	c.now += 7 * second
-	require.Equal(t, api.Code_UNKNOWN, c.submit(dover).Code, "this may still be the call that stored it")
+	c.submit(calais)
+	c.deliver(c.shards[1].outbox()[0])
+	require.Equal(t, api.Code_REQUEST_ID_REUSED, c.submit(dover).Code)
 
-	c.now += 2 * second
-	require.Equal(t, api.Code_INVALID_STATE, c.submit(calais).Code)
-	require.Equal(t, api.Code_INVALID_STATE, c.submit(dover).Code)
 	c.settle()
+	require.Equal(t, api.Code_OK, c.submit(calais).Code)
+	require.Equal(t, api.Code_REQUEST_ID_REUSED, c.submit(dover).Code)
 	for _, instance := range instances {
-		require.Equal(t, 1, c.countEvents(instance, "SIGNAL_RECEIVED"))
+		require.Equal(t, []string{"one id"}, c.signalsReceivedBy(instance))
+		require.JSONEq(t, `{"port":"Calais"}`, string(c.describe(instance).Variables))
+	}
+}
+
+// The instances are on more shards than the signal's row lists, and the last one's shard splits afterwards.
+func TestASignalsIDIsRememberedUntilTheLastInstanceThatItReachedIsGone(t *testing.T) {
+	const listeners = 3 * maxReaches
+	for _, survivor := range []int{0, 7, 20, listeners - 1} {
+		c := newCluster(t)
+		c.configure(time.Hour, time.Hour)
+		for n := range uint32(maxReaches + 4) {
+			c.splitAt((n + 1) * (keys.Slots / (maxReaches + 7)))
+		}
+		c.deploy("p", listensInALoop)
+		var reached []uint64
+		for n := range listeners {
+			reached = append(reached, c.must("r", fmt.Sprint("place", n), start("p", "", nil)))
+		}
+		c.settle()
+		key := c.must("id", "", broadcast("s2", nil))
+		c.settle()
+		c.splitAt(keys.Slot(reached[survivor]))
+		repeatLater := func() uint64 {
+			for range 3 {
+				c.now += 2 * hour
+				c.settle()
+			}
+			return c.must("id", "", broadcast("s2", nil))
+		}
+		for _, instance := range slices.Delete(slices.Clone(reached), survivor, survivor+1) {
+			c.must("cancel", "", cancel(instance))
+		}
+		require.Equal(t, key, repeatLater())
+		require.Equal(t, []string{"id"}, c.signalsReceivedBy(reached[survivor]))
+		c.must("cancel", "", cancel(reached[survivor]))
+		require.NotEqual(t, key, repeatLater())
+		c.mustLeaveNothing()
 	}
 }

@@ -55,7 +55,6 @@ func divide(b *record.Broadcast, slot uint32) {
 // not reach.
 func (sd *signalDirectory) onSignalConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	b := sd.broadcastRow(m.Signal.Key)
-	b.Contested = b.Contested || receipt.GetDeclined()
 	sd.noteBacklog(b, m.Slot, receipt)
 	if rest := receipt.GetRest(); rest != 0 {
 		unreached := keys.Range{First: rest, Last: m.LastSlot}
@@ -79,7 +78,7 @@ func (sd *signalDirectory) onSignalConfirmed(m *record.Envelope, receipt *record
 // A receipt with any content either says that the fan-out goes on, or has to be logged first.
 func (s *Shard) IsDeliveredEverywhere(signal uint64, confirmations []*record.Confirmation) bool {
 	b := s.directory.broadcastRow(signal)
-	if b == nil || b.Contested || len(confirmations) < len(b.Delivering) {
+	if b == nil || len(confirmations) < len(b.Delivering) {
 		return false
 	}
 	confirmed := 0
@@ -125,7 +124,9 @@ func (sd *signalDirectory) onFanoutResult(r *record.FanoutResult) {
 	divide(b, reached.Last+1)
 	b.Delivering = slices.DeleteFunc(b.Delivering, func(span *record.Span) bool { return reached.Contains(span.First) })
 	b.Delivered = b.Delivered + r.Instances
-	b.Contested = b.Contested || r.Declined
+	if r.Reach != nil {
+		b.Reaches = addReach(b.Reaches, r.Reach)
+	}
 	for _, m := range recalled {
 		sd.sendToSpans(b, m.Signal, keys.Range{First: m.Slot, Last: m.LastSlot})
 		sd.countLogged(r.Signal, b)

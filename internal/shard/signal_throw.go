@@ -19,9 +19,13 @@ const maxThrown, maxThrownBytes = 128, 2 << 20
 // Broadcast implements process.Host, for a signal throw event. The event's place in its journal
 // serves as the signal's request id, by which the name's shard recognizes a repeat.
 func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte) {
-	signal := &record.Signal{Name: name, RequestId: api.ThrownSignalID(inst.Key, inst.Version), Fingerprint: variables.Fingerprint(doc) | 1}
-	m := ph.fallback.broadcastRequest(signal, bytes.Clone(doc))
-	m.BroadcastRequest.Thrower = inst.Key
+	m := &record.Envelope{
+		Slot: keys.SlotOf(ph.Salt, name), Binding: &record.Binding{Kind: record.Binding_SIGNAL_STARTS, Id: name},
+		BroadcastRequest: &record.BroadcastRequest{
+			Name: name, RequestId: api.ThrownSignalID(inst.Key, inst.Version), Fingerprint: variables.Fingerprint(doc) | 1,
+			Variables: bytes.Clone(doc), Thrower: inst.Key,
+		},
+	}
 	ph.barriers.attachThrow(ph.instances.cache.get(inst.Key), m)
 	ph.outbox.send(m)
 }
@@ -61,7 +65,7 @@ func (sd *signalDirectory) onBroadcastRequest(m *record.Envelope, cmd *record.Co
 		b.Repeatable = false
 		sd.saveBroadcast(key, b)
 	}
-	if m.BarrierInstance == 0 || b == nil || b.Contested {
+	if m.BarrierInstance == 0 || b == nil {
 		return Result{}
 	}
 	return sd.broadcastResult(key, b)

@@ -8,8 +8,7 @@ import (
 )
 
 // signalWaits keeps the subscriptions of this shard's instances to signals, and the shard's own
-// entries in the names' directories. It owns tableSignalSubscription, tableInterest and
-// tablePastSignals.
+// entries in the names' directories. It owns tableSignalSubscription and tableInterest.
 //
 // The problem: a broadcast goes only to the shards in the directory, and the directory is on another
 // shard.
@@ -76,7 +75,7 @@ func (sw *signalWaits) open(inst *process.Instance, w *process.Wait) {
 	sw.rows.Insert(signalSubscriptionKey(inst.Key, w), subscriptionValue(inst, seen))
 	if interest := sw.interest(w.Name); interest == nil {
 		epoch := sw.nextSerial()
-		sw.saveInterest(w.Name, &record.Interest{Epoch: epoch, Listing: epoch})
+		sw.saveInterest(w.Name, &record.Interest{Epoch: epoch})
 		sw.register(w.Name, sw.interest(w.Name), epoch)
 	}
 	sw.noteSubscription(inst.Key, w, 1)
@@ -96,16 +95,11 @@ func (sw *signalWaits) scheduleReview(name string, interest *record.Interest) {
 	}
 }
 
-// onInterestConfirmed begins to open the pending waits for a name, or asks for more of its request ids. It
+// onInterestConfirmed begins to open the pending waits for a name. It
 // ignores a registration that a later one has replaced.
-func (sw *signalWaits) onInterestConfirmed(update *record.InterestUpdate, past *record.PastSignals) {
+func (sw *signalWaits) onInterestConfirmed(update *record.InterestUpdate) {
 	interest := sw.interest(update.Name)
 	if interest.GetEpoch() != update.Epoch {
-		return
-	}
-	if !sw.storePast(update.Name, interest, past) {
-		sw.saveInterest(update.Name, interest)
-		sw.register(update.Name, interest, interest.Epoch)
 		return
 	}
 	interest.Listening = true
@@ -114,13 +108,8 @@ func (sw *signalWaits) onInterestConfirmed(update *record.InterestUpdate, past *
 	sw.fanouts.begin(&record.Fanout{Name: update.Name})
 }
 
-// reviewInterest withdraws from a name's directory if no subscription is left. A fallback broadcast
-// whose request is unconfirmed keeps the shard there, so that its deliveries are counted.
+// reviewInterest withdraws from a name's directory if no subscription is left.
 func (sw *signalWaits) reviewInterest(name string) {
-	if sw.rows.Any(rows.In(tableOutbox).Slot(keys.SlotOf(sw.Salt, name)).Kind(outboxBroadcastRequest).Text(name)) {
-		sw.sweeps.at(sw.meta.Now+interestLinger, sweepInterest, []byte(name))
-		return
-	}
 	if sw.rows.Any(rows.In(tableSignalSubscription).Text(name)) {
 		interest := sw.interest(name)
 		interest.ReviewDue = false
@@ -128,7 +117,6 @@ func (sw *signalWaits) reviewInterest(name string) {
 		sw.saveInterest(name, interest)
 		return
 	}
-	sw.forgetPast(pastPages(name, sw.interest(name)))
 	delete(sw.interests, name)
 	sw.rows.Delete(rows.In(tableInterest).Text(name))
 	sw.withdraw(name)
@@ -137,7 +125,7 @@ func (sw *signalWaits) reviewInterest(name string) {
 // register puts this shard's slots in a name's directory.
 func (sw *signalWaits) register(name string, interest *record.Interest, epoch uint64) {
 	sw.sendUpdate(&record.InterestUpdate{
-		Name: name, Epoch: epoch, Subscribers: interest.Subscribers, Listening: interest.Listening, ListAfter: interest.ListedThrough,
+		Name: name, Epoch: epoch, Subscribers: interest.Subscribers, Listening: interest.Listening,
 	})
 }
 

@@ -249,7 +249,7 @@ func TestLiveShardsDeliverASignalPastADeadOne(t *testing.T) {
 	})
 }
 
-func TestAReusedSignalIDIsRefusedAfterAFallbackBroadcast(t *testing.T) {
+func TestAReusedSignalIDIsRefusedAfterAShortOutage(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "6-nodes", func(t *testing.T, seed uint64) {
 		mustHold(t, reliablePlan(seed, 6), func(w *world) {

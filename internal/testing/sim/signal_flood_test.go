@@ -72,7 +72,7 @@ news -> costly -> end`
 
 // The signal cannot be acknowledged, because it leads to a child for which the disks have no room. The shard
 // of its name is well all the same, so no other shard needs to hear of it.
-func TestThereIsNoFallbackBroadcastAroundAShardThatCommits(t *testing.T) {
+func TestASlowSignalTouchesNoShardWithoutSubscribers(t *testing.T) {
 	t.Parallel()
 	const size = 512 << 10
 	w := simulate(t, reliablePlan(*firstSeed, 9), logs(), func(w *world) {

@@ -33,7 +33,7 @@ func deadShardsLeaveSignalsUnknown(h *history, t *tally) {
 }
 
 // deadShardsRefuseNoSignal keeps an engine from escaping its duty to the live
-// shards by refusing. A node that has no live subscriber within reach may refuse.
+// shards by refusing. A node may refuse if it cannot reach the name's shard, or any live subscriber.
 func deadShardsRefuseNoSignal(h *history, t *tally) {
 	waits := map[*request][]*wait{}
 	impostors := h.impostorSignals()
@@ -45,11 +45,16 @@ func deadShardsRefuseNoSignal(h *history, t *tally) {
 				dead = dead || w.heldUntil() >= c.Sent && h.live.shardDown(w.opened.in.Key, c.Sent, c.Sent)
 				live = live || h.live.reaches(c.Node, w.opened.in.Key, c.Sent.Add(-deadline), c.Done)
 			}
-			if dead && live && !impostors[signal] {
+			if dead && live && !impostors[signal] && h.reachesName(c.Node, signal, c.Sent.Add(-deadline), c.Done) {
 				t.expect(c.Status != http.StatusServiceUnavailable, c.Sent, "%s was refused by %s, with subscribers on a live shard and on a dead one", signal, &c.Exchange)
 			}
 		}
 	}
+}
+
+// reachesName reports whether a node could reach the shard of a signal's name, which the key in a reply gives.
+func (h *history) reachesName(node string, signal *request, from, until record.Time) bool {
+	return slices.ContainsFunc(signal.calls, func(c *record.Call) bool { return c.Key != 0 && h.live.reaches(node, c.Key, from, until) })
 }
 
 // triggerBy returns the step in which a wait took a request, or nil.
@@ -63,7 +68,7 @@ func (w *wait) triggerBy(r *request) *step {
 func liveShardsDeliverAnyway(h *history, t *tally) { h.deliveriesFromSending(t, false) }
 
 // deliveriesFromSending gives a subscriber's shard 5 s from the first call that a
-// node took on while it could reach that shard. It counts either the cases in which
+// node took on while it could reach that shard and the name's. It counts either the cases in which
 // all other shards were live too, or the rest. A call without an answer may not have
 // been read.
 func (h *history) deliveriesFromSending(t *tally, allLive bool) {
@@ -71,7 +76,7 @@ func (h *history) deliveriesFromSending(t *tally, allLive bool) {
 	h.subscribers(func(signal *request, w *wait) {
 		i := slices.IndexFunc(signal.calls, func(c *record.Call) bool {
 			limit := c.Sent.Add(deadline)
-			return c.Status > 0 && !c.Refused() && h.live.reaches(c.Node, w.opened.in.Key, c.Sent, limit)
+			return c.Status > 0 && !c.Refused() && h.live.reaches(c.Node, w.opened.in.Key, c.Sent, limit) && h.reachesName(c.Node, signal, c.Sent, limit)
 		})
 		if i < 0 || impostors[signal] {
 			return
