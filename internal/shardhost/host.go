@@ -142,7 +142,6 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	if len(replies) > len(commands) {
 		panic(fmt.Sprintf("shard %d: an entry has %d commands but %d replies", h.ID, len(commands), len(replies)))
 	}
-	h.shard.ClusterVersion = h.env.ClusterVersion()
 	h.shard.Begin(at.Earliest, at.Latest)
 	h.results = h.results[:0]
 	var cmd record.Command
@@ -171,6 +170,9 @@ func (h *Host) apply(cmd *record.Command) shard.Result {
 	result := h.shard.Apply(cmd)
 	switch {
 	case h.leader == nil:
+	case cmd.SentAt != 0:
+		result.Receipt = cmp.Or(result.Receipt, new(record.Receipt))
+		result.Receipt.Earliest, result.Receipt.Latest = h.shard.Passed(), h.shard.Now()
 	case cmd.Work != nil:
 		h.leader.timers.applied(cmd.Work, result.Cost)
 		if result.Unparsed != 0 {
@@ -197,8 +199,8 @@ func (h *Host) Costs() ([]flow.Work, []flow.Usage) {
 	usage := slices.Clone(h.usage)
 	for i := range usage {
 		usage[i].Process = h.processOf(usage[i].Process)
-		if h.leader != nil && !h.leader.timers.hadTimeToCatchUp() {
-			usage[i].CycleLag = 0
+		if h.leader != nil && usage[i].CycleLag > 0 {
+			usage[i].CycleLag = h.leader.timers.owedToLoad(usage[i].CycleLag)
 		}
 	}
 	return costs, usage

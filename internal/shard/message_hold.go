@@ -1,0 +1,124 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// This is the mailbox's part of holdTable, and of a family's unconfirmed waits.
+//
+// The problem: a message reaches an instance on another shard some time after the mailbox has it, and that
+// can be any time. A deadline or the sender's next request must not close the wait first.
+//
+// The invariant: a wait that its mailbox has confirmed has no acknowledged message on its way to it.
+//
+// The steps:
+//
+//  1. A publication's acknowledgement is delayed for each consumer that has a wait. Those of all later messages
+//     are then delayed too (Consumer.held_from).
+//  2. That ends when the process has taken the message, or the consumer has no wait any more.
+//     Until then it does not expire for that process: for its sender, it has not been published yet.
+//  3. The offer is a part of the message's hold, so the publication also waits for the taker's run.
+//  4. A mailbox refuses further publications while maxDelayedAcks of them wait for one consumer.
+//
+// That leaves the messages that were acknowledged before the mailbox heard of the wait:
+//
+//  5. The receipt for the wait's update names the oldest of those that it may take. The update is sent again until
+//     there is none, and the wait is unconfirmed for that long.
+
+// maxDelayedAcks is a few offers' worth, so that only a consumer which is falling behind reaches it.
+const maxDelayedAcks = 4 * (maxFollowing + 1)
+
+// publicationResult returns the reply to a publication.
+func (mb *mailboxTable) publicationResult(b *mailbox, key uint64) Result {
+	if b.StartsDue && !mb.continueMessageStarts(key) {
+		return putOff
+	}
+	return Result{Key: key, Hold: key}
+}
+
+// delays reports whether the publication of a message waits for some process to take it. unlogged is as in HoldStands.
+func (mb *mailboxTable) delays(key uint64, unlogged []*record.Confirmation) bool {
+	msg := mb.message(key)
+	return msg != nil && slices.ContainsFunc(mb.loadFor(key, msg).Consumers, func(consumer *record.Consumer) bool {
+		if consumer.OfferAwaited && consumer.OfferedMessage == key {
+			return true
+		}
+		return isHeld(consumer, msg.Position) && !takenBy(msg, consumer.ProcessId) && !hasTaken(consumer, msg.Position, unlogged)
+	})
+}
+
+// isHeld reports whether the message at a position is not acknowledged until a consumer has taken it.
+func isHeld(consumer *record.Consumer, position uint64) bool {
+	return consumer.GetHeldFrom() != 0 && position >= consumer.HeldFrom
+}
+
+// hasTaken reports whether the receipt of a consumer's offer says that the message at a position was taken.
+func hasTaken(consumer *record.Consumer, position uint64, confirmations []*record.Confirmation) bool {
+	return consumer.OfferedTo != nil && slices.ContainsFunc(confirmations, func(c *record.Confirmation) bool {
+		offer := record.Offer{Subscription: consumer.OfferedTo, Message: consumer.OfferedMessage}
+		return c.Receipt.GetTookThrough() >= position &&
+			bytes.Equal(c.OutboxKey, OutboxKey(&record.Envelope{Slot: keys.Slot(consumer.OfferedTo.Instance), Offer: &offer}))
+	})
+}
+
+// mayOweAcknowledged reports whether a wait of the consumer may yet be offered a message that has
+// been acknowledged. An offer of an unacknowledged message proves that no acknowledged one is left
+// before it, unless an older subscription, with a claim to older messages, has arrived since, or
+// a skipped message has been revived.
+func mayOweAcknowledged(consumer *record.Consumer) bool {
+	if consumer.OfferedTo == nil {
+		return consumer.Searching
+	}
+	return !isHeld(consumer, consumer.OfferedPosition) || !sameWait(consumer.OfferedTo, consumer.First) || consumer.Cursor < consumer.SkippedThrough
+}
+
+// receiptFor answers an update that asks what its wait is owed. It returns nil if that is nothing.
+func (mb *mailboxTable) receiptFor(b *mailbox, update *record.SubscriptionUpdate) *record.Receipt {
+	consumer := b.consumer(update.ProcessId)
+	if update.AskingFamily == 0 || !mayOweAcknowledged(consumer) {
+		return nil
+	}
+	t := mb.findSubscription(b, consumer, update.Subscription)
+	if t == nil {
+		return nil
+	}
+	c := mb.claimOf(b, consumer, t)
+	cursor, _ := rewound(consumer, claimedSince(t))
+	oldest, _ := mb.walk(b, max(cursor, mb.lastTaken(b, consumer, t)), c, c.wants, func(uint64, int64) {})
+	if oldest == nil || isHeld(consumer, oldest.Position) {
+		return nil
+	}
+	return &record.Receipt{Owed: &record.Owed{StoredAt: storedAt(oldest), Message: oldest.Message}}
+}
+
+// storedAt returns when a message was published or renewed.
+func storedAt(buffered *record.BufferedMessage) int64 {
+	return buffered.ExpiresAt - buffered.TimeToLive
+}
+
+// congestedConsumer returns a consumer that delays as many acknowledgements as it may, or nil.
+func (b *mailbox) congestedConsumer() *record.Consumer {
+	for _, consumer := range b.Consumers {
+		if consumer.HeldFrom != 0 && b.Last-max(consumer.HeldFrom-1, consumer.OfferedPosition) >= maxDelayedAcks {
+			return consumer
+		}
+	}
+	return nil
+}
+
+// releasePublications acknowledges the messages that a consumer has delayed. Renewals are never
+// refused, so there can be more than it releases here. Their senders are answered when they ask
+// again.
+func (mb *mailboxTable) releasePublications(b *mailbox, consumer *record.Consumer) {
+	released := 0
+	mb.scanBuffer(b, max(consumer.HeldFrom-1, consumer.Cursor), func(buffered *record.BufferedMessage) bool {
+		mb.effects.Released = append(mb.effects.Released, buffered.Message)
+		released++
+		return released < maxDelayedAcks+maxFollowing
+	})
+	consumer.HeldFrom = 0
+}

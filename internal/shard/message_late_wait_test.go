@@ -1,0 +1,192 @@
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// openWaitByTimer starts an instance whose timer has just opened a message wait, of which the mailbox has not heard.
+func (c *cluster) openWaitByTimer(rest string) uint64 {
+	c.deploy("p", "nap: intermediateCatchEvent; duration PT1S\ntake: receiveTask; message paid k2\nstart -> nap -> take\n"+rest)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.now += second
+	c.workOff()
+	require.True(c.t, c.awaitsMessage(instance))
+	return instance
+}
+
+func TestNothingOvertakesAMessageForAWaitThatATimerOpened(t *testing.T) {
+	for name, story := range map[string]struct {
+		rest     string
+		messages int
+		next     func() *api.Request
+	}{
+		"a signal":  {"hear: intermediateCatchEvent; signal s3\ntake -> hear", 1, func() *api.Request { return broadcast("s3", nil) }},
+		"a message": {"more: receiveTask; message shipped k2\ntake -> more", 1, func() *api.Request { return publish("shipped", "k2", 0, nil) }},
+		"a message for a child": {
+			"call: callActivity; call child\ntake -> call", 1, func() *api.Request { return publish("shipped", "k3", 0, nil) },
+		},
+		"a signal behind a message that was buffered earlier": {
+			"again: receiveTask; message paid k2\nhear: intermediateCatchEvent; signal s3\ntake -> again -> hear", 2,
+			func() *api.Request { return broadcast("s3", nil) },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(40) {
+				c := newImpatientClient(newDayLongCluster(t), seed)
+				c.repeats = true
+				c.deploy("child", "more: receiveTask; message shipped k3\nstart -> more")
+				for n := range story.messages - 1 {
+					c.must(fmt.Sprint("paid", n), "", publish("paid", "k2", hour, nil))
+				}
+				instance := c.openWaitByTimer(story.rest)
+				c.ask("m", "", publish("paid", "k2", hour, nil))
+				c.ask("next", "", story.next())
+				c.now += second
+				c.settle()
+				require.True(t, c.hasEvent(instance, "INSTANCE_COMPLETED"), "seed %d", seed)
+				c.mustLeaveNothing()
+			}
+		})
+	}
+}
+
+func TestAMessageThatReadsExpiredStillReachesAWaitThatOpenedInTime(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.openWaitByTimer("")
+	message := c.must("m", "", publish("paid", "k2", second, nil))
+	c.now += 2 * second
+	require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(message).State)
+	require.False(t, c.messageStatus(message).Final)
+	c.settle()
+	require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(message).State)
+	require.True(t, c.messageStatus(message).Final)
+}
+
+// The loop's first turn extends the second message until second 18. The mailbox hears of another instance's wait at second 20,
+// which skips that message, before it hears of the wait with which the loop has come back.
+func TestASkippedMessageReadsExpiredOnlyIfItsExtensionEndedBeforeItsTakerCameBack(t *testing.T) {
+	for _, story := range []struct {
+		backAt       int64
+		before, then api.MessageStatus_State
+	}{
+		{15, api.MessageStatus_BUFFERED, api.MessageStatus_DELIVERED},
+		{19, api.MessageStatus_EXPIRED, api.MessageStatus_EXPIRED},
+	} {
+		t.Run(fmt.Sprint("back at second ", story.backAt), func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("p", workingLoop)
+			begin := c.now
+			c.must("first", "", publish("item", "k2", 10*second, nil))
+			message := c.must("second", "", publish("item", "k2", 10*second, nil))
+			c.now = begin + 8*second
+			loop := c.must("loop", "k1", start("p", "", nil))
+			c.settle()
+			c.now = begin + story.backAt*second
+			c.must("work", "", complete(c.latestJob(loop), nil))
+			c.now = begin + 20*second
+			c.must("other", "k2", start("p", "", nil))
+			c.workOff()
+			require.Equal(t, story.before, c.messageStatus(message).State)
+			c.settle()
+			require.Equal(t, story.then, c.messageStatus(message).State)
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+func TestAnExpiredMessageStaysSoUntilItIsRenewed(t *testing.T) {
+	c := newDayLongCluster(t)
+	message := c.must("m", "", publish("paid", "k2", second, nil))
+	c.now += 2 * second
+	require.Equal(t, api.MessageStatus_EXPIRED, c.messageStatus(message).State)
+	c.must("m", "", publish("paid", "k2", second, nil))
+	require.Equal(t, api.MessageStatus_BUFFERED, c.messageStatus(message).State)
+}
+
+// The client waits for no acknowledgement here, and envelopes are held up for longer than messages live.
+func FuzzAMessageThatExpiresWithNothingUnderWayIsNeverDelivered(f *testing.F) {
+	for seed := range uint64(100) {
+		f.Add(seed)
+	}
+	f.Add(uint64(8800059)) // A later wait has skipped an extended message, which a wait that is not yet heard of then takes.
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		t.Parallel()
+		c := newImpatientClient(newCluster(t), seed)
+		c.configure(24*time.Hour, 24*time.Hour)
+		c.deployDecisions("one: =1")
+		models := &sequenceModeller{Rand: rand.New(rand.NewPCG(seed, 2))}
+		models.process("p", 0, "")
+		for n, id := range models.ids {
+			c.deploy(id, models.sketches[n])
+		}
+		c.deploy("q", "take: receiveTask; message m0 k1\nlate: boundaryEvent; on take; duration PT1S\nnap: intermediateCatchEvent; duration PT1S\n"+
+			"start -> take -> nap -> take\nlate -> nap")
+		c.deploy("r", "start: startEvent; message m1\nnap: intermediateCatchEvent; duration PT2S\nstart -> nap")
+		var messages, expired []uint64
+		for n := range 400 {
+			id := fmt.Sprint("r", n)
+			c.doubt = []int64{0, 0, 300}[c.random.IntN(3)]
+			switch kind := c.random.IntN(20); {
+			case kind == 0:
+				c.must(id, id, start([]string{"p", "q"}[c.random.IntN(2)], "", nil))
+			case kind < 5:
+				req := publish(fmt.Sprint("m", c.random.IntN(2)), fmt.Sprint("k", 1+c.random.IntN(3)), c.random.Int64N(3)*second, nil)
+				messages = append(messages, c.must(id, "", req))
+			case kind < 7:
+				for _, job := range slices.Sorted(maps.Values(c.openJobs())) {
+					c.submit(c.command(id, "", complete(job, nil)))
+				}
+			case kind < 10:
+				c.now += c.random.Int64N(second)
+			case kind == 10:
+				c.slow = c.shards[c.random.IntN(len(c.shards))]
+			case kind < 14:
+				if c.random.IntN(4) == 0 {
+					c.carryOnce()
+				}
+				if !c.isQuiet() {
+					continue
+				}
+				messages = slices.DeleteFunc(messages, func(key uint64) bool {
+					state := c.messageStatus(key).State
+					if state == api.MessageStatus_EXPIRED {
+						expired = append(expired, key)
+					}
+					return state != api.MessageStatus_BUFFERED
+				})
+			default:
+				for range c.random.IntN(8) {
+					c.step()
+				}
+			}
+		}
+		for range 100 { // Some pauses end only as time passes.
+			c.now += second
+			c.carryOnce()
+			c.workOff()
+		}
+		c.settle()
+		for _, key := range expired {
+			status := c.messageStatus(key)
+			require.Equal(t, api.MessageStatus_EXPIRED, status.State, "%v", status)
+		}
+		c.mustLeaveNothing()
+	})
+}
+
+// isQuiet reports whether no shard has an envelope or a run under way, from which a late wait could come.
+func (c *cluster) isQuiet() bool {
+	return !slices.ContainsFunc(c.shards, func(r *replica) bool {
+		return len(r.outbox()) > 0 || r.Backlog().Delivering || r.rows.Any(rows.In(tableFamily))
+	})
+}
