@@ -24,7 +24,6 @@ type parts struct {
 	directory    signalDirectory
 	signalWaits  signalWaits
 	fanouts      signalFanouts
-	fallback     fallbackBroadcasts
 	outbox       outbox
 	inbox        inbox
 	families     familyTable
@@ -55,7 +54,7 @@ func (s *Shard) connectParts() {
 	s.host = processHost{
 		state: &s.state, instances: &s.instances, timers: &s.timers, jobs: &s.jobs,
 		decisions: &s.decisions, calls: &s.calls, messageWaits: &s.messageWaits, signalWaits: &s.signalWaits,
-		fallback: &s.fallback, outbox: &s.outbox, families: &s.families,
+		outbox: &s.outbox, families: &s.families,
 	}
 	s.starts = startTable{state: &s.state, models: &s.models, instances: &s.instances}
 	s.startEvents = startEventTable{state: &s.state, models: &s.models}
@@ -91,10 +90,9 @@ func (s *Shard) connectParts() {
 		state: &s.state, fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,
 	}
 	s.fanouts = signalFanouts{
-		state: &s.state, instances: &s.instances, signalWaits: &s.signalWaits, fallback: &s.fallback,
+		state: &s.state, instances: &s.instances, signalWaits: &s.signalWaits,
 		outbox: &s.outbox, sweeps: &s.sweeps,
 	}
-	s.fallback = fallbackBroadcasts{state: &s.state, signalWaits: &s.signalWaits, fanouts: &s.fanouts, outbox: &s.outbox}
 	s.outbox = outbox{
 		state: &s.state, instances: &s.instances, mailboxes: &s.mailboxes, inbox: &s.inbox,
 		families: &s.families, holds: &s.holds,
@@ -102,7 +100,7 @@ func (s *Shard) connectParts() {
 	s.inbox = inbox{
 		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, decisions: &s.decisions, calls: &s.calls,
 		mailboxes: &s.mailboxes, messageWaits: &s.messageWaits, directory: &s.directory, signalWaits: &s.signalWaits,
-		fanouts: &s.fanouts, fallback: &s.fallback,
+		fanouts: &s.fanouts,
 	}
 	s.families = familyTable{
 		state: &s.state, instances: &s.instances, holds: &s.holds, timers: &s.timers, bindings: &s.bindings, dispatch: &s.dispatch,
