@@ -18,40 +18,7 @@ func (f *frontend) deploy(cmd *record.Command, op *api.Deploy, deadline time.Dur
 		done(api.Failure(api.Code_INVALID_ARGUMENT, "%v", err))
 		return
 	}
-	store := func() { f.changeResources(cmd, &record.CatalogCommand{Deploy: sources}, deadline, done) }
-	catchers := f.catalog.Map().NewCatchers(sources)
-	if len(catchers) == 0 {
-		store()
-		return
-	}
-	f.announceCatchers(cmd.Request.RequestId, catchers, deadline-catalog.AnnounceFor, func(failure *api.Response) {
-		if failure != nil {
-			done(failure)
-			return
-		}
-		store()
-	})
-}
-
-// announceCatchers has every shard log that some processes can wait for further message names; catalog/catchers.go
-// explains why. done gets nil once they all have.
-func (f *frontend) announceCatchers(requestID string, catchers []*record.Catcher, deadline time.Duration, done func(failure *api.Response)) {
-	command := marshal(&record.CatalogCommand{RequestId: requestID, Catchers: catchers})
-	f.calls.sendForReceipt(router.Catalog, wire.Call_WRITE, command, deadline, func(response *api.Response, receipt *record.Receipt) {
-		if response.Code != api.Code_OK {
-			done(response)
-			return
-		}
-		f.gossip.Announce(response.Key, nil, func([]uint64) {})
-		f.awaitRollout(receipt.GetRollout(), deadline, func(behind []uint64) {
-			if len(behind) > 0 {
-				done(api.Failure(api.Code_UNKNOWN, "this deployment waits for new message names, and cannot be stored until "+
-					"the shards %v have confirmed those: repeat it with the same request id", behind))
-				return
-			}
-			done(nil)
-		})
-	})
+	f.changeResources(cmd, &record.CatalogCommand{Deploy: sources}, deadline, done)
 }
 
 // changeResources has the catalog log a change. Before it answers, it announces the change to every node

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/millrace-io/millrace/internal/cluster/dispatch"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -37,7 +39,7 @@ func (n *shardNode) Deliver(slot uint32, binding *record.Binding, command []byte
 	n.loop.Post(func() { n.router.Send(req) })
 }
 
-// A boundEnvelope names a resource, such as the process that a call activity starts. A shard cannot read
+// A boundEnvelope starts instances on another shard: it is a spread call, or a thrown signal. A shard cannot read
 // the catalog, so the sender's node resolves the name and adds the definition's key.
 type boundEnvelope struct {
 	node    *shardNode
@@ -47,7 +49,7 @@ type boundEnvelope struct {
 	done    func(*record.Receipt, shardhost.Outcome)
 }
 
-// resourceQuery follows the rule for a start: only the catalog can say that a resource does not exist. The
+// lookUp follows the rule for a start: only the catalog can say that a resource does not exist. The
 // envelope stays in its outbox until the answer is known.
 func (m *boundEnvelope) lookUp() {
 	n := m.node
@@ -76,11 +78,7 @@ func (m *boundEnvelope) lookUp() {
 func (m *boundEnvelope) deliver(definitions ...uint64) {
 	kind := wire.Call_WRITE
 	more := &record.Command{Definitions: definitions}
-	switch {
-	case len(definitions) == 0 || m.binding.Kind == record.Binding_DECISION:
-	case m.binding.Kind == record.Binding_FORM: // A shard needs only the key, and does not log the file.
-		more = &record.Command{FormKey: definitions[0]}
-	default:
+	if len(definitions) > 0 {
 		kind = wire.Call_START
 	}
 	m.send(kind, more, func(response *api.Response, receipt *record.Receipt) {
@@ -109,10 +107,37 @@ func (m *boundEnvelope) deliverWithoutStarts() {
 
 func (m *boundEnvelope) send(kind wire.Call_Kind, more *record.Command, done func(*api.Response, *record.Receipt)) {
 	n := m.node
-	more.BarrierPaths = n.catalog.Map().BarrierPaths()
 	// Two encoded messages, one after the other, decode as one.
 	body := slices.Concat(m.command, marshal(more))
 	n.calls.sendForReceipt(router.Slot(m.slot), kind, body, n.runtime.Now()+router.Timeout, done)
+}
+
+func (n *shardNode) BindingsVersion() uint64 { return n.catalog.Map().BindingsVersion() }
+
+// missingCheckTimeout is how long a shard waits to hear from the catalog that a resource is really not deployed.
+const missingCheckTimeout = time.Second
+
+func (n *shardNode) Resolve(b *record.Binding, done func(*record.Resolution)) {
+	isFresh := false
+	answer := sync.OnceFunc(func() {
+		// A cache that lacks the calling model is behind, unless the catalog has lost that.
+		if m := n.catalog.Map(); isFresh || n.settled.Load() && m.Definition(b.From) != nil {
+			done(&record.Resolution{Binding: b, Key: m.Bound(b), Version: m.BindingsVersion()})
+		} else {
+			done(nil)
+		}
+	})
+	if n.settled.Load() && n.catalog.Map().Bound(b) != 0 {
+		answer()
+		return
+	}
+	n.loop.Post(func() {
+		n.loop.After(missingCheckTimeout, answer)
+		n.gossip.Refresh(func(ok bool) {
+			isFresh = ok
+			answer()
+		})
+	})
 }
 
 func (n *shardNode) Schedules(slots keys.Range, known uint64) ([]*record.Schedule, uint64) {

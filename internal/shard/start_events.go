@@ -55,12 +55,6 @@ func (se *startEventTable) row(signal bool, name string) *record.StartEvent {
 	return rows.Load[record.StartEvent](se.rows, startEventKey(signal, name))
 }
 
-// catchers returns the ids of the processes that can wait for a message name. They are logged before their
-// deployment is stored. A shard that was recovered after a loss may lack some, so the receiving node goes by its own cache as well.
-func (se *startEventTable) catchers(name string) []string {
-	return slices.Concat(se.row(false, name).GetCatchers(), se.row(false, "").GetCatchers())
-}
-
 // caught reports whether instances can wait for a message name that also starts a process.
 func (se *startEventTable) caught(name string) bool {
 	return rows.Load[record.StartEvent](se.rows, startEventKey(false, name)).GetCaught()
@@ -99,7 +93,7 @@ func (se *startEventTable) update(update *record.StartEvents) {
 	}
 	for _, event := range update.Events {
 		key := startEventKey(event.Signal, event.Name)
-		if len(event.Definitions) > 0 || len(event.Catchers) > 0 {
+		if len(event.Definitions) > 0 {
 			value, err := event.MarshalVT()
 			rows.Check(err)
 			se.rows.Put(key, value)
@@ -108,7 +102,6 @@ func (se *startEventTable) update(update *record.StartEvents) {
 		}
 	}
 	se.updateProcessSettings(update.ProcessSettings)
-	se.meta.BarrierPaths |= update.BarrierPaths
 	se.meta.StartEventsBegun = update.CatalogVersion
 	if !update.Partial {
 		se.meta.StartEventsVersion = update.CatalogVersion
@@ -121,7 +114,7 @@ func (se *startEventTable) difference(wanted []*record.StartEvent, isWhole bool)
 	for _, event := range wanted {
 		isWanted[string(startEventKey(event.Signal, event.Name))] = true
 		row := se.row(event.Signal, event.Name)
-		if !slices.Equal(row.GetDefinitions(), event.Definitions) || row.GetCaught() != event.Caught || !slices.Equal(row.GetCatchers(), event.Catchers) {
+		if !slices.Equal(row.GetDefinitions(), event.Definitions) || row.GetCaught() != event.Caught {
 			updates = append(updates, event)
 		}
 	}

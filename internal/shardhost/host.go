@@ -39,9 +39,13 @@ type Node interface {
 	// StartEvents returns the message and signal start events of some slots that may have changed since the version that
 	// the shard has, or nil unless the node has a newer one than newerThan. isWhole says that no other names have any.
 	StartEvents(slots keys.Range, has, newerThan uint64) (update *record.StartEvents, isWhole bool)
+	// BindingsVersion returns the version of the last deployment or deletion that the node knows of.
+	BindingsVersion() uint64
+	// Resolve finds out what a binding names. done may run on any loop, and gets nil if the node cannot tell yet.
+	Resolve(binding *record.Binding, done func(*record.Resolution))
 	// Losses returns those that operators have accepted, by the node's catalog, or nil.
 	Losses() *record.Losses
-	// Model returns a definition that StartEvents or Schedules has named, or nil while the node cannot
+	// Model returns a definition or a DMN file that the node has named, or nil while the node cannot
 	// read it.
 	Model(definition uint64) *record.Model
 	// ProcessID returns the id of a definition's process, or nothing if the node does not know it yet.

@@ -40,6 +40,7 @@ type leaderState struct {
 	parses         *parseQueue
 
 	startEvents *startEventSync
+	bindings    *bindingResolver
 	disk        *diskReporter
 }
 
@@ -58,6 +59,7 @@ func newLeaderState(s *Host) *leaderState {
 	l.readAhead = newReadAhead(l)
 	l.batches = &batchRunner{leader: l}
 	l.startEvents = &startEventSync{leader: l}
+	l.bindings = &bindingResolver{leader: l, busy: map[string]bool{}}
 	l.disk = &diskReporter{leader: l}
 	l.tick()
 	return l
@@ -104,6 +106,7 @@ func (l *leaderState) tick() {
 	l.disk.poll()
 	l.pollLosses()
 	l.startEvents.poll()
+	l.bindings.poll()
 	l.timers.writes.expire(now)
 	l.timers.poll()
 	l.admission.tick(now)
@@ -158,6 +161,7 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	l.endWaiters.committed()
 	l.env.ReportLateness(l.lateness(at, effects))
 	l.startEvents.poll()
+	l.bindings.poll()
 	l.timers.committed()
 	l.admission.committed(effects.Booked)
 	l.readAhead.committed(&effects.Tally)

@@ -38,7 +38,7 @@ func (s *startEventSync) poll() {
 		count++
 	}
 	s.propose(&record.Command{StartEvents: &record.StartEvents{
-		CatalogVersion: wanted.CatalogVersion, Events: updates[:count], Partial: count < len(updates), BarrierPaths: wanted.BarrierPaths,
+		CatalogVersion: wanted.CatalogVersion, Events: updates[:count], Partial: count < len(updates),
 		ProcessSettings: wanted.ProcessSettings,
 	}})
 }

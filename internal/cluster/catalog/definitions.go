@@ -62,6 +62,9 @@ func (m *Map) latestWhere(id string, fits func(*Definition) bool) *Definition {
 	return nil
 }
 
+// BindingsVersion returns the stamp of the last change that may have altered what a binding names, or zero.
+func (m *Map) BindingsVersion() uint64 { return m.bindingsVersion }
+
 // Bound returns the key of the resource that a binding names, or zero.
 func (m *Map) Bound(b *record.Binding) uint64 {
 	if m.Definition(b.From) == nil {
@@ -94,12 +97,11 @@ type starts struct {
 	byMessage, bySignal map[string][]uint64
 	byConditions        []uint64
 	// timed has the ids of the processes of which any version has a timer start event.
-	timed        []string
-	barrierPaths uint32
+	timed []string
 }
 
 func (m *Map) indexStarts() {
-	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses(), barrierPaths: m.findBarrierPaths()}
+	m.starts = starts{byMessage: map[string][]uint64{}, bySignal: map[string][]uint64{}, timed: m.timedProcesses()}
 	for _, d := range m.definitions {
 		if m.latest(d.Definition.GetProcessId()) != d {
 			continue
@@ -120,34 +122,11 @@ func (m *Map) indexStarts() {
 // must not change the list.
 func (m *Map) StartedByConditions() []uint64 { return m.byConditions }
 
-// findBarrierPaths computes BarrierPaths. It looks at all versions, since an instance may be
-// migrated to any of them.
-func (m *Map) findBarrierPaths() (paths uint32) {
-	called := map[string]bool{}
-	for _, d := range m.definitions {
-		for _, id := range d.Calls {
-			called[id] = true
-		}
-	}
-	for _, d := range m.definitions {
-		// A child can end an instance that a message started, and so free its key for the next message.
-		startedAndCalling := len(d.Calls) > 0 && len(d.MessageStarts) > 0
-		if startedAndCalling || d.ListensAfterCall || d.ListensAtStart && (called[""] || called[d.Definition.GetProcessId()]) {
-			paths |= record.ByCall
-		}
-	}
-	return paths
-}
-
-// BarrierPaths returns the ways in which one instance's step may open another instance's wait for a
-// message or a signal: record.ByCall, or none. The acknowledgement barrier follows calls only then.
-func (m *Map) BarrierPaths() uint32 { return m.barrierPaths }
-
 // StartedBy returns the keys of the definitions that a message name starts.
 func (m *Map) StartedBy(name string) []uint64 { return m.byMessage[name] }
 
 // Caught reports whether an instance of some deployed process can wait for a message name.
-func (m *Map) Caught(name string) bool { return len(m.catchers[name]) > 0 }
+func (m *Map) Caught(name string) bool { return m.caught[name] }
 
 // StartedBySignal returns the keys of the definitions that a signal name starts.
 func (m *Map) StartedBySignal(name string) []uint64 { return m.bySignal[name] }

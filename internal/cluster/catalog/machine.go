@@ -93,7 +93,6 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 	for i, command := range commands {
 		var cmd record.CatalogCommand
 		var response *api.Response
-		var rollout *record.Rollout
 		switch err := cmd.UnmarshalVT(command); {
 		case err != nil:
 			response = api.Failure(api.Code_INVALID_ARGUMENT, "unreadable command: %v", err)
@@ -121,8 +120,6 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 			response = m.confirmBackup(cmd.WholeBackup)
 		case cmd.Outcome != nil:
 			response = m.endMove(cmd.Outcome)
-		case len(cmd.Catchers) > 0:
-			response, rollout = m.announceCatchers(&cmd)
 		default:
 			response = m.changeResources(&cmd, at.Latest)
 		}
@@ -132,8 +129,6 @@ func (m *StateMachine) Apply(at replica.Stamp, commands [][]byte, replies []repl
 				reply.Status = wire.Reply_NOT_YET
 			} else if response.GetDeployment() != nil {
 				reply.Receipt = &record.Receipt{Rollout: m.current.rolloutOf(&cmd)}
-			} else if rollout != nil {
-				reply.Receipt = &record.Receipt{Rollout: rollout}
 			}
 			replies[i](reply)
 		}
@@ -258,8 +253,6 @@ func (m *StateMachine) addVersions(sources []*record.Source, change *record.Chan
 	m.current.addResources(deployment, sources, changed)
 	if changed {
 		change.Sources = sources
-		// An announcement can be missing only if the catalog has lost changes since.
-		change.Catchers = m.current.withoutListed(catchersIn(sources))
 		m.commit(change)
 	}
 	deployment.Key = m.current.Version()

@@ -59,14 +59,12 @@ type Map struct {
 	deleted map[uint64]bool
 	starts
 	startEventsVersion uint64
-	// catchers has, for each message name, the sorted ids of the processes that can wait for it, or are about to be
-	// deployed and then can. The empty name stands for an expression.
-	catchers map[string][]string
+	bindingsVersion    uint64
+	// caught has the names of the messages that any version of any process waits for. The empty name stands for an expression.
+	caught map[string]bool
 	// everStarting has the names of the messages that start any version of any process.
 	everStarting map[string]bool
-	// addedBarrierPath has the ids of the processes in each deployment that added a barrier path.
-	addedBarrierPath []string
-	resources        resources
+	resources    resources
 	// processSettings is nil until an operator has made one.
 	processSettings *record.ProcessSettings
 	losses          *record.Losses
@@ -102,9 +100,9 @@ func (m *Map) With(changes ...*record.Change) *Map {
 	maps.Copy(next.versions, m.versions)
 	next.everStarting = map[string]bool{}
 	maps.Copy(next.everStarting, m.everStarting)
-	if slices.ContainsFunc(changes, func(c *record.Change) bool { return len(c.Catchers) > 0 }) {
-		next.catchers = map[string][]string{}
-		maps.Copy(next.catchers, m.catchers)
+	if slices.ContainsFunc(changes, func(c *record.Change) bool { return len(c.Sources) > 0 }) {
+		next.caught = map[string]bool{}
+		maps.Copy(next.caught, m.caught)
 	}
 	if slices.ContainsFunc(changes, movesGroups) {
 		next.unshare()
@@ -112,13 +110,15 @@ func (m *Map) With(changes ...*record.Change) *Map {
 	for i, c := range changes {
 		version := m.Version() + uint64(i) + 1
 		next.apply(c, version)
-		next.addCatchers(c.Catchers)
-		next.addMessageStarts(c.Sources)
-		next.addBarrierPaths(c.Sources)
+		next.addMessageNames(c.Sources)
+		if len(c.Sources) > 0 || c.Deleted != 0 || c.Era != 0 {
+			next.bindingsVersion = next.stamp(version)
+		}
 		if c.Backup {
 			next.LastBackup = version
 			next.LastBackupStamp = next.stamp(version)
 		}
+		// A shard may have logged a part of a change with catchers, and would then ignore any earlier version.
 		if len(c.Catchers) > 0 || next.rolloutFor(next.processesIn(c.Sources, c.Deleted)) != nil {
 			next.startEventsVersion = next.stamp(version)
 		}

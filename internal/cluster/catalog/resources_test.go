@@ -54,38 +54,19 @@ func TestDecisionsAndFormsHaveVersions(t *testing.T) {
 	require.Nil(t, before.Resource(firstResourceKey+5), "an earlier map has changed")
 }
 
-func TestRelaysFollowFromWhatIsDeployed(t *testing.T) {
-	for name, test := range map[string]struct {
-		processes []*record.Deployed
-		want      uint32
-	}{
-		"a listener that nobody calls":           {[]*record.Deployed{{ListensAtStart: true}, {Calls: []string{"other"}}}, 0},
-		"one that is called":                     {[]*record.Deployed{{ListensAtStart: true}, {Calls: []string{"p0"}}}, record.ByCall},
-		"a wait after a call":                    {[]*record.Deployed{{Calls: []string{"other"}, ListensAfterCall: true}}, record.ByCall},
-		"a message start beside a call":          {[]*record.Deployed{{MessageStarts: []string{"m"}}, {Calls: []string{"other"}}}, 0},
-		"a child that ends a message's instance": {[]*record.Deployed{{Calls: []string{"other"}, MessageStarts: []string{"m"}}}, record.ByCall},
-	} {
-		c := newCatalog(t)
-		for n, p := range test.processes {
-			p.Definition = &api.Definition{ProcessId: fmt.Sprint("p", n)}
-		}
-		c.deployResources("r", &record.Source{Xml: []byte(name), Processes: test.processes})
-		require.Equal(t, test.want, c.BarrierPaths(), name)
-	}
-}
-
-func TestADeploymentThatAddsABarrierPathWaitsForAllShards(t *testing.T) {
+func TestADeploymentThatStartsNothingOutdatesBindingsAndWaitsForNoShard(t *testing.T) {
 	c := newCatalog(t)
-	deploy := func(id string, p *record.Deployed) *record.Rollout {
-		p.Definition = &api.Definition{ProcessId: id}
-		c.deployResources(id, &record.Source{Xml: []byte(id), Processes: []*record.Deployed{p}})
-		return c.rolloutFor([]string{id})
+	catcher := source("p", "catcher")
+	catcher.Processes[0].MessageCatches = []string{"m", ""}
+	for n, s := range []*record.Source{catcher, dmnSource("g1", "g", "", "d"), formSource("f1", "a")} {
+		c.deployResources(fmt.Sprint(n), s)
+		require.Nil(t, c.rolloutOf(&record.CatalogCommand{Deploy: []*record.Source{s}}))
+		require.Equal(t, c.Stamp(), c.BindingsVersion())
 	}
-	require.Nil(t, deploy("caller", &record.Deployed{Calls: []string{"listener"}}))
-	rollout := deploy("listener", &record.Deployed{ListensAtStart: true})
-	require.True(t, rollout.GetAllSlots())
-	require.Equal(t, c.Version(), rollout.CatalogVersion)
-	require.Nil(t, deploy("another caller", &record.Deployed{Calls: []string{"listener"}}), "the path is there already")
+	require.Equal(t, api.Code_OK, c.delete("d", firstResourceKey))
+	require.Equal(t, c.Stamp(), c.BindingsVersion())
+	require.Equal(t, c.BindingsVersion(), c.With(&record.Change{Backup: true}).BindingsVersion())
+	require.Less(t, c.BindingsVersion(), c.With(&record.Change{Era: 1}).BindingsVersion())
 }
 
 func TestABindingPicksADecisionsFile(t *testing.T) {

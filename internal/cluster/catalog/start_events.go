@@ -12,7 +12,7 @@ import (
 // deployment's start events must log them before it is acknowledged. That is called a rollout.
 
 // StartEventsVersion returns the stamp of the last change that may have altered what some
-// message or signal starts, the catchers of a message, or the process settings. It is zero if there was none.
+// message or signal starts, or the process settings. It is zero if there was none.
 func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
 
 // StartEvents returns what the shard of some slots needs, if it has all the start events of a stamp. A shard has those of
@@ -21,7 +21,7 @@ func (m *Map) StartEventsVersion() uint64 { return m.startEventsVersion }
 // The events are those of the names that may have changed since, so the shard's work does not grow with all that was ever
 // deployed. After a stamp of an earlier era anything may have changed. Then isWhole is set, and the shard must drop all other names.
 func (m *Map) StartEvents(slots keys.Range, has uint64) (update *record.StartEvents, isWhole bool) {
-	update = &record.StartEvents{CatalogVersion: m.startEventsVersion, BarrierPaths: m.barrierPaths, ProcessSettings: m.processSettings}
+	update = &record.StartEvents{CatalogVersion: m.startEventsVersion, ProcessSettings: m.processSettings}
 	isWhole = m.IsOfEarlierEra(has)
 	changes := m.Changes
 	if !isWhole {
@@ -29,8 +29,8 @@ func (m *Map) StartEvents(slots keys.Range, has uint64) (update *record.StartEve
 	}
 	messages, signals := m.namesIn(changes)
 	for _, name := range messages {
-		event := &record.StartEvent{Name: name, Definitions: m.byMessage[name], Catchers: m.catchers[name]}
-		event.Caught = m.Caught(name) || m.Caught("") && len(event.Definitions) > 0
+		event := &record.StartEvent{Name: name, Definitions: m.byMessage[name]}
+		event.Caught = (m.Caught(name) || m.Caught("")) && len(event.Definitions) > 0
 		update.Events = append(update.Events, event)
 	}
 	for _, name := range signals {
@@ -41,15 +41,18 @@ func (m *Map) StartEvents(slots keys.Range, has uint64) (update *record.StartEve
 	return update, isWhole
 }
 
-// namesIn returns the sorted names whose start events or catchers some changes may have altered.
+// namesIn returns the sorted names whose start events some changes may have altered.
 func (m *Map) namesIn(changes []*record.Change) (messages, signals []string) {
 	var processIDs []string
 	for _, c := range changes {
 		processIDs = append(processIDs, m.processesIn(c.Sources, c.Deleted)...)
-		for _, catcher := range c.Catchers {
-			messages = append(messages, catcher.Names...)
+		for _, source := range c.Sources {
+			for _, p := range source.Processes {
+				messages = append(messages, p.MessageCatches...)
+			}
 		}
 	}
+	messages = slices.DeleteFunc(messages, func(name string) bool { return !m.mayStart(name) })
 	if slices.Contains(messages, "") {
 		messages = slices.AppendSeq(messages, maps.Keys(m.byMessage)) // An expression can catch any of these.
 	}
@@ -83,9 +86,6 @@ func (m *Map) rolloutOf(cmd *record.CatalogCommand) *record.Rollout {
 func (m *Map) rolloutFor(processIDs []string) *record.Rollout {
 	rollout := &record.Rollout{CatalogVersion: m.startEventsVersion}
 	for _, id := range processIDs {
-		if slices.Contains(m.addedBarrierPath, id) {
-			return &record.Rollout{CatalogVersion: m.startEventsVersion, AllSlots: true}
-		}
 		for _, d := range m.versions[id] {
 			catchesStartingName := slices.ContainsFunc(d.MessageCatches, m.mayStart)
 			if len(d.MessageStarts) > 0 || catchesStartingName {
@@ -110,26 +110,16 @@ func (m *Map) mayStart(name string) bool {
 	return m.everStarting[name] || name == "" && len(m.everStarting) > 0
 }
 
-func (m *Map) addMessageStarts(sources []*record.Source) {
+func (m *Map) addMessageNames(sources []*record.Source) {
 	for _, source := range sources {
 		for _, p := range source.Processes {
 			for _, name := range p.MessageStarts {
 				m.everStarting[name] = true
 			}
+			for _, name := range p.MessageCatches {
+				m.caught[name] = true
+			}
 		}
-	}
-}
-
-// addBarrierPaths notes the processes of a deployment that adds a barrier path. All shards must settle
-// that path before the deployment is acknowledged; see package shard.
-func (m *Map) addBarrierPaths(sources []*record.Source) {
-	mayAdd := func(p *record.Deployed) bool { return len(p.Calls) > 0 || p.ListensAtStart }
-	if !slices.ContainsFunc(sources, func(source *record.Source) bool { return slices.ContainsFunc(source.Processes, mayAdd) }) {
-		return
-	}
-	if paths := m.findBarrierPaths(); paths != m.barrierPaths {
-		m.barrierPaths = paths
-		m.addedBarrierPath = slices.Concat(m.addedBarrierPath, m.processesIn(sources, 0))
 	}
 }
 

@@ -23,7 +23,7 @@ func TestAShardsUpdateDoesNotGrowWithTheNamesOfOtherProcesses(t *testing.T) {
 		s.Processes[0].SignalStarts = []string{id}
 		c.deploy(id, s)
 		update, isWhole := c.StartEvents(keys.Range{Last: keys.Slots - 1}, has)
-		require.Len(t, update.Events, 3)
+		require.Len(t, update.Events, 2)
 		require.False(t, isWhole)
 	}
 }
@@ -68,14 +68,11 @@ func TestUpdatesLeaveAShardWithTheStartEventsOfTheCatalog(t *testing.T) {
 				}
 				has = update.CatalogVersion
 			}
-			require.Equal(t, c.catchers[""], table["false "].GetCatchers())
 			for _, name := range names {
 				message := table["false "+name]
 				require.Equal(t, c.StartedBySignal(name), table["true "+name].GetDefinitions())
 				require.Equal(t, c.StartedBy(name), message.GetDefinitions())
-				require.Equal(t, c.catchers[name], message.GetCatchers())
-				hasRow := len(c.StartedBy(name)) > 0 || c.Caught(name)
-				require.Equal(t, hasRow && len(c.Catchers(name)) > 0, message.GetCaught())
+				require.Equal(t, len(c.StartedBy(name)) > 0 && (c.Caught(name) || c.Caught("")), message.GetCaught())
 			}
 		}
 	}
@@ -111,7 +108,7 @@ func (s *followingShard) follow(m *Map, random *rand.Rand) {
 	for _, event := range events {
 		s.rows[rowName(event)] = event
 	}
-	maps.DeleteFunc(s.rows, func(_ string, event *record.StartEvent) bool { return len(event.Definitions)+len(event.Catchers) == 0 })
+	maps.DeleteFunc(s.rows, func(_ string, event *record.StartEvent) bool { return len(event.Definitions) == 0 })
 }
 
 // split gives the upper half of the slots to a new shard.
@@ -130,21 +127,21 @@ func (s *followingShard) split(salt keys.Salt) *followingShard {
 
 // mustMatch compares the shard with all that a map says.
 func (s *followingShard) mustMatch(t *testing.T, m *Map) {
-	describe := func(definitions []uint64, catchers []string, caught bool) string {
-		return fmt.Sprint(definitions, catchers, caught)
+	describe := func(definitions []uint64, caught bool) string {
+		return fmt.Sprint(definitions, caught)
 	}
 	want := map[string]string{}
 	got := map[string]string{}
-	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(m.byMessage)), maps.Keys(m.catchers)) {
-		want["false "+name] = describe(m.byMessage[name], m.catchers[name], len(m.Catchers(name)) > 0)
+	for name, definitions := range m.byMessage {
+		want["false "+name] = describe(definitions, m.Caught(name) || m.Caught(""))
 	}
 	for name, definitions := range m.bySignal {
 		if s.slots.Contains(keys.SlotOf(m.Salt, name)) {
-			want["true "+name] = describe(definitions, nil, false)
+			want["true "+name] = describe(definitions, false)
 		}
 	}
 	for name, event := range s.rows {
-		got[name] = describe(event.Definitions, event.Catchers, event.Caught)
+		got[name] = describe(event.Definitions, event.Caught)
 	}
 	require.Equal(t, want, got)
 }
@@ -182,7 +179,10 @@ func TestShardsFollowTheCatalogThroughOlderCachesSplitsLossesAndRestores(t *test
 			case kind == 2:
 				shards = append(shards, shards[random.IntN(len(shards))].split(m.Salt))
 			case kind == 3:
-				m = m.With(&record.Change{Catchers: []*record.Catcher{{ProcessId: process, Names: [][]string{{""}, some(6), some(6)}[random.IntN(3)]}}})
+				s := source("", process)
+				s.Processes[0].Definition.Key = 1 + uint64(step)
+				s.Processes[0].MessageCatches = [][]string{{""}, some(6), some(6)}[random.IntN(3)]
+				m = m.With(&record.Change{Sources: []*record.Source{s}})
 			case kind < 9 && m.latest(process) != nil:
 				m = m.With(&record.Change{Deleted: m.latest(process).Definition.Key})
 			default:

@@ -125,8 +125,6 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			Excerpt:              process.Excerpt.Offsets,
 			ParseWork:            int64(process.Excerpt.Work),
 			IndexedVariables:     process.IndexedVariables,
-			ListensAtStart:       process.ListensAtStart(),
-			ListensAfterCall:     process.ListensAfterCall(),
 		}
 		if start := process.NoneStart; start != nil && start.StartForm != nil && start.StartForm.ID.Static != "" {
 			form := start.StartForm
@@ -139,7 +137,6 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 		for _, e := range process.Elements {
 			if e.Call != nil {
 				p.need(r, e, "process", e.Call.Process)
-				deployed.Calls = append(deployed.Calls, e.Call.Process.ID.Static)
 			} else if e.Decision != nil {
 				p.need(r, e, "decision", e.Decision.Binding)
 			} else if e.UserTask != nil {

@@ -198,8 +198,10 @@ func (a *applier) openMachine() {
 	at := a.applied
 	decision := a.decision
 	classifier, _ := a.machine.(Classifier)
+	prefacer, _ := a.machine.(Prefacer)
 	a.postToControl(func(r *Replica) {
 		r.classifier = classifier
+		r.prefacer = prefacer
 		r.onStoreOpened(at, decision, guarded)
 	})
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -15,7 +16,9 @@ const leaseStaleAfter = 500 * time.Millisecond
 // leadership is all that a leader forgets at the end of its term.
 type leadership struct {
 	// preamble is the term's first command, until it has been proposed.
-	preamble  []byte
+	preamble []byte
+	// preface is the last that was proposed in this term; see Prefacer.
+	preface   []byte
 	proposals proposalQueue
 	reads     readQueue
 	control   proposedControl
@@ -103,6 +106,9 @@ func (rn *raftNode) proposeBatch() {
 		}
 		l.preamble = nil
 	}
+	if !rn.proposePreface(at) {
+		return
+	}
 	for len(l.proposals.batch) > 0 {
 		e := l.proposals.batch[0]
 		if !rn.propose(encodeEntry(at, e.commands, e.bytes)) {
@@ -114,6 +120,26 @@ func (rn *raftNode) proposeBatch() {
 		rn.host.load.reportCrowded()
 	}
 	rn.flow.measureDelay()
+}
+
+// A Prefacer is a StateMachine whose commands depend on something that the leader's node knows.
+type Prefacer interface {
+	// Preface returns a command that states it. Whenever that changes, it is logged ahead of any further
+	// command. Unlike the machine's other methods, it runs on the control loop.
+	Preface() []byte
+}
+
+// proposePreface reports whether the log has the present preface.
+func (rn *raftNode) proposePreface(at Stamp) bool {
+	if rn.replica.prefacer == nil {
+		return true
+	}
+	preface := rn.replica.prefacer.Preface()
+	if !bytes.Equal(preface, rn.leadership.preface) && !rn.propose(encodeEntry(at, [][]byte{preface}, len(preface))) {
+		return false
+	}
+	rn.leadership.preface = preface
+	return true
 }
 
 // propose reports whether Raft has taken an entry, whose index is then rn.appended. Raft refuses

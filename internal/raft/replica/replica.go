@@ -87,8 +87,9 @@ type session struct {
 	decision handoff.Decision
 	// controlState is the combined effect of the control entries applied. It is replaced, never changed.
 	controlState *record.ControlEntry
-	// classifier is the state machine, if that is one.
+	// Each of these is the state machine, if that is one.
 	classifier Classifier
+	prefacer   Prefacer
 	vitals     vitals
 	salvage    salvage
 }

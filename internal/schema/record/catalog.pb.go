@@ -69,7 +69,7 @@ type Change struct {
 	Repaired uint64 `protobuf:"varint,87,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	// The catalog may have lost changes, so the keys that those may have used are not handed out.
 	SkipsKeys bool `protobuf:"varint,88,opt,name=skips_keys,json=skipsKeys,proto3" json:"skips_keys,omitempty"`
-	// The processes that may from now on wait for further message names. See catalog/catchers.go.
+	// Only in changes of cluster version 1: the processes that could from then on wait for further message names.
 	Catchers []*Catcher `protobuf:"bytes,89,rep,name=catchers,proto3" json:"catchers,omitempty"`
 	// An era begins, because the catalog may have lost changes. See catalog/eras.go.
 	Era uint32 `protobuf:"varint,91,opt,name=era,proto3" json:"era,omitempty"`
@@ -813,12 +813,6 @@ type Deployed struct {
 	HasTimerStarts       bool                   `protobuf:"varint,31,opt,name=has_timer_starts,json=hasTimerStarts,proto3" json:"has_timer_starts,omitempty"`
 	HasConditionalStarts bool                   `protobuf:"varint,50,opt,name=has_conditional_starts,json=hasConditionalStarts,proto3" json:"has_conditional_starts,omitempty"`
 	VersionTag           string                 `protobuf:"bytes,32,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
-	// An instance may wait for a message or a signal, or throw a signal, as soon as it starts.
-	ListensAtStart bool `protobuf:"varint,33,opt,name=listens_at_start,json=listensAtStart,proto3" json:"listens_at_start,omitempty"`
-	// The ids of the processes that it calls. An empty id stands for an expression.
-	Calls []string `protobuf:"bytes,34,rep,name=calls,proto3" json:"calls,omitempty"`
-	// It may do so as soon as a child ends or throws.
-	ListensAfterCall bool `protobuf:"varint,36,opt,name=listens_after_call,json=listensAfterCall,proto3" json:"listens_after_call,omitempty"`
 	// The names of the messages that its instances can wait for. An empty name stands for an expression.
 	MessageCatches []string `protobuf:"bytes,37,rep,name=message_catches,json=messageCatches,proto3" json:"message_catches,omitempty"`
 	// The variables that its model declares as indexed.
@@ -902,27 +896,6 @@ func (x *Deployed) GetVersionTag() string {
 	return ""
 }
 
-func (x *Deployed) GetListensAtStart() bool {
-	if x != nil {
-		return x.ListensAtStart
-	}
-	return false
-}
-
-func (x *Deployed) GetCalls() []string {
-	if x != nil {
-		return x.Calls
-	}
-	return nil
-}
-
-func (x *Deployed) GetListensAfterCall() bool {
-	if x != nil {
-		return x.ListensAfterCall
-	}
-	return false
-}
-
 func (x *Deployed) GetMessageCatches() []string {
 	if x != nil {
 		return x.MessageCatches
@@ -969,11 +942,9 @@ type CatalogCommand struct {
 	Index       *api.IndexVariable  `protobuf:"bytes,171,opt,name=index,proto3" json:"index,omitempty"`
 	Actor       string              `protobuf:"bytes,172,opt,name=actor,proto3" json:"actor,omitempty"`
 	// The id of a backup that has been written whole.
-	WholeBackup uint64 `protobuf:"varint,173,opt,name=whole_backup,json=wholeBackup,proto3" json:"whole_backup,omitempty"`
-	// Those of the deployment with this request id, which will follow once every shard has them.
-	Catchers []*Catcher   `protobuf:"bytes,174,rep,name=catchers,proto3" json:"catchers,omitempty"`
-	Arrange  *Arrangement `protobuf:"bytes,70,opt,name=arrange,proto3" json:"arrange,omitempty"`
-	Outcome  *MoveOutcome `protobuf:"bytes,71,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	WholeBackup uint64       `protobuf:"varint,173,opt,name=whole_backup,json=wholeBackup,proto3" json:"whole_backup,omitempty"`
+	Arrange     *Arrangement `protobuf:"bytes,70,opt,name=arrange,proto3" json:"arrange,omitempty"`
+	Outcome     *MoveOutcome `protobuf:"bytes,71,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The id of a node that has been silent for the whole grace period.
 	Gone  uint64     `protobuf:"varint,72,opt,name=gone,proto3" json:"gone,omitempty"`
 	Drain *api.Drain `protobuf:"bytes,73,opt,name=drain,proto3" json:"drain,omitempty"`
@@ -1101,13 +1072,6 @@ func (x *CatalogCommand) GetWholeBackup() uint64 {
 		return x.WholeBackup
 	}
 	return 0
-}
-
-func (x *CatalogCommand) GetCatchers() []*Catcher {
-	if x != nil {
-		return x.Catchers
-	}
-	return nil
 }
 
 func (x *CatalogCommand) GetArrange() *Arrangement {
@@ -1469,7 +1433,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
 	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\x90\x04\n" +
+	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xb4\x03\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -1479,15 +1443,12 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x10has_timer_starts\x18\x1f \x01(\bR\x0ehasTimerStarts\x124\n" +
 	"\x16has_conditional_starts\x182 \x01(\bR\x14hasConditionalStarts\x12\x1f\n" +
 	"\vversion_tag\x18  \x01(\tR\n" +
-	"versionTag\x12(\n" +
-	"\x10listens_at_start\x18! \x01(\bR\x0elistensAtStart\x12\x14\n" +
-	"\x05calls\x18\" \x03(\tR\x05calls\x12,\n" +
-	"\x12listens_after_call\x18$ \x01(\bR\x10listensAfterCall\x12'\n" +
+	"versionTag\x12'\n" +
 	"\x0fmessage_catches\x18% \x03(\tR\x0emessageCatches\x12,\n" +
 	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\x12\x19\n" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWork\"\xa1\a\n" +
+	"parse_work\x18\xbf\x01 \x01(\x03R\tparseWorkJ\x04\b!\x10\"J\x04\b\"\x10#J\x04\b$\x10%\"\xef\x06\n" +
 	"\x0eCatalogCommand\x12.\n" +
 	"\x04join\x18\x01 \x01(\v2\x1a.millrace.record.v1.MemberR\x04join\x12\x1d\n" +
 	"\n" +
@@ -1501,8 +1462,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\asuspend\x18\xaa\x01 \x01(\v2\x1b.millrace.v1.SuspendProcessR\asuspend\x121\n" +
 	"\x05index\x18\xab\x01 \x01(\v2\x1a.millrace.v1.IndexVariableR\x05index\x12\x15\n" +
 	"\x05actor\x18\xac\x01 \x01(\tR\x05actor\x12\"\n" +
-	"\fwhole_backup\x18\xad\x01 \x01(\x04R\vwholeBackup\x128\n" +
-	"\bcatchers\x18\xae\x01 \x03(\v2\x1b.millrace.record.v1.CatcherR\bcatchers\x129\n" +
+	"\fwhole_backup\x18\xad\x01 \x01(\x04R\vwholeBackup\x129\n" +
 	"\aarrange\x18F \x01(\v2\x1f.millrace.record.v1.ArrangementR\aarrange\x129\n" +
 	"\aoutcome\x18G \x01(\v2\x1f.millrace.record.v1.MoveOutcomeR\aoutcome\x12\x12\n" +
 	"\x04gone\x18H \x01(\x04R\x04gone\x12(\n" +
@@ -1513,7 +1473,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x04loss\x18V \x01(\v2\x18.millrace.record.v1.LossR\x04loss\x12\x1a\n" +
 	"\brepaired\x18W \x01(\x04R\brepaired\x12\x1f\n" +
 	"\vera_reached\x18\\ \x01(\x04R\n" +
-	"eraReached\"W\n" +
+	"eraReachedJ\x06\b\xae\x01\x10\xaf\x01\"W\n" +
 	"\vArrangement\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x122\n" +
 	"\x06change\x18\x02 \x01(\v2\x1a.millrace.record.v1.ChangeR\x06change\"Q\n" +
@@ -1587,20 +1547,19 @@ var file_millrace_record_v1_catalog_proto_depIdxs = []int32{
 	6,  // 16: millrace.record.v1.CatalogCommand.deploy:type_name -> millrace.record.v1.Source
 	19, // 17: millrace.record.v1.CatalogCommand.suspend:type_name -> millrace.v1.SuspendProcess
 	13, // 18: millrace.record.v1.CatalogCommand.index:type_name -> millrace.v1.IndexVariable
-	1,  // 19: millrace.record.v1.CatalogCommand.catchers:type_name -> millrace.record.v1.Catcher
-	9,  // 20: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
-	11, // 21: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
-	20, // 22: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
-	10, // 23: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
-	9,  // 24: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
-	14, // 25: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
-	0,  // 26: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
-	21, // 27: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	9,  // 19: millrace.record.v1.CatalogCommand.arrange:type_name -> millrace.record.v1.Arrangement
+	11, // 20: millrace.record.v1.CatalogCommand.outcome:type_name -> millrace.record.v1.MoveOutcome
+	20, // 21: millrace.record.v1.CatalogCommand.drain:type_name -> millrace.v1.Drain
+	10, // 22: millrace.record.v1.CatalogCommand.term_start:type_name -> millrace.record.v1.TermStart
+	9,  // 23: millrace.record.v1.CatalogCommand.relog:type_name -> millrace.record.v1.Arrangement
+	14, // 24: millrace.record.v1.CatalogCommand.loss:type_name -> millrace.record.v1.Loss
+	0,  // 25: millrace.record.v1.Arrangement.change:type_name -> millrace.record.v1.Change
+	21, // 26: millrace.record.v1.DeployAnswer.deployment:type_name -> millrace.v1.Deployment
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_millrace_record_v1_catalog_proto_init() }

@@ -923,41 +923,6 @@ func (m *Deployed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xaa
 		}
 	}
-	if m.ListensAfterCall {
-		i--
-		if m.ListensAfterCall {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xa0
-	}
-	if len(m.Calls) > 0 {
-		for iNdEx := len(m.Calls) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Calls[iNdEx])
-			copy(dAtA[i:], m.Calls[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Calls[iNdEx])))
-			i--
-			dAtA[i] = 0x2
-			i--
-			dAtA[i] = 0x92
-		}
-	}
-	if m.ListensAtStart {
-		i--
-		if m.ListensAtStart {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x88
-	}
 	if len(m.VersionTag) > 0 {
 		i -= len(m.VersionTag)
 		copy(dAtA[i:], m.VersionTag)
@@ -1056,20 +1021,6 @@ func (m *CatalogCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xa8
-	}
-	if len(m.Catchers) > 0 {
-		for iNdEx := len(m.Catchers) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Catchers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xa
-			i--
-			dAtA[i] = 0xf2
-		}
 	}
 	if m.WholeBackup != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WholeBackup))
@@ -1797,18 +1748,6 @@ func (m *Deployed) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ListensAtStart {
-		n += 3
-	}
-	if len(m.Calls) > 0 {
-		for _, s := range m.Calls {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.ListensAfterCall {
-		n += 3
-	}
 	if len(m.MessageCatches) > 0 {
 		for _, s := range m.MessageCatches {
 			l = len(s)
@@ -1914,12 +1853,6 @@ func (m *CatalogCommand) SizeVT() (n int) {
 	}
 	if m.WholeBackup != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WholeBackup))
-	}
-	if len(m.Catchers) > 0 {
-		for _, e := range m.Catchers {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if m.BackupAfter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupAfter))
@@ -4302,78 +4235,6 @@ func (m *Deployed) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionTag = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 33:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ListensAtStart", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ListensAtStart = bool(v != 0)
-		case 34:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Calls", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Calls = append(m.Calls, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 36:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ListensAfterCall", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ListensAfterCall = bool(v != 0)
 		case 37:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MessageCatches", wireType)
@@ -5151,40 +5012,6 @@ func (m *CatalogCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 174:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Catchers", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Catchers = append(m.Catchers, &Catcher{})
-			if err := m.Catchers[len(m.Catchers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 181:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackupAfter", wireType)
