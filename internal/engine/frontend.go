@@ -35,7 +35,6 @@ type frontend struct {
 	calls       *caller
 	parking     *parking
 	broadcaster *broadcaster
-	horizons    *horizonFinder
 	dispatcher  *dispatch.Dispatcher
 	surveyor    *surveyor
 	backups     *backups
@@ -105,9 +104,7 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, held time.Durat
 		f.calls.send(router.Catalog, wire.Call_WRITE, marshal(&record.CatalogCommand{Drain: op.Drain}), deadline, done)
 	case *api.Request_GetInstance:
 		f.getInstance(ctx, op.GetInstance, done)
-	case *api.Request_GetMessage:
-		f.getMessage(req, done)
-	case *api.Request_GetView, *api.Request_GetUserTask, *api.Request_GetJournal, *api.Request_GetSignal:
+	case *api.Request_GetView, *api.Request_GetUserTask, *api.Request_GetJournal, *api.Request_GetMessage, *api.Request_GetSignal:
 		f.read(req, done)
 	default:
 		if req.RequestId == "" || forgetRequestIDs {
@@ -182,7 +179,7 @@ func (f *frontend) readFeed(req *api.Request, deadline time.Duration, done func(
 func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, done func(*api.Response)) {
 	m := f.catalog.Map()
 	kind := wire.Call_WRITE
-	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), BarrierPaths: m.BarrierPaths(), Actor: req.Actor}
+	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), Actor: req.Actor}
 	switch op := req.Op.(type) {
 	case *api.Request_Deploy:
 		f.deploy(cmd, op.Deploy, deadline, done)

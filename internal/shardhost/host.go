@@ -174,6 +174,9 @@ func (h *Host) apply(cmd *record.Command) shard.Result {
 	result := h.shard.Apply(cmd)
 	switch {
 	case h.leader == nil:
+	case cmd.SentAt != 0:
+		result.Receipt = cmp.Or(result.Receipt, new(record.Receipt))
+		result.Receipt.Earliest, result.Receipt.Latest = h.shard.Passed(), h.shard.Now()
 	case cmd.Work != nil:
 		h.leader.timers.applied(cmd.Work, result.Cost)
 		if result.Unparsed != 0 {
@@ -200,8 +203,8 @@ func (h *Host) Costs() ([]flow.Work, []flow.Usage) {
 	usage := slices.Clone(h.usage)
 	for i := range usage {
 		usage[i].Process = h.processOf(usage[i].Process)
-		if h.leader != nil && !h.leader.timers.hadTimeToCatchUp() {
-			usage[i].CycleLag = 0
+		if h.leader != nil && usage[i].CycleLag > 0 {
+			usage[i].CycleLag = h.leader.timers.owedToLoad(usage[i].CycleLag)
 		}
 	}
 	return costs, usage

@@ -1,0 +1,94 @@
+package shardhost
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/flow"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+)
+
+// A farMailbox is a rig whose shard has only the first slot. The test answers what it sends to the others.
+type farMailbox struct {
+	*rig
+	sent    []*record.Command
+	answer  []func(*record.Receipt, Outcome)
+	replies []*wire.Reply
+}
+
+func newFarMailbox(t *testing.T) *farMailbox {
+	f := &farMailbox{rig: newRig(t)}
+	f.host.Node = f
+	f.host.shard.Slots = keys.Range{}
+	f.log(&record.Command{Model: &record.Model{
+		Definition: &api.Definition{Key: 2, ProcessId: "order", Version: 1},
+		Xml:        bpmntest.Sketch("order", "paid: receiveTask; message paid k\nstart -> paid"),
+	}})
+	f.ask(&record.Command{Request: &api.Request{Op: &api.Request_Start{Start: &api.Start{}}}, Definitions: []uint64{2}})
+	return f
+}
+
+func (f *farMailbox) Deliver(_ uint32, _ *record.Binding, command []byte, done func(*record.Receipt, Outcome)) {
+	cmd := new(record.Command)
+	require.NoError(f.t, cmd.UnmarshalVT(command))
+	f.sent = append(f.sent, cmd)
+	f.answer = append(f.answer, done)
+}
+
+func (f *farMailbox) ask(cmd *record.Command) {
+	f.requests++
+	cmd.Request.RequestId = fmt.Sprint(f.requests)
+	cmd.Fingerprint = 1
+	command, _ := cmd.MarshalVT()
+	f.Propose(flow.Ticket{}, command, func(reply *wire.Reply) { f.replies = append(f.replies, reply) })
+	f.clock.Advance(2 * roundTrip)
+}
+
+func TestAReplyLeavesBeforeTheLastReceiptIsLogged(t *testing.T) {
+	f := newFarMailbox(t)
+	require.Empty(t, f.replies)
+	f.answer[0](nil, Logged)
+	f.clock.Advance(time.Millisecond)
+	require.Len(t, f.replies, 1)
+	require.Equal(t, api.Code_OK, f.replies[0].Response.Code)
+	f.clock.Advance(2 * roundTrip)
+	require.Empty(t, f.host.leader.outbox.unlogged)
+}
+
+func TestAWaitThatIsOwedAMessageHoldsTheReplyAndAsksAgain(t *testing.T) {
+	f := newFarMailbox(t)
+	f.answer[0](&record.Receipt{Owed: &record.Owed{StoredAt: 1, Message: 1}}, Logged)
+	f.clock.Advance(askAgainAfter)
+	require.Empty(t, f.replies)
+	require.Len(t, f.sent, 2)
+	f.answer[1](nil, Logged)
+	f.clock.Advance(time.Millisecond)
+	require.Len(t, f.replies, 1)
+}
+
+func TestAQueuedRequestGetsItsOutcomeWithoutBeingRepeated(t *testing.T) {
+	f := newFarMailbox(t)
+	modify := &api.Modify{InstanceKey: keys.New(0, 1), Activate: []*api.Activation{{ElementId: "nowhere"}}}
+	f.ask(&record.Command{Request: &api.Request{Op: &api.Request_Modify{Modify: modify}}})
+	require.Empty(t, f.replies)
+	f.answer[0](nil, Logged)
+	f.clock.Advance(2 * roundTrip)
+	require.Len(t, f.replies, 2)
+	require.Contains(t, f.replies[1].Response.Detail, "nowhere")
+}
+
+func TestAnEnvelopeIsSentAgainWithTheOffsetThatItsReceiptShowed(t *testing.T) {
+	const behind = 60_000
+	f := newFarMailbox(t)
+	require.Nil(t, f.sent[0].ClockOffset)
+	f.answer[0](&record.Receipt{AskAgain: true, Earliest: f.Now() - behind, Latest: f.Now() - behind}, Logged)
+	f.clock.Advance(roundTrip)
+	require.InDelta(t, -behind, f.sent[1].GetClockOffset(), 1)
+}
