@@ -39,7 +39,7 @@ func (n *shardNode) Deliver(slot uint32, binding *record.Binding, command []byte
 	n.loop.Post(func() { n.router.Send(req) })
 }
 
-// A boundEnvelope starts instances on another shard: it is a spread call, or a thrown signal. A shard cannot read
+// A boundEnvelope starts instances on another shard: it is a spread call, a thrown signal or a message without a key. A shard cannot read
 // the catalog, so the sender's node resolves the name and adds the definition's key.
 type boundEnvelope struct {
 	node    *shardNode
@@ -56,6 +56,8 @@ func (m *boundEnvelope) lookUp() {
 	if m.binding.Kind == record.Binding_SIGNAL_STARTS {
 		// The receiver decides what a signal starts. These only decide how it is admitted.
 		m.deliver(n.catalog.Map().StartedBySignal(m.binding.Id)...)
+	} else if m.binding.Kind == record.Binding_KNOWN {
+		m.deliver()
 	} else if !n.settled.Load() {
 		m.done(nil, shardhost.Unconfirmed)
 	} else if key := n.catalog.Map().Bound(m.binding); key != 0 {

@@ -25,16 +25,15 @@ func (ph *processHost) Throw(inst *process.Instance, waitID uint64, thrown proce
 
 // throwUp passes a throw from an instance to its parent.
 func (ct *callTable) throwUp(from *instance, t *record.Throw) {
-	ct.barriers.sendExit(from, &record.Envelope{Slot: keys.Slot(from.Caller.Instance), Throw: &record.Throw{
+	ct.passUp(from, t.Wait, &record.Envelope{Slot: keys.Slot(from.Caller.Instance), Throw: &record.Throw{
 		Thrower: t.Thrower, Wait: t.Wait, From: from.Key, To: ct.callOf(from), AfterLoss: t.AfterLoss,
 		Escalation: t.Escalation, Code: t.Code, Message: t.Message, Variables: t.Variables,
 	}})
 }
 
-// onThrow gives a throw to the parent that it is addressed to, or back to its thrower.
-func (ct *callTable) onThrow(t *record.Throw) {
-	switch {
-	case t.Echo:
+// onThrow receives a throw from another family, for the parent that it is addressed to or on its way back to its thrower.
+func (ct *callTable) onThrow(m *record.Envelope) Result {
+	switch t := m.Throw; {
 	case t.AboutCall && t.To != nil:
 		ct.onQuestionAboutCall(t)
 	case t.AboutCall:
@@ -42,17 +41,26 @@ func (ct *callTable) onThrow(t *record.Throw) {
 	case t.Orphan != 0:
 		ct.onOrphanedThrow(t)
 	case t.To == nil:
-		if i := ct.instances.activeAndCaughtUp(t.Thrower); i != nil && awaitsReturn(i.Wait(t.Wait), t) {
-			ct.instances.record(i, ct.runner.ThrowReturned(i.Instance, process.Cause{Time: ct.meta.Now}, t.Wait, t.Message))
+		if i := ct.instances.get(t.Thrower); i != nil && awaitsReturn(i.Wait(t.Wait), t) {
+			return ct.submit(i, i.Wait(t.Wait), m)
 		}
 	case ct.isForgotten(t.To, t.From):
 		ct.disown(t)
 	default:
-		if i := ct.openCaller(t.To, t.From, false); i != nil {
-			ct.giveToParent(i, t)
-		} else {
-			ct.disown(t)
+		if i := ct.openCaller(t.To, t.From); i != nil {
+			return ct.submit(i, i.Wait(t.To.Wait), m)
 		}
+		ct.disown(t)
+	}
+	return Result{}
+}
+
+// takeThrow gives a throw to an instance in its turn, if the wait that it is for is still open.
+func (ct *callTable) takeThrow(i *instance, t *record.Throw) {
+	if t.To == nil && awaitsReturn(i.Wait(t.Wait), t) {
+		ct.instances.record(i, ct.runner.ThrowReturned(i.Instance, process.Cause{Time: ct.meta.Now}, t.Wait, t.Message))
+	} else if t.To != nil && awaitsChild(i.Wait(t.To.Wait), t.From) {
+		ct.giveToParent(i, t)
 	}
 }
 
@@ -76,8 +84,20 @@ func (ct *callTable) giveToParent(i *instance, t *record.Throw) {
 	if receipt.PassedOn {
 		ct.throwUp(i, t)
 	} else if i.Wait(t.To.Wait) != nil {
-		ct.outbox.send(returnOf(t, i.Key))
+		ct.sendBack(i, t)
 	}
+}
+
+// sendBack returns a throw that has interrupted nothing to its thrower.
+func (ct *callTable) sendBack(from *instance, t *record.Throw) {
+	m := returnOf(t, from.Key)
+	if m.Slot == keys.Slot(from.Key) {
+		if thrower := ct.instances.get(t.Thrower); thrower != nil && thrower.Family() == from.Family() {
+			ct.families.addTask(from.Instance, t.To.Wait, &record.Input{Instance: t.Thrower, Envelope: m})
+			return
+		}
+	}
+	ct.outbox.follow(m)
 }
 
 // returnOf returns the envelope by which an instance sends a throw back to its thrower.
@@ -88,36 +108,4 @@ func returnOf(t *record.Throw, from uint64) *record.Envelope {
 // awaitsReturn reports whether a wait, which may be nil, is that of a throw.
 func awaitsReturn(w *process.Wait, t *record.Throw) bool {
 	return w != nil && w.Kind == process.ParentWait && w.Name == t.Code
-}
-
-// answerThrow returns the reply to a throw, which normally waits for the parent's barrier. If the
-// parent's barrier is itself waiting for this call, that would be a deadlock. The reply then says
-// that the throw was early, and the sender repeats it as an echo.
-func (ct *callTable) answerThrow(m *record.Envelope) Result {
-	switch t := m.Throw; {
-	case m.BarrierInstance == 0:
-		return Result{}
-	case !t.Echo && waitsForChild(ct.pendingCall(t.To)):
-		return Result{Receipt: &record.Receipt{Early: true}}
-	default:
-		return Result{Barrier: ct.barriers.await(t.To.Instance, chainOfEnvelope(m))}
-	}
-}
-
-// waitsForChild reports whether the reply to a Call, which may be nil, waits for all that its child does.
-func waitsForChild(m *record.Envelope) bool {
-	return m.GetBarrierInstance() != 0 && !terminatesChild(m)
-}
-
-// echo sends a throw once more, or an empty one in place of a child's last update. The parent does not act on it. Its reply waits for the parent's
-// barrier, and blocks the child's barrier for everybody but the call.
-func (ct *callTable) echo(m *record.Envelope) {
-	t := m.Throw
-	if update := m.Child; update != nil {
-		t = &record.Throw{Thrower: update.Child, From: update.Child, To: update.Caller}
-	}
-	ct.outbox.send(&record.Envelope{
-		Slot: m.Slot, BarrierInstance: m.BarrierInstance, BarrierDepth: m.BarrierDepth, BarrierNames: m.BarrierNames, BarrierSince: m.BarrierSince,
-		Throw: &record.Throw{Thrower: t.Thrower, Wait: t.Wait, From: t.From, To: t.To, Echo: true},
-	})
 }

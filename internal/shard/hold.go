@@ -133,7 +133,7 @@ func (ht *holdTable) stands(name uint64, unlogged []*record.Confirmation) bool {
 
 // isSettled reports whether nothing is left of an envelope with some receipt, which may be nil.
 func isSettled(r *record.Receipt) bool {
-	return r.GetUnsettled() == 0 && r.GetOwed() == nil && r.GetRest() == 0
+	return r.GetUnsettled() == 0 && r.GetOwed() == nil && r.GetRest() == 0 && r.GetStarted() == 0
 }
 
 // save writes the holds that have changed, and announces those without parts. That can send envelopes.

@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 
-	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -14,14 +13,12 @@ type inbox struct {
 	*state
 	instances    *instanceTable
 	keptIDs      *keptIDs
-	decisions    *decisionTasks
 	calls        *callTable
 	mailboxes    *mailboxTable
 	messageWaits *messageWaits
 	directory    *signalDirectory
 	signalWaits  *signalWaits
 	fanouts      *signalFanouts
-	fallback     *fallbackBroadcasts
 }
 
 // receive applies an envelope. cmd is the command that brought it, with the resource that its binding
@@ -45,7 +42,6 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 
 // passOn gives an envelope to the part that it concerns.
 func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result) {
-	definitions := cmd.GetDefinitions()
 	switch {
 	case m.Wait != nil:
 		for _, earlier := range m.Before {
@@ -57,20 +53,12 @@ func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result)
 	case m.StartedInstanceEnded != nil:
 		ib.mailboxes.onStartedInstanceEnded(m)
 	case m.InstanceQuery != nil:
-		result.Receipt = &record.Receipt{KeptUntil: ib.instances.keptUntil(m.InstanceQuery.Instance)}
+		result.Receipt = ib.instances.answerQuery(m.InstanceQuery)
 	case m.Interest != nil:
-		result.Receipt = ib.directory.onInterestUpdate(m.Interest)
-	case m.Signal != nil && m.Signal.Key == 0:
-		if !ib.fallback.onSignal(m) {
-			result.Code = api.Code_NOT_FOUND
-		}
-		result.Receipt = ib.directory.restOfSpan(m)
+		ib.directory.onInterestUpdate(m.Interest)
 	case m.Signal != nil:
 		result.Receipt = ib.directory.restOfSpan(m)
-		if !ib.fanouts.onSignal(m) {
-			result.Receipt = &record.Receipt{Rest: result.Receipt.GetRest(), Declined: true}
-			break
-		}
+		ib.fanouts.onSignal(m)
 		if ib.fanouts.open().isUnfinished(m.Signal.Key) {
 			result.Receipt = &record.Receipt{Rest: result.Receipt.GetRest(), Unfinished: true, Backlog: ib.fanouts.backlogOf(m.Signal.Name)}
 		} else if backlog := ib.fanouts.backlogOf(m.Signal.Name); backlog != nil {
@@ -80,20 +68,16 @@ func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result)
 		result = ib.directory.onBroadcastRequest(m, cmd)
 	case m.FanoutResult != nil:
 		ib.directory.onFanoutResult(m.FanoutResult)
-	case m.Decide != nil && m.Binding.GetKind() == record.Binding_FORM:
-		result.Provisional = ib.decisions.bindForm(m.Decide, cmd.GetFormKey())
-	case m.Decide != nil:
-		result.Provisional = ib.decisions.decide(m.Decide, definitions)
 	case m.Call != nil:
-		result.Barrier = ib.calls.barrierOfCall(m, ib.calls.onCall(m.Slot, m.Call, m.Binding != nil, definitions))
+		result = ib.calls.onCall(m, cmd.GetDefinitions())
 	case m.Child != nil:
-		result.Barrier = ib.barrierAfter(m, m.Child.Caller.Instance, func() { ib.calls.onChildUpdate(m.Child) })
-		if m.Child.Unconfirmed && waitsForChild(ib.calls.pendingCall(m.Child.Caller)) {
-			result = Result{Receipt: &record.Receipt{Early: true}}
-		}
+		result = ib.calls.onChildUpdate(m)
 	case m.Throw != nil:
-		ib.calls.onThrow(m.Throw)
-		result = ib.calls.answerThrow(m)
+		result = ib.calls.onThrow(m)
+	case m.Erasure != nil:
+		ib.calls.eraser.onErasure(m.Erasure)
+	case m.MessageStart != nil:
+		result = ib.calls.onMessageStart(m)
 	}
 	return result
 }
@@ -108,8 +92,6 @@ func (ib *inbox) addresseeIsCaughtUp(m *record.Envelope) bool {
 	switch {
 	case m.Offer != nil:
 		key = m.Offer.Subscription.Instance
-	case m.Decide != nil:
-		key = m.Decide.Instance
 	case m.Child != nil:
 		key = m.Child.Caller.Instance
 	case m.Throw.GetTo() != nil:
@@ -134,20 +116,22 @@ func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	case m.Wait.GetAskingFamily() != 0:
 		ib.messageWaits.onAnswer(m.Wait, receipt)
 	case m.BroadcastRequest != nil:
-		ib.fallback.onRequestConfirmed(m.BroadcastRequest, receipt.GetSignal())
 		ib.directory.confirmThrow(m)
+	case m.InstanceQuery != nil && m.InstanceQuery.Row[0] == tableErased:
+		ib.calls.eraser.onQueryConfirmed(m.InstanceQuery, receipt.GetKeptUntil())
 	case m.InstanceQuery != nil:
-		ib.keptIDs.onQueryConfirmed(m.InstanceQuery, receipt.GetKeptUntil())
+		ib.keptIDs.onQueryConfirmed(m.InstanceQuery, receipt)
 	case m.Interest != nil:
-		ib.signalWaits.onInterestConfirmed(m.Interest, receipt.GetPast())
+		ib.signalWaits.onInterestConfirmed(m.Interest)
 	case m.Signal != nil:
 		ib.directory.onSignalConfirmed(m, receipt)
 	case m.FanoutResult != nil:
 		ib.fanouts.onResultConfirmed(m.FanoutResult)
 	case m.Child != nil:
 		ib.calls.onChildUpdateConfirmed(m.Child)
-	}
-	if receipt.GetEarly() {
-		ib.calls.echo(m)
+	case m.Call != nil:
+		ib.calls.onCallConfirmed(m.Call, receipt.GetStarted())
+	case m.MessageStart.GetMessage() != nil:
+		ib.mailboxes.onStartConfirmed(m, receipt.GetStarted())
 	}
 }

@@ -84,6 +84,9 @@ const (
 	annexBacklog      = 'b' // → Backlog
 	annexJobResult    = 'j' // job → the request id of its queued result
 	annexThrow        = 'e' // thrower, wait → ThrowReceipt
+	annexChild        = 'k' // child; see eraser.noteChild
+	annexParentGone   = 'n' // → a mark on an active child whose parent has been erased
+	annexParked       = 'r' // the hold of an envelope from another family → a mark that the journal shows it as queued
 	annexOrphan       = 'o' // → the loss after which its parent had no call for it, while it runs
 	annexSetAside     = 'q' // → the instance's row, once an operator has set it aside
 	annexTask         = 'u' // user task → the task as it ended

@@ -328,7 +328,7 @@ func (mb *mailboxTable) forgetMessage(key uint64) bool {
 
 // deleteUnlessOffered deletes a message, and reports false instead if it may be on its way to a wait or a start.
 func (mb *mailboxTable) deleteUnlessOffered(b *mailbox, key uint64, msg *record.Message) bool {
-	if b.offering(msg) || b.StartsDue {
+	if b.offering(msg) || b.StartsDue || slices.ContainsFunc(msg.Deliveries, isStarting) {
 		return false
 	}
 	id := &record.KeptID{Key: key, Fingerprint: mb.bufferedWithID(b, msg.MessageId).GetFingerprint()}

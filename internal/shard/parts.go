@@ -18,13 +18,12 @@ type parts struct {
 	jobs         jobQueues
 	decisions    decisionTasks
 	calls        callTable
-	trees        cancelledTrees
+	bindings     bindingTable
 	mailboxes    mailboxTable
 	messageWaits messageWaits
 	directory    signalDirectory
 	signalWaits  signalWaits
 	fanouts      signalFanouts
-	fallback     fallbackBroadcasts
 	outbox       outbox
 	inbox        inbox
 	families     familyTable
@@ -55,7 +54,7 @@ func (s *Shard) connectParts() {
 	s.host = processHost{
 		state: &s.state, instances: &s.instances, timers: &s.timers, jobs: &s.jobs,
 		decisions: &s.decisions, calls: &s.calls, messageWaits: &s.messageWaits, signalWaits: &s.signalWaits,
-		fallback: &s.fallback, outbox: &s.outbox, families: &s.families,
+		outbox: &s.outbox, families: &s.families,
 	}
 	s.starts = startTable{state: &s.state, models: &s.models, instances: &s.instances}
 	s.startEvents = startEventTable{state: &s.state, models: &s.models}
@@ -70,12 +69,12 @@ func (s *Shard) connectParts() {
 		state:   &s.state, instances: &s.instances, schedules: &s.schedules, fanouts: &s.fanouts, families: &s.families,
 	}
 	s.jobs = jobQueues{state: &s.state}
-	s.decisions = decisionTasks{state: &s.state, models: &s.models, instances: &s.instances, outbox: &s.outbox}
+	s.decisions = decisionTasks{state: &s.state, models: &s.models, instances: &s.instances, families: &s.families}
 	s.calls = callTable{
 		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
-		outbox: &s.outbox, sweeps: &s.sweeps, trees: &s.trees,
+		outbox: &s.outbox, sweeps: &s.sweeps, families: &s.families, eraser: &s.eraser,
 	}
-	s.trees = cancelledTrees{state: &s.state, sweeps: &s.sweeps}
+	s.bindings = bindingTable{state: &s.state, models: &s.models, families: &s.families, sweeps: &s.sweeps}
 	s.mailboxes = mailboxTable{
 		state: &s.state, keptIDs: &s.keptIDs, models: &s.models, instances: &s.instances, starts: &s.starts,
 		startEvents: &s.startEvents, outbox: &s.outbox, sweeps: &s.sweeps,
@@ -91,18 +90,17 @@ func (s *Shard) connectParts() {
 		state: &s.state, fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,
 	}
 	s.fanouts = signalFanouts{
-		state: &s.state, instances: &s.instances, signalWaits: &s.signalWaits, fallback: &s.fallback,
+		state: &s.state, instances: &s.instances, signalWaits: &s.signalWaits,
 		outbox: &s.outbox, sweeps: &s.sweeps,
 	}
-	s.fallback = fallbackBroadcasts{state: &s.state, signalWaits: &s.signalWaits, fanouts: &s.fanouts, outbox: &s.outbox}
 	s.outbox = outbox{
 		state: &s.state, instances: &s.instances, mailboxes: &s.mailboxes, inbox: &s.inbox,
 		families: &s.families, holds: &s.holds,
 	}
 	s.inbox = inbox{
-		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, decisions: &s.decisions, calls: &s.calls,
+		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, calls: &s.calls,
 		mailboxes: &s.mailboxes, messageWaits: &s.messageWaits, directory: &s.directory, signalWaits: &s.signalWaits,
-		fanouts: &s.fanouts, fallback: &s.fallback,
+		fanouts: &s.fanouts,
 	}
 	s.families = familyTable{
 		state: &s.state, instances: &s.instances, holds: &s.holds, timers: &s.timers, bindings: &s.bindings, dispatch: &s.dispatch,
@@ -115,11 +113,11 @@ func (s *Shard) connectParts() {
 	s.sweeps = sweepQueue{state: &s.state}
 	s.sweeper = sweeper{
 		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, changes: &s.changes, starts: &s.starts,
-		calls: &s.calls, mailboxes: &s.mailboxes, directory: &s.directory, signalWaits: &s.signalWaits,
+		calls: &s.calls, bindings: &s.bindings, eraser: &s.eraser, mailboxes: &s.mailboxes, directory: &s.directory, signalWaits: &s.signalWaits,
 		fanouts: &s.fanouts, sweeps: &s.sweeps, splitRepair: &s.splitRepair, lossRepair: &s.lossRepair, batches: &s.batches, conditionals: &s.conditionals,
 	}
 	s.suspensions = suspensions{state: &s.state, families: &s.families, messageWaits: &s.messageWaits, jobs: &s.jobs, timers: &s.timers}
-	s.eraser = eraser{state: &s.state, instances: &s.instances, sweeper: &s.sweeper}
+	s.eraser = eraser{state: &s.state, instances: &s.instances, sweeper: &s.sweeper, sweeps: &s.sweeps, outbox: &s.outbox, holds: &s.holds}
 	s.batches = batchOperations{
 		state: &s.state, shard: s, instances: &s.instances, requests: &s.requests, eraser: &s.eraser, families: &s.families,
 		fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,

@@ -75,6 +75,9 @@ func (se *startEventTable) resolve(cmd *record.Command) []uint64 {
 		}
 		return se.lookUp(true, request.Name)
 	}
+	if start := cmd.Envelope.GetMessageStart(); start.GetMessage() != nil {
+		return []uint64{start.Definition}
+	}
 	return cmd.Definitions
 }
 

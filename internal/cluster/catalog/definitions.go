@@ -126,7 +126,7 @@ func (m *Map) StartedByConditions() []uint64 { return m.byConditions }
 func (m *Map) StartedBy(name string) []uint64 { return m.byMessage[name] }
 
 // Caught reports whether an instance of some deployed process can wait for a message name.
-func (m *Map) Caught(name string) bool { return m.caught[name] }
+func (m *Map) Caught(name string) bool { return m.caught[name] || hasAnyPrefix(name, m.caughtPrefixes) }
 
 // StartedBySignal returns the keys of the definitions that a signal name starts.
 func (m *Map) StartedBySignal(name string) []uint64 { return m.bySignal[name] }

@@ -60,8 +60,10 @@ type Map struct {
 	starts
 	startEventsVersion uint64
 	bindingsVersion    uint64
-	// caught has the names of the messages that any version of any process waits for. The empty name stands for an expression.
-	caught map[string]bool
+	// caught has the names of the messages that any version of any process waits for. caughtPrefixes has
+	// what those that are expressions begin with.
+	caught         map[string]bool
+	caughtPrefixes []string
 	// everStarting has the names of the messages that start any version of any process.
 	everStarting map[string]bool
 	resources    resources

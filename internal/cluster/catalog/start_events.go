@@ -3,6 +3,7 @@ package catalog
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
@@ -30,7 +31,7 @@ func (m *Map) StartEvents(slots keys.Range, has uint64) (update *record.StartEve
 	messages, signals := m.namesIn(changes)
 	for _, name := range messages {
 		event := &record.StartEvent{Name: name, Definitions: m.byMessage[name]}
-		event.Caught = (m.Caught(name) || m.Caught("")) && len(event.Definitions) > 0
+		event.Caught = m.Caught(name) && len(event.Definitions) > 0
 		update.Events = append(update.Events, event)
 	}
 	for _, name := range signals {
@@ -48,13 +49,9 @@ func (m *Map) namesIn(changes []*record.Change) (messages, signals []string) {
 		processIDs = append(processIDs, m.processesIn(c.Sources, c.Deleted)...)
 		for _, source := range c.Sources {
 			for _, p := range source.Processes {
-				messages = append(messages, p.MessageCatches...)
+				messages = append(messages, m.startingNamesCaughtBy(p)...)
 			}
 		}
-	}
-	messages = slices.DeleteFunc(messages, func(name string) bool { return !m.mayStart(name) })
-	if slices.Contains(messages, "") {
-		messages = slices.AppendSeq(messages, maps.Keys(m.byMessage)) // An expression can catch any of these.
 	}
 	for _, id := range sortedSet(processIDs) {
 		for _, d := range m.versions[id] {
@@ -87,8 +84,7 @@ func (m *Map) rolloutFor(processIDs []string) *record.Rollout {
 	rollout := &record.Rollout{CatalogVersion: m.startEventsVersion}
 	for _, id := range processIDs {
 		for _, d := range m.versions[id] {
-			catchesStartingName := slices.ContainsFunc(d.MessageCatches, m.mayStart)
-			if len(d.MessageStarts) > 0 || catchesStartingName {
+			if len(d.MessageStarts) > 0 || len(m.startingNamesCaughtBy(d.Deployed)) > 0 {
 				return &record.Rollout{CatalogVersion: m.startEventsVersion, AllSlots: true}
 			}
 			for _, name := range d.SignalStarts {
@@ -104,10 +100,24 @@ func (m *Map) rolloutFor(processIDs []string) *record.Rollout {
 	return rollout
 }
 
-// mayStart reports whether the name of a message catch has ever started a process. The empty name stands
-// for an expression, which can give any name.
-func (m *Map) mayStart(name string) bool {
-	return m.everStarting[name] || name == "" && len(m.everStarting) > 0
+// startingNamesCaughtBy returns the message names that a process can wait for, of those that have ever started any.
+func (m *Map) startingNamesCaughtBy(p *record.Deployed) []string {
+	names := slices.DeleteFunc(slices.Clone(p.MessageCatches), func(name string) bool { return !m.everStarting[name] })
+	if prefixes := messagePrefixes(p); len(prefixes) > 0 {
+		names = append(names, slices.DeleteFunc(slices.Sorted(maps.Keys(m.everStarting)), func(name string) bool { return !hasAnyPrefix(name, prefixes) })...)
+	}
+	return names
+}
+
+func messagePrefixes(p *record.Deployed) []string {
+	if slices.Contains(p.MessageCatches, "") {
+		return []string{""} // Cluster version 1 stored nothing more about an expression.
+	}
+	return p.MessagePrefixes
+}
+
+func hasAnyPrefix(name string, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 func (m *Map) addMessageNames(sources []*record.Source) {
@@ -119,6 +129,7 @@ func (m *Map) addMessageNames(sources []*record.Source) {
 			for _, name := range p.MessageCatches {
 				m.caught[name] = true
 			}
+			m.caughtPrefixes = sortedSet(slices.Concat(m.caughtPrefixes, messagePrefixes(p)))
 		}
 	}
 }

@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/model/deployment"
+	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -25,6 +28,18 @@ func TestAShardsUpdateDoesNotGrowWithTheNamesOfOtherProcesses(t *testing.T) {
 		update, isWhole := c.StartEvents(keys.Range{Last: keys.Slots - 1}, has)
 		require.Len(t, update.Events, 2)
 		require.False(t, isWhole)
+	}
+}
+
+func TestANameThatIsAnExpressionCatchesOnlyWhatBeginsLikeIt(t *testing.T) {
+	for name, catches := range map[string]bool{`="reply-"+n`: false, `="or"+n+"r"`: true, `=n`: true, `=n+"reply"`: true} {
+		c := newCatalog(t)
+		c.deploy("starter", source("starter", "starter", "order"))
+		sources, err := deployment.Parse([]*api.Resource{{Name: "p.bpmn", Content: bpmntest.Sketch("p", "take: receiveTask; message "+name+" =key\nstart -> take")}})
+		require.NoError(t, err)
+		c.deployResources("catcher", sources...)
+		require.Equal(t, catches, c.Caught("order"), name)
+		require.Equal(t, catches, c.rolloutFor([]string{"p"}).GetAllSlots(), name)
 	}
 }
 
@@ -72,7 +87,7 @@ func TestUpdatesLeaveAShardWithTheStartEventsOfTheCatalog(t *testing.T) {
 				message := table["false "+name]
 				require.Equal(t, c.StartedBySignal(name), table["true "+name].GetDefinitions())
 				require.Equal(t, c.StartedBy(name), message.GetDefinitions())
-				require.Equal(t, len(c.StartedBy(name)) > 0 && (c.Caught(name) || c.Caught("")), message.GetCaught())
+				require.Equal(t, len(c.StartedBy(name)) > 0 && c.Caught(name), message.GetCaught())
 			}
 		}
 	}
@@ -133,7 +148,7 @@ func (s *followingShard) mustMatch(t *testing.T, m *Map) {
 	want := map[string]string{}
 	got := map[string]string{}
 	for name, definitions := range m.byMessage {
-		want["false "+name] = describe(definitions, m.Caught(name) || m.Caught(""))
+		want["false "+name] = describe(definitions, m.Caught(name))
 	}
 	for name, definitions := range m.bySignal {
 		if s.slots.Contains(keys.SlotOf(m.Salt, name)) {

@@ -121,11 +121,11 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			Definition: &api.Definition{ProcessId: process.ID, ResourceName: r.Name}, VersionTag: process.VersionTag,
 			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
 			HasConditionalStarts: len(process.ConditionalStarts) > 0,
-			MessageCatches:       process.MessageCatches(),
 			Excerpt:              process.Excerpt.Offsets,
 			ParseWork:            int64(process.Excerpt.Work),
 			IndexedVariables:     process.IndexedVariables,
 		}
+		deployed.MessageCatches, deployed.MessagePrefixes = process.MessageCatches()
 		if start := process.NoneStart; start != nil && start.StartForm != nil && start.StartForm.ID.Static != "" {
 			form := start.StartForm
 			deployed.Definition.StartForm = &api.StartForm{Id: form.ID.Static, Binding: int32(form.Type), VersionTag: form.Tag}

@@ -813,8 +813,10 @@ type Deployed struct {
 	HasTimerStarts       bool                   `protobuf:"varint,31,opt,name=has_timer_starts,json=hasTimerStarts,proto3" json:"has_timer_starts,omitempty"`
 	HasConditionalStarts bool                   `protobuf:"varint,50,opt,name=has_conditional_starts,json=hasConditionalStarts,proto3" json:"has_conditional_starts,omitempty"`
 	VersionTag           string                 `protobuf:"bytes,32,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
-	// The names of the messages that its instances can wait for. An empty name stands for an expression.
+	// The names of the messages that its instances can wait for. In cluster version 1, an empty name stood for an expression.
 	MessageCatches []string `protobuf:"bytes,37,rep,name=message_catches,json=messageCatches,proto3" json:"message_catches,omitempty"`
+	// What the names that are expressions begin with.
+	MessagePrefixes []string `protobuf:"bytes,38,rep,name=message_prefixes,json=messagePrefixes,proto3" json:"message_prefixes,omitempty"`
 	// The variables that its model declares as indexed.
 	IndexedVariables []string `protobuf:"bytes,170,rep,name=indexed_variables,json=indexedVariables,proto3" json:"indexed_variables,omitempty"`
 	// The offsets of the parts of the file that it needs, and the work of parsing those; see bpmn.Excerpt.
@@ -899,6 +901,13 @@ func (x *Deployed) GetVersionTag() string {
 func (x *Deployed) GetMessageCatches() []string {
 	if x != nil {
 		return x.MessageCatches
+	}
+	return nil
+}
+
+func (x *Deployed) GetMessagePrefixes() []string {
+	if x != nil {
+		return x.MessagePrefixes
 	}
 	return nil
 }
@@ -1433,7 +1442,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
 	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xb4\x03\n" +
+	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xdf\x03\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -1444,7 +1453,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x16has_conditional_starts\x182 \x01(\bR\x14hasConditionalStarts\x12\x1f\n" +
 	"\vversion_tag\x18  \x01(\tR\n" +
 	"versionTag\x12'\n" +
-	"\x0fmessage_catches\x18% \x03(\tR\x0emessageCatches\x12,\n" +
+	"\x0fmessage_catches\x18% \x03(\tR\x0emessageCatches\x12)\n" +
+	"\x10message_prefixes\x18& \x03(\tR\x0fmessagePrefixes\x12,\n" +
 	"\x11indexed_variables\x18\xaa\x01 \x03(\tR\x10indexedVariables\x12\x19\n" +
 	"\aexcerpt\x18\xbe\x01 \x03(\rR\aexcerpt\x12\x1e\n" +
 	"\n" +

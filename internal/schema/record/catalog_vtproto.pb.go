@@ -912,6 +912,17 @@ func (m *Deployed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.MessagePrefixes) > 0 {
+		for iNdEx := len(m.MessagePrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MessagePrefixes[iNdEx])
+			copy(dAtA[i:], m.MessagePrefixes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MessagePrefixes[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if len(m.MessageCatches) > 0 {
 		for iNdEx := len(m.MessageCatches) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.MessageCatches[iNdEx])
@@ -1750,6 +1761,12 @@ func (m *Deployed) SizeVT() (n int) {
 	}
 	if len(m.MessageCatches) > 0 {
 		for _, s := range m.MessageCatches {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.MessagePrefixes) > 0 {
+		for _, s := range m.MessagePrefixes {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4266,6 +4283,38 @@ func (m *Deployed) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MessageCatches = append(m.MessageCatches, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 38:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MessagePrefixes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MessagePrefixes = append(m.MessagePrefixes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
