@@ -136,6 +136,8 @@ type cluster struct {
 	caught    map[string]bool
 	dmnFiles  []*record.Model
 	schedules []*record.Schedule
+	// cannotResolve keeps the leaders from answering the bindings that runs wait for.
+	cannotResolve bool
 	// committing and committed, if set, are called before and after every commit.
 	committing func(*replica)
 	committed  func(*replica, entry, []Result, *Effects)
@@ -167,6 +169,7 @@ func (c *cluster) commit(r *replica, commands ...*record.Command) []Result {
 	if c.committed != nil {
 		c.committed(r, e, results, effects)
 	}
+	c.resolveBindings(r)
 	return results
 }
 
@@ -189,10 +192,12 @@ func (c *cluster) deploy(processID, sketch string) {
 	c.definitions[processID] = key
 	model := &record.Model{Xml: xml, ParseWork: int64(processes[0].Excerpt.Work), Definition: &api.Definition{Key: key, ProcessId: processID}}
 	c.everywhere(&record.Command{Model: model})
+	c.outdateBindings()
 	if len(processes[0].TimerStarts) > 0 {
 		c.schedule(&record.Schedule{ProcessId: processID, CatalogVersion: key, Definition: key, Model: model, LatestSince: c.now})
 	}
-	for _, name := range processes[0].MessageCatches() {
+	caught, _ := processes[0].MessageCatches()
+	for _, name := range caught {
 		c.caught[name] = true
 		if c.shards[0].startEvents.lookUp(false, name) != nil {
 			c.addStartEvent(false, name)
@@ -229,9 +234,7 @@ func (c *cluster) unschedule(processID string) {
 // bound is an envelope as a node sends it, with what its binding names.
 func (c *cluster) bound(m *record.Envelope) *record.Command {
 	cmd := &record.Command{Envelope: m}
-	if key := c.definitions[m.Binding.GetId()]; m.Binding.GetKind() == record.Binding_FORM {
-		cmd.FormKey = key
-	} else if key != 0 && m.BroadcastRequest == nil {
+	if key := c.definitions[m.Binding.GetId()]; key != 0 && m.BroadcastRequest == nil {
 		cmd.Definitions = []uint64{key}
 	}
 	return cmd
@@ -275,7 +278,7 @@ func (c *cluster) must(id, place string, req *api.Request) uint64 {
 // deliver has an envelope logged, and returns its confirmation unless the reply is held.
 func (c *cluster) deliver(m *record.Envelope) *record.Command {
 	r := c.owner(m.Slot)
-	return r.confirmation(m, c.commitBound(r, m))
+	return r.confirmation(m, c.commit(r, c.bound(m))[0])
 }
 
 func (r *replica) confirmation(m *record.Envelope, result Result) *record.Command {
@@ -357,7 +360,7 @@ func (c *cluster) outliveEverything() {
 	c.t.Fatal("the sweeps never end")
 }
 
-// rowCounts leaves out the meta rows, the models, the schedules and the start events, which stay for good.
+// rowCounts leaves out the meta rows, the models, the bindings, the schedules and the start events, which stay for good.
 func (c *cluster) rowCounts() map[string]int {
 	counts := map[string]int{}
 	for _, r := range c.shards {
@@ -368,7 +371,7 @@ func (c *cluster) rowCounts() map[string]int {
 			})
 		}
 	}
-	for _, table := range []byte{tableSchedule, tableMessageStart, tableSignalStart} {
+	for _, table := range []byte{tableBinding, tableSchedule, tableMessageStart, tableSignalStart} {
 		delete(counts, fmt.Sprint("table ", table))
 	}
 	return counts

@@ -25,16 +25,25 @@ func (c *cluster) deployDecisions(sketch string) {
 		c.definitions[d.ID] = file.Requirements.Key
 	}
 	c.dmnFiles = append(c.dmnFiles, file)
+	c.outdateBindings()
 }
 
-// commitBound has a shard log an envelope as a node does: again after a DMN file that it lacks.
-func (c *cluster) commitBound(r *replica, m *record.Envelope) Result {
-	result := c.commit(r, c.bound(m))[0]
-	if result.NeedsModel == 0 {
-		return result
+// outdateBindings is what the leaders log when their nodes have learned of a deployment.
+func (c *cluster) outdateBindings() { c.everywhere(&record.Command{BindingsVersion: &c.deployments}) }
+
+// resolveBindings is what a leader does after a commit that has left a run waiting for a binding.
+func (c *cluster) resolveBindings(r *replica) {
+	if c.cannotResolve {
+		return
 	}
-	at := slices.IndexFunc(c.dmnFiles, func(file *record.Model) bool { return file.Requirements.Key == result.NeedsModel })
-	return c.commit(r, &record.Command{Model: c.dmnFiles[at]}, c.bound(m))[1]
+	for _, b := range r.WantedBindings {
+		resolution := &record.Resolution{Binding: b, Key: c.definitions[b.Id], Version: c.deployments}
+		if r.LacksModelOf(resolution) {
+			resolution.Model = c.dmnFiles[slices.IndexFunc(c.dmnFiles, func(file *record.Model) bool { return file.Requirements.Key == resolution.Key })]
+		}
+		c.commit(r, &record.Command{Resolution: resolution})
+		return // That commit has seen to the rest.
+	}
 }
 
 func TestCostlyDecisionsAreSpreadOverCommits(t *testing.T) {

@@ -192,3 +192,15 @@ func (r *rig) ProcessID(definition uint64) string {
 }
 
 func (r *rig) Supply(_ uint64, jobType string, available bool) { r.supplied[jobType] = available }
+
+func (r *rig) BindingsVersion() uint64 { return uint64(len(r.models)) }
+
+func (r *rig) Resolve(b *record.Binding, done func(*record.Resolution)) {
+	resolution := &record.Resolution{Binding: b, Version: r.BindingsVersion()}
+	for key, model := range r.models {
+		if model.Definition.GetProcessId() == b.Id {
+			resolution.Key = max(resolution.Key, key)
+		}
+	}
+	done(resolution)
+}

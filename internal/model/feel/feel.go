@@ -114,7 +114,7 @@ func (e *Expression) Prefix() string { return e.prefix }
 func prefixOf(n node) string {
 	switch n := n.(type) {
 	case literalNode:
-		text, _ := n.value.AsString()
+		text, _ := n.value.(string)
 		return text
 	case binaryNode:
 		if n.operator == "+" {
