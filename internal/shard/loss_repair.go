@@ -197,9 +197,9 @@ func (lr *lossRepair) announceWaits(key, after uint64) (stoppedAt uint64) {
 			continue
 		case w.Kind == process.MessageWait && lost.Contains(keys.SlotOf(lr.Salt, w.CorrelationKey)):
 			lr.messageWaits.announceAgain(lr.messageWaits.load(i.Instance, w))
-		case w.Kind == process.ChildWait:
+		case w.Kind == process.ChildWait && !w.InFamily:
 			lr.calls.askAfterLoss(i.Instance, w, lost)
-		case w.Kind == process.ParentWait:
+		case w.Kind == process.ParentWait && (i.Caller.InItem || i.Caller.Family == 0):
 			lr.calls.throwAgain(i, w)
 		default:
 			continue
@@ -301,7 +301,7 @@ func replacesLostChild(w *process.Wait, c *record.Caller, child uint64) bool {
 
 // askAfterLoss asks the child's shard about an open call, if its slot is among the lost.
 func (ct *callTable) askAfterLoss(inst *process.Instance, w *process.Wait, lost keys.Range) {
-	caller := callerRecord(process.Caller{Instance: inst.Key, Wait: w.ID, HasDeadline: w.CallHasDeadline, Top: inst.Caller.TopCall()})
+	caller := nameOfCall(inst, w)
 	if !lost.Contains(callSlot(ct.Salt, caller)) {
 		return
 	}
@@ -342,13 +342,14 @@ func (ct *callTable) disown(t *record.Throw) {
 
 // onOrphanedThrow sends a throw back as uncaught if the child that passed it up runs on without a call.
 func (ct *callTable) onOrphanedThrow(t *record.Throw) {
-	if i := ct.instances.activeAndCaughtUp(t.Orphan); i != nil && !i.Terminating() {
+	if i := ct.instances.get(t.Orphan); i != nil && isRunningChild(i.Instance) {
 		ct.outbox.send(returnOf(t, i.Key))
 	}
 }
 
+// isRunningChild is true only for the child of a spread call. A loss cannot part the members of a family.
 func isRunningChild(inst *process.Instance) bool {
-	return inst.Caller.Instance != 0 && inst.State == api.State_ACTIVE && !inst.Terminating()
+	return inst.Caller.Instance != 0 && inst.Caller.Family == 0 && inst.State == api.State_ACTIVE && !inst.Terminating()
 }
 
 // askAboutCall asks a child's parent whether it still has the call. It does so whichever slots were lost, because an
@@ -371,7 +372,7 @@ func (ct *callTable) askIfCalledBeforeLoss(child uint64, call *record.Call) {
 
 // onQuestionAboutCall tells a child if its parent neither waits for it nor is about to end it. It does not move the parent.
 func (ct *callTable) onQuestionAboutCall(t *record.Throw) {
-	if parent := ct.instances.activeAndCaughtUp(t.To.Instance); parent != nil {
+	if parent := ct.instances.get(t.To.Instance); parent != nil {
 		w := parent.Wait(t.To.Wait)
 		if awaitsChild(w, t.From) && !areOtherCalls(t.To.OpenedAt, w.OpenedAt) || replacesLostChild(w, t.To, t.From) {
 			return
@@ -412,7 +413,7 @@ func (ct *callTable) willAnswer(c *record.Caller, child uint64) bool {
 }
 
 // reportLostChild fails a call. A parent that has had the result meanwhile ignores that.
-func (ct *callTable) reportLostChild(c *record.Caller) { ct.tellParent(lostChild(c)) }
+func (ct *callTable) reportLostChild(c *record.Caller) { ct.outbox.send(toParent(lostChild(c))) }
 
 func lostChild(c *record.Caller) *record.ChildUpdate {
 	return &record.ChildUpdate{Caller: c, Failure: "its instance or its result was among the writes whose loss an operator accepted"}
@@ -425,7 +426,7 @@ func areOtherCalls(openedAt, other int64) bool {
 
 // isForgotten reports whether a child belongs to a call that its parent has lost, and whose id a later call has taken.
 func (ct *callTable) isForgotten(c *record.Caller, child uint64) bool {
-	parent := ct.instances.activeAndCaughtUp(c.Instance)
+	parent := ct.instances.get(c.Instance)
 	return parent != nil && awaitsChild(parent.Wait(c.Wait), child) && areOtherCalls(c.OpenedAt, parent.Wait(c.Wait).OpenedAt)
 }
 

@@ -12,14 +12,14 @@ import (
 func (mb *mailboxTable) status(key uint64, msg *record.Message, now int64) *api.MessageStatus {
 	status := &api.MessageStatus{
 		Key: key, Name: msg.Name, CorrelationKey: msg.CorrelationKey, MessageId: msg.MessageId,
-		PublishedAt: msg.PublishedAt, ExpiresAt: msg.ExpiresAt, Deliveries: msg.Deliveries,
+		PublishedAt: msg.PublishedAt, ExpiresAt: msg.ExpiresAt, Deliveries: slices.DeleteFunc(slices.Clone(msg.Deliveries), isStarting),
 	}
 	switch {
-	case len(msg.Deliveries) > 0:
+	case len(status.Deliveries) > 0:
 		status.State = api.MessageStatus_DELIVERED
 		status.Final = true
 	case !isPast(msg, msg.ExpiresAt, now):
-	case mb.isClaimed(mb.loadFor(key, msg), msg, now):
+	case len(msg.Deliveries) > 0 || mb.isClaimed(mb.loadFor(key, msg), msg, now):
 		status.Overdue = true
 	default:
 		status.State = api.MessageStatus_EXPIRED

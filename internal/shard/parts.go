@@ -18,7 +18,7 @@ type parts struct {
 	jobs         jobQueues
 	decisions    decisionTasks
 	calls        callTable
-	trees        cancelledTrees
+	bindings     bindingTable
 	mailboxes    mailboxTable
 	messageWaits messageWaits
 	directory    signalDirectory
@@ -69,12 +69,12 @@ func (s *Shard) connectParts() {
 		state:   &s.state, instances: &s.instances, schedules: &s.schedules, fanouts: &s.fanouts, families: &s.families,
 	}
 	s.jobs = jobQueues{state: &s.state}
-	s.decisions = decisionTasks{state: &s.state, models: &s.models, instances: &s.instances, outbox: &s.outbox}
+	s.decisions = decisionTasks{state: &s.state, models: &s.models, instances: &s.instances, families: &s.families}
 	s.calls = callTable{
 		state: &s.state, models: &s.models, instances: &s.instances, starts: &s.starts,
-		outbox: &s.outbox, sweeps: &s.sweeps, trees: &s.trees,
+		outbox: &s.outbox, sweeps: &s.sweeps, families: &s.families, eraser: &s.eraser,
 	}
-	s.trees = cancelledTrees{state: &s.state, sweeps: &s.sweeps}
+	s.bindings = bindingTable{state: &s.state, models: &s.models, families: &s.families, sweeps: &s.sweeps}
 	s.mailboxes = mailboxTable{
 		state: &s.state, keptIDs: &s.keptIDs, models: &s.models, instances: &s.instances, starts: &s.starts,
 		startEvents: &s.startEvents, outbox: &s.outbox, sweeps: &s.sweeps,
@@ -98,7 +98,7 @@ func (s *Shard) connectParts() {
 		families: &s.families, holds: &s.holds,
 	}
 	s.inbox = inbox{
-		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, decisions: &s.decisions, calls: &s.calls,
+		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, calls: &s.calls,
 		mailboxes: &s.mailboxes, messageWaits: &s.messageWaits, directory: &s.directory, signalWaits: &s.signalWaits,
 		fanouts: &s.fanouts,
 	}
@@ -113,11 +113,11 @@ func (s *Shard) connectParts() {
 	s.sweeps = sweepQueue{state: &s.state}
 	s.sweeper = sweeper{
 		state: &s.state, keptIDs: &s.keptIDs, instances: &s.instances, changes: &s.changes, starts: &s.starts,
-		calls: &s.calls, mailboxes: &s.mailboxes, directory: &s.directory, signalWaits: &s.signalWaits,
+		calls: &s.calls, bindings: &s.bindings, eraser: &s.eraser, mailboxes: &s.mailboxes, directory: &s.directory, signalWaits: &s.signalWaits,
 		fanouts: &s.fanouts, sweeps: &s.sweeps, splitRepair: &s.splitRepair, lossRepair: &s.lossRepair, batches: &s.batches, conditionals: &s.conditionals,
 	}
 	s.suspensions = suspensions{state: &s.state, families: &s.families, messageWaits: &s.messageWaits, jobs: &s.jobs, timers: &s.timers}
-	s.eraser = eraser{state: &s.state, instances: &s.instances, sweeper: &s.sweeper}
+	s.eraser = eraser{state: &s.state, instances: &s.instances, sweeper: &s.sweeper, sweeps: &s.sweeps, outbox: &s.outbox, holds: &s.holds}
 	s.batches = batchOperations{
 		state: &s.state, shard: s, instances: &s.instances, requests: &s.requests, eraser: &s.eraser, families: &s.families,
 		fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,

@@ -215,7 +215,6 @@ func (s *Shard) Begin(earliest, latest int64) {
 	s.effects = Effects{Envelopes: s.effects.Envelopes[:0], Jobs: s.effects.Jobs[:0], Released: s.effects.Released[:0], Booked: s.effects.Booked[:0], Usage: s.effects.Usage[:0]}
 	s.cause = s.unheld()
 	s.outbox.localQuota = localEnvelopesPerCommit
-	s.decisions.work = 0
 	s.forgiveStepDebts()
 	if s.splitRepair.needed() {
 		s.splitRepair.begin()
@@ -229,7 +228,7 @@ func (s *Shard) Apply(cmd *record.Command) Result {
 	s.meter.Bill(classOf(cmd))
 	// A Work command stops by itself when the meter is exhausted. A model, the settings or the state of
 	// the disk cost only their own size.
-	if s.meter.Exhausted() && cmd.Work == nil && cmd.Model == nil && cmd.Settings == nil && cmd.Disk == nil {
+	if s.meter.Exhausted() && cmd.Work == nil && cmd.Model == nil && cmd.Settings == nil && cmd.Disk == nil && cmd.BindingsVersion == nil {
 		return putOff
 	}
 	before := s.meter.Reading()
@@ -274,6 +273,10 @@ func (s *Shard) execute(cmd *record.Command) Result {
 		}
 	case cmd.StartEvents != nil:
 		result = s.startEvents.apply(cmd.StartEvents)
+	case cmd.BindingsVersion != nil:
+		s.meta.BindingsVersion = *cmd.BindingsVersion
+	case cmd.Resolution != nil:
+		s.bindings.apply(cmd.Resolution)
 	case cmd.Batch != nil:
 		result = s.batches.update(cmd.Batch)
 	case cmd.BatchSlice != nil:

@@ -28,14 +28,15 @@ const (
 	tableKeptID      = 15 // slot, kind, name, ...
 	tableFamily      = 16 // family
 	tableHold        = 17 // hold
-	tableCall        = 30 // slot, parent, wait
+	tableCall        = 30 // slot, and parent and wait, or message and definition
 	tableSchedule    = 31 // slot, process
 	tableEvaluation  = 33 // slot, request id
 	tableErased      = 40 // instance
 
 	tableProcessSettings = 41 //
 
-	tableCancelledTree = 32 // the instance and the wait of its top call
+	tableCancelledTree = 32 // left from format 2, until their sweeps
+	tableBinding       = 34 // kind, id, type, tag or definition
 
 	tableChange              = store.Ordered | 1  // number
 	tableSweep               = store.Ordered | 2  // due time, serial
@@ -58,6 +59,7 @@ const (
 	tableUnconfirmed         = store.Ordered | 25 // family, path, instance, wait
 	tableParked              = store.Ordered | 26 // mailbox, process, opening time, instance, wait
 	tableBatchTurn           = store.Ordered | 27 // operation, instance
+	tableBindingWaiter       = store.Ordered | 34 // binding, family
 	tableBooking             = store.Ordered | 29 // due time, instance, wait
 	tableBatch               = store.Ordered | 40 // kind, ...
 )

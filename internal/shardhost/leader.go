@@ -41,6 +41,7 @@ type leaderState struct {
 	parses         *parseQueue
 
 	startEvents *startEventSync
+	bindings    *bindingResolver
 	disk        *diskReporter
 }
 
@@ -60,6 +61,7 @@ func newLeaderState(s *Host) *leaderState {
 	l.readAhead = newReadAhead(l)
 	l.batches = &batchRunner{leader: l}
 	l.startEvents = &startEventSync{leader: l}
+	l.bindings = &bindingResolver{leader: l, busy: map[string]bool{}}
 	l.disk = &diskReporter{leader: l}
 	l.tick()
 	return l
@@ -107,6 +109,7 @@ func (l *leaderState) tick() {
 	l.disk.poll()
 	l.pollLosses()
 	l.startEvents.poll()
+	l.bindings.poll()
 	l.timers.writes.expire(now)
 	l.timers.poll()
 	l.admission.tick(now)
@@ -157,6 +160,7 @@ func (l *leaderState) committed(at replica.Stamp, results []shard.Result, replie
 	l.statusWaiters.review()
 	l.env.ReportLateness(l.lateness(at, effects))
 	l.startEvents.poll()
+	l.bindings.poll()
 	l.timers.committed()
 	l.admission.committed(effects.Booked)
 	l.readAhead.committed(&effects.Tally)

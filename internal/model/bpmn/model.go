@@ -46,14 +46,19 @@ type Process struct {
 // returns the body.
 func (p *Process) Element(id string) *Element { return p.elements[id] }
 
-// MessageCatches returns the names of the messages that an instance can wait for, in order. The empty
-// name stands for an expression.
-func (p *Process) MessageCatches() (names []string) {
+// MessageCatches returns the fixed names of the messages that an instance can wait for, and what those
+// that are expressions begin with. Both lists are in order.
+func (p *Process) MessageCatches() (names, prefixes []string) {
 	for _, catch := range p.messageCatches() {
-		names = append(names, catch.Trigger.Name.Static)
+		if name := catch.Trigger.Name; name.Expression != nil {
+			prefixes = append(prefixes, name.Expression.Prefix())
+		} else {
+			names = append(names, name.Static)
+		}
 	}
 	slices.Sort(names)
-	return slices.Compact(names)
+	slices.Sort(prefixes)
+	return slices.Compact(names), slices.Compact(prefixes)
 }
 
 // StartFor returns the start event for a message's or a signal's name, or nil.

@@ -121,13 +121,11 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			Definition: &api.Definition{ProcessId: process.ID, ResourceName: r.Name}, VersionTag: process.VersionTag,
 			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
 			HasConditionalStarts: len(process.ConditionalStarts) > 0,
-			MessageCatches:       process.MessageCatches(),
 			Excerpt:              process.Excerpt.Offsets,
 			ParseWork:            int64(process.Excerpt.Work),
 			IndexedVariables:     process.IndexedVariables,
-			ListensAtStart:       process.ListensAtStart(),
-			ListensAfterCall:     process.ListensAfterCall(),
 		}
+		deployed.MessageCatches, deployed.MessagePrefixes = process.MessageCatches()
 		if start := process.NoneStart; start != nil && start.StartForm != nil && start.StartForm.ID.Static != "" {
 			form := start.StartForm
 			deployed.Definition.StartForm = &api.StartForm{Id: form.ID.Static, Binding: int32(form.Type), VersionTag: form.Tag}
@@ -139,7 +137,6 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 		for _, e := range process.Elements {
 			if e.Call != nil {
 				p.need(r, e, "process", e.Call.Process)
-				deployed.Calls = append(deployed.Calls, e.Call.Process.ID.Static)
 			} else if e.Decision != nil {
 				p.need(r, e, "decision", e.Decision.Binding)
 			} else if e.UserTask != nil {
