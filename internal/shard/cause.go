@@ -19,31 +19,44 @@ type cause struct {
 	from    int64
 	late    bool
 	hurried bool
+	// arrival is when its input came to this shard.
+	arrival moment
+	thrown  nameSet
 }
 
 func causeOf(c *record.Cause) cause {
-	return cause{c.GetHolds(), c.GetLinks(), c.GetFrom(), c.GetLate(), c.GetHurried()}
+	arrival := moment{c.GetFrom() + c.GetArrivedAfter(), c.GetArrivalSerial()}
+	return cause{c.GetHolds(), c.GetLinks(), c.GetFrom(), c.GetLate(), c.GetHurried(), arrival, nameSet(c.GetThrown())}
 }
 
 func (c cause) record() *record.Cause {
-	return &record.Cause{Holds: c.holds, Links: c.links, From: c.from, Late: c.late, Hurried: c.hurried}
+	return &record.Cause{
+		Holds: c.holds, Links: c.links, From: c.from, Late: c.late, Hurried: c.hurried,
+		ArrivedAfter: c.arrival.at - c.from, ArrivalSerial: c.arrival.serial, Thrown: uint64(c.thrown),
+	}
 }
 
 // heldBy returns the cause of a request that has just arrived, and whose reply waits for a hold.
-func (s *state) heldBy(hold uint64) cause { return cause{holds: []uint64{hold}, from: s.meta.Now} }
+func (s *state) heldBy(hold uint64) cause {
+	return cause{holds: []uint64{hold}, from: s.meta.Now, arrival: s.moment()}
+}
 
 // unheld returns the cause of something that begins now, and that no reply waits for.
-func (s *state) unheld() cause { return cause{from: s.meta.Now, late: true} }
+func (s *state) unheld() cause { return cause{from: s.meta.Now, late: true, arrival: s.moment()} }
 
 // released returns the cause without its holds.
-func (c cause) released() cause { return cause{from: c.from, late: true} }
+func (c cause) released() cause {
+	return cause{from: c.from, late: true, arrival: c.arrival, thrown: c.thrown}
+}
 
 // onward returns the cause one link further on.
 func (c cause) onward() cause {
 	if len(c.holds) == 0 || c.links >= maxLinks {
 		return c.released()
 	}
-	return cause{holds: c.holds, links: c.links + 1, from: c.from, late: c.late}
+	c.links++
+	c.hurried = false
+	return c
 }
 
 // arrivedWith returns the cause of an envelope on the shard that receives it. If the sender holds a reply for it,
@@ -53,7 +66,7 @@ func (s *state) arrivedWith(m *record.Envelope) cause {
 	if sent == nil {
 		return s.unheld()
 	}
-	c := cause{links: sent.Links, from: s.meta.Now, late: sent.Late}
+	c := cause{links: sent.Links, from: s.meta.Now, late: sent.Late, arrival: s.moment(), thrown: nameSet(sent.Thrown)}
 	if sent.Late {
 		c.from = s.localTime(m, sent.From)
 	}

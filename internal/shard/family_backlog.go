@@ -74,9 +74,9 @@ func (ft *familyTable) resizeBacklog(instance uint64, bytes int) {
 }
 
 // keepRunTime remembers the effective time of a suspended instance's unfinished work.
-func (ft *familyTable) keepRunTime(instance uint64, from int64) {
-	if b := ft.backlog(instance); b.From == 0 {
-		b.From = from
+func (ft *familyTable) keepRunTime(instance uint64, c cause) {
+	if b := ft.backlog(instance); b.Run == nil {
+		b.Run = c.released().record()
 		ft.saveBacklog(instance, b)
 	}
 }
@@ -140,7 +140,7 @@ func (ft *familyTable) suspend(i *instance) {
 		return
 	}
 	if f.Run != nil && i.Running() {
-		ft.keepRunTime(i.Key, f.Run.From)
+		ft.keepRunTime(i.Key, causeOf(f.Run))
 	}
 	f.Paused = slices.DeleteFunc(f.Paused, func(key uint64) bool { return key == i.Key })
 	ft.closeBacklog(f, i.Key)
@@ -151,13 +151,15 @@ func (ft *familyTable) suspend(i *instance) {
 func (ft *familyTable) resume(i *instance) {
 	b := ft.backlog(i.Key)
 	if i.Running() {
-		ft.causedBy(cause{holds: ft.cause.holds, from: cmp.Or(b.From, ft.meta.Now), late: true}, func() { ft.beginRunOf(i) })
+		c := causeOf(cmp.Or(b.Run, ft.unheld().record()))
+		c.holds = ft.cause.holds
+		ft.causedBy(c, func() { ft.beginRunOf(i) })
 	}
 	if b.Bytes > 0 {
 		ft.openBacklog(i.Instance)
 	}
-	if b.From != 0 {
-		b.From = 0
+	if b.Run != nil {
+		b.Run = nil
 		ft.saveBacklog(i.Key, b)
 	}
 }

@@ -13,8 +13,8 @@ import (
 // A run is all the work that one input leads to in a family.
 //
 // The invariant: its steps come in the same order however the commits divide it. A member goes on until its own work has
-// ended. Then the run takes its next task: first the decisions and forms, and then the calls, results, throws and
-// terminations between members, in the order in which they arose.
+// ended. Then the run takes its next task: first the decisions and forms, then the rest of a signal's deliveries, and then the
+// calls, results, throws and terminations between members, in the order in which they arose.
 //
 // A run is bounded by its work, and ends in incidents at that bound. So that an impatient input is taken within 5 s, the
 // runs ahead of it also share one bound, and may not wait for long.
@@ -51,10 +51,14 @@ func (ft *familyTable) noteStep(i *instance) {
 
 func (ft *familyTable) notePause(i *instance) {
 	if i.Suspended() {
-		ft.keepRunTime(i.Key, ft.cause.from)
+		ft.keepRunTime(i.Key, ft.cause)
 		return
 	}
 	f := ft.running(i.Instance)
+	if pause := i.Pause(); pause.DueAt > pause.OpenedAt && f.Run.Links >= throttledLinks {
+		ft.holds.remove(f.Run.Holds)
+		f.Run = causeOf(f.Run).released().record()
+	}
 	if !slices.Contains(f.Paused, i.Key) {
 		f.Paused = append(f.Paused, i.Key)
 		f.yields = true
@@ -115,7 +119,7 @@ func (ft *familyTable) addTask(inst *process.Instance, order uint64, task *recor
 	f := ft.running(inst)
 	f.yields = f.yields || ft.postponing
 	turn := f.Turn + 1
-	if task.Envelope.GetDecide() != nil {
+	if task.Envelope.GetDecide() != nil || task.Signal != nil {
 		turn = 0
 	}
 	f.tasks = append(f.tasks, queued{task, lane(f.key, laneTasks).Number(turn).Number(order).Number(ft.nextSerial())})
@@ -194,7 +198,9 @@ func (ft *familyTable) takeTask(f *family) bool {
 		}
 	}
 	remove()
-	f.Turn++
+	if task.Signal == nil { // Without a pause, the rest of a signal's deliveries would have been no task.
+		f.Turn++
+	}
 	task.At = f.Run.From
 	ft.dispatch.takeOrPark(task)
 	return true

@@ -124,10 +124,15 @@ func (ft *familyTable) awaitAnswer(inst *process.Instance, w *process.Wait, bloc
 	}
 }
 
+// holdsOf returns the holds that a pending signal wait is a part of.
+func (ft *familyTable) holdsOf(inst *process.Instance, w *process.Wait) []uint64 {
+	return rows.Load[record.Cause](ft.rows, heldOnlyKey(inst, w)).GetHolds()
+}
+
 // answered undoes awaitAnswer, if that was called.
 func (ft *familyTable) answered(inst *process.Instance, w *process.Wait) {
-	if c := rows.Load[record.Cause](ft.rows, heldOnlyKey(inst, w)); c != nil {
-		ft.holds.remove(c.Holds)
+	if holds := ft.holdsOf(inst, w); holds != nil {
+		ft.holds.remove(holds)
 		ft.rows.Delete(heldOnlyKey(inst, w))
 	}
 	ft.answer(inst.Family(), []byte(inst.Caller.Path), inst.Key, w.ID, nil)

@@ -56,6 +56,7 @@ func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result)
 		result.Receipt = ib.instances.answerQuery(m.InstanceQuery)
 	case m.Interest != nil:
 		ib.directory.onInterestUpdate(m.Interest)
+		result.Receipt = ib.directory.listPast(m)
 	case m.Signal != nil:
 		result.Receipt = ib.directory.restOfSpan(m)
 		ib.fanouts.onSignal(m)
@@ -122,10 +123,10 @@ func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	case m.InstanceQuery != nil:
 		ib.keptIDs.onQueryConfirmed(m.InstanceQuery, receipt)
 	case m.Interest != nil:
-		ib.signalWaits.onInterestConfirmed(m.Interest)
+		ib.signalWaits.onInterestConfirmed(m.Interest, receipt)
 	case m.Signal != nil:
 		ib.directory.onSignalConfirmed(m, receipt)
-	case m.FanoutResult != nil:
+	case m.FanoutResult != nil && !m.FanoutResult.Collected:
 		ib.fanouts.onResultConfirmed(m.FanoutResult)
 	case m.Child != nil:
 		ib.calls.onChildUpdateConfirmed(m.Child)

@@ -81,6 +81,8 @@ const (
 	annexResult       = 'z' // → what an awaited start is told once the journal has gone
 	annexWait         = 't' // message wait → WaitRecord
 	annexMissed       = 'm' // name, correlation key → Stay; see missedKey
+	annexSignalMark   = 'S' // name → the place of the last signal that it was given
+	annexStartedBy    = 'B' // → the nameSet of the signals that led to its start
 	annexBacklog      = 'b' // → Backlog
 	annexJobResult    = 'j' // job → the request id of its queued result
 	annexThrow        = 'e' // thrower, wait → ThrowReceipt

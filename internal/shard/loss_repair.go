@@ -143,14 +143,8 @@ func (lr *lossRepair) registerOnce(name string) bool {
 		update := &record.Envelope{Slot: keys.SlotOf(lr.Salt, name), Interest: &record.InterestUpdate{Name: name, FirstSlot: lr.Slots.First}}
 		return lr.rows.Get(OutboxKey(update)) == nil
 	}
-	// The new envelope may replace the registration that the pending waits are waiting for.
-	epoch := lr.nextSerial()
-	if !interest.Listening {
-		interest.Epoch = epoch
-	}
 	interest.RegisteredAfterLoss = lr.latestLoss()
-	lr.signalWaits.saveInterest(name, interest)
-	lr.signalWaits.register(name, interest, epoch)
+	lr.signalWaits.register(name, interest, nil)
 	return false
 }
 
@@ -449,10 +443,9 @@ func (sf *signalFanouts) repeatsLostSignal(signal *record.Signal, seen *record.S
 
 // adopt makes the delivery of a lost signal count as that of its repeat.
 func (sf *signalFanouts) adopt(signal *record.Signal, seen *record.SeenSignal) {
-	former := seen.Key
 	seen.Key = signal.Key
 	sf.rows.Put(seenSignalKey(signal.Name, signal.RequestId), sf.encode(seen))
-	if !sf.open().giveKey(former, signal) {
+	if !sf.open().giveKey(signal) {
 		sf.outbox.send(sf.resultEnvelope(signal, 0))
 	}
 }

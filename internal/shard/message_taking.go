@@ -135,7 +135,9 @@ func (a *offerTaking) causeOf(w *messageWait, msg *record.FollowingMessage) caus
 		return c
 	}
 	onward := w.cause.onward()
-	return cause{onward.holds, onward.links, max(onward.from, a.waits.localTime(a.envelope, msg.StoredAt)), true, c.hurried}
+	onward.from = max(onward.from, a.waits.localTime(a.envelope, msg.StoredAt))
+	onward.late, onward.hurried = true, c.hurried
+	return onward
 }
 
 // nextWait returns the wait that can take the next message, or nil.

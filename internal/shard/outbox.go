@@ -101,6 +101,8 @@ func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
 		return key.Kind('b').Text(m.BroadcastRequest.RequestId)
 	case m.BroadcastRequest != nil:
 		return key.Kind(outboxBroadcastRequest).Text(m.BroadcastRequest.Name).Text(m.BroadcastRequest.RequestId)
+	case m.FanoutResult.Collected:
+		return key.Kind('R').Number(m.FanoutResult.Signal).Slot(m.FanoutResult.Reach.FirstSlot).Number(m.FanoutResult.Reach.Newest)
 	default:
 		return key.Kind('r').Number(m.FanoutResult.Signal).Slot(m.FanoutResult.FirstSlot)
 	}
@@ -113,9 +115,9 @@ func (ob *outbox) follow(m *record.Envelope) { ob.sendFor(ob.cause.onward(), m) 
 func (ob *outbox) sendFor(c cause, m *record.Envelope) {
 	switch {
 	case c.late:
-		m.Cause = &record.Cause{Holds: c.holds, Links: c.links, From: c.from, Late: true}
+		m.Cause = &record.Cause{Holds: c.holds, Links: c.links, From: c.from, Late: true, Thrown: uint64(c.thrown)}
 	case len(c.holds) > 0:
-		m.Cause = &record.Cause{Holds: c.holds, Links: c.links}
+		m.Cause = &record.Cause{Holds: c.holds, Links: c.links, Thrown: uint64(c.thrown)}
 	}
 	ob.send(m)
 }

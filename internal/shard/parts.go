@@ -24,6 +24,7 @@ type parts struct {
 	directory    signalDirectory
 	signalWaits  signalWaits
 	fanouts      signalFanouts
+	retained     retainedSignals
 	outbox       outbox
 	inbox        inbox
 	families     familyTable
@@ -52,7 +53,7 @@ func (s *Shard) connectParts() {
 		fanouts: &s.fanouts, families: &s.families, holds: &s.holds, suspensions: &s.suspensions,
 	}
 	s.host = processHost{
-		state: &s.state, instances: &s.instances, timers: &s.timers, jobs: &s.jobs,
+		state: &s.state, sweeps: &s.sweeps, instances: &s.instances, timers: &s.timers, jobs: &s.jobs,
 		decisions: &s.decisions, calls: &s.calls, messageWaits: &s.messageWaits, signalWaits: &s.signalWaits,
 		outbox: &s.outbox, families: &s.families,
 	}
@@ -84,15 +85,16 @@ func (s *Shard) connectParts() {
 	}
 	s.directory = signalDirectory{
 		state: &s.state, keptIDs: &s.keptIDs, models: &s.models, instances: &s.instances, starts: &s.starts,
-		fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,
+		fanouts: &s.fanouts, retained: &s.retained, outbox: &s.outbox, holds: &s.holds, sweeps: &s.sweeps,
 	}
 	s.signalWaits = signalWaits{
-		state: &s.state, fanouts: &s.fanouts, outbox: &s.outbox, sweeps: &s.sweeps,
+		state: &s.state, fanouts: &s.fanouts, retained: &s.retained, families: &s.families, outbox: &s.outbox, sweeps: &s.sweeps,
 	}
 	s.fanouts = signalFanouts{
-		state: &s.state, instances: &s.instances, signalWaits: &s.signalWaits,
-		outbox: &s.outbox, sweeps: &s.sweeps,
+		state: &s.state, instances: &s.instances, signalWaits: &s.signalWaits, retained: &s.retained, families: &s.families,
+		outbox: &s.outbox, holds: &s.holds, sweeps: &s.sweeps,
 	}
+	s.retained = retainedSignals{state: &s.state, sweeps: &s.sweeps}
 	s.outbox = outbox{
 		state: &s.state, instances: &s.instances, mailboxes: &s.mailboxes, inbox: &s.inbox,
 		families: &s.families, holds: &s.holds,

@@ -328,6 +328,9 @@ func (s *Shard) finishCommand() {
 
 // completed adds to the result of a command what is known only at its end.
 func (s *Shard) completed(cmd *record.Command, result Result) Result {
+	if result.Receipt.GetUnfinished() {
+		result.Receipt.Unfinished = s.fanouts.open().isUnfinished(cmd.Envelope.Signal.Key)
+	}
 	switch {
 	case result.Hold == 0:
 	case cmd.Envelope != nil && cmd.Envelope.Settle == nil:

@@ -1,8 +1,8 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
@@ -18,7 +18,7 @@ import (
 // shards have subscriptions to it, never which instances.
 //
 // The invariant: a wait that was open before a broadcast began gets the signal exactly once. A wait
-// that opens after the broadcast was acknowledged does not get it.
+// whose cause came after the broadcast was acknowledged does not get it.
 //
 // The steps:
 //
@@ -26,9 +26,9 @@ import (
 //  2. broadcast gives the signal a key, and sends one envelope to each shard in the directory.
 //  3. Each of those logs the signal and begins a fan-out to its own subscriptions (signalFanouts).
 //     From then on the signal cannot be lost there, so the shard confirms the envelope.
-//  4. Each shard sends a FanoutResult when its fan-out has ended. The last of these ends the broadcast's barrier,
+//  4. Each shard sends a FanoutResult when its fan-out and the runs that it caused have ended. The last of these ends the broadcast's hold,
 //     so nothing that is sent after the acknowledgement can overtake a delivery. If all fan-outs end as they begin, the
-//     leader need not wait for that; see IsDeliveredEverywhere.
+//     leader need not wait for that; see delays.
 //  5. After the dedup window, a sweep deletes the broadcast.
 //
 // signal_span.go deals with shards that have split since they registered. signal_admission.go says when a signal is refused.
@@ -40,7 +40,8 @@ type signalDirectory struct {
 	starts    *startTable
 	fanouts   *signalFanouts
 	outbox    *outbox
-	barriers  *ackBarriers
+	retained  *retainedSignals
+	holds     *holdTable
 	sweeps    *sweepQueue
 }
 
@@ -107,7 +108,7 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 	definitions := cmd.GetDefinitions()
 	if first := rows.Load[record.Answer](sd.rows, signalIDKey(op.Name, id)); first != nil {
 		b := sd.broadcastRow(first.Key)
-		if first.Fingerprint != op.Fingerprint {
+		if first.Fingerprint != op.Fingerprint || b.Contested {
 			return reused(id)
 		}
 		if b.StartsDue && len(definitions) > 0 {
@@ -126,7 +127,12 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 		return refusal
 	}
 	key := sd.newKey(slot)
-	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: sd.meta.Now, Depth: op.Depth, ChainNames: op.ChainNames, Repeatable: op.Thrower != 0, StartsDue: cmd.GetPostponeStarts()}
+	b := &record.Broadcast{Name: op.Name, RequestId: id, Variables: op.Variables, At: sd.meta.Now, Repeatable: op.Thrower != 0, StartsDue: cmd.GetPostponeStarts()}
+	b.Cause = sd.cause.record()
+	if len(b.Cause.Holds) > 0 || cmd.GetRequest() != nil {
+		b.Cause.Holds = []uint64{key}
+		b.Cause.Late = b.Cause.Late && cmd.GetRequest() == nil
+	}
 	b.AfterLoss = sd.latestLoss()
 	sd.charge(b, directory)
 	for _, interest := range directory {
@@ -137,7 +143,9 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 	}
 	b.Shards = uint32(len(b.Delivering))
 	divide(b, sd.Slots.First) // After a split too, this shard must get its own envelope before the starts.
-	sd.sendToSpans(b, &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint, Costly: b.Charged, Depth: b.Depth, ChainNames: b.ChainNames}, keys.Range{Last: keys.Slots - 1})
+	signal := &record.Signal{Key: key, Name: op.Name, RequestId: id, Fingerprint: op.Fingerprint, Costly: b.Charged}
+	sd.retained.add(retainedAtOrigin, &record.SignalInput{Signal: signal, Variables: op.Variables, At: b.At, Serial: sd.nextSerial(), From: b.Cause.From, Held: len(b.Cause.Holds) > 0})
+	sd.sendToSpans(b, signal, keys.Range{Last: keys.Slots - 1})
 	sd.rows.Insert(signalIDKey(op.Name, id), sd.encode(&record.Answer{Key: key, Fingerprint: op.Fingerprint}))
 	sd.saveBroadcast(key, b)
 	if len(definitions) > 0 {
@@ -150,44 +158,16 @@ func (sd *signalDirectory) broadcast(slot uint32, op *record.BroadcastRequest, c
 func (sd *signalDirectory) broadcastResult(key uint64, b *record.Broadcast) Result {
 	if len(b.Unstarted) > 0 {
 		return Result{Key: key, Provisional: true, PutOff: true}
-	} else if len(b.Delivering) > 0 {
+	}
+	if len(b.Delivering) > 0 {
 		sd.remindAfterLoss(key, b)
-		return Result{Key: key, Barrier: key, Provisional: len(b.Started) > 0}
 	}
-	if b.Depth == unfollowed {
-		return Result{Key: key}
-	}
-	if sd.askAboutSplitOff(key, b) {
-		return Result{Key: key, Barrier: key, Provisional: true}
-	}
-	for _, started := range b.Started {
-		if sd.barriers.stands(sd.instances.get(started), started, b.Depth) {
-			return Result{Key: key, Barrier: sd.barriers.await(started, chainOfBroadcast(b)), Depth: b.Depth, Provisional: true}
-		}
-	}
-	return Result{Key: key}
+	return Result{Key: key, Hold: key}
 }
 
-// askAboutSplitOff makes a broadcast's barrier wait for those of the instances that it started, and that a split has since
-// given to another shard. It reports whether any has yet to answer. The question is an echo, which changes nothing.
-func (sd *signalDirectory) askAboutSplitOff(key uint64, b *record.Broadcast) bool {
-	isSplitOff := func(instance uint64) bool { return !sd.Slots.Contains(keys.Slot(instance)) }
-	if !slices.ContainsFunc(b.Started, isSplitOff) {
-		return false
-	}
-	if b.AskedAtWidth != sd.width() {
-		b.AskedAtWidth = sd.width()
-		sd.rows.Put(rows.In(tableBroadcast).Key(key), sd.encode(b))
-		for _, started := range b.Started {
-			if isSplitOff(started) {
-				sd.outbox.send(&record.Envelope{
-					Slot: keys.Slot(started), BarrierInstance: key, BarrierDepth: b.Depth, BarrierNames: b.ChainNames,
-					Throw: &record.Throw{Thrower: started, From: key, To: &record.Caller{Instance: started}, Echo: true},
-				})
-			}
-		}
-	}
-	return sd.barriers.hasEnvelopes(key)
+// causeOfBroadcast takes a broadcast of format 2, which has no cause, for a late one.
+func causeOfBroadcast(b *record.Broadcast) cause {
+	return causeOf(cmp.Or(b.Cause, &record.Cause{From: b.At, Late: true}))
 }
 
 // saveBroadcast writes a broadcast's row, and schedules its deletion once nothing is left to do.

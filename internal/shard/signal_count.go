@@ -45,7 +45,7 @@ func (sw *signalWaits) noteSubscription(instance uint64, w *process.Wait, change
 // recountIfDrifted leaves it to the caller to save the interest.
 func (sw *signalWaits) recountIfDrifted(name string, interest *record.Interest) {
 	// The new envelope would replace the registration that the pending waits are waiting for.
-	if !interest.Listening || max(interest.Drift, -interest.Drift) < max(recountAfter, interest.Subscriptions/recountShare) {
+	if !interest.Listening || interest.WantedFrom != 0 || max(interest.Drift, -interest.Drift) < max(recountAfter, interest.Subscriptions/recountShare) {
 		return
 	}
 	if expected := interest.Subscriptions + interest.Drift; interest.Subscriptions >= maxRecounted && expected >= maxRecounted {
@@ -55,7 +55,7 @@ func (sw *signalWaits) recountIfDrifted(name string, interest *record.Interest) 
 	} else {
 		sw.recount(name, interest)
 	}
-	sw.register(name, interest, sw.nextSerial())
+	sw.register(name, interest, nil)
 }
 
 // recount counts up to maxRecounted subscriptions. The rest of what was expected is left as drift.

@@ -1,10 +1,7 @@
 package shard
 
 import (
-	"cmp"
-	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/process"
@@ -14,27 +11,26 @@ import (
 )
 
 // signalFanouts delivers signals to this shard's subscriptions. It owns tableFanout, tableSeenSignal
-// and tableFanoutBarrier.
+// and tableFanoutHold.
 //
 // The problem: one signal can have a million subscribers on a shard, which is far too much for one
 // commit. Yet each instance must behave as if it had got the signal at the moment that the shard
 // logged it.
 //
-// The invariant: a subscription is owed a signal exactly if the serial in its row is set and less
-// than the fan-out's. Nothing moves an instance while it is owed a signal, except along the paths that it has
-// left to run before an interrupting one.
+// The invariant: an instance is owed a signal exactly if it has a subscription whose serial is set and less than the
+// fan-out's, and its mark for the name is before the signal. It is given no later input while it is owed one.
 //
 // The steps:
 //
 //  1. onSignal records the signal's id, so that a repeat is ignored, and begins a fan-out with the
 //     next serial.
-//  2. Each Work command delivers a batch, in which the names take turns. It writes the fan-out's serial
-//     into each subscription that it serves, and saves the cursor in the same commit, so a new leader
+//  2. Each Work command delivers a batch, in which the names take turns. It moves the mark
+//     of each instance that it serves, and saves the cursor in the same commit, so a new leader
 //     resumes without a gap or a repeat. A delivery that is behind postpones costly steps (step_allowance.go), and a process
 //     whose deliveries are costly all the same is served in several passes (signal_fanout_passes.go).
-//  3. Any other command that is about to move an instance first calls catchUp, which delivers what
-//     that instance is owed ahead of the cursor.
-//  4. The fan-out ends when it has served them all, and the barriers that its deliveries raised have ended.
+//  3. Any other command that is about to give an instance an input first calls catchUp, which delivers what
+//     that instance is owed ahead of the cursor (signal_delivery.go).
+//  4. The fan-out ends when it has served them all, and the holds of its deliveries have ended.
 //     The shard then sends its count to the shard of the signal's name.
 //
 // A fan-out without a signal walks the same rows, to open the waits that were pending until the
@@ -44,13 +40,20 @@ type signalFanouts struct {
 	instances   *instanceTable
 	signalWaits *signalWaits
 	outbox      *outbox
-	barriers    *ackBarriers
+	retained    *retainedSignals
+	families    *familyTable
+	holds       *holdTable
 	sweeps      *sweepQueue
 
 	// list is nil until open has loaded it.
 	list *fanoutList
 	// servedFirst counts the subscriptions that first batches have served in the current commit.
 	servedFirst int
+	// catchingUp is the instance that catchUp is serving, and ungiven has the signals that it has yet to be given.
+	catchingUp *process.Instance
+	ungiven    []*fanout
+	// postponed says that a delivery has left its step for later.
+	postponed bool
 }
 
 const (
@@ -115,7 +118,7 @@ func (sf *signalFanouts) onSignal(m *record.Envelope) {
 	if seen.GetKey() >= signal.Key {
 		return
 	}
-	if sf.repeatsLostSignal(signal, seen) {
+	if seen != nil && seen.Key == 0 || sf.repeatsLostSignal(signal, seen) {
 		sf.adopt(signal, seen)
 		return
 	}
@@ -124,7 +127,7 @@ func (sf *signalFanouts) onSignal(m *record.Envelope) {
 		sf.signalWaits.withdraw(signal.Name)
 	}
 	sf.rows.Put(seenSignalKey(signal.Name, signal.RequestId), sf.encode(&record.SeenSignal{Key: signal.Key, Fingerprint: signal.Fingerprint, At: sf.meta.Now}))
-	sf.begin(&record.Fanout{Name: signal.Name, Signal: signal, Variables: m.Variables, Slot: sf.Slots.First})
+	sf.begin(&record.Fanout{Name: signal.Name, Signal: signal, Variables: m.Variables, Slot: sf.Slots.First, Cause: sf.cause.record()})
 }
 
 // onResultConfirmed schedules the deletion of a seen signal's row. The name's shard knows by now that
@@ -147,6 +150,9 @@ func (sf *signalFanouts) begin(row *record.Fanout) {
 	row.Turn = row.Serial
 	row.TurnAt = row.BegunAt
 	f := &fanout{Fanout: row}
+	if f.Signal != nil {
+		sf.signalWaits.retain(&record.SignalInput{Signal: f.Signal, Variables: f.Variables, At: sf.meta.Now, Serial: f.Serial, From: f.Cause.From, Held: len(f.Cause.Holds) > 0})
+	}
 	sf.open().add(f)
 	sf.open().touch(f)
 	if len(sf.open().bySerial) <= maxOpenForFirst && sf.servedFirst < firstPerEntry && !f.Signal.GetCostly() {
@@ -218,7 +224,7 @@ func (sf *signalFanouts) run(f *fanout, limit, since int) int {
 		sf.open().dequeue(f)
 		f.Walked = true
 		f.Variables = nil
-		if f.barriers == 0 {
+		if f.holds == 0 {
 			sf.end(f)
 		}
 	}
@@ -227,6 +233,9 @@ func (sf *signalFanouts) run(f *fanout, limit, since int) int {
 
 // serveSubscriber reports whether the fan-out is done with an instance.
 func (sf *signalFanouts) serveSubscriber(f *fanout, key uint64) bool {
+	if f.Signal != nil && !f.follows(sf.signalMark(key, f.Name)) {
+		return true
+	}
 	before := sf.meter.Reading()
 	i := sf.instances.get(key)
 	if i == nil {
@@ -237,8 +246,13 @@ func (sf *signalFanouts) serveSubscriber(f *fanout, key uint64) bool {
 	return caughtUp
 }
 
-// owes reports whether a subscription whose row holds this serial is owed the fan-out's signal.
+// owes reports whether a subscription whose row holds this serial opened before the fan-out's signal.
 func (f *fanout) owes(seen uint64) bool { return seen != 0 && seen < f.Serial }
+
+// moment returns when the shard logged a fan-out's signal.
+func (f *fanout) moment() moment { return moment{f.BegunAt / millisecond, f.Serial} }
+
+func (f *fanout) follows(mark moment) bool { return mark.before(f.moment()) }
 
 // end removes a finished fan-out, and reports its count.
 func (sf *signalFanouts) end(f *fanout) {
@@ -260,178 +274,4 @@ func (sf *signalFanouts) resultEnvelope(signal *record.Signal, instances uint64)
 	return &record.Envelope{Slot: keys.Slot(signal.Key), FanoutResult: &record.FanoutResult{
 		Signal: signal.Key, Name: signal.Name, RequestId: signal.RequestId, FirstSlot: sf.Slots.First, LastSlot: sf.Slots.Last, Instances: instances,
 	}}
-}
-
-// catchUp gives an instance the signals that it is owed, in the order in which they were logged, and
-// reports whether it has had them all. Everything that moves an instance calls it first and waits
-// until it reports true. So nothing overtakes a signal, however far off the fan-out's cursor still
-// is.
-//
-// A multi-instance can have thousands of waits for one signal. catchUp stops when the meter is
-// exhausted, but not before its first delivery. Each subscription's row says what that wait has had.
-func (sf *signalFanouts) catchUp(i *instance) bool { return sf.catchUpUntil(i, math.MaxInt) }
-
-// catchUpUntil is catchUp that also stops between two signals, once the meter's reading has reached some work.
-func (sf *signalFanouts) catchUpUntil(i *instance, work int) bool {
-	if !sf.open().delivering() || !i.Awaits(process.SignalWait) {
-		return true
-	}
-	since := sf.runner.Work()
-	if i.HasPending() && !sf.openPendingWaits(i, since) {
-		return false
-	}
-	delivered := false
-	for f := sf.firstOwed(i); f != nil; f = sf.firstOwed(i) {
-		if delivered && sf.meter.Reading().Work >= work {
-			return false
-		}
-		// The journal needs the variables only once.
-		repeat := false
-		for w := range i.Waits() {
-			if w.Kind != process.SignalWait || w.Name != f.Name || !f.owes(sf.seenBy(i, w)) {
-				continue
-			}
-			if delivered && sf.meter.Exhausted() {
-				return false
-			}
-			if !repeat && !sf.runPathsBefore(i, w) {
-				return false
-			}
-			if i.Wait(w.ID) == nil {
-				continue // One of those paths has ended it.
-			}
-			sf.deliverSignal(f, i, w, process.Cause{Time: sf.meta.Now, RequestID: f.Signal.RequestId, Brief: sf.batchSpent(since), Repeat: repeat})
-			delivered = true
-			repeat = true
-		}
-		f.Reached++
-	}
-	return true
-}
-
-// runPathsBefore lets an instance run the paths that the event of w could cut off or overtake. Earlier events leave such paths
-// when an entry has no budget for them. It reports false if the meter stopped it while results were still
-// postponed. It does not wait for the end of the last path, which may be an endless loop.
-func (sf *signalFanouts) runPathsBefore(i *instance, w *process.Wait) bool {
-	for i.Wait(w.ID) != nil {
-		pause := i.PauseBefore(w, sf.meta.Now)
-		if pause == nil {
-			break
-		}
-		sf.instances.record(i, sf.runner.FireTimer(i.Instance, process.Cause{Time: sf.meta.Now}, pause.ID))
-		if !i.HasBacklog() {
-			break
-		}
-		if sf.meter.Exhausted() {
-			return false
-		}
-	}
-	return true
-}
-
-// deliverOwed is catchUp for a command that can no longer be put off. Such commands have called
-// catchUp before they changed anything, so little or nothing is left to do.
-func (sf *signalFanouts) deliverOwed(i *instance) {
-	for !sf.catchUp(i) {
-	}
-}
-
-func (sf *signalFanouts) deliverSignal(f *fanout, i *instance, w *process.Wait, cause process.Cause) {
-	before := sf.meter.Reading().Work
-	sf.rows.Put(signalSubscriptionKey(i.Key, w), subscriptionValue(i.Instance, f.Serial))
-	mark := sf.barriers.mark(i)
-	postponed := false
-	sf.barriers.causedBy(stepCause{chain: chain{f.Signal.Depth, string(f.Signal.ChainNames)}}, func() {
-		sf.stepAfterEvent(i.Instance, (sf.microseconds()-f.BegunAt)/millisecond, func(brief bool) {
-			postponed = brief
-			cause.Brief = cause.Brief || brief
-			sf.instances.record(i, sf.runner.Signal(i.Instance, cause, w.ID, f.Signal.Key, f.Variables))
-		})
-		if f.Signal.Depth == unfollowed || sf.barriers.keySince(mark, i) == 0 {
-			return
-		}
-		if sf.open().block(f, i.Key, sf.meta.Serial) {
-			sf.rows.Put(fanoutBarrierKey(f, i.Key), rows.NumberValue(sf.meta.Serial))
-		}
-		sf.barriers.reviews = append(sf.barriers.reviews, i.Key)
-	})
-	work := int64(deliveryWork + sf.meter.Reading().Work - before)
-	if postponed && f.Deliveries > 0 {
-		// Admission must see the steps that are still to come, or a flood of signals would pile them up without end.
-		work = max(work, f.Work/f.Deliveries)
-	}
-	block := keys.Block(i.Key)
-	f.Oldest, f.Newest = min(cmp.Or(f.Oldest, block), block), max(f.Newest, block)
-	f.Deliveries++
-	f.Work += work
-	sf.open().touch(f)
-}
-
-// onBarrierEnded takes an instance off the lists of the fan-outs that wait for its barrier, and for which that has ended.
-func (sf *signalFanouts) onBarrierEnded(instance uint64, ended func(blockedFanout) bool) {
-	for _, f := range sf.open().unblock(instance, ended) {
-		sf.rows.Delete(fanoutBarrierKey(f, instance))
-	}
-}
-
-// endUnblocked ends the fan-outs whose last barrier has ended.
-func (sf *signalFanouts) endUnblocked() {
-	open := sf.open()
-	for _, f := range open.unblocked {
-		sf.end(f)
-	}
-	open.unblocked = nil
-}
-
-// seenBy returns the serial in the subscription of a wait.
-func (sf *signalFanouts) seenBy(i *instance, w *process.Wait) uint64 {
-	return rows.Number(sf.rows.Get(signalSubscriptionKey(i.Key, w)))
-}
-
-// firstOwed returns the oldest fan-out that owes an instance its signal, or nil.
-func (sf *signalFanouts) firstOwed(i *instance) (first *fanout) {
-	sf.meter.ChargeWork(i.Breadth())
-	for w := range i.Waits() {
-		if w.Kind != process.SignalWait {
-			continue
-		}
-		queue := sf.open().ofName(w.Name)
-		if len(queue) == 0 {
-			continue
-		}
-		seen := sf.seenBy(i, w)
-		if seen == 0 {
-			continue // The wait is pending.
-		}
-		unseen := sort.Search(len(queue), func(n int) bool { return queue[n].owes(seen) })
-		for _, f := range queue[unseen:] {
-			sf.meter.ChargeWork(1)
-			if f.Signal == nil {
-				continue
-			}
-			if first == nil || f.Serial < first.Serial {
-				first = f
-			}
-			break
-		}
-	}
-	return first
-}
-
-// openPendingWaits opens an instance's waits for the names that the directory has now confirmed. It
-// reports false if the meter stopped it, which it does not before the first wait.
-func (sf *signalFanouts) openPendingWaits(i *instance, since int) bool {
-	opened := false
-	for w := range i.Waits() {
-		if !w.Pending || !sf.signalWaits.interest(w.Name).Listening {
-			continue
-		}
-		if opened && sf.meter.Exhausted() {
-			return false
-		}
-		sf.rows.Put(signalSubscriptionKey(i.Key, w), subscriptionValue(i.Instance, sf.meta.Serial))
-		sf.instances.record(i, sf.runner.OpenSignalWait(i.Instance, process.Cause{Time: sf.meta.Now, Brief: sf.batchSpent(since)}, w.ID))
-		opened = true
-	}
-	return true
 }

@@ -7,12 +7,11 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// fanoutList mirrors tableFanout and tableFanoutBarrier in memory.
+// fanoutList mirrors tableFanout and tableFanoutHold in memory.
 //
 // It can hold many thousands of fan-outs, and nearly every command asks it something. So no
 // question or change walks the whole list. Everything in it follows from the rows, which makes it
@@ -25,13 +24,9 @@ type fanoutList struct {
 	// cost is the sum of Fanout.cost in those queues.
 	cost int64
 
-	// bySerial and bySignal also have the fan-outs that only wait for barriers to end.
+	// bySerial and bySignal also have the fan-outs that only wait for holds to end.
 	bySerial map[uint64]*fanout
 	bySignal map[uint64]*fanout
-	// blockedBy has the fan-outs that wait for each instance's barrier, and unblocked those that have
-	// nothing left to do since the last of their barriers ended.
-	blockedBy map[uint64][]blockedFanout
-	unblocked []*fanout
 
 	// changed has the fan-outs that must be written at the end of the commit.
 	changed []*fanout
@@ -48,27 +43,21 @@ type fanout struct {
 	*record.Fanout
 	// changed says that it is in fanoutList.changed, and stored that it has been written before.
 	changed, stored, ended bool
-	// barriers counts its rows in tableFanoutBarrier.
-	barriers int
-}
-
-// A blockedFanout waits for an instance's barrier. since is the shard's serial at its last delivery to that instance.
-type blockedFanout struct {
-	*fanout
-	since uint64
+	// holds counts its rows in tableFanoutHold.
+	holds int
 }
 
 func bySerial(a, b *fanout) int { return cmp.Compare(a.Serial, b.Serial) }
 
-// fanoutBarrierKey is the row which says that a fan-out waits for an instance's barrier.
-func fanoutBarrierKey(f *fanout, instance uint64) rows.Key {
-	return rows.In(tableFanoutBarrier).Number(f.Serial).Key(instance)
+// fanoutHoldKey is the row which says that a fan-out waits for a hold.
+func fanoutHoldKey(serial, hold uint64) rows.Key {
+	return rows.In(tableFanoutHold).Number(serial).Number(hold)
 }
 
 // loadFanouts is not metered, because replicas load the list at different places in the log.
 func loadFanouts(stored *rows.Store) *fanoutList {
 	l := &fanoutList{
-		byName: map[string]*fanoutQueue{}, bySerial: map[uint64]*fanout{}, bySignal: map[uint64]*fanout{}, blockedBy: map[uint64][]blockedFanout{},
+		byName: map[string]*fanoutQueue{}, bySerial: map[uint64]*fanout{}, bySignal: map[uint64]*fanout{},
 	}
 	stored.Unmetered.Scan(rows.In(tableFanout), rows.In(tableFanout).End(), func(_, value []byte) bool {
 		f := &fanout{Fanout: new(record.Fanout), stored: true}
@@ -83,8 +72,8 @@ func loadFanouts(stored *rows.Store) *fanoutList {
 	for _, q := range slices.SortedFunc(maps.Values(l.byName), byTurn) {
 		l.turns.MoveToBack(q.place)
 	}
-	stored.Unmetered.Scan(rows.In(tableFanoutBarrier), rows.In(tableFanoutBarrier).End(), func(key, since []byte) bool {
-		l.block(l.bySerial[rows.Number(key[1:])], keys.FromAge(key[9:]), rows.Number(since))
+	stored.Unmetered.Scan(rows.In(tableFanoutHold), rows.In(tableFanoutHold).End(), func(key, _ []byte) bool {
+		l.bySerial[rows.Number(key[1:])].holds++
 		return true
 	})
 	return l
@@ -104,7 +93,7 @@ func (l *fanoutList) ofName(name string) []*fanout {
 // next returns the oldest fan-out of the name whose turn it is. The list must be delivering.
 func (l *fanoutList) next() *fanout { return l.turns.Front().Value.(*fanoutQueue).fanouts[0] }
 
-// all returns every fan-out, oldest first. It is for repairs after a split.
+// all returns every fan-out, oldest first. It is for repairs after a split or a loss.
 func (l *fanoutList) all() []*fanout { return slices.SortedFunc(maps.Values(l.bySerial), bySerial) }
 
 // isUnfinished reports whether a signal has a fan-out that has not ended.
@@ -163,7 +152,7 @@ func (l *fanoutList) sendToBack(name string, turn uint64, now int64) {
 	}
 }
 
-// forget removes a fan-out that is in no queue and waits for no barrier.
+// forget removes a fan-out that is in no queue and waits for no hold.
 func (l *fanoutList) forget(f *fanout) {
 	f.ended = true
 	delete(l.bySerial, f.Serial)
@@ -189,49 +178,15 @@ func (l *fanoutList) setCost(f *fanout, cost, estimatedAt int64) {
 }
 
 // giveKey gives a fan-out its signal's new key, and reports whether there is one.
-func (l *fanoutList) giveKey(former uint64, signal *record.Signal) bool {
-	f := l.bySignal[former]
-	if f == nil {
-		return false
-	}
-	delete(l.bySignal, former)
-	f.Signal = signal
-	l.bySignal[signal.Key] = f
-	l.touch(f)
-	return true
-}
-
-// block makes a fan-out wait for an instance's barrier, and reports whether that has changed anything. An
-// instance gets its signals in order, so only its latest fan-out can be the same.
-func (l *fanoutList) block(f *fanout, instance, since uint64) bool {
-	blocked := l.blockedBy[instance]
-	if last := len(blocked) - 1; last >= 0 && blocked[last].fanout == f {
-		changed := blocked[last].since != since
-		blocked[last].since = since
-		return changed
-	}
-	l.blockedBy[instance] = append(blocked, blockedFanout{f, since})
-	f.barriers++
-	return true
-}
-
-// unblock lets go the fan-outs for which an instance's barrier has ended, and returns them.
-func (l *fanoutList) unblock(instance uint64, ended func(blockedFanout) bool) (freed []*fanout) {
-	var left []blockedFanout
-	for _, f := range l.blockedBy[instance] {
-		if !ended(f) {
-			left = append(left, f)
-			continue
-		}
-		freed = append(freed, f.fanout)
-		f.barriers--
-		if f.Walked && f.barriers == 0 {
-			l.unblocked = append(l.unblocked, f.fanout)
+func (l *fanoutList) giveKey(signal *record.Signal) bool {
+	for _, f := range l.all() {
+		if f.Name == signal.Name && f.Signal.GetRequestId() == signal.RequestId {
+			delete(l.bySignal, f.Signal.Key)
+			f.Signal = signal
+			l.bySignal[signal.Key] = f
+			l.touch(f)
+			return true
 		}
 	}
-	delete(l.blockedBy, instance)
-	if len(left) > 0 {
-		l.blockedBy[instance] = left
-	}
-	return freed
+	return false
 }

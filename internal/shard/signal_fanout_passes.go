@@ -8,7 +8,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/record"
-	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // This is the part of signalFanouts that keeps one process's subscribers from delaying another's.
@@ -29,11 +28,6 @@ const (
 	// maxCostlyProcesses bounds a fan-out's row. Any further processes have no quota.
 	maxCostlyProcesses = 64
 )
-
-// subscriptionValue returns the row of a subscription: the serial that it has seen, and a hash of its process's id.
-func subscriptionValue(inst *process.Instance, seen uint64) []byte {
-	return binary.BigEndian.AppendUint32(rows.NumberValue(seen), processHash(inst))
-}
 
 func processHash(inst *process.Instance) uint32 { return uint32(xxhash.Sum64String(inst.Model.ID)) }
 

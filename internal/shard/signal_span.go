@@ -36,7 +36,7 @@ func (sd *signalDirectory) sendToSpans(b *record.Broadcast, signal *record.Signa
 	for _, span := range b.Delivering {
 		if slots.Contains(span.First) {
 			b.Unlogged++
-			sd.outbox.send(signalEnvelope(signal, span, b.Variables))
+			sd.outbox.sendFor(causeOfBroadcast(b), signalEnvelope(signal, span, b.Variables))
 		}
 	}
 }
@@ -68,26 +68,25 @@ func (sd *signalDirectory) onSignalConfirmed(m *record.Envelope, receipt *record
 	sd.saveBroadcast(m.Signal.Key, b)
 }
 
-// IsDeliveredEverywhere reports whether some confirmations that are not in the log yet show that all the
-// fan-outs of a broadcast have ended. It is for use between commits.
+// delays reports whether a key is that of a signal with deliveries or starts left. Some confirmations that are
+// not in the log yet may show that all its fan-outs have ended.
 //
 // If so, the broadcast can be acknowledged at once. The signal is committed here, and its deliveries on every shard
 // that is owed it, and that is all that an acknowledgement promises. Should the confirmations be lost, the
 // next leader sends the envelopes again, and their receivers recognize them.
-//
-// A receipt with any content either says that the fan-out goes on, or has to be logged first.
-func (s *Shard) IsDeliveredEverywhere(signal uint64, confirmations []*record.Confirmation) bool {
-	b := s.directory.broadcastRow(signal)
-	if b == nil || len(confirmations) < len(b.Delivering) {
-		return false
+func (sd *signalDirectory) delays(key uint64, unlogged []*record.Confirmation) bool {
+	b := sd.broadcastRow(key)
+	left := len(b.GetDelivering())
+	if left == 0 || len(unlogged) < left {
+		return left+len(b.GetUnstarted()) > 0
 	}
-	confirmed := 0
-	for _, c := range confirmations {
-		if row := s.rows.Get(c.OutboxKey); row != nil && serialOf(row) == c.Serial && c.Receipt.SizeVT() == 0 {
-			confirmed++
+	for _, c := range unlogged {
+		m := rows.Load[record.Envelope](sd.rows, c.OutboxKey)
+		if m.GetSignal() != nil && m.Serial == c.Serial && isSettled(c.Receipt) && !c.Receipt.GetUnfinished() && c.Receipt.GetBacklog() == nil {
+			left--
 		}
 	}
-	return confirmed == len(b.Delivering)
+	return left+len(b.Unstarted) > 0
 }
 
 // countLogged counts one envelope of a broadcast as logged.
@@ -102,6 +101,10 @@ func (sd *signalDirectory) countLogged(key uint64, b *record.Broadcast) {
 // so any envelope to those slots is withdrawn from the outbox.
 func (sd *signalDirectory) onFanoutResult(r *record.FanoutResult) {
 	b := sd.broadcastRow(r.Signal)
+	if r.Collected {
+		sd.noteCollected(r, b)
+		return
+	}
 	reached := keys.Range{First: r.FirstSlot, Last: r.LastSlot}
 	var recalled []*record.Envelope
 	overlaps := false

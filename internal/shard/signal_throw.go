@@ -3,6 +3,8 @@ package shard
 import (
 	"bytes"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -16,22 +18,91 @@ import (
 // second bound, because they are counted anew at each throw, and that reads their variables too.
 const maxThrown, maxThrownBytes = 128, 2 << 20
 
+// A circle of thrown signals may branch, and then grows without end. It soon has its name throttled, and three rules apply
+// from then until the name has had room for throttlingEnds:
+//
+//   - A hold ends at a throw after throttledLinks.
+//   - A throttled process gets no starts, except where its throws may be waiting for those very starts. So no circle stands still.
+//   - After maxCircles throws that close a circle, the runs that would make another end in incidents.
+const (
+	throttledLinks = 6
+	throttlingEnds = 10 * second
+	maxCircles     = 8192
+	// stuckAfter is how long a full outbox may take no signal before it is taken to be waiting for starts.
+	stuckAfter = 2 * second
+)
+
+// A nameSet is a Bloom filter of signal names.
+type nameSet uint64
+
+func (s nameSet) with(name string) nameSet {
+	hash := xxhash.Sum64String(name)
+	return s | 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
+}
+
+func throttlingKey(name string) rows.Key { return rows.In(tableThrottling).Text(name) }
+
+// startedBy returns the signals that have led to the start of an instance's family.
+func (s *state) startedBy(inst *process.Instance) nameSet {
+	if row := s.rows.Get(annex(inst.Family(), annexStartedBy)); row != nil {
+		return nameSet(rows.Number(row))
+	}
+	return 0
+}
+
 // Broadcast implements process.Host, for a signal throw event. The event's place in its journal
 // serves as the signal's request id, by which the name's shard recognizes a repeat.
 func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte) {
-	m := &record.Envelope{
+	c := ph.cause.onward()
+	earlier := c.thrown | ph.startedBy(inst)
+	c.thrown = earlier.with(name)
+	if t := rows.Load[record.Throttling](ph.rows, throttlingKey(name)); t != nil {
+		t.ThrownAt = ph.meta.Now
+		if c.thrown == earlier {
+			t.Circles++
+		}
+		ph.rows.Put(throttlingKey(name), ph.encode(t))
+		if c.links > throttledLinks {
+			c = c.released()
+		}
+	}
+	ph.outbox.sendFor(c, &record.Envelope{
 		Slot: keys.SlotOf(ph.Salt, name), Binding: &record.Binding{Kind: record.Binding_SIGNAL_STARTS, Id: name},
 		BroadcastRequest: &record.BroadcastRequest{
 			Name: name, RequestId: api.ThrownSignalID(inst.Key, inst.Version), Fingerprint: variables.Fingerprint(doc) | 1,
 			Variables: bytes.Clone(doc), Thrower: inst.Key,
 		},
-	}
-	ph.barriers.attachThrow(ph.instances.cache.get(inst.Key), m)
-	ph.outbox.send(m)
+	})
 }
 
 // MustThrottle implements process.Host.
 func (ph *processHost) MustThrottle(inst *process.Instance, name string) bool {
+	t := rows.Load[record.Throttling](ph.rows, throttlingKey(name))
+	isFull := !ph.hasRoomToThrow(name)
+	if isFull && t == nil {
+		t = &record.Throttling{ThrownAt: ph.meta.Now}
+		ph.sweeps.at(ph.meta.Now+throttlingEnds, sweepThrottling, []byte(name))
+	}
+	if isFull && t.FullAt < ph.meta.Now {
+		t.FullAt = ph.meta.Now
+		ph.rows.Put(throttlingKey(name), ph.encode(t))
+	}
+	if t == nil {
+		return false
+	}
+	earlier := ph.cause.thrown | ph.startedBy(inst)
+	closesCircle := earlier.with(name) == earlier
+	if closesCircle && (t.Circles >= maxCircles || !ph.families.hasRoom(inst)) {
+		ph.families.running(inst).Work = process.MaxRunWork
+		return true
+	}
+	if mayAwaitItself := closesCircle || earlier != 0 && ph.meta.Now > t.ThrownAt+stuckAfter; isFull && !mayAwaitItself {
+		ph.usageOf(inst.FirstDefinition()).Throttled = true
+	}
+	return isFull
+}
+
+func (ph *processHost) hasRoomToThrow(name string) bool {
 	thrown := rows.In(tableOutbox).Slot(keys.SlotOf(ph.Salt, name)).Kind(outboxBroadcastRequest).Text(name)
 	var count, size int
 	hasRoom := true
@@ -41,47 +112,43 @@ func (ph *processHost) MustThrottle(inst *process.Instance, name string) bool {
 		hasRoom = count < maxThrown && size < maxThrownBytes
 		return hasRoom
 	})
-	if hasRoom {
-		return false
-	}
-	ph.usageOf(inst.FirstDefinition()).Throttled = true
-	return true
+	return hasRoom
 }
 
-// onBroadcastRequest broadcasts a signal for another shard. The receipt has the signal's key, or zero if
-// its request id was used with other content. A thrown signal that is refused stays in its outbox.
+// reviewThrottling deletes the row of a name once that has had room for long enough.
+func (sd *signalDirectory) reviewThrottling(name string) {
+	if end := rows.Load[record.Throttling](sd.rows, throttlingKey(name)).FullAt + throttlingEnds; end > sd.meta.Passed {
+		sd.sweeps.at(end, sweepThrottling, []byte(name))
+	} else {
+		sd.rows.Delete(throttlingKey(name))
+	}
+}
+
+// onBroadcastRequest broadcasts a thrown signal. One that is refused stays in its outbox.
 func (sd *signalDirectory) onBroadcastRequest(m *record.Envelope, cmd *record.Command) Result {
 	a := m.BroadcastRequest
 	if !a.Confirmed {
 		result := sd.broadcast(m.Slot, a, cmd)
-		if result.Key == 0 && (result.Code == api.Code_RESOURCE_EXHAUSTED || result.Provisional && result.Barrier == 0) {
+		if result.Key == 0 && (result.Code == api.Code_RESOURCE_EXHAUSTED || result.Provisional) {
 			return result
 		}
-		return Result{Receipt: &record.Receipt{Signal: result.Key}}
+		return Result{Hold: result.Key}
 	}
 	key := rows.Load[record.Answer](sd.rows, signalIDKey(a.Name, a.RequestId)).GetKey()
-	b := sd.broadcastRow(key)
-	if b.GetRepeatable() {
+	if b := sd.broadcastRow(key); b.GetRepeatable() {
 		b.Repeatable = false
 		sd.saveBroadcast(key, b)
 	}
-	if m.BarrierInstance == 0 || b == nil {
-		return Result{}
-	}
-	return sd.broadcastResult(key, b)
+	return Result{}
 }
 
 // confirmThrow tells the name's shard that a thrown signal's request will not be sent again. Until
 // then that shard must remember the id, because this one could be down for longer than the dedup
 // window with the request unconfirmed.
-//
-// It is this second envelope that waits for the signal's barrier. The first must not, because it counts towards
-// maxThrown, and one shard that is down would then throttle the throwers on all others.
 func (sd *signalDirectory) confirmThrow(m *record.Envelope) {
 	if a := m.BroadcastRequest; a.Thrower != 0 && !a.Confirmed {
 		sd.outbox.send(&record.Envelope{
-			Slot: m.Slot, BarrierInstance: m.BarrierInstance, BarrierDepth: m.BarrierDepth, BarrierSince: m.BarrierSince,
-			BroadcastRequest: &record.BroadcastRequest{Name: a.Name, RequestId: a.RequestId, Thrower: a.Thrower, Confirmed: true},
+			Slot: m.Slot, BroadcastRequest: &record.BroadcastRequest{Name: a.Name, RequestId: a.RequestId, Thrower: a.Thrower, Confirmed: true},
 		})
 	}
 }

@@ -38,7 +38,7 @@ func (sr *splitRepair) begin() {
 			f.Reached = 0
 			sr.fanouts.open().touch(f)
 		}
-		if f.Walked && f.barriers == 0 {
+		if f.Walked && f.holds == 0 {
 			sr.fanouts.end(f)
 		}
 	}
@@ -58,16 +58,10 @@ func (sr *splitRepair) reviewInherited(from rows.Key) int {
 			sr.signalWaits.scheduleReview(name, interest)
 			continue
 		}
-		// The new envelope may replace the registration that the pending waits are waiting for.
-		epoch := sr.nextSerial()
-		if !interest.Listening {
-			interest.Epoch = epoch
-		}
 		// About half of the last count were the other successor's.
 		interest.Subscriptions = interest.Subscriptions / 2
 		interest.Subscribers = interest.Subscribers / 2
-		sr.signalWaits.saveInterest(name, interest)
-		sr.signalWaits.register(name, interest, epoch)
+		sr.signalWaits.register(name, interest, nil)
 	}
 	if len(found) == rowsPerItem {
 		sr.sweeps.at(sr.meta.Passed-second, sweepInherited, rows.After(found[len(found)-1]))

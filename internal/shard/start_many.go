@@ -92,25 +92,41 @@ func (sd *signalDirectory) runSignalStarts(key uint64, b *record.Broadcast) *rec
 	if len(b.Unstarted) == 0 {
 		return b
 	}
-	cause := process.Cause{Time: sd.meta.Now, RequestID: b.RequestId}
 	for len(b.Unstarted) > 0 && sd.mayStartMore() {
-		definition := b.Unstarted[0]
-		i := sd.instances.blank(sd.starts.anySlot(), sd.models.process(definition))
-		sd.barriers.causedBy(stepCause{chain: chainOfBroadcast(b)}, func() {
-			sd.starts.createWithoutRequest(i, sd.runner.StartBySignal(i.Instance, definition, cause, key, b.Name, b.StartVariables))
-		})
-		if b.Depth != unfollowed {
-			sd.barriers.await(i.Key, chainOfBroadcast(b))
-		}
+		b.Started = append(b.Started, sd.startOne(key, b, b.Unstarted[0]))
 		b.Unstarted = b.Unstarted[1:]
-		b.Started = append(b.Started, i.Key)
 		b.Delivered++
 		sd.instances.cache.release()
 	}
 	if len(b.Unstarted) == 0 {
 		b.StartVariables = nil
+		sd.effects.Released = append(sd.effects.Released, key)
 	}
 	sd.rows.Put(rows.In(tableBroadcast).Key(key), sd.encode(b))
 	sd.outbox.deliverLocal()
 	return sd.broadcastRow(key)
+}
+
+// startOne starts an instance for a signal, and returns its key. A split can part the two, so the
+// instance has a hold of its own, for which the signal's waits by a Settle.
+func (sd *signalDirectory) startOne(key uint64, b *record.Broadcast, definition uint64) uint64 {
+	slot := sd.starts.anySlot()
+	i := sd.instances.blank(slot, sd.models.process(definition))
+	c := causeOfBroadcast(b)
+	sd.rows.Insert(annex(i.Key, annexStartedBy), rows.NumberValue(uint64(c.thrown.with(b.Name))))
+	if c.late {
+		sd.rows.Insert(signalMarkKey(i.Key, b.Name), sd.moment().place())
+	}
+	hold := holdOfStart(i.Key)
+	if len(c.holds) > 0 {
+		c.holds = []uint64{hold}
+	}
+	sd.causedBy(c, func() {
+		step := sd.runner.StartBySignal(i.Instance, definition, process.Cause{Time: sd.meta.Now, RequestID: b.RequestId}, key, b.Name, b.StartVariables)
+		sd.starts.createWithoutRequest(i, step)
+	})
+	if sd.holds.counts(hold) {
+		sd.outbox.sendFor(cause{holds: b.Cause.Holds}, &record.Envelope{Slot: slot, Settle: &record.Settle{Hold: hold, Serial: sd.nextSerial()}})
+	}
+	return i.Key
 }

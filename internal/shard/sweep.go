@@ -31,7 +31,9 @@ const (
 	sweepBroadcast    = 'b' // signal
 	sweepSeenSignal   = 'h' // signal, its row
 	sweepInterest     = 'n' // name
-	sweepPastSignals  = 'P' // the prefix of their pages
+	sweepPastSignals  = 'P' // only in format 2
+	sweepRetained     = 'R' //
+	sweepThrottling   = 'H' // name
 	sweepInherited    = 'N' // the key of the next interest
 	sweepSubscription = 't' // the update about a wait's opening
 	sweepStays        = 'y' // their row

@@ -16,7 +16,7 @@ const (
 	tableStart       = 3  // slot, kind, process, ids
 	tableMailbox     = 4  // slot, name, correlation key
 	tableMessageID   = 5  // mailbox, message id
-	tablePastSignals = 6  // name, listing, kind, the page's last request id
+	tablePastSignals = 6  // only in format 2
 	tableInterest    = 7  // name
 	tableSeenSignal  = 8  // name, request id
 	tableAlias       = 9  // block of keys
@@ -28,6 +28,7 @@ const (
 	tableKeptID      = 15 // slot, kind, name, ...
 	tableFamily      = 16 // family
 	tableHold        = 17 // hold
+	tableThrottling  = 19 // name
 	tableCall        = 30 // slot, and parent and wait, or message and definition
 	tableSchedule    = 31 // slot, process
 	tableEvaluation  = 33 // slot, request id
@@ -50,7 +51,8 @@ const (
 	tableJob                 = store.Ordered | 10 // type, time, job
 	tableOutbox              = store.Ordered | 11 // slot, kind, ...
 	tableSignalID            = store.Ordered | 12 // name, request id
-	tableFanoutBarrier       = store.Ordered | 13 // fan-out, instance
+	tableFanoutHold          = store.Ordered | 13 // fan-out, hold
+	tableRetained            = store.Ordered | 14 // kind, ...
 	tableMessageStart        = store.Ordered | 20 // name
 	tableSignalStart         = store.Ordered | 21 // name
 	tableTreeSample          = store.Ordered | 22 // the instance and the wait of a top call, child

@@ -91,10 +91,6 @@ func (tq *timerQueue) remove(inst *process.Instance, w *process.Wait) {
 	tq.usageOf(inst.FirstDefinition()).TimersAdded--
 }
 
-// manySignalWaits is the number beyond which a timer does not bring its instance the signals that
-// it is owed. That could take many entries, and all later timers would wait behind it.
-const manySignalWaits = 64
-
 // runBatch fires the timers that a Work command asks for.
 func (tq *timerQueue) runBatch(batch *record.Work) {
 	tq.withoutSteps = batch.WithoutSteps
@@ -233,8 +229,7 @@ func (tq *timerQueue) fire(row rows.Key, since int, postponeStarts bool) bool {
 		tq.goOn(row, i.Family())
 		return tq.rows.Get(row) == nil
 	}
-	longDelivery := tq.fanouts.open().delivering() && i.Count(process.SignalWait) > manySignalWaits && tq.fanouts.firstOwed(i) != nil
-	caughtUp := !longDelivery && tq.fanouts.catchUp(i)
+	caughtUp := tq.fanouts.catchUp(i)
 	w := i.Wait(waitID)
 	if w == nil || !caughtUp {
 		return w == nil // An earlier timer or a signal has cancelled it.
