@@ -1,8 +1,6 @@
 package shardhost
 
 import (
-	"time"
-
 	"github.com/millrace-io/millrace/internal/raft/replica"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/wire"
