@@ -264,7 +264,7 @@ func (inst *Instance) backdateLastResult(version uint64) {
 	}
 }
 
-// applyReturn puts a message at the front of the inbox, because t is about to be terminated. If t had an earlier
+// applyReturn puts a message back into the inbox, because t is about to be terminated. If t had an earlier
 // message of that name, each one from that on moves to the element of the next.
 func (inst *Instance) applyReturn(t *token, e *event) bool {
 	results := inst.backlog.results
@@ -287,8 +287,9 @@ func (inst *Instance) applyReturn(t *token, e *event) bool {
 	t.postponedAt = 0
 	inst.addToInbox(e.name, m)
 	messages := inst.inbox[e.name]
-	copy(messages[1:], messages)
-	messages[0] = m
+	at := slices.IndexFunc(messages, func(other inboxMessage) bool { return other.version >= m.version })
+	copy(messages[at+1:], messages[at:])
+	messages[at] = m
 	return results[last].token == t.id
 }
 
