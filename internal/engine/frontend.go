@@ -32,16 +32,14 @@ import (
 // Its methods are safe on any goroutine.
 type frontend struct {
 	*core
-	calls       *caller
-	parking     *parking
-	broadcaster *broadcaster
-	horizons    *horizonFinder
-	dispatcher  *dispatch.Dispatcher
-	surveyor    *surveyor
-	backups     *backups
-	localReads  *localReads
-	host        *replica.Host
-	logger      *slog.Logger
+	calls      *caller
+	parking    *parking
+	dispatcher *dispatch.Dispatcher
+	surveyor   *surveyor
+	backups    *backups
+	localReads *localReads
+	host       *replica.Host
+	logger     *slog.Logger
 
 	// A request without an id gets this prefix and the next number.
 	idPrefix string
@@ -105,9 +103,7 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, held time.Durat
 		f.calls.send(router.Catalog, wire.Call_WRITE, marshal(&record.CatalogCommand{Drain: op.Drain}), deadline, done)
 	case *api.Request_GetInstance:
 		f.getInstance(ctx, op.GetInstance, done)
-	case *api.Request_GetMessage:
-		f.getMessage(req, done)
-	case *api.Request_GetView, *api.Request_GetUserTask, *api.Request_GetJournal, *api.Request_GetSignal:
+	case *api.Request_GetView, *api.Request_GetUserTask, *api.Request_GetJournal, *api.Request_GetMessage, *api.Request_GetSignal:
 		f.read(req, done)
 	default:
 		if req.RequestId == "" || forgetRequestIDs {
@@ -182,7 +178,7 @@ func (f *frontend) readFeed(req *api.Request, deadline time.Duration, done func(
 func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, done func(*api.Response)) {
 	m := f.catalog.Map()
 	kind := wire.Call_WRITE
-	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), BarrierPaths: m.BarrierPaths(), Actor: req.Actor}
+	cmd := &record.Command{Request: &api.Request{RequestId: req.RequestId, Op: req.Op}, Fingerprint: fingerprint(req), Actor: req.Actor}
 	switch op := req.Op.(type) {
 	case *api.Request_Deploy:
 		f.deploy(cmd, op.Deploy, deadline, done)
@@ -239,7 +235,11 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 		return
 	case *api.Request_Broadcast:
 		cmd.Slot = keys.SlotOf(m.Salt, op.Broadcast.Name)
-		f.broadcaster.broadcast(cmd, op.Broadcast, deadline, done)
+		// The shard decides what a signal starts. This node's cache of the catalog only decides how it is admitted.
+		if cmd.Definitions = m.StartedBySignal(op.Broadcast.Name); len(cmd.Definitions) > 0 {
+			kind = wire.Call_START
+		}
+		f.calls.send(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, done)
 		return
 	default:
 		key, _ := req.Target()

@@ -45,9 +45,6 @@ func identity(cmd *record.Command) uint64 {
 		key = key.Text(cmd.Request.RequestId).Number(cmd.Fingerprint)
 	case cmd.GetEnvelope() != nil:
 		key = outboxKey(key, cmd.Envelope).Number(cmd.Envelope.Serial)
-		if signal := cmd.Envelope.Signal; signal != nil {
-			key = key.Text(signal.Name).Text(signal.RequestId) // A fallback broadcast has neither a key nor a serial.
-		}
 	default:
 		return 0
 	}
@@ -82,5 +79,5 @@ func (s *Shard) setAside(order *record.SetAside) {
 	s.instances.cache.drop(key)
 	s.meta.IdsOutliveJournals = true
 	s.changes.add(Change{Instance: key}, nil)
-	s.barriers.reviews = append(s.barriers.reviews, key)
+	s.families.wakeRunOf(key)
 }
