@@ -1,7 +1,12 @@
 package shard
 
 import (
+	"bytes"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
@@ -12,10 +17,20 @@ import (
 // the repeat of a start would create the instance again. So does the result of an awaited start; see start_awaited.go.
 // The change log still names the instance, so a row in tableErased tells the change feed that these events
 // were not lost by accident. The sweep that would have deleted the journal deletes that row.
+//
+// A child is kept for as long as its parent, unless it is erased by its own key. It has copies of its parent's
+// data, and is a part of its history. The steps:
+//
+//  1. Whatever deletes a journal sends an Erasure to each child that it shows. One that is still active goes when it ends.
+//  2. A child whose retention is over asks whether its parent is kept, and if so asks again later. So it goes
+//     in the end even if its parent has been set aside, or has lost track of it.
 type eraser struct {
 	*state
 	instances *instanceTable
 	sweeper   *sweeper
+	sweeps    *sweepQueue
+	outbox    *outbox
+	holds     *holdTable
 }
 
 func erasedKey(instance uint64) rows.Key { return rows.In(tableErased).Key(instance) }
@@ -28,9 +43,10 @@ func (e *eraser) apply(cmd *record.Command) Result {
 	key, noun := cmd.Request.Target()
 	id := cmd.Request.RequestId
 	i := e.instances.get(key)
+	hold := holdFor(keys.Slot(key), key, id)
 	switch fingerprint := e.instances.receipt(i, key, key, id); {
 	case fingerprint == cmd.Fingerprint:
-		return Result{}
+		return Result{Hold: hold}
 	case fingerprint != 0:
 		return reused(id)
 	case i == nil:
@@ -39,17 +55,102 @@ func (e *eraser) apply(cmd *record.Command) Result {
 		return refuse(api.Code_INVALID_STATE, "instance %d is active: cancel it, and then erase it", key)
 	}
 	e.rows.Put(receiptKey(key, key, id), rows.NumberValue(cmd.Fingerprint))
-	e.erase(i, e.meta.Now+e.idLife())
-	return Result{}
+	e.causedBy(e.heldBy(hold), func() { e.erase(i, e.meta.Now+e.idLife()) })
+	return Result{Hold: hold}
 }
 
-// erase deletes an ended instance, and keeps its request ids until idsEnd.
+// erase deletes an ended instance, and keeps its request ids until idsEnd. Its row in tableErased has the present cause
+// until all the chunks are deleted, because those may show further children.
 func (e *eraser) erase(i *instance, idsEnd int64) {
 	key := i.Key
 	swept := i.head.chunked > 0
-	e.rows.Put(erasedKey(key), []byte{1})
+	e.holds.add(e.cause.holds)
+	e.rows.Put(erasedKey(key), append([]byte{1}, e.encode(e.cause.record())...))
 	e.sweeper.deleteJournal(i, idsEnd)
 	if !swept {
 		e.sweeper.sweep(sweepAnnex, rows.NumberValue(key)) // Even a short journal can have left user tasks there.
+	}
+}
+
+// whileClearing runs deleteRows, which deletes a part of an instance's annex, under the cause of its erasure if there was one.
+func (e *eraser) whileClearing(instance uint64, isLast bool, deleteRows func()) {
+	c := e.unheld()
+	row := e.rows.Get(erasedKey(instance))
+	if len(row) > 1 {
+		c = causeOf(rows.Parse[record.Cause](row[1:]))
+	}
+	e.causedBy(c, deleteRows)
+	if isLast && len(row) > 1 {
+		e.holds.remove(c.holds)
+		e.rows.Put(erasedKey(instance), []byte{1})
+	}
+}
+
+// forget deletes an instance's row in tableErased, and reports false if that is still in use.
+func (e *eraser) forget(instance uint64) bool {
+	if len(e.rows.Get(erasedKey(instance))) > 1 {
+		return false
+	}
+	e.rows.Delete(erasedKey(instance))
+	return true
+}
+
+// eraseChildren sends an Erasure to each child in some steps that are being deleted.
+func (e *eraser) eraseChildren(parent uint64, steps []byte) {
+	for _, child := range slices.Collect(process.Children(parent, steps)) {
+		e.eraseChild(parent, child)
+	}
+}
+
+func (e *eraser) eraseChild(parent, child uint64) {
+	expired := e.rows.Get(erasedKey(parent)) == nil
+	e.outbox.follow(&record.Envelope{Slot: keys.Slot(child), Erasure: &record.Erasure{Parent: parent, Child: child, Expired: expired}})
+}
+
+// noteChild remembers the child of a cancelled spread call, which the parent's journal may not show.
+func (e *eraser) noteChild(parent, child uint64) {
+	if e.instances.kept(parent) {
+		e.rows.Put(annex(parent, annexChild).Key(child), []byte{})
+	} else {
+		e.eraseChild(parent, child)
+	}
+}
+
+func (e *eraser) onErasure(m *record.Erasure) {
+	switch i := e.instances.get(m.Child); {
+	case i == nil:
+	case m.Expired:
+		if i.State.Ended() && i.EndedAt+e.meta.Settings.Retention <= e.meta.Passed {
+			e.sweeper.deleteJournal(i, i.EndedAt+e.idLife())
+		}
+	case i.State.Ended():
+		e.erase(i, i.EndedAt+e.idLife())
+	default:
+		e.rows.Put(annex(i.Key, annexParentGone), []byte{1})
+	}
+}
+
+// childEnded erases a child whose Erasure came while it was active.
+func (e *eraser) childEnded(child uint64) {
+	if e.rows.Get(annex(child, annexParentGone)) != nil {
+		e.outbox.follow(&record.Envelope{Slot: keys.Slot(child), Erasure: &record.Erasure{Parent: child, Child: child}})
+	}
+}
+
+// askAboutParent is called when a child's retention is over. The query's row only names the child.
+func (e *eraser) askAboutParent(child *instance) {
+	query := &record.InstanceQuery{Instance: child.Caller.Instance, Row: bytes.Clone(rows.In(tableErased).Slot(keys.Slot(child.Key)).Number(child.Key))}
+	e.outbox.send(&record.Envelope{Slot: keys.Slot(query.Instance), InstanceQuery: query})
+}
+
+// onQueryConfirmed receives the time until which that parent is kept, which is zero if it is gone.
+func (e *eraser) onQueryConfirmed(query *record.InstanceQuery, keptUntil int64) {
+	child := query.Row[len(query.Row)-8:]
+	if keptUntil != 0 {
+		e.sweeps.at(max(keptUntil, e.meta.Passed), sweepJournal, child)
+	} else if i := e.instances.get(rows.Number(child)); i != nil {
+		e.sweeper.deleteJournal(i, i.EndedAt+e.idLife())
+	} else {
+		e.sweeps.soon(sweepJournal, child) // It may have been erased meanwhile, and have left a row.
 	}
 }

@@ -13,7 +13,6 @@ type inbox struct {
 	*state
 	instances    *instanceTable
 	keptIDs      *keptIDs
-	decisions    *decisionTasks
 	calls        *callTable
 	mailboxes    *mailboxTable
 	messageWaits *messageWaits
@@ -43,7 +42,6 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 
 // passOn gives an envelope to the part that it concerns.
 func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result) {
-	definitions := cmd.GetDefinitions()
 	switch {
 	case m.Wait != nil:
 		for _, earlier := range m.Before {
@@ -70,20 +68,16 @@ func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result)
 		result = ib.directory.onBroadcastRequest(m, cmd)
 	case m.FanoutResult != nil:
 		ib.directory.onFanoutResult(m.FanoutResult)
-	case m.Decide != nil && m.Binding.GetKind() == record.Binding_FORM:
-		result.Provisional = ib.decisions.bindForm(m.Decide, cmd.GetFormKey())
-	case m.Decide != nil:
-		result.Provisional = ib.decisions.decide(m.Decide, definitions)
 	case m.Call != nil:
-		result.Barrier = ib.calls.barrierOfCall(m, ib.calls.onCall(m.Slot, m.Call, m.Binding != nil, definitions))
+		result = ib.calls.onCall(m, cmd.GetDefinitions())
 	case m.Child != nil:
-		result.Barrier = ib.barrierAfter(m, m.Child.Caller.Instance, func() { ib.calls.onChildUpdate(m.Child) })
-		if m.Child.Unconfirmed && waitsForChild(ib.calls.pendingCall(m.Child.Caller)) {
-			result = Result{Receipt: &record.Receipt{Early: true}}
-		}
+		result = ib.calls.onChildUpdate(m)
 	case m.Throw != nil:
-		ib.calls.onThrow(m.Throw)
-		result = ib.calls.answerThrow(m)
+		result = ib.calls.onThrow(m)
+	case m.Erasure != nil:
+		ib.calls.eraser.onErasure(m.Erasure)
+	case m.MessageStart != nil:
+		result = ib.calls.onMessageStart(m)
 	}
 	return result
 }
@@ -98,8 +92,6 @@ func (ib *inbox) addresseeIsCaughtUp(m *record.Envelope) bool {
 	switch {
 	case m.Offer != nil:
 		key = m.Offer.Subscription.Instance
-	case m.Decide != nil:
-		key = m.Decide.Instance
 	case m.Child != nil:
 		key = m.Child.Caller.Instance
 	case m.Throw.GetTo() != nil:
@@ -125,6 +117,8 @@ func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 		ib.messageWaits.onAnswer(m.Wait, receipt)
 	case m.BroadcastRequest != nil:
 		ib.directory.confirmThrow(m)
+	case m.InstanceQuery != nil && m.InstanceQuery.Row[0] == tableErased:
+		ib.calls.eraser.onQueryConfirmed(m.InstanceQuery, receipt.GetKeptUntil())
 	case m.InstanceQuery != nil:
 		ib.keptIDs.onQueryConfirmed(m.InstanceQuery, receipt)
 	case m.Interest != nil:
@@ -135,8 +129,9 @@ func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 		ib.fanouts.onResultConfirmed(m.FanoutResult)
 	case m.Child != nil:
 		ib.calls.onChildUpdateConfirmed(m.Child)
-	}
-	if receipt.GetEarly() {
-		ib.calls.echo(m)
+	case m.Call != nil:
+		ib.calls.onCallConfirmed(m.Call, receipt.GetStarted())
+	case m.MessageStart.GetMessage() != nil:
+		ib.mailboxes.onStartConfirmed(m, receipt.GetStarted())
 	}
 }

@@ -467,17 +467,12 @@ func (mb *mailboxTable) startInstances(b *mailbox, consumer *record.Consumer) {
 			mb.putOffStarts(b, buffered.Message)
 			return
 		}
-		var i *instance
-		mb.causedBy(mb.causeOfStart(consumer, buffered), func() {
-			i = mb.starts.startByMessage(mb.startedBy(msg, consumer.ProcessId), buffered.Message, msg)
-		})
-		mb.markTaken(consumer, buffered.Position, buffered.Message, i.Key)
-		if b.correlationKey != "" || msg.Referred { // Otherwise no wait can come to this mailbox.
-			mb.noteStarted(b, consumer, i.Key, buffered.Position)
-		}
+		var instance uint64
+		mb.causedBy(mb.causeOfStart(consumer, buffered), func() { instance = mb.startInstance(b, consumer, buffered, msg) })
+		mb.markTaken(consumer, buffered.Position, buffered.Message, instance)
 		b.published = nil
 		if b.correlationKey != "" {
-			consumer.Started = i.Key
+			consumer.Started = instance
 		}
 	}
 }

@@ -85,6 +85,10 @@ func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
 		return append(key.Kind('q'), m.InstanceQuery.Row...)
 	case m.Decide != nil:
 		return key.Kind('d').Number(m.Decide.Instance).Number(m.Decide.Wait)
+	case m.Erasure != nil:
+		return key.Kind('e').Number(m.Erasure.Child).Number(m.Erasure.Parent)
+	case m.MessageStart != nil:
+		return key.Kind('m').Number(m.MessageStart.Key).Number(m.MessageStart.Definition)
 	case m.Call != nil:
 		return key.Kind('c').Number(m.Call.Caller.Instance).Number(m.Call.Caller.Wait)
 	case m.Child != nil:

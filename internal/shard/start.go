@@ -151,10 +151,9 @@ func (st *startTable) repeatStart(cmd *record.Command, first *record.Answer) Res
 	return Result{Key: first.Key, Definition: st.models.definition(first.Definition), Hold: holdOfStart(first.Key)}
 }
 
-// startByMessage starts an instance in the message's own slot, so that its mailbox learns of its end
-// within the same commit.
-func (st *startTable) startByMessage(m *model, key uint64, msg *record.Message) *instance {
-	slot := keys.Slot(key)
+// startByMessage starts an instance. For a message with a correlation key the slot is its own, so that its mailbox
+// learns of the instance's end within the same commit.
+func (st *startTable) startByMessage(slot uint32, m *model, key uint64, msg *record.Message) *instance {
 	inst := st.instances.blank(slot, m)
 	step := st.runner.StartByMessage(inst.Instance, m.definition.Key,
 		process.Cause{Time: st.meta.Now, RequestID: msg.MessageId},

@@ -44,7 +44,9 @@ const (
 
 	sweepMessageStarts = 'M' // a message of the mailbox; see start_many.go
 	sweepSignalStarts  = 'B' // signal
-	sweepCancelledTree = 'T' // its row
+	sweepCancelledTree = 'T' // its row; only format 2 made these
+
+	sweepMissingBinding = 'D' // its row
 
 	sweepConditionalStarts = 'E' // the row of their evaluation
 

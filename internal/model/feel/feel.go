@@ -38,6 +38,7 @@ type Expression struct {
 	names []string
 	// aiCalls has the arguments of each call of fromAi.
 	aiCalls [][]node
+	prefix  string
 }
 
 // Compile checks source, which has no leading "=". Its error names the column and a remedy.
@@ -79,10 +80,11 @@ func (f Functions) compile(source string, grammar func(*parser) node) (e *Expres
 		}
 	}()
 	c := compiler{slots: map[string]int{}, outside: f}
-	run := c.compile(parse(source, f, grammar))
+	tree := parse(source, f, grammar)
+	run := c.compile(tree)
 	names := slices.Sorted(maps.Keys(c.slots))
 	reads := c.readingNodes + (c.nodes-c.readingNodes)*readsPerStep
-	return &Expression{source: source, run: run, variables: len(names), nodes: c.nodes, reads: reads, names: names, aiCalls: c.aiCalls}, nil
+	return &Expression{source: source, run: run, variables: len(names), nodes: c.nodes, reads: reads, names: names, aiCalls: c.aiCalls, prefix: prefixOf(tree)}, nil
 }
 
 // Eval computes the expression; a nil scope has no variables. As in Camunda, a missing variable
@@ -104,6 +106,23 @@ func (e *Expression) Eval(scope Scope, now time.Time) (result Value, steps int, 
 // Variables returns, in order, the names of all variables that an evaluation may read. The caller must
 // not change the list.
 func (e *Expression) Variables() []string { return e.names }
+
+// Prefix returns what the result surely begins with, if it is a string.
+func (e *Expression) Prefix() string { return e.prefix }
+
+// prefixOf knows only of a literal at the beginning of a sum.
+func prefixOf(n node) string {
+	switch n := n.(type) {
+	case literalNode:
+		text, _ := n.value.(string)
+		return text
+	case binaryNode:
+		if n.operator == "+" {
+			return prefixOf(n.left)
+		}
+	}
+	return ""
+}
 
 // String returns the source.
 func (e *Expression) String() string { return e.source }

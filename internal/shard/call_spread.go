@@ -1,0 +1,192 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// The child of a spread call is a family of its own.
+//
+// The problem: such a child starts in a slot drawn from its parent's wait. The envelopes go through the outbox,
+// so they can be repeated and can overtake each other. Each is an input of the family that gets it.
+//
+// The invariant: a call starts at most one child, and the child's end closes the parent's wait at most once.
+//
+// The steps:
+//
+//  1. The parent sends a Call when its wait opens. If the wait closes for another reason, a Call that
+//     is marked as cancelled replaces the first in the outbox.
+//  2. The child's shard writes a row for each call that it receives, and names the child in its receipt. A repeat,
+//     or a call that its own cancellation has overtaken, finds that row and starts nothing.
+//  3. The child sends a ChildUpdate when it has ended. The parent needs no row: it drops an update for a wait that is closed.
+//  4. The parent removes the Call from its outbox when it gets that update. Some time after the
+//     update is confirmed, a sweep deletes the row on the child's shard.
+
+// callSlot returns the slot in which a spread call's child starts. Only one from format 2 can have a deadline.
+func callSlot(salt keys.Salt, c *record.Caller) uint32 {
+	if c.HasDeadline {
+		return keys.Slot(c.Instance)
+	}
+	return keys.SlotOf(salt, string(rows.Key(nil).Number(c.Instance).Number(c.Wait)))
+}
+
+func callKey(slot uint32, c *record.Caller) rows.Key {
+	return rows.In(tableCall).Slot(slot).Number(c.Instance).Number(c.Wait)
+}
+
+// callRow returns the row of a call: its child, or zero, when its wait opened, and the latest loss that its sender knew.
+func callRow(child uint64, call *record.Call) []byte {
+	return slices.Concat(rows.NumberValue(child), rows.NumberValue(uint64(call.Caller.OpenedAt)), rows.NumberValue(call.LatestLoss))
+}
+
+// callLoss is zero for a row that was written without it.
+func callLoss(row []byte) uint64 {
+	if len(row) <= 16 {
+		return 0
+	}
+	return rows.Number(row[16:])
+}
+
+func callOpenedAt(row []byte) int64 { return int64(rows.Number(row[8:])) }
+
+// submit makes an envelope from another family an input of an instance. w is the wait that it is for, or nil.
+func (ct *callTable) submit(i *instance, w *process.Wait, m *record.Envelope) Result {
+	in := &record.Input{Envelope: m}
+	if w != nil {
+		in.Path = []byte(i.PathOf(w))
+	}
+	// The parent's waits bound the number of these inputs, and only large ones have to be refused.
+	if m.SizeVT() > maxTail && !ct.families.hasRoom(i.Instance) {
+		return Result{Receipt: &record.Receipt{AskAgain: true}}
+	}
+	if awaitsResumption(i, in) {
+		seen := annex(i.Key, annexParked).Number(holdOfEnvelope(m))
+		if ct.rows.Get(seen) != nil {
+			return Result{}
+		}
+		ct.rows.Insert(seen, []byte{1})
+	}
+	ct.families.submit(i, in)
+	return Result{}
+}
+
+// onCall starts or terminates the child of a spread call. definitions holds the definition to start, and is
+// empty if none is deployed, or if the call is not bound to any process.
+func (ct *callTable) onCall(m *record.Envelope, definitions []uint64) Result {
+	call := m.Call
+	key := callKey(m.Slot, call.Caller)
+	var child uint64
+	switch row := ct.rows.Get(key); {
+	case row == nil && call.Cancelled:
+		ct.rows.Insert(key, callRow(0, call))
+		ct.forgetCallLater(key)
+	case row == nil && call.AfterLoss && m.Binding == nil:
+		ct.reportLostChild(call.Caller)
+	case row == nil:
+		child = ct.startItem(m, definitions)
+		ct.rows.Insert(key, callRow(child, call))
+		ct.askIfCalledBeforeLoss(child, call)
+	case call.Cancelled:
+		child = rows.Number(row)
+		if i := ct.instances.get(child); i != nil {
+			ct.submit(i, nil, m)
+		}
+	case areOtherCalls(call.Caller.OpenedAt, callOpenedAt(row)):
+		if call.LatestLoss >= callLoss(row) { // Otherwise the row's call has replaced this one.
+			ct.reportLostChild(call.Caller)
+		}
+	default:
+		child = rows.Number(row)
+		if child != 0 && call.AfterLoss && call.LatestLoss >= ct.latestLoss() {
+			ct.forgetOrphan(child)
+		}
+		if call.AfterLoss && !ct.willAnswer(call.Caller, child) {
+			ct.reportLostChild(call.Caller)
+		}
+	}
+	return Result{Receipt: &record.Receipt{Started: child}}
+}
+
+// startItem returns the child of a spread call, or zero if the call has failed.
+func (ct *callTable) startItem(m *record.Envelope, definitions []uint64) uint64 {
+	child, failure := ct.startChild(m.Slot, m.Call, cmp.Or(definitions...))
+	if child == 0 {
+		ct.outbox.follow(toParent(&record.ChildUpdate{Caller: m.Call.Caller, Failure: failure}))
+	}
+	return child
+}
+
+// onCallConfirmed tells the parent of a spread call which child, if any, that has started.
+func (ct *callTable) onCallConfirmed(call *record.Call, child uint64) {
+	if child != 0 && call.Cancelled {
+		ct.eraser.noteChild(call.Caller.Instance, child)
+	} else if child != 0 {
+		ct.openCaller(call.Caller, child)
+	}
+}
+
+// pendingCall returns the envelope of a call if it is still in the outbox, or nil.
+func (ct *callTable) pendingCall(c *record.Caller) *record.Envelope {
+	return rows.Load[record.Envelope](ct.rows, OutboxKey(ct.callEnvelope(&record.Call{Caller: c})))
+}
+
+// openCaller returns the parent of a spread call that is still open, or nil. It records the child's start if
+// the parent did not know of it.
+func (ct *callTable) openCaller(c *record.Caller, child uint64) *instance {
+	parent := ct.instances.get(c.Instance)
+	if parent == nil {
+		return nil
+	}
+	w := parent.Wait(c.Wait)
+	if !replacesLostChild(w, c, child) && !awaitsChild(w, child) {
+		return nil
+	}
+	if child != 0 && child != w.Child {
+		ct.instances.record(parent, ct.runner.ChildStarted(parent.Instance, process.Cause{Time: ct.meta.Now}, c.Wait, child))
+	}
+	return parent
+}
+
+// onChildUpdate receives the outcome of a spread call. An update from format 2 may only say that the child has started.
+func (ct *callTable) onChildUpdate(m *record.Envelope) Result {
+	c := m.Child.Caller
+	if ct.isForgotten(c, m.Child.Child) {
+		m.Child = lostChild(c) // This may have replaced the failure of the present call in its sender's outbox.
+	}
+	parent := ct.openCaller(c, m.Child.Child)
+	if parent == nil || !isLast(m.Child) {
+		return Result{}
+	}
+	// The child's shard is going to forget the call, so that must never be sent again.
+	if call := ct.pendingCall(c); call != nil {
+		ct.outbox.remove(OutboxKey(call), call)
+		ct.outbox.settleLater(call, holdOfEnvelope(call))
+	}
+	return ct.submit(parent, parent.Wait(c.Wait), m)
+}
+
+// isLast reports whether the child will send nothing after this update.
+func isLast(update *record.ChildUpdate) bool { return update.Completed || update.Failure != "" }
+
+func (ct *callTable) onChildUpdateConfirmed(update *record.ChildUpdate) {
+	if isLast(update) {
+		ct.forgetCallLater(callKey(callSlot(ct.Salt, update.Caller), update.Caller))
+	}
+}
+
+// forgetCallLater schedules the deletion of a call's row for a time when no copy of the Call can be
+// in flight.
+func (ct *callTable) forgetCallLater(key rows.Key) {
+	ct.sweeps.at(ct.meta.Now+max(ct.meta.Settings.DedupWindow, minSeenFor), sweepCall, key)
+}
+
+func (ct *callTable) forgetCall(key rows.Key) {
+	if ct.rows.Get(key) != nil {
+		ct.rows.Delete(key)
+	}
+}
