@@ -42,7 +42,7 @@ func (inst *Instance) needsKeyAtActivation(e *bpmn.Element) bool {
 	return e.IsScope() || waitsWithoutKey(e) && keys.OfElement(inst.Key, inst.Version+1) == 0
 }
 
-// keepsComputedKey reports whether a client may have seen t's computed key, which an incident must then not replace.
-func (r *Runner) keepsComputedKey(t *token) bool {
-	return t.id <= r.closings.before && waitsWithoutKey(t.element) && t.shownKey() != 0
+// keepsComputedKey reports whether t has waited under its computed key, which an incident must then not replace.
+func (t *token) keepsComputedKey() bool {
+	return (t.finished || t.waits != nil) && waitsWithoutKey(t.element) && t.shownKey() != 0
 }

@@ -116,35 +116,3 @@ note -> reply`, "")
 	h.waitAt("reply")
 	require.False(t, h.live.Running())
 }
-
-// No wait follows the call. But its end makes room for the path of a message in the inbox, which opens one.
-func TestAModelListensAfterACallWhoseEndCanMakeRoomForAMessageInTheInbox(t *testing.T) {
-	h, _ := started(t, `
-talk: serviceTask; job talk
-note: boundaryEvent; on talk; message note k; non-interrupting
-reply: receiveTask; message reply k
-flood: subProcess
-  work: serviceTask; job work
-  news: boundaryEvent; on work; signal news; non-interrupting
-  read: serviceTask; job read
-  child: callActivity; call q
-  stop: endEvent; terminate
-  inner-start -> work
-  inner-start -> child -> stop
-  news -> read
-start -> talk
-start -> flood
-note -> reply`, "")
-	h.must(end(h.waitAt("child"), nil))
-	news := h.waitAt("news")
-	for !h.live.overfull() {
-		h.quickly(end(news, nil))
-	}
-	h.quickly(send("note", ""))
-	require.Nil(t, h.live.newestTokenAt("reply"))
-	require.False(t, h.waitAt("child").Returns())
-	h.quickly(end(h.waitAt("child"), nil))
-	h.hurry(func() {})
-	h.waitAt("reply")
-	require.True(t, h.model.ListensAfterCall(), "a request that ends the child must wait for the parent")
-}

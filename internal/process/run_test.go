@@ -104,6 +104,12 @@ MESSAGE_MAY_HAVE_BEEN_MISSED reply name=reply correlationKey=k
 `, showEvents(events))
 }
 
+func TestAPauseIsNoTimerThatIsDue(t *testing.T) {
+	h, _ := started(t, "spin: task\nstart -> spin -> spin", "")
+	require.NotNil(t, h.live.Pause())
+	require.Empty(t, factsOf(h.live))
+}
+
 func TestUnservedInputsLapseJustBeforeTheEnd(t *testing.T) {
 	for last, ending := range map[string]input{"INSTANCE_TERMINATED request=r4\n": cancel, "INSTANCE_COMPLETED\n": send("reply", "")} {
 		h, _ := started(t, "reply: receiveTask; message reply k\nstart -> reply", "")

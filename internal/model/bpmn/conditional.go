@@ -1,7 +1,6 @@
 package bpmn
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/millrace-io/millrace/internal/model/feel"
@@ -14,8 +13,6 @@ type Condition struct {
 	Variables []string
 	// OnCreate and OnUpdate say which changes count.
 	OnCreate, OnUpdate bool
-	// IsWritten says that some element of the model writes one of Variables by name.
-	IsWritten bool
 }
 
 func (p *parser) conditional(definition *node) *Trigger {
@@ -74,33 +71,5 @@ func (g *graph) watch(c *Condition) {
 	}
 	for _, name := range c.Variables {
 		g.Watched[name] = true
-	}
-}
-
-// markWrittenConditions sets Condition.IsWritten.
-func markWrittenConditions(p *Process) {
-	if p.Watched == nil {
-		return
-	}
-	written := map[string]bool{}
-	for _, e := range p.Elements {
-		for _, m := range slices.Concat(e.Inputs, e.Outputs) {
-			written[m.Target[0]] = true
-		}
-		switch {
-		case e.Script != nil:
-			written[e.Script.Result] = true
-		case e.Decision != nil:
-			written[e.Decision.Result] = true
-		case e.Loop != nil:
-			written[e.Loop.Results] = true
-		case e.AdHoc != nil:
-			written[e.AdHoc.Results] = true
-		}
-	}
-	for _, e := range p.Elements {
-		if c := e.condition(); c != nil {
-			c.IsWritten = slices.ContainsFunc(c.Variables, func(name string) bool { return written[name] })
-		}
 	}
 }

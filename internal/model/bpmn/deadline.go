@@ -1,101 +1,32 @@
 package bpmn
 
-import (
-	"iter"
-	"slices"
-)
+import "iter"
 
-// Enders is a set of things that can set off a path which ends a wait on another path. A timer
-// may be behind each of them, so they are that wait's indirect deadlines.
-type Enders uint8
-
-// The enders.
-const (
-	// ByTimer is a timer of the same instance.
-	ByTimer Enders = 1 << iota
-	// ByChild is the end of a child, or an error or escalation that leaves it.
-	ByChild
-	// BySignal is a signal, which also counts if it ends the wait directly.
-	BySignal
-)
-
-// markEnders sets EndedBy and TimersMayThrowSignals. effects has the moments that each moment can cause.
-// Like markGoals, it may mark too much.
-func markEnders(p *Process, effects map[moment][]moment) {
-	sources := map[Enders][]moment{}
+// markEndedByTimer sets EndedByTimer. effects has the moments that each moment can cause.
+func markEndedByTimer(p *Process, effects map[moment][]moment) {
+	var firings []moment
 	for _, e := range p.Elements {
-		if e.Kind == CallActivity {
-			sources[ByChild] = append(sources[ByChild], hearing(e))
-		}
 		for _, catch := range e.Catches {
-			switch catch.Trigger.Kind {
-			case Duration, Date, Cycle:
-				sources[ByTimer] = append(sources[ByTimer], ending(catch))
-			case Signal:
-				sources[BySignal] = append(sources[BySignal], ending(catch))
+			if kind := catch.Trigger.Kind; kind == Duration || kind == Date || kind == Cycle {
+				firings = append(firings, ending(catch))
 			}
 		}
 	}
-	for ender, moments := range sources {
-		markEndedBy(p, ender, connected(moments, effects))
-	}
-	throwsSignal := slices.ContainsFunc(p.Elements, func(e *Element) bool { return e.Kind == SignalThrow })
-	p.TimersMayThrowSignals = sources[ByChild] != nil || sources[ByTimer] != nil && throwsSignal
-}
-
-// markEndedBy adds an ender to the message catches and the calls that it may end, given all the moments that it can cause.
-func markEndedBy(p *Process, ender Enders, reached map[moment]bool) {
-	aborted := abortedBy(p, ender, reached)
-	isAborted := func(e *Element) bool {
-		for e != nil && !aborted[e] {
-			e = e.Scope
-		}
-		return e != nil
-	}
-	// Unless the process forks, a call is its only path, and only the events around that call wait beside it.
-	endsOtherPaths := ender != ByChild || slices.ContainsFunc(p.Elements, (*Element).forks)
-	for host, catch := range p.messageCatches() {
-		around := catch != host && host.Kind != EventGateway
-		if around && reached[ending(host)] || (around || endsOtherPaths) && isAborted(host) {
-			catch.EndedBy |= ender
-		}
-	}
-	for _, e := range p.Elements {
-		// A call's own child is no deadline for it.
-		if e.Kind == CallActivity && endsOtherPaths && (isAborted(e.Scope) || ender == BySignal && aborted[e]) {
-			e.EndedBy |= ender
-		}
-	}
-}
-
-// abortedBy returns the elements in which an ender may end everything that waits.
-func abortedBy(p *Process, ender Enders, reached map[moment]bool) map[*Element]bool {
+	reached := connected(firings, effects)
 	aborted := map[*Element]bool{}
-	for _, e := range p.Elements {
-		interrupts := func(event *Element) bool { return event != e && !event.NonInterrupting }
-		bySignal := func(catch *Element) bool { return catch.Trigger.Kind == Signal && interrupts(catch) }
-		if ender == BySignal && slices.ContainsFunc(e.Catches, bySignal) || ender == ByChild && reached[hearing(e)] && slices.ContainsFunc(e.Handlers, interrupts) {
-			aborted[e] = true
+	for _, e := range p.Elements[1:] {
+		if reached[entering(e)] {
+			aborted[e.abortedScope()] = true
 		}
-		if scope := e.abortedScope(); scope != nil && reached[entering(e)] {
-			aborted[scope] = true
-		}
-		if e.Scope != nil && e.Scope.cancelsRemaining() && reached[ending(e)] {
+		if reached[ending(e)] && e.Scope.cancelsRemaining() {
 			aborted[e.Scope] = true
 		}
 	}
-	return aborted
-}
-
-// forks reports whether e can leave its instance with more than one path.
-func (e *Element) forks() bool {
-	switch e.Kind {
-	case ExclusiveGateway, EventGateway:
-		return false
-	case AdHocSubProcess, Compensate:
-		return true
+	for _, e := range p.Elements {
+		for scope := e.Scope; e.Kind == CallActivity && scope != nil; scope = scope.Scope {
+			e.EndedByTimer = e.EndedByTimer || aborted[scope]
+		}
 	}
-	return len(e.Outgoing) > 1 || e.NonInterrupting || e.Kind == MultiInstance && !e.Loop.Sequential
 }
 
 // cancelsRemaining reports whether e has a completion condition, by which the end of one of its

@@ -41,9 +41,7 @@ func (p *parser) process(n *node) *Process {
 		g.finish(e, g.nodes[e.Index])
 	}
 	if len(p.problems) == 0 {
-		markGoals(g.Process)
-		markRecurrences(g.Process)
-		markWrittenConditions(g.Process)
+		markReach(g.Process)
 	}
 	g.Excerpt = p.excerpt()
 	return g.Process

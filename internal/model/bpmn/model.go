@@ -28,12 +28,6 @@ type Process struct {
 	VersionTag                     string
 	// IndexedVariables are those by whose values a search can find an instance quickly.
 	IndexedVariables []string
-	// Leads has the goals that any of its elements leads to.
-	Leads Goals
-	// TimersMayThrowSignals says that a timer of the process, or of one that it calls, may lead to a signal throw event.
-	TimersMayThrowSignals bool
-	// ThrowsForEver says that it has a loop with no wait and no exit, which leads to a signal throw event.
-	ThrowsForEver bool
 	// Watched has the names of the variables that its conditional events depend on.
 	Watched map[string]bool
 	Excerpt Excerpt
@@ -142,14 +136,11 @@ type Element struct {
 	// NonInterrupting marks a boundary or start event that leaves its activity or
 	// scope running.
 	NonInterrupting bool
-	// Recurs marks one element of each loop of flows, and the events that can happen again and again.
-	// Work that never ends passes such elements for ever. A multi-instance activity always ends.
-	Recurs bool
-	// EntryLeads has the goals that may follow the element's activation, and Leads those that may
-	// follow the end of its wait.
-	EntryLeads, Leads Goals
-	// EndedBy has what may end the wait of a message catch or a call, without further input.
-	EndedBy Enders
+	// LeadsToMessage says that a wait for a message may open, without further input, after the element's wait has ended.
+	LeadsToMessage bool
+	// EndedByTimer marks a call that a timer's path may end, by a terminate end event, a throw, a conditional
+	// event or a completion condition.
+	EndedByTimer bool
 
 	// Start is a subprocess's start event.
 	Start *Element
