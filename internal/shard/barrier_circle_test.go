@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const (
@@ -85,7 +84,7 @@ func TestShortChainsThatComeBackToABusyInstanceDoNotAddUp(t *testing.T) {
 
 func TestShortChainsThatTakeKeptMessagesInABusyInstanceDoNotAddUp(t *testing.T) {
 	early, _ := loadHub(t, 300, 20, keptMessageStep)
-	knownissue.Expect(t, "thrown-signal-chain", func(t testing.TB) { require.Zero(t, early) })
+	require.Zero(t, early)
 }
 
 // The requests come about as fast as the hub makes its decisions.
@@ -93,10 +92,9 @@ func TestChainsThatComeBackToAnInstanceWithoutRestAreAcknowledged(t *testing.T) 
 	const requests = 600
 	early, underLoad := loadHub(t, requests, 8, decisionStep)
 	require.Zero(t, early)
-	knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.Greater(t, underLoad, requests/2) })
+	require.Greater(t, underLoad, requests/2)
 }
 
-// Each request waits for later ones at these loads, so hardly any is acknowledged before the load ends.
 func TestChainsThatComeBackToABusyInstanceAreAcknowledgedWhileTheLoadLasts(t *testing.T) {
 	const requests = 400
 	for ticksApart, steps := range map[int][]string{
@@ -108,7 +106,7 @@ func TestChainsThatComeBackToABusyInstanceAreAcknowledgedWhileTheLoadLasts(t *te
 			t.Parallel()
 			early, underLoad := loadHub(t, requests, ticksApart, steps...)
 			require.Zero(t, early)
-			knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.Greater(t, underLoad, requests/2) })
+			require.Greater(t, underLoad, requests/2)
 		})
 	}
 }
@@ -149,10 +147,10 @@ func TestAShortChainIsFollowedBesideEndlessCirclesInItsInstance(t *testing.T) {
 
 	early, acknowledged = load(6) // These leave the instance no rest.
 	require.Zero(t, early)
-	knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.Equal(t, requests, acknowledged) })
+	require.Equal(t, requests, acknowledged)
 }
 
-// Each of these holds maxDepth links before it is given up.
+// Each of these holds maxLinks links before it is given up.
 func TestAStartThatLeadsIntoAnEndlessCircleIsAcknowledged(t *testing.T) {
 	const rule = "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\n"
 	const hub = "work: serviceTask; job work\nhear: boundaryEvent; on work; signal s1; non-interrupting\nfirst: endEvent; signal s1\n" +
@@ -178,7 +176,7 @@ func TestAStartThatLeadsIntoAnEndlessCircleIsAcknowledged(t *testing.T) {
 				c.settle()
 				network := newHoldingNetwork(c, seed)
 				network.slow = seed%2 == 1
-				require.True(t, network.acknowledgedWithin(60*maxDepth, "r", start("p", "", nil)), "seed %d", seed)
+				require.True(t, network.acknowledgedWithin(60*maxLinks, "r", start("p", "", nil)), "seed %d", seed)
 				require.Positive(t, network.envelopes(), "the circle goes on")
 			}
 		})
@@ -192,32 +190,41 @@ func (c *cluster) envelopes() (count int) {
 	return count
 }
 
-// Each instance throws two signals, and each of those starts another instance, for ever.
-func TestACircleThatBranchesHoldsABoundedNumberOfLinks(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deploy("p", "start: startEvent; signal again\nleft: endEvent; signal again\nright: endEvent; signal again\nstart -> left\nstart -> right")
-	network := newHoldingNetwork(c, 1)
-	network.ask("g", broadcast("again", nil), func() {})
-	most := 0
-	for range 100 {
-		network.advance(10)
-		held := 0
-		for _, r := range c.shards {
-			for _, m := range r.outbox() {
-				if m.BroadcastRequest.GetConfirmed() && m.BarrierDepth >= maxRepeatDepth {
-					held++
+// Each signal leads to two more, for ever.
+func TestACircleThatBranchesIsAcknowledgedAndEndsInIncidents(t *testing.T) {
+	const twice = "left: endEvent; signal again\nright: endEvent; signal again\n"
+	for name, model := range map[string]string{
+		"through starts":            twice + "again: startEvent; signal again\nstart -> end\nagain -> left\nagain -> right",
+		"through starts and timers": twice + "again: startEvent; signal again\nrest: intermediateCatchEvent; timer PT0.1S\nstart -> end\nagain -> rest -> left\nrest -> right",
+		"in one instance":           twice + "work: serviceTask; job work\nagain: boundaryEvent; on work; signal again; non-interrupting\nstart -> work\nagain -> left\nagain -> right",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newDayLongCluster(t)
+			c.deploy("p", model)
+			c.must("r", "k1", start("p", "", nil))
+			c.settle()
+			network := newHoldingNetwork(c, 1)
+			require.True(t, network.acknowledgedWithin(1000, "g", broadcast("again", nil)))
+			require.Positive(t, c.envelopes(), "the circle goes on")
+			for quiet := 0; quiet < 5; quiet++ {
+				require.Less(t, network.tick, 30_000)
+				network.advance(50)
+				require.Less(t, c.envelopes(), 16*maxThrown)
+				if c.envelopes() > 0 || slices.ContainsFunc(c.shards, func(r *replica) bool { return r.FirstTimer() != Never }) {
+					quiet = 0
 				}
 			}
-		}
-		most = max(most, held)
+			require.Less(t, c.rowCounts()["instance"], 2*maxCircles)
+			c.committed = nil
+			c.mustLeaveNothing()
+		})
 	}
-	require.Positive(t, most)
-	require.LessOrEqual(t, most, maxOutboxForCircles)
 }
 
-// Only 512 envelopes may wait at the barriers of one shard. Any more, whichever process they belong to, are repeated twice a second.
-func TestEndlessCirclesLeaveRoomAtTheBarriersForOtherProcesses(t *testing.T) {
-	const circles, roomAtBarriers = 40, 512
+// Only 512 envelopes may wait for the holds of one shard. Any more, whichever process they belong to, are repeated twice a second.
+func TestEndlessCirclesLeaveRoomForTheHoldsOfOtherProcesses(t *testing.T) {
+	const circles, room = 40, 512
 	for _, names := range []int{1, 10} {
 		t.Run(fmt.Sprint(names, " names"), func(t *testing.T) {
 			t.Parallel()
@@ -236,14 +243,14 @@ func TestEndlessCirclesLeaveRoomAtTheBarriersForOtherProcesses(t *testing.T) {
 				for _, r := range c.shards {
 					waiting := map[*replica]int{}
 					for _, m := range r.outbox() {
-						if to := c.owner(m.Slot); MayWaitAtBarrier(m) {
+						if to := c.owner(m.Slot); m.Settle != nil {
 							waiting[to]++
 							most = max(most, waiting[to])
 						}
 					}
 				}
 			}
-			require.Less(t, most, roomAtBarriers)
+			require.Less(t, most, room)
 			require.Equal(t, circles, acknowledged)
 		})
 	}

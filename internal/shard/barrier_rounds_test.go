@@ -3,7 +3,6 @@ package shard
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
@@ -15,38 +14,31 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// A holdingNetwork keeps replies at barriers as leaders do. Each envelope and each reply takes some ticks.
+// A holdingNetwork keeps replies for holds as leaders do. Each envelope and each reply takes some ticks.
 type holdingNetwork struct {
 	*cluster
 	random *rand.Rand
 	tick   int
 	// slow has each shard do one small batch of its own work in a tick, instead of all.
 	slow bool
-	// due has what is to happen in each tick, and held the replies that wait at each barrier.
+	// due has what is to happen in each tick, and held the replies that wait for each hold.
 	due  map[int][]func()
-	held map[barrierOn][]heldReply
-}
-
-type heldReply struct {
-	since uint64
-	depth uint32
-	give  func()
+	held map[holdOn][]func()
 }
 
 func newHoldingNetwork(c *cluster, seed uint64) *holdingNetwork {
-	n := &holdingNetwork{cluster: c, random: rand.New(rand.NewPCG(seed, 2)), due: map[int][]func(){}, held: map[barrierOn][]heldReply{}}
+	n := &holdingNetwork{cluster: c, random: rand.New(rand.NewPCG(seed, 2)), due: map[int][]func(){}, held: map[holdOn][]func(){}}
 	c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
 		for _, m := range effects.Envelopes {
 			n.carry(r, rows.Parse[record.Envelope](marshal(m)))
 		}
 		for _, key := range effects.Released {
-			n.held[barrierOn{r, key}] = slices.DeleteFunc(n.held[barrierOn{r, key}], func(h heldReply) bool {
-				released := !r.HasBarrierAt(key, h.depth) || r.HasPassedBarrier(key, h.since)
-				if released {
-					n.later(h.give)
+			if on := (holdOn{r, key}); n.held[on] != nil && !r.HoldStands(key) {
+				for _, give := range n.held[on] {
+					n.later(give)
 				}
-				return released
-			})
+				delete(n.held, on)
+			}
 		}
 	}
 	return n
@@ -66,7 +58,7 @@ func (n *holdingNetwork) carry(from *replica, m *record.Envelope) {
 		if row := from.rows.Get(OutboxKey(m)); row == nil || serialOf(row) != m.Serial {
 			return Result{} // It has been replaced.
 		}
-		return n.commitBound(to, m)
+		return n.commit(to, n.bound(m))[0]
 	}
 	n.request(n.owner(m.Slot), deliver, func(result Result) {
 		n.commit(from, &record.Command{Confirmations: []*record.Confirmation{Confirmation(m, result.Receipt)}})
@@ -81,8 +73,8 @@ func (n *holdingNetwork) request(r *replica, apply func(*replica) Result, answer
 		if result.Provisional || result.Receipt.GetAskAgain() {
 			give = func() { n.request(r, apply, answered) }
 		}
-		if on := (barrierOn{r, result.Hold}); result.Hold != 0 && r.HoldStands(result.Hold) {
-			n.held[on] = append(n.held[on], heldReply{r.Serial(), result.Depth, give})
+		if on := (holdOn{r, result.Hold}); result.Hold != 0 && r.HoldStands(result.Hold) {
+			n.held[on] = append(n.held[on], give)
 		} else {
 			n.later(give)
 		}

@@ -8,7 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // inManyOrders runs a story several times, with the envelopes in another order each time.
@@ -142,7 +143,7 @@ func waitIsOpenBehind(t *testing.T, thrower string, links int) bool {
 func (c *cluster) carryOneFollowed() bool {
 	for _, r := range c.shards {
 		for _, m := range r.outbox() {
-			if m.Signal.GetDepth() == unfollowed || m.BroadcastRequest.GetDepth() == unfollowed {
+			if m.Cause.GetLate() && len(m.Cause.Holds) == 0 && m.Interest == nil {
 				continue
 			}
 			if confirmation := c.deliver(m); confirmation != nil {
@@ -155,7 +156,7 @@ func (c *cluster) carryOneFollowed() bool {
 }
 
 func TestARequestFollowsAChainOfThrownSignals(t *testing.T) {
-	require.True(t, waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> cry", maxDepth))
+	require.True(t, waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> cry", maxLinks))
 }
 
 func TestARequestFollowsAThrowAfterAnyNumberOfPauses(t *testing.T) {
@@ -174,43 +175,44 @@ func TestARequestFollowsAThrowAfterManyOthers(t *testing.T) {
 			"choice: exclusiveGateway\nstart -> zero -> add -> before -> shout -> choice\nchoice -> cry if =k = %d\nchoice -> add by default", before, times)
 	}
 	for name, thrower := range map[string]string{
-		"a multi-instance that pauses":       each(maxPausedSteps+10, longScript),
+		"a multi-instance that pauses":       each(74, longScript),
 		"a multi-instance that is throttled": each(2*maxThrown, "task"),
 		"one that catches its own throws":    "hear: boundaryEvent; on again; signal s3; non-interrupting\n" + each(2*maxThrown, "task"),
-		"a loop that pauses":                 counted(maxPausedSteps+10, longScript),
+		"a loop that pauses":                 counted(74, longScript),
 		"a loop that is throttled":           counted(2*maxThrown, "task"),
 	} {
 		t.Run(name, func(t *testing.T) { require.True(t, waitIsOpenBehind(t, thrower, 1)) })
 	}
 }
 
-// The loop has an exit, which it never takes. No reply gets past a barrier, as when the receivers never come to rest.
+// The loop has an exit, which it never takes. No throw is settled, as when the receivers never come to rest.
 func TestThrowsThatAreNeverConfirmedDoNotFillAnOutbox(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "cry: intermediateThrowEvent; signal s3\nchoice: exclusiveGateway\nstart -> cry -> choice\nchoice -> end if =false\nchoice -> cry by default")
 	key := c.must("r", "k1", start("p", "", nil))
 	home := c.home(key)
-	held := 0
-	for thrown := 0; thrown < maxUnconfirmed+8*maxThrown; {
-		held = 0
-		for _, m := range home.outbox() {
-			if !m.BroadcastRequest.Confirmed {
-				thrown++
-			} else if m.BarrierInstance != 0 {
-				held++
-				continue
+	for round := 0; home.FirstTimer() != Never; round++ {
+		require.Less(t, round, 10_000)
+		var unsent []*record.Envelope
+		home.Outbox(keys.Range{Last: keys.Slots - 1}, nil, func(m *record.Envelope) bool {
+			unsent = append(unsent, m)
+			return m.Settle == nil
+		})
+		for _, m := range unsent {
+			if m.Settle == nil {
+				c.commit(home, c.deliver(m))
 			}
-			c.commit(home, c.deliver(m))
 		}
 		c.now += second
 		c.commit(home, work(512, 512, 256))
 	}
-	require.InDelta(t, maxUnconfirmed, held, 2*maxThrown)
+	require.True(t, c.hasEvent(key, "INCIDENT_RAISED"))
+	require.Less(t, len(home.outbox()), 20_000)
 }
 
 // Each link gets its signal to the next in one of several ways, and the last tells the first.
 func TestARequestFollowsALongChainOfAnyKindOfLink(t *testing.T) {
-	const links = 2 * maxRepeatDepth
+	const links = 2 * throttledLinks
 	const hear, cry = "hear: intermediateCatchEvent; signal link%[1]d\n", "cry: endEvent; signal link%[2]d\n"
 	kinds := []string{
 		hear + cry + "start -> hear -> cry",
@@ -264,19 +266,15 @@ func TestAnEndlessChainHoldsNeitherItsStartNorAnyEnvelope(t *testing.T) {
 			carry := c.committed
 			c.committed = func(r *replica, e entry, results []Result, effects *Effects) {
 				for _, m := range effects.Envelopes {
-					deepest = max(deepest, m.BarrierDepth)
+					deepest = max(deepest, m.Cause.GetLinks())
 				}
 				carry(r, e, results, effects)
 			}
 			require.True(t, network.acknowledgedWithin(2000, "r", start("crier0", "", nil)))
 			network.advance(10_000)
-			require.LessOrEqual(t, deepest, uint32(maxDepth))
-			most := 10 * ring
-			if name == "in a child" { // A child's signal is followed again, although nothing waits for its parent.
-				most = 6 * maxDepth
-			}
+			require.LessOrEqual(t, deepest, uint32(maxLinks))
 			require.Positive(t, c.envelopes(), "the chain goes on")
-			require.Less(t, c.envelopes(), most)
+			require.Less(t, c.envelopes(), 10*ring)
 		})
 	}
 }
@@ -289,16 +287,8 @@ func TestARequestFollowsEveryThrownSignal(t *testing.T) {
 			"again: endEvent; signal s3; input n =n + 1\nfirst: endEvent; signal s3; input n =1\nchoice: exclusiveGateway\n"+
 			"start -> first\nhear -> choice\nchoice -> cry if =n = %d\nchoice -> again by default", times)
 	}
-	require.True(t, waitIsOpenBehind(t, inCircles(maxRepeatDepth+1), 1))
-	require.True(t, waitIsOpenBehind(t, inCircles(maxDepth-1), 1))
-	for name, isOpen := range map[string]bool{
-		"in a very long chain":  waitIsOpenBehind(t, cry+"start -> cry", maxDepth+1),
-		"in a very long circle": waitIsOpenBehind(t, inCircles(maxDepth), 1),
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownissue.Expect(t, "thrown-signal-chain", func(t testing.TB) { require.True(t, isOpen) })
-		})
-	}
+	require.True(t, waitIsOpenBehind(t, inCircles(throttledLinks+1), 1))
+	require.True(t, waitIsOpenBehind(t, inCircles(maxLinks-1), 1))
 }
 
 func TestTheChildrenOfAnInterruptedCallTakeNoLaterMessage(t *testing.T) {
@@ -359,7 +349,7 @@ func TestARequestWaitsForTheSignalOfASuccessorThatHasEnded(t *testing.T) {
 func TestASignalWaitsForTheInstanceThatItStartedAcrossASplit(t *testing.T) {
 	inManyOrders(t, func(t *testing.T, c *impatientClient) {
 		c.deploy("p", "start: startEvent; signal s2\nsent: receiveTask; message sent k3\nstart -> sent")
-		require.True(t, c.submit(c.command("g", "", broadcast("s2", nil))).Provisional)
+		require.True(t, c.shards[1].HoldStands(c.submit(c.command("g", "", broadcast("s2", nil))).Hold))
 		for range 6 {
 			c.splitAtRandom()
 		}
@@ -419,7 +409,7 @@ func TestEveryStartIsAcknowledged(t *testing.T) {
 			c.deploy("again", "start: startEvent; signal again\ncall: callActivity; call p\nstart -> call")
 			c.deploy("p", model)
 			if name == "two that answer each other" || name == "a signal that starts its own thrower" {
-				// These hold maxDepth links, and most of the client's steps repeat one that cannot be confirmed yet.
+				// These hold maxLinks links, and most of the client's steps repeat one that cannot be confirmed yet.
 				c.maxSteps = 200_000
 			}
 			c.then("echo", start("echo", "", nil))

@@ -44,7 +44,7 @@ func (c *cluster) deployWeb(random *rand.Rand, links int) (hubs []uint64) {
 }
 
 func TestChainsThatMeetAreAllAcknowledged(t *testing.T) {
-	const links = 2 * maxRepeatDepth
+	const links = 2 * throttledLinks
 	for seed := range uint64(40) {
 		c := newDayLongCluster(t)
 		random := rand.New(rand.NewPCG(seed, 3))
@@ -68,7 +68,7 @@ func TestChainsThatMeetAreAllAcknowledged(t *testing.T) {
 func TestARequestFollowsChainsThatMeet(t *testing.T) {
 	isFollowed := func(seed uint64) bool {
 		c := newImpatientClient(newDayLongCluster(t), seed)
-		hubs := c.deployWeb(rand.New(rand.NewPCG(seed, 3)), 2*maxRepeatDepth)
+		hubs := c.deployWeb(rand.New(rand.NewPCG(seed, 3)), 2*throttledLinks)
 		events := func() (sum uint64) {
 			for _, hub := range hubs {
 				sum += c.version(hub)

@@ -119,7 +119,7 @@ var tableNames = map[byte]string{
 	tableMessage: "message", tableInstance: "instance", tableChange: "change", tableSweep: "sweep", tableAnnex: "annex",
 	tableBuffered: "buffered", tableMessageSubscription: "message-subscription", tableDirectory: "directory", tableFanout: "fan-out",
 	tableSignalSubscription: "subscription", tableTimer: "timer", tableBooking: "booking", tableJob: "job", tableOutbox: "outbox",
-	tablePastSignals: "past", tableFanoutBarrier: "fan-out-barrier", tableCall: "call", tableLastTaken: "last-taken", tableStays: "stays", tableKeptID: "kept-id",
+	tableFanoutHold: "fan-out-hold", tableRetained: "retained", tableCall: "call", tableLastTaken: "last-taken", tableStays: "stays", tableKeptID: "kept-id",
 	tableFamily: "family", tableInput: "input", tableUnconfirmed: "unconfirmed", tableHold: "hold", tableParked: "parked",
 }
 

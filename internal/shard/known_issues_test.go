@@ -137,11 +137,11 @@ func TestAStartIsAcknowledgedAlthoughItsScriptsNeverReachTheirThrow(t *testing.T
 		c := newDayLongCluster(t)
 		c.deploy("p", "add: scriptTask; script n =1\nchoice: exclusiveGateway\nexit: "+exit+"\nstart -> add -> choice\nchoice -> exit if =n > 1\nchoice -> add by default")
 		key := c.must("r", "k1", start("p", "", nil))
-		for range 2 * maxPausedSteps {
+		for range 1000 {
 			c.now++
 			c.commit(c.home(key), work(512, 512, 256))
 		}
-		return !c.home(key).HoldStands(key)
+		return !c.home(key).HoldStands(holdOfStart(key))
 	}
 	require.True(t, isAcknowledged("endEvent"))
 	acknowledged := isAcknowledged("endEvent; signal s1")

@@ -174,8 +174,8 @@ func (s *script) gist(m *record.Envelope) string {
 		return "echo of the throw of " + s.names[m.Throw.Thrower]
 	case m.StartedInstanceEnded != nil:
 		return s.names[m.StartedInstanceEnded.Instance] + " has made room"
-	case m.FanoutResult.GetDeclined():
-		return s.names[m.FanoutResult.Signal] + " is declined"
+	case m.FanoutResult.GetCollected():
+		return s.names[m.FanoutResult.Signal] + " has been collected"
 	case m.Throw != nil:
 		return m.Throw.Code + " of " + s.names[m.Throw.Thrower] + " goes up to " + s.names[m.Throw.To.Instance]
 	case m.BroadcastRequest.GetConfirmed():

@@ -48,7 +48,7 @@ func (o *observer) sawCommit(r *replica, now int64) {
 			continue
 		}
 		m.pendingUntil = now
-		if msg := r.mailboxes.message(m.key); msg == nil || !r.mailboxes.loadFor(m.key, msg).delaysAckOf(msg) {
+		if msg := r.mailboxes.message(m.key); msg == nil || !r.mailboxes.delays(m.key, nil) {
 			m.pending = false
 			m.acknowledgedUntil = m.expiresAt
 		}

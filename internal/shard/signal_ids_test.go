@@ -11,6 +11,7 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // splitAt replaces a shard by two, the second of which begins at a slot.
@@ -60,8 +61,9 @@ func TestASignalPassesOverTheInstanceThatItStartsLater(t *testing.T) {
 	}
 	r.Begin(c.now, c.now)
 	r.Shard.outbox.localQuota = 0
-	signal := r.Apply(&record.Command{Envelope: request, PostponeStarts: true}).Receipt.Signal
+	r.Apply(&record.Command{Envelope: request, PostponeStarts: true})
 	r.Commit()
+	signal := rows.Load[record.Answer](r.rows, signalIDKey("s2", "second")).Key
 
 	c.commit(r, &record.Command{Envelope: request})
 	c.settle()
