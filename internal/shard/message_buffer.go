@@ -159,7 +159,7 @@ func (c claim) earliestExpiry(b *mailbox) int64 {
 	return earliestReaching(c.stays, c.since, b.LongestLife)
 }
 
-func claimedSince(t *record.Subscription) int64 { return t.OpenedAt - t.Leeway }
+func claimedSince(t *record.Subscription) int64 { return t.OpenedAt - t.Lateness - t.Leeway }
 
 // claimOf returns the claim of one subscription.
 func (mb *mailboxTable) claimOf(b *mailbox, consumer *record.Consumer, t *record.Subscription) claim {

@@ -30,7 +30,7 @@ func (ob *outbox) receiveLocal(since int) {
 		m := ob.local[0]
 		ob.local = ob.local[1:]
 		if m.Wait != nil {
-			ob.unsettled = slices.DeleteFunc(ob.unsettled, func(u unsettledEnvelope) bool { return sameWait(u.Wait.GetSubscription(), m.Wait.Subscription) })
+			ob.dropEarlierUpdate(m.Wait.Subscription)
 		}
 		// A signal costs little until it is delivered, and must arrive before the instances that it starts.
 		if m.Signal == nil && (ob.localQuota == 0 || ob.batchSpent(since)) {
@@ -40,6 +40,14 @@ func (ob *outbox) receiveLocal(since int) {
 		ob.localQuota = max(0, ob.localQuota-1-len(m.FollowingVariables))
 		ob.confirmLocal(m, ob.inbox.receive(m, nil))
 		ob.instances.cache.release()
+	}
+}
+
+// dropEarlierUpdate lets a wait's update replace one that is to be sent again, as it would in the outbox.
+func (ob *outbox) dropEarlierUpdate(t *record.Subscription) {
+	if n := slices.IndexFunc(ob.unsettled, func(u unsettledEnvelope) bool { return sameWait(u.Wait.GetSubscription(), t) }); n >= 0 {
+		ob.holds.remove(ob.unsettled[n].Cause.GetHolds())
+		ob.unsettled = slices.Delete(ob.unsettled, n, n+1)
 	}
 }
 

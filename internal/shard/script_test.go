@@ -172,6 +172,7 @@ func (s *script) do(verb string, args []datadriven.CmdArg) {
 func (s *script) move(verb string, l line) {
 	for _, number := range l.words {
 		n := l.number(number) - 1
+		require.Less(s.t, n, len(s.envelopes), "envelope %s has not been sent after:\n%s", number, &s.out)
 		if verb != "confirm" {
 			confirmation := s.deliver(s.envelopes[n].Envelope)
 			s.envelopes[n].confirmation = confirmation
