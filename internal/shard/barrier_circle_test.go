@@ -195,7 +195,7 @@ func TestACircleThatBranchesIsAcknowledgedAndEndsInIncidents(t *testing.T) {
 	const twice = "left: endEvent; signal again\nright: endEvent; signal again\n"
 	for name, model := range map[string]string{
 		"through starts":            twice + "again: startEvent; signal again\nstart -> end\nagain -> left\nagain -> right",
-		"through starts and timers": twice + "again: startEvent; signal again\nrest: intermediateCatchEvent; timer PT0.1S\nstart -> end\nagain -> rest -> left\nrest -> right",
+		"through starts and timers": twice + "again: startEvent; signal again\nrest: intermediateCatchEvent; duration PT0.1S\nstart -> end\nagain -> rest -> left\nrest -> right",
 		"in one instance":           twice + "work: serviceTask; job work\nagain: boundaryEvent; on work; signal again; non-interrupting\nstart -> work\nagain -> left\nagain -> right",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -115,7 +115,7 @@ func (sd *signalDirectory) onFanoutResult(r *record.FanoutResult) {
 		overlaps = true
 		row := OutboxKey(signalEnvelope(&record.Signal{Key: r.Signal}, span, nil))
 		if m := rows.Load[record.Envelope](sd.rows, row); m != nil {
-			sd.rows.Delete(row)
+			sd.outbox.remove(row, m)
 			recalled = append(recalled, m)
 		}
 	}
