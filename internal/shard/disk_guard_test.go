@@ -64,6 +64,7 @@ func TestANearlyFullDiskStopsALoopUntilItsIncidentIsResolved(t *testing.T) {
 			require.Greater(t, c.version(key), resolvedAt)
 			require.False(t, c.describe(key).Summary.HasIncident)
 
+			c.must("suspend", "", suspension(key, false))
 			c.must("cancel", "", cancel(key))
 			c.workFor(2)
 			require.Equal(t, api.State_TERMINATED, c.describe(key).Summary.State, "it is kept, because it was no longer stopped")

@@ -181,19 +181,18 @@ func (ft *familyTable) proceed(f *family) bool {
 	return f.hasQueue() && ft.serveQueue(f)
 }
 
-// urgentTurn is the turn of a family with an impatient input. All the work that can be ahead of that input then takes few commits.
-const urgentTurn = 2 * process.BatchWork
+// A family with an impatient input gets an urgentTurn. All the work that can be ahead of that input then takes few commits.
+const longestTurn, urgentTurn = process.BatchWork, 2 * process.BatchWork
 
 // takeTurn advances the family of a row that is due in the table of timers: its alarm, or a member's pause.
-func (ft *familyTable) takeTurn(key uint64) {
+func (ft *familyTable) takeTurn(key uint64, work int) {
 	f := ft.peek(key)
 	ft.touch(f)
 	ft.setAlarm(f, nil)
 	if f.Impatient > 0 {
-		ft.advance(f, urgentTurn)
-	} else {
-		ft.advance(f, min(ft.sliceEnd-ft.meter.Reading().Work, process.BatchWork))
+		work = urgentTurn
 	}
+	ft.advance(f, work)
 }
 
 // giveUpAt reports whether a time has come. If not, the family is woken then.

@@ -97,7 +97,7 @@ func (mb *mailboxTable) load(slot uint32, name, correlationKey, messageID string
 	row := mb.rows.Get(b.key)
 	rows.Decode(row, b)
 	b.stored = row != nil
-	mb.prolongRefusals(b)
+	mb.prolongRefusals(b, mb.meta.Now)
 	return b
 }
 

@@ -56,6 +56,8 @@ func TestATimerIsADeadlineAlthoughARequestRunsTheRestOfItsPath(t *testing.T) {
 	require.True(t, c.acknowledged("early", publish("paid", "k2", hour, nil)))
 	c.now += 20 * second
 	c.commit(c.home(key), work(1, 0, 0))
+	c.now += patience
+	c.commit(c.home(key), work(1, 0, 0))
 	for n := 0; c.describe(key).Summary.State == api.State_ACTIVE; n++ {
 		require.Less(t, n, 10)
 		c.must(fmt.Sprint("set", n), "", set(key, numbered(n)))
@@ -71,8 +73,7 @@ func TestATimerThatLeadsToARuntimeInstructionIsADeadline(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "paid: receiveTask; message paid k2\nlate: intermediateCatchEvent; duration PT20S\nstart -> paid\nstart -> late")
 	passDeadline := func(instance uint64) {
-		c.now += 20 * second
-		c.settleWithoutMessages()
+		c.passWithoutMessages(20 * second)
 		require.Equal(t, api.State_TERMINATED, c.describe(instance).Summary.State)
 	}
 
@@ -194,15 +195,23 @@ func (c *cluster) settleWithoutMessages() {
 	}
 }
 
+// passWithoutMessages lets a timer fall due, and then lose its patience.
+func (c *cluster) passWithoutMessages(span int64) {
+	for _, span := range []int64{span, patience} {
+		c.now += span
+		c.settleWithoutMessages()
+	}
+}
+
 // mustHaveDeadline checks a model whose instance, or one below it, waits for the message "paid". It must complete within 40 s without it.
+// A signal does not pass an unanswered wait, so one that a timer throws loses to an acknowledged message instead.
 func mustHaveDeadline(t *testing.T, model string) {
 	c := newDayLongCluster(t)
 	deployRelatives(c)
 	c.deploy("p", model)
 	passDeadline := func() {
 		for range 2 {
-			c.now += 20 * second
-			c.settleWithoutMessages()
+			c.passWithoutMessages(20 * second)
 		}
 	}
 	// startElsewhere tries until the wait is not on the key's shard, which depends on where the children fall.
@@ -229,8 +238,13 @@ func mustHaveDeadline(t *testing.T, model string) {
 	unknown := startElsewhere("unknown to the mailbox", c.settleWithoutMessages)
 	require.True(t, c.acknowledged("early", publish("paid", "k2", hour, nil)))
 	passDeadline()
+	if c.anyHasEvent("SIGNAL_RECEIVED") {
+		c.settle()
+		require.Equal(t, api.MessageStatus_DELIVERED, c.messageStatus(c.must("early", "", publish("paid", "k2", hour, nil))).State)
+	} else {
+		require.True(t, c.anyHasEvent("MESSAGE_MAY_HAVE_BEEN_MISSED"))
+	}
 	require.Equal(t, api.State_COMPLETED, c.describe(unknown).Summary.State)
-	require.True(t, c.anyHasEvent("MESSAGE_MAY_HAVE_BEEN_MISSED"))
 	c.mustLeaveNothing()
 }
 

@@ -128,10 +128,10 @@ func addRefusal(consumer *record.Consumer, since, until int64) {
 }
 
 // prolongRefusals brings the stays of refusals that have not been retried up to the present. No request is retried after the dedup window.
-func (mb *mailboxTable) prolongRefusals(b *mailbox) {
+func (mb *mailboxTable) prolongRefusals(b *mailbox, now int64) {
 	for _, consumer := range b.Consumers {
 		if since := consumer.RefusedAt; since != 0 {
-			addRefusal(consumer, since, min(mb.meta.Now, since+mb.meta.Settings.DedupWindow))
+			addRefusal(consumer, since, min(now, since+mb.meta.Settings.DedupWindow))
 		}
 	}
 }

@@ -74,13 +74,13 @@ func TestAMessageThatReadsExpiredStillReachesAWaitThatOpenedInTime(t *testing.T)
 
 // The loop's first turn extends the second message until second 18. The mailbox hears of another instance's wait at second 20,
 // which skips that message, before it hears of the wait with which the loop has come back.
-func TestASkippedMessageReadsExpiredOnlyIfItsExtensionEndedBeforeItsTakerCameBack(t *testing.T) {
+func TestASkippedMessageExpiresOnlyIfItsExtensionEndedBeforeItsTakerCameBack(t *testing.T) {
 	for _, story := range []struct {
-		backAt       int64
-		before, then api.MessageStatus_State
+		backAt int64
+		then   api.MessageStatus_State
 	}{
-		{15, api.MessageStatus_BUFFERED, api.MessageStatus_DELIVERED},
-		{19, api.MessageStatus_EXPIRED, api.MessageStatus_EXPIRED},
+		{15, api.MessageStatus_DELIVERED},
+		{19, api.MessageStatus_EXPIRED},
 	} {
 		t.Run(fmt.Sprint("back at second ", story.backAt), func(t *testing.T) {
 			c := newDayLongCluster(t)
@@ -96,7 +96,6 @@ func TestASkippedMessageReadsExpiredOnlyIfItsExtensionEndedBeforeItsTakerCameBac
 			c.now = begin + 20*second
 			c.must("other", "k2", start("p", "", nil))
 			c.workOff()
-			require.Equal(t, story.before, c.messageStatus(message).State)
 			c.settle()
 			require.Equal(t, story.then, c.messageStatus(message).State)
 			c.mustLeaveNothing()

@@ -86,7 +86,7 @@ type sentMessage struct {
 func (c *cluster) publishAtRandom(random *rand.Rand, id string) sentMessage {
 	timeToLive := []int64{0, second, 5 * second}[random.IntN(3)]
 	result := c.submit(c.command(id, "", publish("item", "k2", timeToLive, nil)))
-	return sentMessage{key: result.Key, expiresAt: c.now + timeToLive, timeToLive: timeToLive, held: result.Hold != 0}
+	return sentMessage{key: result.Key, expiresAt: c.now + timeToLive, timeToLive: timeToLive, held: c.home(result.Key).HoldStands(result.Hold)}
 }
 
 func (c *cluster) shareAKeyAtRandom(random *rand.Rand, round int) (instances []uint64, sent []sentMessage) {

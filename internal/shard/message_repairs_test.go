@@ -297,7 +297,7 @@ func TestTheSearchForAnExtendedMessagesTakerGoesOnInLaterEntries(t *testing.T) {
 	b := box.mailboxes.load(keys.SlotOf(testSalt, "k2"), "item", "k2", "")
 	b.consumer("p").SearchFrom = nil
 	box.mailboxes.save(b)
-	require.Nil(t, c.deliver(c.shards[0].outbox()[0]), "the wait is not confirmed while a message may be owed to it")
+	require.NotNil(t, c.deliver(c.shards[0].outbox()[0]).Confirmations[0].Receipt.GetOwed(), "the wait is not confirmed while a message may be owed to it")
 	require.Empty(t, box.outbox(), "one entry does not reach it")
 	c.workOff()
 	require.Len(t, box.outbox(), 1, "sweeps do")

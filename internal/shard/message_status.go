@@ -29,6 +29,7 @@ func (mb *mailboxTable) status(key uint64, msg *record.Message, now int64) *api.
 
 // isClaimed reports whether a wait or a start that the mailbox knows of may take a message after its time to live.
 func (mb *mailboxTable) isClaimed(b *mailbox, msg *record.Message, now int64) bool {
+	mb.prolongRefusals(b, now)
 	return b.offering(msg) || b.StartsDue || mb.isReserved(b, msg) || !isPast(msg, max(mb.expiryOf(b, msg), mb.expiryIfSkipped(b, msg)), now)
 }
 

@@ -109,6 +109,7 @@ func (c *cluster) countEvents(key uint64, eventType string) (n int) {
 
 func TestActivationsThatCopyTooMuchAreRefusedWhole(t *testing.T) {
 	c := newBoundedCluster(t)
+	c.deploy("child", "work: serviceTask; job work\nstart -> work")
 	c.deploy("p", "ship: callActivity; call child\nstart -> ship -> end")
 	key := c.must("r", "k1", start("p", "", padded("v", nearlyMaximal)))
 	version := c.version(key)

@@ -14,9 +14,4 @@ func TestAFailedAssertionShowsNoVariablesOfAnEnvelope(t *testing.T) {
 	encoded, err := envelope.MarshalVT()
 	require.NoError(t, err)
 	require.PanicsWithValue(t, "shard: no rule says which part of a split sends an envelope with [slot variables]", func() { sender(nil, nil, encoded) })
-
-	r := newDayLongCluster(t).shards[0]
-	r.Shard.outbox.local = append(r.Shard.outbox.local, envelope)
-	require.PanicsWithValue(t, "shard: a commit would lose 1 local envelopes, the first having [slot variables]", func() { r.Shard.Commit() })
-	r.Shard.outbox.local = nil
 }

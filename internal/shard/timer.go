@@ -39,6 +39,8 @@ type timerQueue struct {
 	overdue   overdueTimers
 	// withoutSteps is that of the running batch, and postponed says that the last one has fired a timer without its step.
 	withoutSteps, postponed bool
+	// share is the work that each family which is due may do in its turn.
+	share int
 }
 
 // Never is the due time when nothing is due.
@@ -155,6 +157,11 @@ func (tq *timerQueue) fireDue(process uint64, limit, since int, postponeStarts b
 	tq.floors.set(process, Never)
 	for {
 		due, next := tq.findDue(process, from, min(limit-tried, max(firstDraw, tried)), skipped)
+		// A few families share the slice. Many get one step each.
+		tq.share = 0
+		if next > tq.meta.Passed && tried == 0 && len(due) > 0 {
+			tq.share = min(tq.sliceEnd-tq.meter.Reading().Work, longestTurn) / len(due)
+		}
 		for _, row := range due {
 			instance, _ := instanceAndWait(row)
 			if tq.sliceSpent(since) || tq.instances.models.stopsAt(process&^ofPauses) {
@@ -247,7 +254,7 @@ func (tq *timerQueue) goOn(row rows.Key, family uint64) {
 	usage := tq.usageOf(timerProcess(row) &^ ofPauses)
 	usage.TimersFired++
 	usage.Pause = max(usage.Pause, time.Duration(tq.meta.Now-timerDue(row))*time.Millisecond)
-	tq.families.takeTurn(family)
+	tq.families.takeTurn(family, tq.share)
 }
 
 // queue moves a timer that is due to its family's queue.

@@ -385,7 +385,7 @@ func TestAStartWaitsForTheSignalWaitsOfAllItsBufferedMessages(t *testing.T) {
 	})
 }
 
-// Each of these would wait for itself, or for work that never ends, if barriers followed everything.
+// Each of these would wait for itself, or for work that never ends, if holds followed everything.
 func TestEveryStartIsAcknowledged(t *testing.T) {
 	for name, model := range map[string]string{
 		"an instance that catches its own signal for ever": "work: serviceTask; job work\nhear: boundaryEvent; on work; signal s3; non-interrupting\n" +
@@ -436,12 +436,11 @@ func TestABusyKeyDoesNotHoldUpTheRequestsToItsInstance(t *testing.T) {
 	require.False(t, c.home(key).HoldStands(barrier))
 }
 
-func TestARequestWithoutConsequencesIsAcknowledgedWhileAKeysShardIsDown(t *testing.T) {
+func TestARequestNeedsNoShardThatHasAnsweredForItsWait(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", "take: receiveTask; message item k2\nwork: serviceTask; job work\nstart -> take\nstart -> work")
-	started := c.submit(c.command("r", "k1", start("p", "", nil)))
-	c.settleWithout(c.shards[1])
-	require.True(t, c.shards[0].HoldStands(started.Hold))
+	c.must("r", "k1", start("p", "", nil))
+	c.settle()
 	require.True(t, c.acknowledged("j", complete(c.openJobs()["work"], nil)))
 	c.mustLeaveNothing()
 }

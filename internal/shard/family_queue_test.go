@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+func (c *cluster) jobsOf(instance uint64) (jobs []uint64) {
+	for _, e := range c.journal(instance, 1) {
+		if e.Type == "JOB_CREATED" {
+			jobs = append(jobs, e.Key)
+		}
+	}
+	return jobs
+}
+
+func TestAnUnansweredWaitOfOneItemDoesNotHoldUpTheOthers(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "each: subProcess; each key =[\"k2\",\"k3\",\"k2\",\"k3\"]\n  work: serviceTask; job work\n"+
+		"  recall: boundaryEvent; on work; message recall =key\n  inner-start -> work\nstart -> each")
+	key := c.must("r", "k1", start("p", "", nil))
+	jobs := c.jobsOf(key)
+	for n, job := range jobs[:3] {
+		require.False(t, c.acknowledged(fmt.Sprint(n), complete(job, nil)))
+	}
+	c.must("m", "", publish("recall", "k2", 0, nil))
+	c.settleWithout(c.shards[1])
+	for n, job := range jobs {
+		require.Equal(t, n%2 == 1, c.acknowledged(fmt.Sprint(n), complete(job, nil)), "item %d", n)
+	}
+	require.False(t, c.acknowledged("whole", set(key, numbered(1))), "a request to the whole instance waits for every item")
+	c.settle()
+	require.Equal(t, 4, c.countEvents(key, "JOB_COMPLETED"), "the results came before the recall")
+	c.mustLeaveNothing()
+}
+
+func TestAFullQueueRefusesRequestsButNotACancellation(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "take: receiveTask; message paid k2\nstart -> take")
+	key := c.must("r", "k1", start("p", "", nil))
+	for n := range maxQueued {
+		c.must(fmt.Sprint(n), "", set(key, numbered(n)))
+	}
+	require.Equal(t, api.Code_RESOURCE_EXHAUSTED, c.submit(c.command("one more", "", set(key, numbered(0)))).Code)
+	require.False(t, c.acknowledged("0", set(key, numbered(0))), "a repeat is not refused, since it is stored")
+	require.False(t, c.acknowledged("stop", cancel(key)))
+	c.now += patience
+	c.workOff()
+	require.True(t, c.acknowledged("stop", cancel(key)))
+	require.Equal(t, api.Code_NOT_FOUND, c.submit(c.command("0", "", set(key, numbered(0)))).Code)
+	c.mustLeaveNothing()
+}
