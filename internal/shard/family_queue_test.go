@@ -27,6 +27,7 @@ func TestAnUnansweredWaitOfOneItemDoesNotHoldUpTheOthers(t *testing.T) {
 	for n, job := range jobs[:3] {
 		require.False(t, c.acknowledged(fmt.Sprint(n), complete(job, nil)))
 	}
+	c.now += 5
 	c.must("m", "", publish("recall", "k2", 0, nil))
 	c.settleWithout(c.shards[1])
 	for n, job := range jobs {

@@ -194,6 +194,12 @@ func (ft *familyTable) storedBefore(m *record.Owed, at int64, in *record.Input) 
 	return at <= in.At
 }
 
+// hasPassed reports whether a cause's input has gone on without regard to a wait, whose row may be nil: because it
+// was impatient, or was for another item of a multi-instance.
+func (c cause) hasPassed(u *record.Unconfirmed) bool {
+	return u != nil && (c.hurried || u.Owed == nil && causeOf(u.Cause).arrival != c.arrival)
+}
+
 // noteMissed has the journals say which message waits an input is about to pass, once for each wait.
 func (ft *familyTable) noteMissed(f *family, in *record.Input) {
 	var passed []*unconfirmed

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -61,12 +62,19 @@ func TestAStepOnAWideInstanceLoadsLittleOfIt(t *testing.T) {
 			c := newDayLongCluster(t)
 			parent := startWide(c, shape.activity, items)
 			before := c.version(parent)
+			n := 1
+			// Until the next snapshot, a load also replays the step that made the last items.
+			for ; c.home(parent).instances.get(parent).head.snapshot < before; n++ {
+				require.Less(t, n, 20)
+				shape.end(c, n)
+				c.settle()
+			}
 			c.committing = func(r *replica) { r.Reload() }
 			c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
 				require.Less(t, effects.Cost.Loaded, mostBytes)
 				r.Visit(parent, func(kept Kept) { require.Less(t, kept.Size(), mostBytes) })
 			}
-			for n := 1; n <= ended; n++ {
+			for ; n <= ended; n++ {
 				shape.end(c, n)
 				c.settle()
 			}
@@ -105,31 +113,30 @@ func TestWhatIsCachedOfAWideInstanceChangesNoRowAndNoCost(t *testing.T) {
 	for name, shape := range wideShapes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			run := func(cold bool) (costs []Cost, digest uint64) {
-				c := newDayLongCluster(t)
-				c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
-					costs = append(costs, effects.Cost)
-					if cold {
-						r.Reload()
-					}
+			c := newCluster(t)
+			cold := newReplica(t, c.shards[0].Slots, 0)
+			c.committed = func(r *replica, e entry, _ []Result, effects *Effects) {
+				if r == c.shards[0] {
+					cold.Reload()
+					_, coldEffects := cold.apply(e)
+					require.Equal(t, effects.Cost, coldEffects.Cost)
 				}
-				parent := startWide(c, shape.activity, items)
-				for n := 1; n <= items/2; n++ {
-					shape.end(c, n)
-					c.settle()
-					if n%40 == 0 {
-						c.must(fmt.Sprint("note", n), "", send(parent, "note", nil))
-					}
-				}
-				c.must("stop", "", cancel(parent))
-				c.settle()
-				digest, err := c.home(parent).store.Digest()()
-				require.NoError(t, err)
-				return costs, digest
 			}
-			warmCosts, warmDigest := run(false)
-			coldCosts, coldDigest := run(true)
-			require.Equal(t, warmCosts, coldCosts)
+			c.configure(24*time.Hour, 24*time.Hour)
+			parent := startWide(c, shape.activity, items)
+			for n := 1; n <= items/2; n++ {
+				shape.end(c, n)
+				c.settle()
+				if n%40 == 0 {
+					c.must(fmt.Sprint("note", n), "", send(parent, "note", nil))
+				}
+			}
+			c.must("stop", "", cancel(parent))
+			c.settle()
+			warmDigest, err := c.home(parent).store.Digest()()
+			require.NoError(t, err)
+			coldDigest, err := cold.store.Digest()()
+			require.NoError(t, err)
 			require.Equal(t, warmDigest, coldDigest)
 		})
 	}

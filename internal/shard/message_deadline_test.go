@@ -99,13 +99,28 @@ func TestATimerThatLeadsToACompletionConditionIsADeadline(t *testing.T) {
 	)
 	for name, model := range map[string]string{
 		"of an ad-hoc subprocess": adHoc + paid + late + "start -> sub",
-		"of a multi-instance body": "sub: subProcess; each n =[1,2]; until =true\n" + paid + late +
-			"  choice: exclusiveGateway\n  sub-start -> choice\n  choice -> paid if =n = 1\n  choice -> late by default\nstart -> sub",
 		"through a conditional event": adHoc + paid + "  late: intermediateCatchEvent; when =over = true\n" +
 			"clock: intermediateCatchEvent; duration PT20S; output over =true\nstart -> sub\nstart -> clock",
 	} {
 		t.Run(name, func(t *testing.T) { mustHaveDeadline(t, model) })
 	}
+}
+
+// Items do not wait for each other's mailboxes, so this timer leaves no note.
+func TestAMessageStaysOwedIfTheTimerOfAnotherItemEndsItsWait(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "sub: subProcess; each n =[1,2]; until =true\n  paid: receiveTask; message paid k2\n  late: intermediateCatchEvent; duration PT20S\n"+
+		"  choice: exclusiveGateway\n  sub-start -> choice\n  choice -> paid if =n = 1\n  choice -> late by default\n"+
+		"chase: serviceTask; job chase\nagain: receiveTask; message paid k2\nstart -> sub -> chase -> again")
+	key := c.must("r", "k1", start("p", "", nil))
+	require.True(t, c.acknowledged("early", publish("paid", "k2", second, nil)))
+	c.passWithoutMessages(20 * second)
+	c.now += minute
+	c.settle()
+	c.must("chased", "", complete(c.latestJob(key), nil))
+	c.settle()
+	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
+	c.mustLeaveNothing()
 }
 
 func TestATimerThatEndsTheActivityOfAMessageEventIsADeadline(t *testing.T) {

@@ -184,8 +184,9 @@ func FuzzAMessageThatExpiresWithNothingUnderWayIsNeverDelivered(f *testing.F) {
 }
 
 // isQuiet reports whether no shard has an envelope or a run under way, from which a late wait could come.
+// Nor may a wait have been passed, since its messages stay owed to the next.
 func (c *cluster) isQuiet() bool {
-	return !slices.ContainsFunc(c.shards, func(r *replica) bool {
+	return !c.anyHasEvent("MESSAGE_MAY_HAVE_BEEN_MISSED") && !slices.ContainsFunc(c.shards, func(r *replica) bool {
 		return len(r.outbox()) > 0 || r.Backlog().Delivering || r.rows.Any(rows.In(tableFamily))
 	})
 }

@@ -108,7 +108,7 @@ func (mw *messageWaits) onAnswer(update *record.SubscriptionUpdate, receipt *rec
 	mw.families.answer(update.AskingFamily, path, t.Instance, t.Wait, receipt)
 }
 
-// missedKey is where a family keeps the claim of a wait that an impatient input has closed before it was confirmed.
+// missedKey is where a family keeps the claim of a wait that an input has passed, and so closed before it was confirmed.
 // The messages that were owed to that wait stay owed to the family's next one.
 func missedKey(inst *process.Instance, w *process.Wait) rows.Key {
 	return annex(inst.Family(), annexMissed).Text(w.Name).Text(w.CorrelationKey)
@@ -228,19 +228,19 @@ func (mw *messageWaits) close(inst *process.Instance, wait *process.Wait) {
 	}
 	w := mw.load(inst, wait)
 	closing := mw.update(w)
-	if wasUnconfirmed := mw.forget(w, closing.Wait); wasUnconfirmed && mw.cause.hurried && closing.Wait.LeftAt != 0 {
+	if u := mw.forget(w, closing.Wait); mw.cause.hasPassed(u) && closing.Wait.LeftAt != 0 {
 		mw.rows.Put(missedKey(inst, wait), mw.encode(&record.Stay{Since: claimedSince(closing.Wait.Subscription), Until: mw.meta.Now}))
 	}
 	mw.nameSuccessor(closing, inst, wait)
 	mw.outbox.send(closing)
 }
 
-// forget deletes the rows of a wait that has closed, and makes an update say so. It reports whether the wait was unconfirmed.
-func (mw *messageWaits) forget(w *messageWait, update *record.SubscriptionUpdate) bool {
+// forget deletes the rows of a wait that has closed, and makes an update say so. It returns what confirm does.
+func (mw *messageWaits) forget(w *messageWait, update *record.SubscriptionUpdate) *record.Unconfirmed {
 	update.Closed = true
 	update.LeftAt = mw.leftAt(w.inst)
 	mw.deleteRecord(w)
-	return mw.confirm(w) != nil
+	return mw.confirm(w)
 }
 
 // reportStay tells the mailbox of a wait that opened and closed in one step. The instance has come back, so

@@ -100,18 +100,15 @@ func (m *seenMessage) mayFollow(earlier *seenMessage) bool {
 	return m != earlier && slices.Max(m.publishedAt) >= earlier.publishedAt[0]
 }
 
-// checkDeadline is P2 at the moment that a deadline fires. Unless the journal has just said that a message may have
-// been missed, the process has had every acknowledged message to which the wait had a claim.
+// checkDeadline is P2 at the moment that a deadline fires. Unless the journal has said that the wait may have
+// missed a message, the process has had every acknowledged message to which the wait had a claim.
 func (o *observer) checkDeadline(key uint64) {
 	journal := o.journals[key]
-	if journal[len(journal)-1].Type == "MESSAGE_MAY_HAVE_BEEN_MISSED" {
-		return
-	}
 	var wait seenEvent
 	for _, e := range journal {
 		if e.Type == "MESSAGE_WAIT_OPENED" {
 			wait = e
-		} else if e.Type == "ELEMENT_COMPLETED" && e.ElementId == "take" {
+		} else if e.Type == "ELEMENT_COMPLETED" && e.ElementId == "take" || e.Type == "MESSAGE_MAY_HAVE_BEEN_MISSED" {
 			wait = seenEvent{}
 		}
 	}

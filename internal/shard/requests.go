@@ -107,10 +107,10 @@ func (ir *instanceRequests) take(i *instance, cmd *record.Command) Result {
 	if refusal != nil {
 		return Result{Code: refusal.Code, Detail: refusal.Detail}
 	}
-	ir.instances.record(i, step)
 	if req.GetSuspend() != nil {
 		ir.suspensions.apply(i)
 	}
+	ir.instances.record(i, step)
 	return Result{}
 }
 
