@@ -206,7 +206,6 @@ func TestACircleThatBranchesIsAcknowledgedAndEndsInIncidents(t *testing.T) {
 			c.settle()
 			network := newHoldingNetwork(c, 1)
 			require.True(t, network.acknowledgedWithin(1000, "g", broadcast("again", nil)))
-			require.Positive(t, c.envelopes(), "the circle goes on")
 			for quiet := 0; quiet < 5; quiet++ {
 				require.Less(t, network.tick, 30_000)
 				network.advance(50)
@@ -215,6 +214,7 @@ func TestACircleThatBranchesIsAcknowledgedAndEndsInIncidents(t *testing.T) {
 					quiet = 0
 				}
 			}
+			require.True(t, c.anyHasEvent("INCIDENT_RAISED"))
 			require.Less(t, c.rowCounts()["instance"], 2*maxCircles)
 			c.committed = nil
 			c.mustLeaveNothing()

@@ -91,10 +91,15 @@ func (sf *signalFanouts) estimate(f *fanout) {
 			return
 		}
 	}
-	left := int64(0)
-	sf.rows.Scan(f.Cursor, rows.In(tableSignalSubscription).Text(f.Name).End(), func(_, _ []byte) bool {
-		left++
-		return left < maxCounted && !sf.meter.Exhausted()
+	var left, counted int64
+	var previous uint64
+	sf.rows.Scan(f.Cursor, rows.In(tableSignalSubscription).Text(f.Name).End(), func(key, _ []byte) bool {
+		if instance, _ := instanceAndWait(key); instance != previous {
+			previous = instance
+			left++
+		}
+		counted++
+		return counted < maxCounted && !sf.meter.Exhausted()
 	})
 	// The oldest has made the most deliveries, and f may have made none.
 	each := max(deliveryWork, queue[0].Work/max(1, queue[0].Deliveries))

@@ -104,7 +104,7 @@ func (sf *signalFanouts) give(f *fanout, i *instance) {
 	block := keys.Block(i.Key)
 	f.Oldest, f.Newest = min(cmp.Or(f.Oldest, block), block), max(f.Newest, block)
 	f.Reached++
-	sf.postponed = false
+	sf.postponed, sf.workLeft = false, 0
 	sf.causedBy(c, func() {
 		in := &record.Input{At: c.arrival.at, Signal: &record.SignalInput{Signal: f.Signal, Variables: f.Variables, At: c.arrival.at, Serial: f.Serial}}
 		_, isQueued := sf.families.submit(i, in)
@@ -115,7 +115,7 @@ func (sf *signalFanouts) give(f *fanout, i *instance) {
 		f.holds++
 		sf.rows.Insert(fanoutHoldKey(f.Serial, hold), []byte{})
 	}
-	work := int64(deliveryWork + sf.meter.Reading().Work - before)
+	work := int64(deliveryWork + sf.meter.Reading().Work - before + sf.workLeft)
 	if sf.postponed && f.Deliveries > 0 {
 		// Admission must see the steps that are still to come, or a flood of signals would pile them up without end.
 		work = max(work, f.Work/f.Deliveries)
@@ -155,6 +155,7 @@ func (sf *signalFanouts) take(i *instance, in *record.SignalInput) {
 			continue
 		}
 		if n > 0 && (i.Running() || sf.batchSpent(since)) {
+			sf.workLeft = (len(takers) - n) * (sf.runner.Work() - since) / n
 			sf.families.addTask(i.Instance, math.MaxUint64, &record.Input{Instance: i.Key, Signal: in})
 			return
 		}

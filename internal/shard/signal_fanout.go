@@ -52,8 +52,9 @@ type signalFanouts struct {
 	// catchingUp is the instance that catchUp is serving, and ungiven has the signals that it has yet to be given.
 	catchingUp *process.Instance
 	ungiven    []*fanout
-	// postponed says that a delivery has left its step for later.
+	// postponed says that a delivery has left its step for later, and workLeft guesses the work of the waits that it has left.
 	postponed bool
+	workLeft int
 }
 
 const (
