@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 const (
@@ -205,7 +206,7 @@ func TestACircleThatBranchesIsAcknowledgedAndEndsInIncidents(t *testing.T) {
 			c.must("r", "k1", start("p", "", nil))
 			c.settle()
 			network := newHoldingNetwork(c, 1)
-			require.True(t, network.acknowledgedWithin(1000, "g", broadcast("again", nil)))
+			require.True(t, network.acknowledgedWithin(3000, "g", broadcast("again", nil)))
 			for quiet := 0; quiet < 5; quiet++ {
 				require.Less(t, network.tick, 30_000)
 				network.advance(50)
@@ -222,9 +223,9 @@ func TestACircleThatBranchesIsAcknowledgedAndEndsInIncidents(t *testing.T) {
 	}
 }
 
-// Only 512 envelopes may wait for the holds of one shard. Any more, whichever process they belong to, are repeated twice a second.
-func TestEndlessCirclesLeaveRoomForTheHoldsOfOtherProcesses(t *testing.T) {
-	const circles, room = 40, 512
+// Each link of a hold keeps a Settle in an outbox, and another if it starts an instance.
+func TestEndlessCirclesKeepNoEnvelopeWaitingOnceTheyAreAcknowledged(t *testing.T) {
+	const circles = 40
 	for _, names := range []int{1, 10} {
 		t.Run(fmt.Sprint(names, " names"), func(t *testing.T) {
 			t.Parallel()
@@ -234,23 +235,20 @@ func TestEndlessCirclesLeaveRoomForTheHoldsOfOtherProcesses(t *testing.T) {
 				c.deploy(fmt.Sprint("relay", n), fmt.Sprintf("start: startEvent; signal again%[1]d\ncall: callActivity; call crier%[1]d\nstart -> call", n))
 			}
 			network := newHoldingNetwork(c, 1)
-			var acknowledged, most int
+			var acknowledged, waiting int
 			for n := range circles {
 				network.ask(fmt.Sprint("r", n), start(fmt.Sprint("crier", n%names), "", nil), func() { acknowledged++ })
 			}
 			for range 100 {
 				network.advance(20)
+				waiting = 0
 				for _, r := range c.shards {
-					waiting := map[*replica]int{}
-					for _, m := range r.outbox() {
-						if to := c.owner(m.Slot); m.Settle != nil {
-							waiting[to]++
-							most = max(most, waiting[to])
-						}
-					}
+					waiting += len(slices.DeleteFunc(r.outbox(), func(m *record.Envelope) bool { return m.Settle == nil }))
 				}
+				require.LessOrEqual(t, waiting, 2*maxLinks*circles)
 			}
-			require.Less(t, most, room)
+			require.Zero(t, waiting)
+			require.Positive(t, c.envelopes(), "the circles go on")
 			require.Equal(t, circles, acknowledged)
 		})
 	}

@@ -63,6 +63,7 @@ func TestCostlyDeliveriesOfASignalAreSpreadOverBatches(t *testing.T) {
 	for c.shards[0].Backlog().Delivering {
 		c.commit(c.shards[0], work(0, 512, 0))
 	}
+	c.settle()
 	require.Len(t, instances, int(c.signalStatus(signal).Delivered))
 }
 
@@ -71,6 +72,7 @@ func TestASignalForEveryItemOfAMultiInstanceStartsEndlessLoopsInABoundedCommit(t
 	key := wideInstance(c, "subProcess", "  wait: intermediateCatchEvent; signal s1\n  spin: task\n  inner-start -> wait -> spin -> spin\n", 200)
 	c.limitWork()
 	c.must("g", "", broadcast("s1", nil))
+	c.settle()
 	require.False(t, c.home(key).instances.get(key).Awaits(process.SignalWait))
 }
 

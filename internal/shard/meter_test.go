@@ -161,7 +161,7 @@ func TestALargeSignalForManyWaitsOfOneInstanceIsSpreadOverEntries(t *testing.T) 
 			c.now += 2 * second
 			c.commit(c.shards[0], work(512, 512, 0))
 			require.Equal(t, api.State_COMPLETED, c.describe(bystander).Summary.State, "another instance's timer does not wait")
-			require.True(t, c.submit(c.command("set", "", set(key, numbered(1)))).PutOff, "no request overtakes the signal")
+			require.True(t, c.submit(c.command("set", "", set(key, numbered(1)))).Provisional, "no request overtakes the signal")
 
 			c.settle()
 			require.Equal(t, waits, c.countEvents(key, "SIGNAL_RECEIVED"), "nor does the instance's own deadline")
