@@ -61,6 +61,8 @@ func TestAParentsTimerNeverBeatsAnAcknowledgedMessageWithoutANote(t *testing.T) 
 				c.carryAtRandom(random, carried/8)
 				c.now += 20 * second
 				c.workOff()
+				c.now += patience
+				c.workOff()
 				c.carryAtRandom(random, 20)
 				c.settle()
 				if c.hasEvent(parent, "TIMER_FIRED") {

@@ -45,39 +45,54 @@ func TestEndlessRecursionEndsInAnIncident(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
-// Each round delivers all envelopes once, so calls and cancellations travel equally fast.
-func TestCancellationOvertakesAProcessThatCallsItselfTwice(t *testing.T) {
-	const tree = "call: callActivity; call tree; each item =[1, 2]\nstart -> call -> end"
+func TestAProcessThatCallsItselfTwiceIsEndedWhileItGrows(t *testing.T) {
 	for name, stop := range map[string]func(*cluster, uint64){
-		"by a request": func(c *cluster, top uint64) { c.must("stop", "", cancel(top)) },
-		"by a deadline": func(c *cluster, _ uint64) {
-			c.now += minute
-			c.workOff()
-		},
+		"by a request":  func(c *cluster, top uint64) { c.must("stop", "", cancel(top)) },
+		"by a deadline": func(c *cluster, _ uint64) { c.now += minute },
 	} {
 		t.Run(name, func(t *testing.T) {
-			const levels = 7
+			t.Parallel()
 			c := newDayLongCluster(t)
-			c.deploy("tree", tree)
+			c.deploy("tree", "work: scriptTask; script n =count(for i in 1..500 return i)\ncall: callActivity; call tree; each item =[1, 2]\nstart -> work -> call -> end")
 			c.deploy("top", "call: callActivity; call tree\nlate: boundaryEvent; on call; duration PT1M\nstart -> call -> end\nlate -> end")
 			top := c.must("r", "k1", start("top", "", nil))
-			for range levels {
-				c.deliverOnce()
-			}
+			c.commit(c.home(top), work(512, 0, 0))
 			stop(c, top)
-			for range 4 {
-				c.deliverOnce()
-			}
-			grown := len(c.allInstances())
-			c.deliverOnce()
-			require.Len(t, c.allInstances(), grown, "the tree still grows")
 			c.settle()
+			require.Greater(t, len(c.allInstances()), 100)
 			for _, key := range c.allInstances() {
 				require.NotEqual(t, api.State_ACTIVE, c.describe(key).Summary.State)
 			}
 			c.mustLeaveNothing()
 		})
 	}
+}
+
+// Each child gets a copy of the manifest, and gives it back. The copies alone are several times the bound on a run.
+func TestAWideManifestDoesNotReachTheBoundOnARun(t *testing.T) {
+	for name, rest := range map[string]string{"spread": "", "sequential": "; sequential", "with a deadline": "\nlate: boundaryEvent; on call; duration PT1H"} {
+		t.Run(name, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("child", "double: scriptTask; script twice =2 * item\nstart -> double -> end")
+			c.deploy("parent", "call: callActivity; call child; each item =for i in 1..10000 return i; collect all =twice"+rest+
+				"\nadd: scriptTask; script all =sum(all)\nstart -> call -> add -> end")
+			parent := c.must("r", "k1", start("parent", "", padded("manifest", 48<<10)))
+			c.settle()
+			require.Equal(t, api.State_COMPLETED, c.describe(parent).Summary.State)
+			require.Contains(t, string(c.describe(parent).Variables), `"all":100010000`)
+		})
+	}
+}
+
+func TestACallThatIsNotAdmittedDoesNotHoldUpATimer(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("child", "start -> end")
+	c.deploy("p", "call: callActivity; call child; each x =[1,2]\nremind: boundaryEvent; on call; duration PT1S; non-interrupting\nstart -> call")
+	parent := c.must("r", "k1", start("p", "", nil))
+	c.now += second
+	c.workOff()
+	require.Len(t, c.shards[0].outbox(), 2)
+	require.True(t, c.hasEvent(parent, "TIMER_FIRED"))
 }
 
 func TestACancelledCallDoesNotStopTheTreesBesideIt(t *testing.T) {

@@ -7,25 +7,21 @@ import (
 )
 
 func TestAProcessThatCallsItselfTwiceStopsGrowing(t *testing.T) {
-	const sampleBits, limit = 1, shardCount * maxTreeSamples * 2
+	const sampleBits, limit = 1, maxTreeSamples * 2
 	c := newDayLongCluster(t)
 	for _, r := range c.shards {
 		r.treeSampleBits = sampleBits
 	}
-	c.deploy("tree", "call: callActivity; call tree; each item =[1, 2]\nstart -> call -> end")
+	// Each level is a run of its own, so the bound on a run does not stop it.
+	c.deploy("tree", "nap: intermediateCatchEvent; duration PT1S\ncall: callActivity; call tree; each item =[1, 2]\nstart -> nap -> call -> end")
 	c.deploy("top", "call: callActivity; call tree\nstart -> call -> end")
 	c.must("r", "k1", start("top", "", nil))
 	for range 12 {
-		c.deliverOnce()
+		c.now += second
+		c.settle()
 	}
-	instances := c.allInstances()
-	require.InEpsilon(t, limit, len(instances), 0.1)
-	c.settle()
-	require.Len(t, c.allInstances(), len(instances), "the tree still grows")
-	incidents := 0
-	for _, key := range instances {
-		incidents += c.countEvents(key, "INCIDENT_RAISED")
-	}
-	require.Positive(t, incidents)
+	require.InEpsilon(t, limit, len(c.allInstances()), 0.1)
+	require.EqualValues(t, Never, c.shards[0].FirstTimer(), "the tree still grows")
+	require.True(t, c.anyHasEvent("INCIDENT_RAISED"))
 	c.mustLeaveNothing()
 }

@@ -54,25 +54,8 @@ func TestCostlyDecisionsAreSpreadOverCommits(t *testing.T) {
 		rate: businessRuleTask; with calledDecision decisionId costly resultVariable result; each n =sizes; collect results =result
 		start -> rate -> end`)
 	key := c.must("r1", "k1", start("p", "", []byte(`{"sizes":[1`+string(slices.Repeat([]byte(",5000"), items))+`]}`)))
-	r := c.home(key)
-	c.commit(r, c.deliver(r.outbox()[0]))
-
-	commits := 0
-	for envelopes := r.outbox(); len(envelopes) > 0; envelopes = r.outbox() {
-		var commands []*record.Command
-		for _, m := range envelopes {
-			commands = append(commands, c.bound(m))
-		}
-		commits++
-		for i, result := range c.commit(r, commands...) {
-			if confirmation := r.confirmation(envelopes[i], result); confirmation != nil {
-				c.commit(r, confirmation)
-			}
-		}
-		require.Less(t, len(r.outbox()), len(envelopes), "a commit made no progress")
-	}
+	commits := c.countCommits(c.settle)
 	require.GreaterOrEqual(t, commits, items/5)
-	c.settle()
 	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
 	require.Contains(t, string(c.describe(key).Variables), `"results":[1,5000,5000,`)
 }
@@ -105,10 +88,70 @@ func TestATimerMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog(t *testing.T
 		"nap: intermediateCatchEvent; duration PT1S\nwork: serviceTask; job work\nstart -> rule\nstart -> nap -> work")
 	instance := c.must("r", "k1", start("p", "", nil))
 	c.now += 10 * second
-	c.workOff() // No envelope is carried, as while a node cannot look the decision up.
+	c.workOff() // No envelope is carried, and the catalog is not asked.
 	require.True(t, c.hasEvent(instance, "TIMER_FIRED"))
 	movedOn := c.hasEvent(instance, "JOB_CREATED")
 	c.settle()
 	require.True(t, c.hasEvent(instance, "JOB_CREATED"))
+	require.True(t, movedOn)
+}
+
+func TestAStartIsAcknowledgedAlthoughItsLoopNeverTakesItsExit(t *testing.T) {
+	const loop = "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\nchoice: exclusiveGateway\n" +
+		"start -> rule -> choice\nchoice -> rule by default\nchoice -> exit if =n > 1\n"
+	const parent = "call: callActivity; call looper\ntake: receiveTask; message item k2\nstart -> call -> take"
+	isAcknowledged := func(t *testing.T, exit, started string) bool {
+		c := newDayLongCluster(t)
+		c.deployDecisions("one: =1")
+		c.deploy("looper", loop+"exit: "+exit)
+		c.deploy("parent", parent)
+		return newHoldingNetwork(c, 1).acknowledgedWithin(3000, "r", start(started, "", nil))
+	}
+	require.True(t, isAcknowledged(t, "serviceTask; job work", "parent"), "a loop that leads to no wait is not waited for")
+	for name, c := range map[string]struct{ exit, started string }{
+		"to a wait":             {"receiveTask; message item k2", "looper"},
+		"to a throw":            {"endEvent; signal s1", "looper"},
+		"to a call":             {"callActivity; call parent", "looper"},
+		"to the end of a child": {"endEvent", "parent"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			acknowledged := isAcknowledged(t, c.exit, c.started)
+			require.True(t, acknowledged)
+		})
+	}
+}
+
+func TestRequestsThatOutrunADecisionAndAChildAreAcknowledged(t *testing.T) {
+	const requests = 250
+	c := newDayLongCluster(t)
+	c.deployDecisions("one: =1")
+	c.deploy("quick", "start -> end")
+	c.deploy("p", "work: serviceTask; job work\non: boundaryEvent; on work; signal s3; non-interrupting\nquick: callActivity; call quick\n"+
+		"rule: businessRuleTask; with calledDecision decisionId one resultVariable one\nsent: receiveTask; message sent =string(n)\n"+
+		"start -> work\non -> rule -> quick -> sent")
+	c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	network := newHoldingNetwork(c, 1)
+	acknowledged := 0
+	for n := range requests {
+		network.ask(fmt.Sprint("g", n), broadcast("s3", numbered(n)), func() { acknowledged++ })
+		network.advance(1)
+	}
+	underLoad := acknowledged
+	network.advance(2000)
+	require.Equal(t, requests, acknowledged)
+	require.Greater(t, underLoad, requests/10)
+}
+
+func TestAResultMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("one: =1")
+	c.deploy("p", "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\n"+
+		"first: serviceTask; job first\nsecond: serviceTask; job second\nstart -> rule\nstart -> first -> second")
+	c.must("r", "k1", start("p", "", nil))
+	c.must("c", "", complete(c.openJobs()["first"], numbered(1)))
+	movedOn := c.openJobs()["second"] != 0
+	c.settle()
+	require.NotZero(t, c.openJobs()["second"])
 	require.True(t, movedOn)
 }

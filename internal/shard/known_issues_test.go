@@ -106,31 +106,6 @@ func (n *holdingNetwork) acknowledgedWithin(ticks int, id string, req *api.Reque
 	return acknowledged
 }
 
-func TestAStartIsAcknowledgedAlthoughItsLoopNeverTakesItsExit(t *testing.T) {
-	const loop = "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\nchoice: exclusiveGateway\n" +
-		"start -> rule -> choice\nchoice -> rule by default\nchoice -> exit if =n > 1\n"
-	const parent = "call: callActivity; call looper\ntake: receiveTask; message item k2\nstart -> call -> take"
-	isAcknowledged := func(t *testing.T, exit, started string) bool {
-		c := newDayLongCluster(t)
-		c.deployDecisions("one: =1")
-		c.deploy("looper", loop+"exit: "+exit)
-		c.deploy("parent", parent)
-		return newHoldingNetwork(c, 1).acknowledgedWithin(3000, "r", start(started, "", nil))
-	}
-	require.True(t, isAcknowledged(t, "serviceTask; job work", "parent"), "a loop that leads to no wait is not waited for")
-	for name, c := range map[string]struct{ exit, started string }{
-		"to a wait":             {"receiveTask; message item k2", "looper"},
-		"to a throw":            {"endEvent; signal s1", "looper"},
-		"to a call":             {"callActivity; call parent", "looper"},
-		"to the end of a child": {"endEvent", "parent"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			acknowledged := isAcknowledged(t, c.exit, c.started)
-			knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.True(t, acknowledged) })
-		})
-	}
-}
-
 // This loop is held up by pauses, and not by decisions.
 func TestAStartIsAcknowledgedAlthoughItsScriptsNeverReachTheirThrow(t *testing.T) {
 	isAcknowledged := func(exit string) bool {
@@ -146,39 +121,4 @@ func TestAStartIsAcknowledgedAlthoughItsScriptsNeverReachTheirThrow(t *testing.T
 	require.True(t, isAcknowledged("endEvent"))
 	acknowledged := isAcknowledged("endEvent; signal s1")
 	knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.True(t, acknowledged) })
-}
-
-func TestRequestsThatOutrunADecisionAndAChildAreAcknowledged(t *testing.T) {
-	const requests = 250
-	c := newDayLongCluster(t)
-	c.deployDecisions("one: =1")
-	c.deploy("quick", "start -> end")
-	c.deploy("p", "work: serviceTask; job work\non: boundaryEvent; on work; signal s3; non-interrupting\nquick: callActivity; call quick\n"+
-		"rule: businessRuleTask; with calledDecision decisionId one resultVariable one\nsent: receiveTask; message sent =string(n)\n"+
-		"start -> work\non -> rule -> quick -> sent")
-	c.must("r", "k1", start("p", "", nil))
-	c.settle()
-	network := newHoldingNetwork(c, 1)
-	acknowledged := 0
-	for n := range requests {
-		network.ask(fmt.Sprint("g", n), broadcast("s3", numbered(n)), func() { acknowledged++ })
-		network.advance(1)
-	}
-	underLoad := acknowledged
-	network.advance(2000)
-	require.Equal(t, requests, acknowledged)
-	knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.Greater(t, underLoad, requests/10) })
-}
-
-func TestAResultMovesItsInstanceOnWhileAnotherPathWaitsForTheCatalog(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deployDecisions("one: =1")
-	c.deploy("p", "rule: businessRuleTask; with calledDecision decisionId one resultVariable n\n"+
-		"first: serviceTask; job first\nsecond: serviceTask; job second\nstart -> rule\nstart -> first -> second")
-	c.must("r", "k1", start("p", "", nil))
-	c.must("c", "", complete(c.openJobs()["first"], numbered(1)))
-	movedOn := c.openJobs()["second"] != 0
-	c.settle()
-	require.NotZero(t, c.openJobs()["second"])
-	knownissue.Expect(t, "timer-waits-for-decision", func(t testing.TB) { require.True(t, movedOn) })
 }

@@ -25,12 +25,12 @@ func (c *losingCluster) runningChildrenOf(parent uint64) (found []uint64) {
 }
 
 func TestAChildWhoseParentIsLostCanBeCancelledWithAllBelowIt(t *testing.T) {
-	c := newLosingCluster(t, "call: callActivity; call middle\nstart -> call -> end")
+	c := newLosingCluster(t, "call: callActivity; call middle; each x =[1]\nstart -> call -> end")
 	c.deploy("middle", "call: callActivity; call child\nstart -> call -> end")
 	c.deploy("child", "work: serviceTask; job work\nstart -> work -> end")
 	var top, middle, child uint64
 	c.lose(1, func() {
-		top, child = c.beginCallsOverAllShards()
+		top, child = c.beginCallsOnAnotherShard()
 		middle = c.lastEvent(top).Key
 	})
 	require.NotContains(t, c.shards[0].listAll(), top)

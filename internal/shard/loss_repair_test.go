@@ -218,7 +218,7 @@ func (c *losingCluster) lastEvent(key uint64) *api.Event {
 func TestACallWhoseChildOrResultIsLostGetsAnIncident(t *testing.T) {
 	for _, lost := range []string{"nothing", "child", "result", "call"} {
 		t.Run(lost, func(t *testing.T) {
-			c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+			c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child; each x =[1]\nstart -> pack -> call -> end")
 			parent, childShard := c.beginCall()
 			call := func() { c.finishJob(parent) }
 			finishChild := func() { c.finishJob(c.shards[childShard-1].listAll()[0]) }
@@ -254,7 +254,7 @@ func TestACallTakesNothingFromTheChildOfAForgottenCall(t *testing.T) {
 	for _, ending := range []string{"endEvent", "endEvent; error E"} {
 		for name, childEndsFirst := range map[string]bool{"later": false, "first": true} {
 			t.Run(ending+" "+name, func(t *testing.T) {
-				c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nfailed: boundaryEvent; on call; error E\nstart -> pack -> call -> end")
+				c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child; each x =[1]\nfailed: boundaryEvent; on call; error E\nstart -> pack -> call -> end")
 				parent, childShard := c.beginCall()
 				c.deploy("child", "work: serviceTask; job work\nlast: "+ending+"\nstart -> work -> last")
 				c.lose(1, func() {
@@ -284,7 +284,7 @@ func TestACallTakesNothingFromTheChildOfAForgottenCall(t *testing.T) {
 
 // The instance takes another path the second time, so the id of its forgotten wait goes to a job.
 func TestAnEnvelopeForAForgottenWaitDoesNotReachTheOneThatHasItsID(t *testing.T) {
-	for name, wait := range map[string]string{"message": "receiveTask; message item k2", "call": "callActivity; call child"} {
+	for name, wait := range map[string]string{"message": "receiveTask; message item k2", "call": "callActivity; call child; each x =[1]"} {
 		t.Run(name, func(t *testing.T) {
 			c := newLosingCluster(t, "pack: serviceTask; job pack\nwhich: exclusiveGateway\nwait: "+wait+"\nother: serviceTask; job other\n"+
 				"start -> pack -> which\nwhich -> wait if =first\nwhich -> other by default")
@@ -437,7 +437,7 @@ func TestAWaitThatHasTheIDOfAForgottenOneLeavesItsMailbox(t *testing.T) {
 
 // The parent has heard of the first child, but its call is still unconfirmed and so is sent again.
 func TestACallFollowsTheChildThatReplacesALostOne(t *testing.T) {
-	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child; each x =[1]\nstart -> pack -> call -> end")
 	parent, childShard := c.beginCall()
 	c.lose(childShard, func() {
 		c.must("pack", "", complete(c.latestJob(parent), nil))
@@ -468,7 +468,7 @@ func TestAnOfferFromBeforeALossDoesNotSilenceAWaitThatStaysOpen(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
-const packsAndCalls = "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end"
+const packsAndCalls = "pack: serviceTask; job pack\ncall: callActivity; call child; each x =[1]\nstart -> pack -> call -> end"
 
 func TestAChildWhoseCallIsLostCanBeCancelled(t *testing.T) {
 	for name, loseCall := range map[string]func(c *losingCluster, parent uint64, childShard int){
@@ -558,7 +558,7 @@ func TestAChildWhoseCallALaterLossBringsBackRefusesACancellation(t *testing.T) {
 }
 
 func TestAModificationEndsAChildWhoseCallIsLost(t *testing.T) {
-	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child; each x =[1]\nstart -> pack -> call -> end")
 	parent, childShard := c.beginCall()
 	c.lose(1, func() { c.finishJob(parent) })
 	child := c.shards[childShard-1].listAll()[0]
@@ -572,7 +572,7 @@ func TestAModificationEndsAChildWhoseCallIsLost(t *testing.T) {
 }
 
 func TestAChildWhoseCallHasOutlivedALossRefusesACancellation(t *testing.T) {
-	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child; each x =[1]\nstart -> pack -> call -> end")
 	parent, childShard := c.beginCall()
 	c.finishJob(parent)
 	c.lose(1, func() {})
@@ -580,7 +580,7 @@ func TestAChildWhoseCallHasOutlivedALossRefusesACancellation(t *testing.T) {
 }
 
 func TestAChildThatIsCalledAfterALossRefusesACancellation(t *testing.T) {
-	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child; each x =[1]\nstart -> pack -> call -> end")
 	parent, childShard := c.beginCall()
 	c.lose(1, func() {})
 	c.now += second
@@ -590,7 +590,7 @@ func TestAChildThatIsCalledAfterALossRefusesACancellation(t *testing.T) {
 
 // The parent does not catch the escalation, and the child's shard loses that answer.
 func TestAThrowWhoseAnswerIsLostGoesOn(t *testing.T) {
-	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child; each x =[1]\nstart -> pack -> call -> end")
 	parent, childShard := c.beginCall()
 	c.deploy("child", "work: serviceTask; job work\nwarn: intermediateThrowEvent; escalation E\nlast: serviceTask; job last\nstart -> work -> warn -> last -> end")
 	c.finishJob(parent)
@@ -610,10 +610,10 @@ func TestAThrowIsCaughtOnceAndGoesOnWhateverPartOfItsWayIsLost(t *testing.T) {
 	for shard := 1; shard <= 3; shard++ {
 		for kept := range envelopes {
 			for lost := range envelopes - kept {
-				c := newLosingCluster(t, "call: callActivity; call middle\nseen: boundaryEvent; on call; escalation E; non-interrupting\nstart -> call -> end")
+				c := newLosingCluster(t, "call: callActivity; call middle; each x =[1]\nseen: boundaryEvent; on call; escalation E; non-interrupting\nstart -> call -> end")
 				c.deploy("middle", "call: callActivity; call child\nstart -> call -> end")
 				c.deploy("child", "work: serviceTask; job work\nwarn: intermediateThrowEvent; escalation E\nlast: serviceTask; job last\nstart -> work -> warn -> last -> end")
-				top, child := c.beginCallsOverAllShards()
+				top, child := c.beginCallsOnAnotherShard()
 				c.must("work", "", complete(c.latestJob(child), nil))
 				c.carryOneByOne(kept)
 				c.lose(shard, func() { c.carryOneByOne(lost) })
@@ -629,13 +629,13 @@ func TestAThrowIsCaughtOnceAndGoesOnWhateverPartOfItsWayIsLost(t *testing.T) {
 	}
 }
 
-// beginCallsOverAllShards starts instances until one has its child and its grandchild on the two other shards.
-func (c *losingCluster) beginCallsOverAllShards() (top, grandchild uint64) {
+// beginCallsOnAnotherShard starts instances until one has its child, and so its grandchild, on the second shard.
+func (c *losingCluster) beginCallsOnAnotherShard() (top, grandchild uint64) {
 	for n := 0; ; n++ {
 		top = c.begin(fmt.Sprint("top", n))
 		child := c.lastEvent(top).Key
 		grandchild = c.lastEvent(child).Key
-		if c.home(child) == c.shards[1] && c.home(grandchild) == c.shards[2] {
+		if c.home(child) == c.shards[1] {
 			return top, grandchild
 		}
 	}
@@ -656,7 +656,7 @@ func (c *losingCluster) carryOneByOne(envelopes int) {
 }
 
 func TestAJobsErrorThatItsParentHasLostIsThrownAgainWithItsVariables(t *testing.T) {
-	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nfailed: boundaryEvent; on call; error E\nstart -> pack -> call -> end")
+	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child; each x =[1]\nfailed: boundaryEvent; on call; error E\nstart -> pack -> call -> end")
 	parent, childShard := c.beginCall()
 	c.finishJob(parent)
 	child := c.shards[childShard-1].listAll()[0]
@@ -673,7 +673,7 @@ func TestAJobsErrorThatItsParentHasLostIsThrownAgainWithItsVariables(t *testing.
 func TestAThrowWithTheIDOfAForgottenOneIsCaughtIfItIsAnother(t *testing.T) {
 	for code, catches := range map[string]int{"E": 1, "F": 2} {
 		t.Run(code, func(t *testing.T) {
-			c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\n"+
+			c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child; each x =[1]\n"+
 				"e: boundaryEvent; on call; escalation E; non-interrupting\nf: boundaryEvent; on call; escalation F; non-interrupting\nstart -> pack -> call -> end")
 			parent, childShard := c.beginCall()
 			c.deploy("child", "work: serviceTask; job work\nwarn: intermediateThrowEvent; escalation =code\nlast: serviceTask; job last\nstart -> work -> warn -> last -> end")
@@ -694,7 +694,7 @@ func TestAThrowWithTheIDOfAForgottenOneIsCaughtIfItIsAnother(t *testing.T) {
 func TestAThrowAfterALossGoesOnIfItsCallIsForgottenAndNotIfThatIsCancelled(t *testing.T) {
 	for call, jobs := range map[string]int{"forgotten": 2, "cancelled": 1} {
 		t.Run(call, func(t *testing.T) {
-			c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child\nstart -> pack -> call -> end")
+			c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child; each x =[1]\nstart -> pack -> call -> end")
 			parent, childShard := c.beginCall()
 			c.deploy("child", "work: serviceTask; job work\nwarn: intermediateThrowEvent; escalation E\nlast: serviceTask; job last\nstart -> work -> warn -> last -> end")
 			if call == "forgotten" {

@@ -156,22 +156,22 @@ func (s *script) gist(m *record.Envelope) string {
 		return "is an instance that a signal reached still kept?"
 	case m.InstanceQuery != nil:
 		return "is " + s.names[m.InstanceQuery.Instance] + " still kept?"
-	case m.Decide != nil:
-		return s.names[m.Decide.Instance] + " asks for " + m.Binding.Id
+	case m.Erasure != nil:
+		return "the parent of " + s.names[m.Erasure.Child] + " is gone"
+	case m.MessageStart.GetMessage() != nil:
+		return s.names[m.MessageStart.Key] + " starts an instance"
+	case m.MessageStart != nil:
+		return s.names[m.MessageStart.Key] + " will not start it again"
 	case m.Call != nil && m.Call.Cancelled:
 		return s.names[m.Call.Caller.Instance] + " calls off its child"
 	case m.Call != nil:
 		return s.names[m.Call.Caller.Instance] + " calls " + m.Binding.Id
 	case m.Child != nil && m.Child.Failure != "":
 		return "no result for " + s.names[m.Child.Caller.Instance] + ": " + m.Child.Failure
-	case m.Child != nil && m.Child.Completed:
-		return s.names[m.Child.Child] + " has completed"
 	case m.Child != nil:
-		return s.names[m.Child.Child] + " has started"
+		return s.names[m.Child.Child] + " has completed"
 	case m.Throw != nil && m.Throw.To == nil:
 		return "the throw goes back to " + s.names[m.Throw.Thrower]
-	case m.Throw.GetEcho():
-		return "echo of the throw of " + s.names[m.Throw.Thrower]
 	case m.StartedInstanceEnded != nil:
 		return s.names[m.StartedInstanceEnded.Instance] + " has made room"
 	case m.FanoutResult.GetDeclined():

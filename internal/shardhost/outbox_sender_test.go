@@ -51,7 +51,7 @@ func TestTheCallsOfOneProcessDoNotHoldUpThoseOfAnother(t *testing.T) {
 			r.host.Node = to
 			r.log(&record.Command{Model: &record.Model{
 				Definition: &api.Definition{Key: 2, ProcessId: "caller", Version: 1},
-				Xml:        bpmntest.Sketch("caller", "call: callActivity; call =child\nstart -> call"),
+				Xml:        bpmntest.Sketch("caller", "call: callActivity; call =child; each x =[1]\nstart -> call"),
 			}})
 			r.call("flooded", window)
 			r.call("other", 1)
@@ -77,7 +77,7 @@ func TestRefusedEnvelopesAreSentAgainSlowlyUntilOneIsLogged(t *testing.T) {
 	r.host.Node = to
 	r.log(&record.Command{Model: &record.Model{
 		Definition: &api.Definition{Key: 2, ProcessId: "caller", Version: 1},
-		Xml:        bpmntest.Sketch("caller", "call: callActivity; call =child\nstart -> call"),
+		Xml:        bpmntest.Sketch("caller", "call: callActivity; call =child; each x =[1]\nstart -> call"),
 	}})
 	r.call("flooded", envelopes)
 	r.clock.Advance(2 * time.Second)

@@ -1,0 +1,103 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// countCommits returns how many commits f makes on all shards.
+func (c *cluster) countCommits(f func()) (commits int) {
+	c.committing = func(*replica) { commits++ }
+	f()
+	c.committing = nil
+	return commits
+}
+
+const decides = "rule: businessRuleTask; with calledDecision decisionId fee resultVariable fee"
+
+func TestOnlyTheFirstUseOfABindingCostsACommit(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("fee: =1")
+	c.definitions["form"] = 1 << 40
+	c.deploy("child", decides+"\nstart -> rule")
+	c.deploy("p", "call: callActivity; call child\ncheck: userTask; with userTask; with formDefinition formId form\nstart -> call -> check")
+	for n, want := range []int{4, 1, 1} {
+		var key uint64
+		require.Equal(t, want, c.countCommits(func() { key = c.must(fmt.Sprint(n), "k1", start("p", "", nil)) }))
+		require.True(t, c.hasEvent(key, "USER_TASK_CREATED"))
+		require.Zero(t, c.rowCounts()["outbox"]+c.rowCounts()["call"])
+		c.shards[0].restart()
+	}
+	c.mustLeaveNothing()
+}
+
+func TestTenThousandDecisionsTakeFewCommits(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("fee: =n")
+	c.deploy("p", decides+"; each n =for i in 1..10000 return i; collect fees =fee\nadd: scriptTask; script fees =sum(fees)\nstart -> rule -> add")
+	key := c.must("r", "k1", start("p", "", nil))
+	require.Less(t, c.countCommits(c.settle), 100)
+	require.JSONEq(t, `{"fees":50005000}`, string(c.describe(key).Variables))
+}
+
+func TestWhatALaggingLeaderHasResolvedDoesNotOutlastIt(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", decides+"\nstart -> rule")
+	c.deployDecisions("fee: =1")
+	oldVersion, oldFile := c.deployments, c.definitions["fee"]
+	c.deployDecisions("fee: =2")
+	newVersion, newFile := c.deployments, c.definitions["fee"]
+	feeUnderLeader := func(id string, version, file uint64) string {
+		c.deployments = version
+		c.definitions["fee"] = file
+		c.outdateBindings()
+		return string(c.describe(c.must(id, "k1", start("p", "", nil))).Variables)
+	}
+	require.JSONEq(t, `{"fee":1}`, feeUnderLeader("behind", oldVersion, oldFile))
+	require.JSONEq(t, `{"fee":2}`, feeUnderLeader("current", newVersion, newFile))
+	require.JSONEq(t, `{"fee":2}`, feeUnderLeader("behind again", oldVersion, oldFile))
+}
+
+func TestAllRunsThatWaitForABindingGoOnAfterARestartAndASplit(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deployDecisions("fee: =1")
+	c.deploy("p", decides+"\nstart -> rule")
+	c.cannotResolve = true
+	var waiting []uint64
+	for n := range 6 * rowsPerItem {
+		waiting = append(waiting, c.must(fmt.Sprint(n), fmt.Sprint(n), start("p", "", nil)))
+	}
+	c.settle()
+	require.Equal(t, api.State_ACTIVE, c.describe(waiting[0]).Summary.State)
+	c.shards[0].restart()
+	c.splitAt(c.shards[0].Slots.Last / 2)
+	c.cannotResolve = false
+	c.everywhere(new(record.Command))
+	c.settle()
+	for _, key := range waiting {
+		require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
+	}
+	c.mustLeaveNothing()
+}
+
+func TestABindingThatNoLeaderAnswersDoesNotHoldUpATimer(t *testing.T) {
+	for _, element := range []string{decides, "rule: callActivity; call missing", "rule: userTask; with userTask; with formDefinition formId form"} {
+		c := newDayLongCluster(t)
+		c.deploy("p", element+"\nnap: intermediateCatchEvent; duration PT1S\nwork: serviceTask; job work\nstart -> rule\nstart -> nap -> work")
+		c.cannotResolve = true
+		key := c.must("r", "k1", start("p", "", nil))
+		for range 5 {
+			c.now += second
+			c.workOff()
+		}
+		require.True(t, c.hasEvent(key, "JOB_CREATED"), element)
+		require.True(t, c.describe(key).Summary.HasIncident)
+		c.cannotResolve = false
+		c.mustLeaveNothing()
+	}
+}
