@@ -17,8 +17,8 @@ func label(edition int) *api.Resource {
 	return sketched("label", fmt.Sprintf("print: scriptTask; script label =%d\nstart -> print", edition))
 }
 
-// book starts a booking through a node. If that is acknowledged, it must have used one edition of its decision and its child.
-func (w *world) book(via *node, edition int) (acknowledged bool) {
+// rateAndLabel starts a booking through a node. If that is acknowledged, it must have used one edition of its decision and its child.
+func (w *world) rateAndLabel(via *node, edition int) (acknowledged bool) {
 	e, response := w.exchange(via, &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "booking", Await: new(api.Await)}}})
 	got := string(response.GetInstance().GetVariables())
 	isRight := strings.Contains(got, fmt.Sprintf(`"edition":%d,`, edition)) && strings.Contains(got, fmt.Sprintf(`"label":%d}`, edition))
@@ -35,7 +35,7 @@ func TestARequestAfterADeploymentGetsItsDecisionAndItsChild(t *testing.T) {
 			w.deploy(booking)
 			for edition := 1; edition <= 6; edition++ {
 				w.deploy(feeFile(edition), label(edition))
-				all(w, make([]int, 10), func(int) { w.must(w.book(w.anyNode(), edition), "a booking has failed") })
+				all(w, make([]int, 10), func(int) { w.must(w.rateAndLabel(w.anyNode(), edition), "a booking has failed") })
 			}
 		})
 		require.Empty(t, w.failures)
@@ -58,14 +58,14 @@ func TestACellThatIsCutOffFromTheCatalogDecidesAndCalls(t *testing.T) {
 			w.must(deployed.OK(), "the deployment got %s", deployed)
 			acknowledged := 0
 			all(w, make([]int, 40), func(int) {
-				if w.book(o.cell[0], 1) {
+				if w.rateAndLabel(o.cell[0], 1) {
 					acknowledged++
 				}
 			})
 			w.must(acknowledged > 0, "the cell finishes no booking while it is cut off")
 			heal()
 			w.sleep(10 * time.Second)
-			all(w, make([]int, 40), func(int) { w.must(w.book(o.cell[0], 2), "a booking has failed") })
+			all(w, make([]int, 40), func(int) { w.must(w.rateAndLabel(o.cell[0], 2), "a booking has failed") })
 		})
 		require.Empty(t, w.failures)
 	})
