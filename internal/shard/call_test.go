@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
@@ -69,17 +70,19 @@ func TestAProcessThatCallsItselfTwiceIsEndedWhileItGrows(t *testing.T) {
 }
 
 // Each child gets a copy of the manifest, and gives it back. The copies alone are several times the bound on a run.
+// The number of children and that bound are each a twentieth of the real ones.
 func TestAWideManifestDoesNotReachTheBoundOnARun(t *testing.T) {
 	for name, rest := range map[string]string{"spread": "", "sequential": "; sequential", "with a deadline": "\nlate: boundaryEvent; on call; duration PT1H"} {
 		t.Run(name, func(t *testing.T) {
 			c := newDayLongCluster(t)
+			c.shards[0].runner.Limits.Run = process.MaxRunWork / 20
 			c.deploy("child", "double: scriptTask; script twice =2 * item\nstart -> double -> end")
-			c.deploy("parent", "call: callActivity; call child; each item =for i in 1..10000 return i; collect all =twice"+rest+
+			c.deploy("parent", "call: callActivity; call child; each item =for i in 1..500 return i; collect all =twice"+rest+
 				"\nadd: scriptTask; script all =sum(all)\nstart -> call -> add -> end")
 			parent := c.must("r", "k1", start("parent", "", padded("manifest", 48<<10)))
 			c.settle()
 			require.Equal(t, api.State_COMPLETED, c.describe(parent).Summary.State)
-			require.Contains(t, string(c.describe(parent).Variables), `"all":100010000`)
+			require.Contains(t, string(c.describe(parent).Variables), `"all":250500`)
 		})
 	}
 }

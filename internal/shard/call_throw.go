@@ -109,3 +109,8 @@ func returnOf(t *record.Throw, from uint64) *record.Envelope {
 func awaitsReturn(w *process.Wait, t *record.Throw) bool {
 	return w != nil && w.Kind == process.ParentWait && w.Name == t.Code
 }
+
+// isPassedOn reports whether a throw, which may be nil, has had its effect although it has left no event in the parent that took it.
+func isPassedOn(parent *instance, t *record.Throw) bool {
+	return t.GetTo() != nil && parent.Wait(t.To.Wait) != nil
+}

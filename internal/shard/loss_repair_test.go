@@ -439,6 +439,7 @@ func TestAWaitThatHasTheIDOfAForgottenOneLeavesItsMailbox(t *testing.T) {
 func TestACallFollowsTheChildThatReplacesALostOne(t *testing.T) {
 	c := newLosingCluster(t, "pack: serviceTask; job pack\ncall: callActivity; call child; each x =[1]\nstart -> pack -> call -> end")
 	parent, childShard := c.beginCall()
+	c.deploy("child", "warn: intermediateThrowEvent; escalation E\nwork: serviceTask; job work\nstart -> warn -> work -> end")
 	c.lose(childShard, func() {
 		c.must("pack", "", complete(c.latestJob(parent), nil))
 		c.deliver(c.shards[0].outbox()[0])
@@ -621,7 +622,7 @@ func TestAThrowIsCaughtOnceAndGoesOnWhateverPartOfItsWayIsLost(t *testing.T) {
 				where := fmt.Sprintf("shard %d forgets %d envelopes after %d", shard, lost, kept)
 				require.Equal(t, "JOB_CREATED", c.lastEvent(child).Type, where)
 				// Once the thrower has gone on, the loss of the catch is one of the accepted writes.
-				if caught := c.countEvents(top, "ESCALATION_CAUGHT"); caught != 0 || shard != 1 || kept+lost < 3 {
+				if caught := c.countEvents(top, "ESCALATION_CAUGHT"); caught != 0 || shard != 1 || kept+lost < 2 {
 					require.Equal(t, 1, caught, where)
 				}
 			}

@@ -94,7 +94,7 @@ func (c *impatientClient) complete(cmd *record.Command) Result {
 	c.slow = c.shards[c.random.IntN(len(c.shards))]
 	for {
 		result := c.submit(cmd)
-		if r := c.owner(cmd.Slot); result.Hold != 0 && r.HoldStands(result.Hold) {
+		if r := c.owner(slotOfHold(result.Hold)); result.Hold != 0 && r.HoldStands(result.Hold) {
 			if c.repeats && c.random.IntN(8) == 0 {
 				c.interrupt()
 				continue

@@ -68,6 +68,8 @@ func (s *script) run(_ *testing.T, d *datadriven.TestData) string {
 	}
 	if d.Cmd == "form" {
 		s.definitions[d.CmdArgs[0].Key] = 1 << 40
+		s.deployments++
+		s.outdateBindings()
 		return ""
 	}
 	if d.Cmd == "decisions" {
