@@ -333,7 +333,7 @@ func (c *cluster) cancelAll() {
 		for _, r := range c.shards {
 			for _, key := range r.listAll() {
 				if c.describe(key).Summary.State == api.State_ACTIVE {
-					c.submit(c.command("the end", "", cancel(key)))
+					c.submit(c.command(fmt.Sprint("the end ", r.index), "", cancel(key))) // A second one skips canceling listeners.
 					again = true
 				}
 			}
