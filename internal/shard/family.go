@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -59,9 +60,8 @@ type family struct {
 func (ft *familyTable) admits(i *instance, in *record.Input) bool {
 	in.Instance = i.Key
 	in.Block = ft.meta.Block
-	if in.At == 0 {
-		in.At = ft.meta.Now
-	}
+	in.At = cmp.Or(in.At, ft.meta.Now)
+	in.QueuedAt = cmp.Or(in.QueuedAt, ft.meta.Now)
 	if in.Path == nil && i.Caller.Path != "" {
 		in.Path = []byte(i.Caller.Path)
 	}

@@ -142,7 +142,7 @@ func (ft *familyTable) serveQueue(f *family) bool {
 	if head.Input != nil {
 		blocker = ft.blocker(f, head.Input)
 	}
-	offerIsNext := offer.Input != nil && (head.Input == nil || ft.storedBefore(owedBy(offer.Envelope.Offer), offer.At, head.Input) || blocker.isOwed())
+	offerIsNext := offer.Input != nil && (head.Input == nil || ft.offeredBefore(offer, head) || blocker.isOwed())
 	switch {
 	case offerIsNext && ft.serveOffer(f, offer):
 	case head.Input == nil:
@@ -153,12 +153,16 @@ func (ft *familyTable) serveQueue(f *family) bool {
 		ft.stepAside(f, head, blocker)
 	case impatient.Input == nil || !ft.giveUpAt(f, impatient.QueuedAt+patience):
 		return false
-	case offer.Input != nil && !offer.Envelope.Offer.NothingOwed:
-		ft.hurry(f, earlier(offer, urgent))
+	case offer.Input != nil && !offer.Envelope.Offer.NothingOwed && ft.offeredBefore(offer, urgent):
+		ft.hurry(f, offer)
 	default:
 		ft.hurry(f, urgent)
 	}
 	return true
+}
+
+func (ft *familyTable) offeredBefore(offer, other queued) bool {
+	return ft.storedBefore(owedBy(offer.Envelope.Offer), offer.At, other.Input)
 }
 
 // serveOffer takes the first offer or moves it out of the way, and reports false if it has to wait.

@@ -188,10 +188,14 @@ func owedBy(o *record.Offer) *record.Owed {
 // storedBefore reports whether a message that was stored at some local time came before an input. Within one
 // millisecond on one shard, as always in a sandbox, the order of the log decides.
 func (ft *familyTable) storedBefore(m *record.Owed, at int64, in *record.Input) bool {
-	if at == in.At && ft.Slots.Contains(keys.Slot(m.Message)) {
+	came := in.At
+	if in.Timer != 0 {
+		came = in.QueuedAt // A late timer would have lost to the message if the wait had been confirmed.
+	}
+	if at == came && ft.Slots.Contains(keys.Slot(m.Message)) {
 		return keys.Block(m.Message) <= in.Block
 	}
-	return at <= in.At
+	return at <= came
 }
 
 // hasPassed reports whether a cause's input has gone on without regard to a wait, whose row may be nil: because it

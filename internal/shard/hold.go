@@ -54,8 +54,14 @@ func holdFor(slot uint32, target uint64, id string) uint64 {
 	return holdNamed(slot, xxhash.Sum64(append(make(rows.Key, 0, 128).Number(target), id...)))
 }
 
+// holdOfEnvelope names the hold that an envelope gets from its receiver. An envelope that replaces another gets its own, since
+// it may follow from that one's consequences. Only an offer that is made again shares the hold of the first.
 func holdOfEnvelope(m *record.Envelope) uint64 {
-	return holdNamed(m.Slot, xxhash.Sum64(outboxKey(make(rows.Key, 0, 128), m).Number(m.Serial)))
+	name := outboxKey(make(rows.Key, 0, 128), m)
+	if m.Offer == nil {
+		name = name.Number(m.Serial)
+	}
+	return holdNamed(m.Slot, xxhash.Sum64(name))
 }
 
 func holdNamed(slot uint32, hash uint64) uint64 {

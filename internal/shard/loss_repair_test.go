@@ -773,12 +773,13 @@ func TestAnOfferToAForgottenWaitIsAnsweredApartFromTheWaitThatHasItsID(t *testin
 	}
 }
 
-// The message reaches a suspended instance that will leave its scope, so it has to wait in the inbox for the next trip.
+// The message reaches a suspended instance that will leave its scope, so it has to stay buffered for the next trip.
 func TestAnOfferThatIsRepeatedAfterALossKeepsItsTimeToLive(t *testing.T) {
 	c := newLosingCluster(t, recallableTrip+"rest: serviceTask; job rest\ntrip -> rest -> trip")
 	key := c.begin("trip")
 	c.must("suspend", "", suspension(key, false))
 	c.must("done", "", complete(c.latestJob(key), nil))
+	c.now += second
 	c.must("recall", "", publish("recall", "k2", hour, nil))
 	c.lose(3, func() {})
 	c.workOff()

@@ -131,10 +131,11 @@ func FuzzAMessageThatExpiresWithNothingUnderWayIsNeverDelivered(f *testing.F) {
 		c.deploy("q", "take: receiveTask; message m0 k1\nlate: boundaryEvent; on take; duration PT1S\nnap: intermediateCatchEvent; duration PT1S\n"+
 			"start -> take -> nap -> take\nlate -> nap")
 		c.deploy("r", "start: startEvent; message m1\nnap: intermediateCatchEvent; duration PT2S\nstart -> nap")
+		const mostDoubt = 300
 		var messages, expired []uint64
 		for n := range 400 {
 			id := fmt.Sprint("r", n)
-			c.doubt = []int64{0, 0, 300}[c.random.IntN(3)]
+			c.doubt = []int64{0, 0, mostDoubt}[c.random.IntN(3)]
 			switch kind := c.random.IntN(20); {
 			case kind == 0:
 				c.must(id, id, start([]string{"p", "q"}[c.random.IntN(2)], "", nil))
@@ -157,7 +158,8 @@ func FuzzAMessageThatExpiresWithNothingUnderWayIsNeverDelivered(f *testing.F) {
 					continue
 				}
 				messages = slices.DeleteFunc(messages, func(key uint64) bool {
-					state := c.messageStatus(key).State
+					status := c.home(key).mailboxes.status(key, c.home(key).mailboxes.message(key), c.now-mostDoubt)
+					state := status.State
 					if state == api.MessageStatus_EXPIRED {
 						expired = append(expired, key)
 					}

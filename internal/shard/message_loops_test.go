@@ -296,13 +296,21 @@ type stay struct {
 	took           uint64
 }
 
-// staysOf reads the stays of an instance that has one message wait at a time. A wait that is open never closes.
-func staysOf(journal []*api.Event) (stays []stay) {
-	for _, e := range journal {
+// staysOf reads the stays of an instance that has one message wait at a time. A wait that is open never closes. A wait
+// counts from the sending of the signal that led to it, however long that was queued.
+func (c *cluster) staysOf(instance uint64) (stays []stay) {
+	var cause int64
+	for _, e := range c.journal(instance, 1) {
+		if e.RequestId != "" || e.Type == "TIMER_FIRED" {
+			cause = e.Time
+		}
+		if e.Type == "SIGNAL_RECEIVED" {
+			cause = c.signalStatus(e.Key).BroadcastAt
+		}
 		last := len(stays) - 1
 		switch e.Type {
 		case "MESSAGE_WAIT_OPENED":
-			stays = append(stays, stay{opened: e.Time, closed: Never})
+			stays = append(stays, stay{opened: cause, closed: Never})
 		case "MESSAGE_RECEIVED", "SIGNAL_RECEIVED", "TIMER_FIRED":
 			stays[last].closed = e.Time
 			if e.Type == "MESSAGE_RECEIVED" {
@@ -364,7 +372,7 @@ func (c *cluster) mustTakeWhatIsInLine(random *rand.Rand, round int) (extended i
 	}
 	c.settle()
 
-	stays := staysOf(c.journal(instance, 1))
+	stays := c.staysOf(instance)
 	for n, s := range stays {
 		owed := func(m sentMessage) bool { return expiryAfter(stays[:n], m.expiresAt, m.timeToLive) >= s.opened }
 		if s.closed == Never {

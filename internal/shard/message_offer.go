@@ -6,6 +6,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/keys"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
 // An instance that loops on one correlation key must not pay a round trip between two shards for each
@@ -60,6 +61,11 @@ func (mb *mailboxTable) offer(b *mailbox, consumer *record.Consumer, next match)
 	include(o.Message, o.Position)
 	for _, next := range o.Following {
 		include(next.Message, next.Position)
+	}
+	if mb.latestLoss() != 0 {
+		// This may replace the same offer with a longer run, which the instance may have taken.
+		replaced := rows.Load[record.Envelope](mb.rows, OutboxKey(m)).GetCause().GetHolds()
+		publications.holds = slices.Compact(slices.Sorted(slices.Values(append(publications.holds, replaced...))))
 	}
 	mb.outbox.sendFor(publications, m)
 }

@@ -116,11 +116,11 @@ func (c *cluster) shareAKeyAtRandom(random *rand.Rand, round int) (instances []u
 func (c *cluster) mustHaveTakenWhatWasOwed(instances []uint64, sent []sentMessage, round int) {
 	var all []stay
 	for _, instance := range instances {
-		all = append(all, staysOf(c.journal(instance, 1))...)
+		all = append(all, c.staysOf(instance)...)
 	}
 
 	for _, instance := range instances {
-		own := staysOf(c.journal(instance, 1))
+		own := c.staysOf(instance)
 		last := -1
 		for n, s := range own {
 			lost := func(m sentMessage) bool {
