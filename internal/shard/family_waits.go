@@ -93,10 +93,11 @@ func (ft *familyTable) answer(family uint64, path []byte, instance, wait uint64,
 	if u == nil {
 		return nil
 	}
-	if u.Owed = receipt.GetOwed(); u.Owed == nil {
+	if receipt.GetOwed() == nil {
 		ft.rows.Delete(key)
 		f.Unconfirmed--
 	} else {
+		u.Owed = receipt.Owed
 		u.OwedAt = u.Owed.StoredAt - receipt.ClockOffset
 		u.OwedFrom = u.OwedAt - receipt.ClockDoubt
 		ft.rows.Put(key, ft.encode(u))
