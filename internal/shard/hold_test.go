@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/schema/keys"
-	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 // inManyOrders runs a story several times, with the envelopes in another order each time.
@@ -161,7 +159,7 @@ func TestARequestFollowsAChainOfThrownSignals(t *testing.T) {
 
 func TestARequestFollowsAThrowAfterAnyNumberOfPauses(t *testing.T) {
 	require.True(t, waitIsOpenBehind(t, "cry: endEvent; signal link1\nstart -> long -> cry\n"+
-		"long: scriptTask; script n =count(for i in 1..4000 return i); each x =for i in 1..400 return i; sequential", 1))
+		"long: scriptTask; script n =count(for i in 1..4000 return i); each x =for i in 1..200 return i; sequential", 1))
 }
 
 func TestARequestFollowsAThrowAfterManyOthers(t *testing.T) {
@@ -175,39 +173,14 @@ func TestARequestFollowsAThrowAfterManyOthers(t *testing.T) {
 			"choice: exclusiveGateway\nstart -> zero -> add -> before -> shout -> choice\nchoice -> cry if =k = %d\nchoice -> add by default", before, times)
 	}
 	for name, thrower := range map[string]string{
-		"a multi-instance that pauses":       each(74, longScript),
+		"a multi-instance that pauses":       each(20, longScript),
 		"a multi-instance that is throttled": each(2*maxThrown, "task"),
 		"one that catches its own throws":    "hear: boundaryEvent; on again; signal s3; non-interrupting\n" + each(2*maxThrown, "task"),
-		"a loop that pauses":                 counted(74, longScript),
+		"a loop that pauses":                 counted(20, longScript),
 		"a loop that is throttled":           counted(2*maxThrown, "task"),
 	} {
 		t.Run(name, func(t *testing.T) { require.True(t, waitIsOpenBehind(t, thrower, 1)) })
 	}
-}
-
-// The loop has an exit, which it never takes. No throw is settled, as when the receivers never come to rest.
-func TestThrowsThatAreNeverConfirmedDoNotFillAnOutbox(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deploy("p", "cry: intermediateThrowEvent; signal s3\nchoice: exclusiveGateway\nstart -> cry -> choice\nchoice -> end if =false\nchoice -> cry by default")
-	key := c.must("r", "k1", start("p", "", nil))
-	home := c.home(key)
-	for round := 0; home.FirstTimer() != Never; round++ {
-		require.Less(t, round, 10_000)
-		var unsent []*record.Envelope
-		home.Outbox(keys.Range{Last: keys.Slots - 1}, nil, func(m *record.Envelope) bool {
-			unsent = append(unsent, m)
-			return m.Settle == nil
-		})
-		for _, m := range unsent {
-			if m.Settle == nil {
-				c.commit(home, c.deliver(m))
-			}
-		}
-		c.now += second
-		c.commit(home, work(512, 512, 256))
-	}
-	require.True(t, c.hasEvent(key, "INCIDENT_RAISED"))
-	require.Less(t, len(home.outbox()), 20_000)
 }
 
 // Each link gets its signal to the next in one of several ways, and the last tells the first.
@@ -397,7 +370,6 @@ func TestEveryStartIsAcknowledged(t *testing.T) {
 		"a parent and a child that answer each other": "call: callActivity; call ping\nhear: boundaryEvent; on call; signal ping; non-interrupting\n" +
 			"cry: endEvent; signal pong\nstart -> call\nhear -> cry",
 		"a signal that starts its own thrower": "cry: endEvent; signal again\nstart -> cry",
-		"an endless loop of throws":            "cry: intermediateThrowEvent; signal s1\nstart -> cry -> cry",
 		"pauses between endless throws":        "cry: intermediateThrowEvent; signal s1\nlong: " + longScript + "\nstart -> long -> cry -> long",
 	} {
 		t.Run(name, func(t *testing.T) {

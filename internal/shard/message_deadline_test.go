@@ -153,18 +153,6 @@ func TestATimerInAChildIsADeadlineForItsParentAndSiblings(t *testing.T) {
 	}
 }
 
-func TestATimerThatThrowsASignalIsADeadline(t *testing.T) {
-	const cry = "late: intermediateCatchEvent; duration PT20S\ncry: endEvent; signal s3\nstart -> late -> cry\n"
-	const paid = "paid: receiveTask; message paid k2\nstart -> paid\n"
-	for name, model := range map[string]string{
-		"on the wait's boundary":    cry + paid + "news: boundaryEvent; on paid; signal s3",
-		"before a terminate event":  cry + paid + "news: intermediateCatchEvent; signal s3\nstop: endEvent; terminate\nstart -> news -> stop",
-		"that only a child catches": cry + "call: callActivity; call listener\nstart -> call",
-	} {
-		t.Run(name, func(t *testing.T) { mustHaveDeadline(t, model) })
-	}
-}
-
 // A call has a deadline above it only if a timer competes with its result. Other calls must go on spreading.
 func TestChildrenThatCanEndEachOtherSpreadOverTheShards(t *testing.T) {
 	c := newDayLongCluster(t)

@@ -160,7 +160,7 @@ func TestALargeSignalForManyWaitsOfOneInstanceIsSpreadOverEntries(t *testing.T) 
 			signal := c.must("g", "", broadcast("s1", padded("notice", nearlyMaximal)))
 
 			c.now += 2 * second
-			c.commit(c.shards[0], work(512, 512, 0))
+			c.commit(c.shards[0], &record.Command{Work: &record.Work{Timers: 512, Process: c.definitions["bystander"]}})
 			require.Equal(t, api.State_COMPLETED, c.describe(bystander).Summary.State, "another instance's timer does not wait")
 			require.True(t, c.submit(c.command("set", "", set(key, numbered(1)))).Provisional, "no request overtakes the signal")
 

@@ -60,8 +60,9 @@ type seenSignal struct {
 	key uint64
 	// ackedAt is zero until it is acknowledged. From then on, owed has only the waits
 	// that have been open since it was sent.
-	ackedAt int
-	owed    []waitOf
+	ackedAt   int
+	ackedTime int64
+	owed      []waitOf
 }
 
 // A signal's key can hold replies on several shards.
@@ -165,7 +166,7 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 	}
 	for _, g := range o.signals {
 		if g.key != 0 && g.ackedAt == 0 && !o.held[holdOn{o.home(g.key), g.key}] {
-			g.ackedAt = o.tick
+			g.ackedAt, g.ackedTime = o.tick, o.now
 			g.owed = slices.DeleteFunc(g.owed, func(w waitOf) bool { return !o.isOpen(w) })
 		}
 	}

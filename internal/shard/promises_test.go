@@ -96,6 +96,7 @@ func (o *observer) checkReceipts(key uint64) {
 	lastMessage := map[string]uint64{}
 	catchesLeft := map[string]int{}
 	latestSent := -1
+	var latestDue int64
 	for _, e := range o.journals[key] {
 		catches := max(1, tokens[e.ElementId])
 		wait := func() seenEvent { return opened[e.ElementId][max(0, len(opened[e.ElementId])-catches)] }
@@ -115,6 +116,8 @@ func (o *observer) checkReceipts(key uint64) {
 			// A message does not expire before it has been acknowledged.
 			expiry := o.expiryFor(consumerID{o.processOf[key], e.CorrelationKey}, m, waitOf{key, wait().Version}, e.Time)
 			require.Less(o.t, wait().Time-maxDoubt, max(expiry, m.pendingUntil), "%d took an expired message", key)
+		case e.Type == "TIMER_FIRED":
+			latestDue = max(latestDue, e.DueAt)
 		case e.Type == "SIGNAL_RECEIVED":
 			ackedAt := o.signals[e.RequestId].ackedAt
 			catch := e.RequestId + " at " + e.ElementId
@@ -123,7 +126,9 @@ func (o *observer) checkReceipts(key uint64) {
 			}
 			require.Positive(o.t, catchesLeft[catch], "%d caught %s twice", key, catch)
 			catchesLeft[catch]--
-			require.LessOrEqual(o.t, wait().tick, ackedAt, "%d began to wait after %s", key, e.RequestId)
+			if wait().tick > ackedAt { // Its cause must have come earlier. The rule after this one covers requests.
+				require.LessOrEqual(o.t, latestDue, o.signals[e.RequestId].ackedTime+maxDoubt, "%d began to wait after %s", key, e.RequestId)
+			}
 			require.Less(o.t, latestSent, ackedAt, "%s was overtaken at %d", e.RequestId, key)
 		}
 		if e.RequestId != "" {

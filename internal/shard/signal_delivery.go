@@ -99,11 +99,12 @@ func (sf *signalFanouts) give(f *fanout, i *instance) {
 	hold := holdFor(keys.Slot(i.Key), f.Serial, "")
 	if len(c.holds) > 0 {
 		c.holds = []uint64{hold}
+	} else {
+		f.Reached++ // The fan-out may have ended by the signal's turn.
 	}
 	sf.rows.Put(signalMarkKey(i.Key, f.Name), c.arrival.place())
 	block := keys.Block(i.Key)
 	f.Oldest, f.Newest = min(cmp.Or(f.Oldest, block), block), max(f.Newest, block)
-	f.Reached++
 	sf.postponed, sf.workLeft = false, 0
 	sf.causedBy(c, func() {
 		in := &record.Input{At: c.arrival.at, Signal: &record.SignalInput{Signal: f.Signal, Variables: f.Variables, At: c.arrival.at, Serial: f.Serial}}
@@ -137,14 +138,11 @@ func (sf *signalFanouts) onHoldEnded(serial, hold uint64) {
 // take gives a signal its turn at an instance, which may be nil. A multi-instance can have thousands of waits for it.
 // Each gets it once the work of the one before has ended, so the rest may become a task of the run.
 func (sf *signalFanouts) take(i *instance, in *record.SignalInput) {
-	isNew := in.ThroughWait == 0
 	takers := sf.takersOf(i, in)
-	switch f := sf.open().bySerial[in.Serial]; {
-	case in.Missed != nil:
+	if in.Missed != nil {
 		sf.takeCollected(i, in, len(takers) > 0)
-	case isNew && len(takers) == 0 && f != nil && f.Reached > 0:
-		f.Reached--
-		sf.open().touch(f)
+	} else if len(takers) > 0 {
+		sf.count(in)
 	}
 	if len(takers) > 1 {
 		sf.families.running(i.Instance)
@@ -161,6 +159,15 @@ func (sf *signalFanouts) take(i *instance, in *record.SignalInput) {
 		}
 		sf.deliver(i, w, in)
 	}
+}
+
+// count is told that a journal is about to show a signal, as received or as queued.
+func (sf *signalFanouts) count(in *record.SignalInput) {
+	if f := sf.open().bySerial[in.Serial]; f != nil && len(f.Cause.Holds) > 0 {
+		f.Reached++
+		sf.open().touch(f)
+	}
+	in.Serial = 0 // It counts once.
 }
 
 // takersOf returns the waits that a signal has yet to reach. They were all open as its turn began.

@@ -54,7 +54,7 @@ type signalFanouts struct {
 	ungiven    []*fanout
 	// postponed says that a delivery has left its step for later, and workLeft guesses the work of the waits that it has left.
 	postponed bool
-	workLeft int
+	workLeft  int
 }
 
 const (
@@ -152,7 +152,7 @@ func (sf *signalFanouts) begin(row *record.Fanout) {
 	row.TurnAt = row.BegunAt
 	f := &fanout{Fanout: row}
 	if f.Signal != nil {
-		sf.signalWaits.retain(&record.SignalInput{Signal: f.Signal, Variables: f.Variables, At: sf.meta.Now, Serial: f.Serial, From: f.Cause.From, Held: len(f.Cause.Holds) > 0})
+		sf.signalWaits.retainSent(&record.SignalInput{Signal: f.Signal, Variables: f.Variables, At: sf.meta.Now, Serial: f.Serial, From: f.Cause.From, Held: len(f.Cause.Holds) > 0})
 	}
 	sf.open().add(f)
 	sf.open().touch(f)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
@@ -30,15 +31,19 @@ import (
 // pastPageBytes bounds a page of signals, apart from its last.
 const pastPageBytes = 256 << 10
 
-// retain keeps a signal for this shard's late waits.
 func (sw *signalWaits) retain(in *record.SignalInput) {
 	if in.Held {
 		sw.retained.add(retainedHeld, in)
 	} else {
 		sw.retained.add(retainedUnheld, in)
 	}
-	if interest := sw.interest(in.Signal.Name); interest != nil && interest.LastSignalAt < in.At {
-		interest.LastSignalAt = in.At
+}
+
+// retainSent keeps a signal that this shard has just been sent, for its late waits.
+func (sw *signalWaits) retainSent(in *record.SignalInput) {
+	sw.retain(in)
+	if interest := sw.interest(in.Signal.Name); interest != nil && (interest.LastSignalAt < in.At || interest.FirstSignalAt == 0) {
+		interest.FirstSignalAt, interest.LastSignalAt = cmp.Or(interest.FirstSignalAt, in.At), in.At
 		sw.saveInterest(in.Signal.Name, interest)
 	}
 }
@@ -85,6 +90,9 @@ func (sw *signalWaits) retainPast(receipt *record.Receipt) {
 		sw.fanouts.onResultConfirmed(&record.FanoutResult{Signal: signal.Key, Name: signal.Name, RequestId: signal.RequestId})
 		if !sw.Slots.Contains(keys.Slot(signal.Key)) {
 			in.Serial = sw.nextSerial()
+			if first := sw.interest(signal.Name).FirstSignalAt; first != 0 {
+				in.At = min(in.At, first-1) // Whatever the clocks say, it came before any that was sent here.
+			}
 		}
 		in.At = min(in.At, sw.meta.Now)
 		// The effective time is rounded early, or a wait behind the signal could miss a message.

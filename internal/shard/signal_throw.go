@@ -21,11 +21,12 @@ const maxThrown, maxThrownBytes = 128, 2 << 20
 // A circle of thrown signals may branch, and then grows without end. It soon has its name throttled, and three rules apply
 // from then until the name has had room for throttlingEnds:
 //
-//   - A hold ends at a throw after throttledLinks.
+//   - A hold ends at a throw after throttledLinks. It waits for no further throw while it has maxUnsettled parts.
 //   - A throttled process gets no starts, except where its throws may be waiting for those very starts. So no circle stands still.
 //   - After maxCircles throws that close a circle, the runs that would make another end in incidents.
 const (
 	throttledLinks = 6
+	maxUnsettled   = 16 << 10
 	throttlingEnds = 10 * second
 	maxCircles     = 8192
 	// stuckAfter is how long a full outbox may take no signal before it is taken to be waiting for starts.
@@ -62,7 +63,7 @@ func (ph *processHost) Broadcast(inst *process.Instance, name string, doc []byte
 			t.Circles++
 		}
 		ph.rows.Put(throttlingKey(name), ph.encode(t))
-		if c.links > throttledLinks {
+		if c.links > throttledLinks || len(c.holds) > 0 && ph.families.holds.read(c.holds[0]).GetParts() > maxUnsettled {
 			c = c.released()
 		}
 	}

@@ -6,20 +6,22 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
-// circlesEnd starts an instance that throws some signals. Each starts its own process again, twice, and is then done.
-func circlesEnd(t *testing.T, circles int) (ended bool) {
-	const again = "start: startEvent; signal again\nchoice: exclusiveGateway\ncry: endEvent; signal again; input n =n + 1\n" +
-		"start -> choice\nchoice -> end if =n = 3\nchoice -> cry by default"
-	burst := fmt.Sprintf("each: subProcess; each x =for i in 1..%d return i\n  begin: startEvent\n"+
-		"  cry: endEvent; signal again; input n =1\n  begin -> cry\nstart -> each", circles)
+// circlesEnd throws a burst of each of some signals. Each starts a process that passes a step and throws the next, until three have.
+func circlesEnd(t *testing.T, circles int, step string, names ...string) (ended bool) {
+	const again = "start: startEvent; signal %s\nstep: %s\nchoice: exclusiveGateway\ncry: endEvent; signal %s; input n =n + 1\n" +
+		"start -> step -> choice\nchoice -> end if =n = 3\nchoice -> cry by default"
+	const burst = "nap: intermediateCatchEvent; duration PT1S\neach: subProcess; each x =for i in 1..%d return i\n  begin: startEvent\n" +
+		"  cry: endEvent; signal %s; input n =1\n  begin -> cry\nstart -> nap -> each"
 	w := simulate(t, reliablePlan(1, 3), logs(), func(w *world) {
 		w.awaitReady()
-		w.deploy(sketched("again", again), sketched("burst", burst))
-		w.exchange(w.anyNode(), startOf("burst"))
+		for n, name := range names {
+			w.deploy(sketched(name, fmt.Sprintf(again, name, step, names[(n+1)%len(names)])), sketched("burst-"+name, fmt.Sprintf(burst, circles, name)))
+		}
+		for _, name := range names {
+			w.command(startOf("burst-" + name))
+		}
 		ended = w.eventually(time.Minute, func() bool {
 			w.sleep(time.Second)
 			counts, _ := w.countsAndPosition()
@@ -27,7 +29,7 @@ func circlesEnd(t *testing.T, circles int) (ended bool) {
 			for _, count := range counts.Definitions {
 				completed += int(count.Completed)
 			}
-			return completed == 3*circles+1
+			return completed == len(names)*(3*circles+1)
 		})
 	})
 	require.Empty(t, w.failures)
@@ -36,7 +38,7 @@ func circlesEnd(t *testing.T, circles int) (ended bool) {
 
 func TestABurstOfSignalsThatStartTheirOwnThrowerComesToAnEnd(t *testing.T) {
 	t.Parallel()
-	require.True(t, circlesEnd(t, 20))
-	ended := circlesEnd(t, 1000)
-	knownissue.Expect(t, "throttled-circle-stalls", func(t testing.TB) { require.True(t, ended) })
+	require.True(t, circlesEnd(t, 1000, "task", "again"))
+	require.True(t, circlesEnd(t, 1000, "intermediateCatchEvent; duration PT1S", "again"), "through a timer")
+	require.True(t, circlesEnd(t, 1000, "task", "ping", "pong"), "through two names")
 }

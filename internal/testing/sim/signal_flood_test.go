@@ -79,7 +79,7 @@ func TestASlowSignalTouchesNoShardWithoutSubscribers(t *testing.T) {
 		w.open()
 		w.awaitReady()
 		w.deploy(
-			sketched("parent", "news: intermediateCatchEvent; signal slow\ncall: callActivity; call child propagateAllParentVariables false\nstart -> news -> call"),
+			sketched("parent", "news: intermediateCatchEvent; signal slow\ncall: callActivity; call child propagateAllParentVariables false; each x =[1]\nstart -> news -> call"),
 			sketched("child", "more: intermediateCatchEvent; signal more\nstart -> more"))
 		parent := w.command(startOf("parent")).Key
 		nameShard := w.shardOf(record.Key(keys.New(keys.SlotOf(w.catalog().Salt, "slow"), 1)))

@@ -64,7 +64,6 @@ func TestChainsThatMeetAreAllAcknowledged(t *testing.T) {
 	}
 }
 
-// No name comes up twice in any one chain. Yet a busy hub gives a step the names of the longest chain that waits for it.
 func TestARequestFollowsChainsThatMeet(t *testing.T) {
 	isFollowed := func(seed uint64) bool {
 		c := newImpatientClient(newDayLongCluster(t), seed)
@@ -81,7 +80,7 @@ func TestARequestFollowsChainsThatMeet(t *testing.T) {
 		c.settle()
 		return events() == acknowledged
 	}
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 58, 73} { // The last three meet in that way.
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 58, 73} {
 		require.True(t, isFollowed(seed), "seed %d", seed)
 	}
 }

@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/shard/rows"
+)
+
+// reopenAsFormat2 changes some rows to what format 2 had, and has the shard convert them.
+func (r *replica) reopenAsFormat2(change func()) {
+	r.index++
+	r.Begin(r.meta.Passed, r.meta.Now)
+	change()
+	r.meta.Format = 2
+	r.Commit()
+	r.restart()
+}
+
+func (r *replica) putOldFanout(signal *record.Signal, change func(*record.Fanout)) {
+	f := &record.Fanout{Serial: r.nextSerial(), Name: signal.Name, Signal: signal, Cursor: rows.In(tableSignalSubscription).Text(signal.Name), BegunAt: r.microseconds()}
+	change(f)
+	r.rows.Put(rows.In(tableFanout).Number(f.Serial), marshal(f))
+	r.rows.Put(seenSignalKey(signal.Name, signal.RequestId), marshal(&record.SeenSignal{Key: signal.Key, Fingerprint: signal.Fingerprint, At: r.meta.Now}))
+}
+
+// listenThrice returns a cluster whose one instance has three waits for s2, which stay open.
+func listenThrice(t *testing.T) (*cluster, uint64) {
+	c := newDayLongCluster(t)
+	key := wideInstance(c, "subProcess", "  work: serviceTask; job work\n  hear: boundaryEvent; on work; signal s2; non-interrupting\n  inner-start -> work\n", 3)
+	c.settle()
+	return c, key
+}
+
+func TestAFanOutThatWaitedAtABarrierEndsAfterTheConversion(t *testing.T) {
+	c, key := listenThrice(t)
+	signal := c.must("g", "", broadcast("s2", nil))
+	r := c.home(key)
+	r.reopenAsFormat2(func() {
+		r.putOldFanout(c.shards[1].outbox()[0].Signal, func(f *record.Fanout) {
+			f.Walked, f.Reached = true, 1
+			r.rows.Put(rows.In(tableFanoutHold).Number(f.Serial).Key(key), rows.NumberValue(f.Serial))
+		})
+		r.rows.Put(rows.In(tablePastSignals).Text("s2").Number(1).Kind('l'), []byte{})
+	})
+	c.settle()
+	require.True(t, c.acknowledged("g", broadcast("s2", nil)))
+	require.EqualValues(t, 1, c.signalStatus(signal).Delivered)
+	require.Empty(t, c.signalsReceivedBy(key))
+	c.mustLeaveNothing()
+}
+
+func TestASignalThatHadReachedSomeWaitsReachesOnlyTheRestAfterTheConversion(t *testing.T) {
+	c, key := listenThrice(t)
+	signal := c.must("g", "", broadcast("s2", nil))
+	r := c.home(key)
+	r.reopenAsFormat2(func() {
+		r.putOldFanout(c.shards[1].outbox()[0].Signal, func(f *record.Fanout) {
+			first := r.rows.FirstKeys(f.Cursor, rows.Key(f.Cursor).End(), 1)[0]
+			r.rows.Put(first, append(rows.NumberValue(f.Serial), r.rows.Get(first)[8:]...))
+		})
+	})
+	c.settle()
+	require.Equal(t, []string{"g", "g"}, c.signalsReceivedBy(key))
+	require.EqualValues(t, 1, c.signalStatus(signal).Delivered)
+	c.mustLeaveNothing()
+}
+
+func TestASignalThatHadBypassedItsNamesShardIsDeliveredOnceAfterTheConversion(t *testing.T) {
+	for _, endsFirst := range []bool{false, true} {
+		c, key := listenThrice(t)
+		cmd := c.command("g", "", broadcast("s2", nil))
+		r := c.home(key)
+		r.reopenAsFormat2(func() {
+			r.putOldFanout(&record.Signal{Name: "s2", RequestId: "g", Fingerprint: cmd.Fingerprint}, func(*record.Fanout) {})
+			r.Shard.outbox.persist(&record.Envelope{Slot: cmd.Slot, BroadcastRequest: &record.BroadcastRequest{Name: "s2", RequestId: "g", Fingerprint: cmd.Fingerprint}})
+		})
+		if endsFirst {
+			c.workOff()
+		}
+		c.settle()
+		require.True(t, c.acknowledged("g", broadcast("s2", nil)))
+		require.Len(t, c.signalsReceivedBy(key), 3)
+		c.mustLeaveNothing()
+	}
+}
+
+func TestASignalWhoseIDHadTwoContentsIsNeverAcknowledged(t *testing.T) {
+	c := newDayLongCluster(t)
+	signal := c.must("g", "", broadcast("s2", nil))
+	r := c.owner(keys.Slot(signal))
+	r.reopenAsFormat2(func() {
+		b := r.directory.broadcastRow(signal)
+		b.Contested, b.Cause = true, nil
+		r.rows.Put(rows.In(tableBroadcast).Key(signal), marshal(b))
+	})
+	require.Equal(t, api.Code_REQUEST_ID_REUSED, c.submit(c.command("g", "", broadcast("s2", nil))).Code)
+	c.mustLeaveNothing()
+}
+
+// No hold stands for the wait any more, so its start is acknowledged at once.
+func TestAWaitThatWasPendingMissesNoSignalAfterTheConversion(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", listensInALoop)
+	key := c.must("r", "k1", start("p", "", nil))
+	r := c.home(key)
+	r.reopenAsFormat2(func() {
+		for _, table := range []byte{tableHold, tableUnconfirmed} {
+			r.rows.Delete(bytes.Clone(r.rows.FirstKeys(rows.In(table), rows.In(table).End(), 1)[0]))
+		}
+	})
+	c.tell("g", broadcast("s2", nil))
+	require.Equal(t, []string{"g"}, c.signalsReceivedBy(key))
+	c.mustLeaveNothing()
+}

@@ -1,0 +1,308 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/schema/record"
+)
+
+// carryMeasured is settle for shards with wrong clocks, whose leaders have measured the offsets to within some doubt.
+func (c *cluster) carryMeasured(doubt int64) {
+	for rounds := 0; c.envelopes() > 0 || c.workOff(); rounds++ {
+		require.Less(c.t, rounds, 10_000)
+		for _, from := range c.shards {
+			for _, m := range from.outbox() {
+				c.now++
+				to := c.owner(m.Slot)
+				cmd := c.bound(m)
+				low, high := to.skew-from.skew-doubt, to.skew-from.skew+doubt
+				cmd.ClockOffset = &low
+				result := c.commit(to, cmd)[0]
+				if result.Receipt != nil {
+					result.Receipt.ClockOffset = high
+				}
+				if confirmation := to.confirmation(m, result); confirmation != nil {
+					c.commit(from, confirmation)
+				}
+			}
+		}
+	}
+}
+
+// tell has a request take its full effect, a second after the one before.
+func (c *cluster) tell(id string, req *api.Request) uint64 {
+	c.now += second
+	key := c.must(id, "k1", req)
+	c.carryMeasured(0)
+	return key
+}
+
+// fallBehind starts an instance on the first shard, suspends it, and completes its job "work". What
+// follows that job counts from now, and happens only after a resumption.
+func (c *cluster) fallBehind(afterWork string) uint64 {
+	c.deploy("p", "work: serviceTask; job work\nstart -> work\n"+afterWork)
+	key := c.tell("r", start("p", "", nil))
+	job := c.latestJob(key)
+	c.tell("suspend", suspension(key, false))
+	c.tell("j", complete(job, nil))
+	return key
+}
+
+const hearsAll = "hear: intermediateCatchEvent; signal s2\nwork -> hear -> hear"
+
+// withAndWithoutListener runs a story twice. The first shard either gets the signals named s2 as they come, or has to ask for them.
+func withAndWithoutListener(t *testing.T, story func(*testing.T, *cluster)) {
+	for name, listeners := range map[string]int{"the shard listens": 1, "the shard has not registered": 0} {
+		t.Run(name, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			c.deploy("listener", listensInALoop)
+			c.startMany("listener", listeners)
+			c.settle()
+			story(t, c)
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+func TestALateWaitCollectsTheSignalsSinceItsCauseInOrder(t *testing.T) {
+	withAndWithoutListener(t, func(t *testing.T, c *cluster) {
+		c.tell("before", broadcast("s2", nil))
+		key := c.fallBehind(hearsAll)
+		first := c.tell("first", broadcast("s2", numbered(1)))
+		c.tell("second", broadcast("s2", numbered(2)))
+		c.must("resume", "", suspension(key, true))
+		c.tell("third", broadcast("s2", nil))
+		require.Equal(t, []string{"first", "second", "third"}, c.signalsReceivedBy(key))
+		require.JSONEq(t, string(numbered(2)), string(c.describe(key).Variables))
+		require.Len(t, c.allInstances(), int(c.signalStatus(first).Delivered))
+	})
+}
+
+func TestTheIDOfACollectedSignalIsKeptWithItsInstance(t *testing.T) {
+	c := newDayLongCluster(t)
+	key := c.fallBehind(hearsAll)
+	signal := c.tell("g", broadcast("s2", nil))
+	c.tell("resume", suspension(key, true))
+	c.now += 100 * hour
+	c.settle()
+	require.Equal(t, signal, c.tell("g", broadcast("s2", nil)))
+	require.Equal(t, []string{"g"}, c.signalsReceivedBy(key))
+}
+
+// The clock stands still, as it can in a sandbox.
+func TestWithinAMillisecondTheLogDecidesWhatAWaitHasMissed(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "work: serviceTask; job work\nhear: intermediateCatchEvent; signal s1\nstart -> work -> hear -> hear")
+	key := c.must("r", "k1", start("p", "", nil))
+	job := c.latestJob(key)
+	c.must("suspend", "", suspension(key, false))
+	c.must("before", "", broadcast("s1", nil))
+	c.must("j", "", complete(job, nil))
+	c.must("after", "", broadcast("s1", nil))
+	c.must("resume", "", suspension(key, true))
+	c.settle()
+	require.Equal(t, []string{"after"}, c.signalsReceivedBy(key))
+}
+
+func TestAWaitForWhichAReplyIsHeldCollectsNothing(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("listener", listensInALoop)
+	c.deploy("p", "work: "+longScript+"\nstart -> work\n"+hearsAll)
+	c.tell("listener", start("listener", "", nil))
+	key := c.must("r", "k1", start("p", "", nil))
+	c.now += second
+	c.must("g", "", broadcast("s2", nil))
+	c.deliverEnvelopes()
+	c.settle()
+	require.True(t, c.hasEvent(key, "SIGNAL_WAIT_OPENED"))
+	require.Empty(t, c.signalsReceivedBy(key))
+}
+
+func TestACollectedSignalGoesAheadOfALaterResult(t *testing.T) {
+	withAndWithoutListener(t, func(t *testing.T, c *cluster) {
+		key := c.fallBehind("hear: intermediateCatchEvent; signal s2\nstop: endEvent; terminate\nwork -> hear -> stop\nother: receiveTask; message poke k1\nstart -> other")
+		c.tell("g", broadcast("s2", nil))
+		c.tell("poke", send(key, "poke", nil))
+		c.tell("resume", suspension(key, true))
+		require.Equal(t, []string{"g"}, c.signalsReceivedBy(key))
+		require.False(t, c.hasEvent(key, "MESSAGE_RECEIVED"))
+	})
+}
+
+// The instance has had the signal at one catch. An input from before that then leads it to another.
+func TestALateWaitDoesNotCollectWhatItsInstanceHasHad(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("both", listensInALoop+"\nnudge: intermediateCatchEvent; signal s3\nstart -> nudge -> closed")
+	both := c.tell("both", start("both", "", nil))
+	thrower := c.fallBehind("cry: endEvent; signal s3\nwork -> cry")
+	c.tell("g", broadcast("s2", nil))
+	c.tell("resume", suspension(thrower, true))
+	require.Len(t, c.signalsReceivedBy(both), 2)
+}
+
+// Both throws are late, and count from before the first was stored.
+func TestALateWaitDoesNotCollectTheSignalThatCausedIt(t *testing.T) {
+	withAndWithoutListener(t, func(t *testing.T, c *cluster) {
+		c.deploy("relay", "start: startEvent; signal s2\ncry: intermediateThrowEvent; signal s3\nhear: intermediateCatchEvent; signal s2\nstart -> cry -> hear")
+		c.deploy("p", "nap: intermediateCatchEvent; duration PT1S\ncry: endEvent; signal s2\nstart -> nap -> cry\n"+
+			"back: intermediateCatchEvent; signal s3\nhear: intermediateCatchEvent; signal s2\nstart -> back -> hear")
+		c.tell("r", start("p", "", nil))
+		c.now += second
+		c.workOff()
+		c.now += second
+		c.carryMeasured(0)
+		for _, key := range c.allInstances() {
+			require.Len(t, c.signalsReceivedBy(key), 1)
+		}
+	})
+}
+
+// The reply to the resumption is held for the late throw.
+func TestAnInstanceDoesNotCollectTheSignalThatStartedIt(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("started", startsAndListens)
+	c.tell("resume", suspension(c.fallBehind("cry: endEvent; signal s2\nwork -> cry"), true))
+	require.Len(t, c.signalsReceivedBy(c.shards[1].listAll()[0]), 1)
+}
+
+// A message without a time to live comes between the signal's cause and the wait that the signal reaches.
+func TestWhatFollowsASignalCountsFromNoEarlierThanItsWait(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("hearer", "hear: intermediateCatchEvent; signal s2\nsent: receiveTask; message sent k3\nstart -> hear -> sent")
+	thrower := c.fallBehind("cry: endEvent; signal s2\nwork -> cry")
+	c.tell("m", publish("sent", "k3", 0, nil))
+	hearer := c.tell("hearer", start("hearer", "", nil))
+	c.tell("resume", suspension(thrower, true))
+	require.True(t, c.hasEvent(hearer, "MESSAGE_WAIT_OPENED"))
+	require.False(t, c.hasEvent(hearer, "MESSAGE_RECEIVED"))
+}
+
+// The requests are closer together than the clocks can be measured.
+func TestAMessageBehindACollectedSignalIsTakenWhateverTheClocksSay(t *testing.T) {
+	for _, skew := range []int64{-minute, minute} {
+		c := newDayLongCluster(t)
+		c.shards[1].skew = skew
+		c.now += minute
+		key := c.fallBehind("hear: intermediateCatchEvent; signal s2\nsent: receiveTask; message sent k1\nwork -> hear -> sent")
+		c.tell("g", broadcast("s2", nil))
+		c.tell("m", publish("sent", "k1", 0, nil))
+		c.now += 10 * minute
+		c.must("resume", "", suspension(key, true))
+		c.carryMeasured(5 * second)
+		require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State, "skew %d", skew)
+	}
+}
+
+// The client goes on as soon as the hold has ended, while most of the chain is still to come.
+func TestAChainOfAnyLengthLosesNeitherAMessageNorASignal(t *testing.T) {
+	const links = 150
+	for _, skew := range []int64{0, -minute, minute} {
+		c := newDayLongCluster(t)
+		c.shards[1].skew = skew
+		c.now += minute
+		for n := 1; n < links; n++ {
+			c.deploy("relay", relay(n, n+1))
+			c.must(fmt.Sprint("relay", n), fmt.Sprint("k", 1+n%3), start("relay", "", nil))
+		}
+		c.deploy("last", fmt.Sprintf("hear: intermediateCatchEvent; signal link%d\nsent: receiveTask; message sent k3\n"+
+			"port: intermediateCatchEvent; signal s2\nstart -> hear -> sent -> port", links))
+		last := c.tell("last", start("last", "", nil))
+		c.deploy("p", "cry: endEvent; signal link1\nstart -> cry")
+		for hold := c.submit(c.command("r", "k1", start("p", "", nil))).Hold; c.shards[0].HoldStands(hold); {
+			require.True(t, c.carryOneFollowed())
+		}
+		require.False(t, c.hasEvent(last, "SIGNAL_RECEIVED"))
+		for n, req := range []*api.Request{publish("sent", "k3", 0, nil), broadcast("s2", nil)} {
+			c.now += second
+			require.True(t, c.acknowledged(fmt.Sprint("next", n), req))
+		}
+		c.now += 10 * minute
+		c.carryMeasured(10)
+		require.Equal(t, api.State_COMPLETED, c.describe(last).Summary.State, "skew %d", skew)
+	}
+}
+
+func TestSignalsAreRetainedForAnHour(t *testing.T) {
+	withAndWithoutListener(t, func(t *testing.T, c *cluster) {
+		key := c.fallBehind(hearsAll)
+		c.tell("old", broadcast("s2", nil))
+		c.now += 2 * minute
+		c.tell("recent", broadcast("s2", nil))
+		c.now += 59 * minute
+		c.settle()
+		c.tell("resume", suspension(key, true))
+		require.Equal(t, []string{"recent"}, c.signalsReceivedBy(key))
+	})
+}
+
+func TestTheOldestSignalsMakeRoomForNewOnes(t *testing.T) {
+	const size = 512 << 10
+	c := newDayLongCluster(t)
+	key := c.fallBehind("hear: intermediateCatchEvent; signal s2\nwork -> hear")
+	for n := range maxRetainedBytes/size + 10 {
+		c.tell(fmt.Sprint(n), broadcast("s2", padded("notice", size)))
+		require.LessOrEqual(t, c.shards[1].meta.RetainedBytes, int64(maxRetainedBytes))
+	}
+	c.tell("resume", suspension(key, true))
+	require.Equal(t, []string{"11"}, c.signalsReceivedBy(key))
+	c.mustLeaveNothing()
+}
+
+// A signal is also sent between two pages.
+func TestAWaitCollectsEachSignalOnceWhateverHappensBetweenThePages(t *testing.T) {
+	for name, fault := range map[string]func(c *cluster, key uint64){
+		"a restart":                   func(c *cluster, key uint64) { c.home(key).restart() },
+		"a split below the instance":  func(c *cluster, key uint64) { c.splitAt(keys.Slot(key)) },
+		"a split above the instance":  func(c *cluster, key uint64) { c.splitAt(keys.Slot(key) + 1) },
+		"a split of the name's shard": func(c *cluster, _ uint64) { c.splitAt(keys.SlotOf(testSalt, "s2")) },
+		"a page that is asked for twice": func(c *cluster, key uint64) {
+			late := c.deliver(c.home(key).outbox()[0])
+			c.deliverOnce()
+			c.commit(c.home(key), late)
+		},
+		"a loss elsewhere": func(c *cluster, _ uint64) {
+			c.everywhere(&record.Command{Losses: &record.Losses{Accepted: []*record.Loss{{Version: 1, FirstSlot: keys.Slots - 1, LastSlot: keys.Slots - 1}}}})
+			c.workOff()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newDayLongCluster(t)
+			key := c.fallBehind(hearsAll)
+			var sent []string
+			for n := range 10 {
+				sent = append(sent, fmt.Sprint(n))
+				c.tell(sent[n], broadcast("s2", padded("notice", pastPageBytes/3)))
+			}
+			c.must("resume", "", suspension(key, true))
+			c.deliverOnce()
+			c.must("between", "", broadcast("s2", nil))
+			require.False(t, c.hasEvent(key, "SIGNAL_WAIT_OPENED"))
+			fault(c, key)
+			c.now += second
+			c.settle()
+			require.Equal(t, append(sent, "between"), c.signalsReceivedBy(key))
+			c.mustLeaveNothing()
+		})
+	}
+}
+
+func TestATimerPaysNothingForTheSignalsThatAreRetained(t *testing.T) {
+	cost := func(signals int) int {
+		c := newDayLongCluster(t)
+		c.deploy("listener", listensInALoop)
+		c.deploy("p", "work: intermediateCatchEvent; duration PT10M\nstart -> work\n"+hearsAll)
+		c.tell("listener", start("listener", "", nil))
+		c.startMany("p", 100)
+		for n := range signals {
+			c.tell(fmt.Sprint("g", n), broadcast("s2", nil))
+		}
+		c.now = epoch + 11*minute
+		return c.commit(c.shards[0], work(512, 0, 0))[0].Cost.Work
+	}
+	require.InEpsilon(t, cost(0), cost(50), 0.005)
+}
