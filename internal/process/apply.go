@@ -113,7 +113,10 @@ func (inst *Instance) applyToScope(t *token, e *event, now int64) bool {
 		if e.text != "" {
 			inst.setUnmapped(t, e.text)
 		}
-	case timerScheduled, timerMoved, executionPaused:
+	case executionPaused:
+		inst.leaving = e.number
+		inst.openWait(t, TimerWait, e, now)
+	case timerScheduled, timerMoved:
 		inst.openWait(t, TimerWait, e, now)
 	case messageWaitOpened:
 		inst.openWait(t, MessageWait, e, now)

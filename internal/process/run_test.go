@@ -104,6 +104,23 @@ MESSAGE_MAY_HAVE_BEEN_MISSED reply name=reply correlationKey=k
 `, showEvents(events))
 }
 
+func TestABriefTimerOrSignalEvaluatesNothing(t *testing.T) {
+	const costly = "; output n =count(for i in 1..4000 return i)"
+	for _, trigger := range []string{"duration PT1S", "signal s"} {
+		for _, model := range []string{
+			"on: intermediateCatchEvent; " + trigger + costly + "\nstart -> on",
+			"on: boundaryEvent; on work; " + trigger + costly,
+			"ons: eventSubProcess" + costly + "\n  on: startEvent; " + trigger,
+		} {
+			h, _ := started(t, "work: serviceTask; job work\nstart -> work\n"+model, "")
+			h.must(briefly(end(h.waitAt("on"), nil)))
+			require.Zero(t, h.runner.evaluated, model)
+			h.catchUp()
+			require.Equal(t, "4000", string(h.live.root.lookup("n")))
+		}
+	}
+}
+
 func TestAPauseIsNoTimerThatIsDue(t *testing.T) {
 	h, _ := started(t, "spin: task\nstart -> spin -> spin", "")
 	require.NotNil(t, h.live.Pause())

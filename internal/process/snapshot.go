@@ -43,6 +43,9 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 	if !inst.backlog.empty() {
 		b = inst.backlog.append(appendNumbers(b, backlogMark))
 	}
+	if inst.leaving != 0 {
+		b = appendNumbers(b, leavingMark, inst.leaving)
+	}
 	if inst.notes != 0 {
 		b = appendNumbers(b, notesMark, inst.notes)
 	}
@@ -89,6 +92,7 @@ const (
 	notesMark
 	resumingMark
 	familyMark
+	leavingMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
@@ -209,6 +213,8 @@ func (r *restorer) rests() {
 			r.backlog()
 		case earlyMark:
 			r.skip(1)
+		case leavingMark:
+			r.inst.leaving = r.uint()
 		case notesMark:
 			r.inst.notes = r.uint()
 		case resumingMark:
