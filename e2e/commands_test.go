@@ -107,7 +107,7 @@ func TestTheTutorialOfTheReadmeWorks(t *testing.T) {
 	for i, n := range c.Nodes {
 		script = strings.ReplaceAll(script, fmt.Sprint("localhost:", 8080+i), n.HTTP)
 	}
-	shell := exec.CommandContext(boundedContext(t), "bash", "-euc", strings.ReplaceAll(script, "bin/millrace", binary))
+	shell := exec.CommandContext(boundedContext(t), "bash", "-euc", strings.ReplaceAll(script, "\nmillrace ", "\n"+binary+" "))
 	shell.Dir = ".."
 	shell.Env = append(os.Environ(), "no_proxy=*", "MILLRACE_ADDRESS="+c.Nodes[0].HTTP)
 	output, err := shell.CombinedOutput()

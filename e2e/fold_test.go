@@ -12,7 +12,7 @@ import (
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 )
 
-// A folding is an instance as docs/models.md says to read it from its journal. It
+// A folding is an instance as docs/events.md says to read it from its journal. It
 // shares no code with the engine.
 type folding struct {
 	state     string

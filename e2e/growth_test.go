@@ -65,7 +65,7 @@ func TestThreeNodesGrowToNineUnderLoad(t *testing.T) {
 	require.NoError(t, err)
 	picture := c.awaitBalance(0, 9)
 	t.Logf("%d shards after %s: %v", len(picture.Shards), time.Since(began), shares(picture, 9))
-	require.Less(t, time.Since(began), time.Minute, "the README promises a minute")
+	require.Less(t, time.Since(began), time.Minute, "docs/growth.md promises a minute")
 	require.Empty(t, complaints(), "established nodes stay ready during moves")
 	l.advance(500)
 	l.audit()

@@ -29,7 +29,7 @@ func TestWhatTheDashboardAndTheAlertsNameIsServed(t *testing.T) {
 	served := found(t, 1).endpoint(0).must(get("/metrics")).body
 	selectors := regexp.MustCompile(`\b((?:millrace|process)_[a-z0-9_]+)(\{[^}]*\})?`)
 	matchers := regexp.MustCompile(`\b(type|code|operation)(?:=~|!=|=)\\?"([^"\\]+)`)
-	for _, path := range []string{"../deploy/grafana/millrace.json", "../deploy/prometheus/alerts.yml", "../docs/operations.md"} {
+	for _, path := range []string{"../deploy/grafana/millrace.json", "../deploy/prometheus/alerts.yml", "../docs/monitoring.md", "../docs/troubleshooting.md"} {
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)
 		named := selectors.FindAllStringSubmatch(string(text), -1)

@@ -44,7 +44,7 @@ instances. Three seconds into each, a node was killed, and it was restarted thre
 No shipment was refused or wrong, and the latest timer was 1.1 s late. In both runs all 1,500,000 journals were then read, and each had exactly one resolution or migration.
 
 Those runs were made by hand, so nobody could repeat them. Their p99 was also taken over 40 s, in most of which no operation ran. `millrace bench batch-resolve` and `batch-migrate` now make the same runs, and
-also report the p99 while the operation runs. [That figure](../docs/performance.md#batch-operations-and-indexed-variables) was 116 to 260 ms, so one run of four was above the aim of 250 ms.
+also report the p99 while the operation runs. [That figure](runs/performance.md#batch-operations-and-indexed-variables) was 116 to 260 ms, so one run of four was above the aim of 250 ms.
 
 ## What nearly went wrong
 

@@ -1,7 +1,7 @@
 # A shorter tail on 48 machines
 
 Date: 2027-01-01
-Status: current. It continues [the overlay](2027-01-01-overlay.md). The score is **still not flat**; [the figures](../docs/performance.md#with-the-overlay) have every run.
+Status: current. It continues [the overlay](2027-01-01-overlay.md). The score is **still not flat**; [the figures](runs/performance.md#with-the-overlay) have every run.
 
 ## The problem
 

@@ -53,7 +53,7 @@ The last three rows, and the figures from here to the next heading, have `0e5932
 - **Overload,** at 24,000 starts a second, twice: 11,564 and 11,104 completed a second before, and 12,415 and 12,244 after. Refusals took 142 and 128 ms at p99 before, and 106 and 91 ms after.
   More than one refusal in a hundred used to wait for a look-up of its request id, so starts that are probably new now get 10 look-ups a second instead of 50.
 - **A restart under `flood-later`** at 6,000 a second: after an outage of 1 s, the node was ready in 28.3 s before, and in 2.1 and 2.5 s after. After 5 s it took 5.5 s. After 10 s it took 11.0 s, and before was not ready in 45 s.
-- **24 nodes** are in [performance](../docs/performance.md#storms-and-fan-outs).
+- **24 nodes** are in [performance](runs/performance.md#storms-and-fan-outs).
 
 Against `deeddd6`, a shipment at 6,000 a second cost 306 and 308 µs before, and 304 to 309 µs after.
 

@@ -45,4 +45,4 @@ A conditional start of a process is not served. One request may start instances 
 
 ## What a shipment pays
 
-A shipment uses none of these elements. Together with the other changes from `d6824da` to `c14e87f`, they raised the median of its CPU time from 211 to 218 µs, or by 3.3%. [Performance](../docs/performance.md#what-the-features-cost) has all nine pairs of runs.
+A shipment uses none of these elements. Together with the other changes from `d6824da` to `c14e87f`, they raised the median of its CPU time from 211 to 218 µs, or by 3.3%. [Performance](runs/performance.md#what-the-features-cost) has all nine pairs of runs.

@@ -5,7 +5,7 @@ Status: current. The night runs at full size with no wrong answer, and **still m
 
 ## What was run
 
-Three nights ran on 50 machines with eight cores and eight nodes each, with the [full figures](../docs/performance.md#the-peak-night). They were rehearsed once on 48 one-core machines, which kept every limit.
+Three nights ran on 50 machines with eight cores and eight nodes each, with the [full figures](runs/performance.md#the-peak-night). They were rehearsed once on 48 one-core machines, which kept every limit.
 That rehearsal had the same share of the storm for each node, but only 15,000 residents on each, and they were all in the page cache.
 
 A restart does not keep a node cold, because its scrub reads the store back. So the page caches were dropped a second time, 8 s before the timers were due.

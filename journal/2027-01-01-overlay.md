@@ -90,7 +90,7 @@ A message is sent 2.2 times on average at 48 nodes. Paths grow with the logarith
 ## The result, and the next bottleneck
 
 On one set of 48 machines in turn, the old mesh had a p99 of 176 to 324 ms at every rate, and the overlay 92 to 109 ms. It loaded residents 2.2 times as fast. But 48 nodes
-[still scored less than 60%](../docs/performance.md#the-first-overlay) of what 12 did on those machines, because a relayed request's p99 is near 100 ms at any rate.
+[still scored less than 60%](runs/performance.md#the-first-overlay) of what 12 did on those machines, because a relayed request's p99 is near 100 ms at any rate.
 
 A relaying node first used a shorter interval when it had little load. At 25 shipments a second that cost 1,200 frames a second, so it now always uses its whole budget. That also raised the median at that load
 from 26 ms on 48 nodes to 45 ms on 400, and the two rules have not been compared on the same cluster at a moderate load.

@@ -5,7 +5,7 @@ Status: current
 
 ## The problem
 
-[An hour of `verify`](../docs/results/verify-hour-second.txt) at `f77f5f5` lost nothing, but broke its bounds on time twice. Once many shards confirmed nothing for 9 s and resumed
+[An hour of `verify`](runs/results/verify-hour-second.txt) at `f77f5f5` lost nothing, but broke its bounds on time twice. Once many shards confirmed nothing for 9 s and resumed
 at the same instant, just after a node had been wiped in the middle of a move. Once a partitioned node answered after 8.4 s, although a node promises an answer within 7 s.
 All eight nodes shared one disk with other programs. Their logs had not been saved, so the cause had to be found by experiment.
 
@@ -51,7 +51,7 @@ A leader's estimate of its own speed also takes in a stall. It forgets a fifth o
 
 ## What `verify` got wrong
 
-P5 says that a replica with a crawling disk is not live, but `verify` knew only of the faults that it injected. It now [measures the stalls](../docs/verify.md#stalls-of-the-machine) of the disk
+P5 says that a replica with a crawling disk is not live, but `verify` knew only of the faults that it injected. It now [measures the stalls](../internal/testing/verify/README.md#stalls-of-the-machine) of the disk
 and of its own process. We did not infer them from the nodes' silence, because that would excuse the very defects that the rules look for. A stall of the disk does not excuse a late answer.
 
 | Run | Before | After |
@@ -70,8 +70,8 @@ millrace verify --nodes 5 --duration 1h --seed 1639923477 --data "$tmpfs/run"
 
 | Commit | Writes sent | Faults that bit | Measured stalls | Longest wait with a live majority | Verdict |
 |---|---|---|---|---|---|
-| [`2b35ef2`](../docs/results/verify-hour-third.txt) | 1,070,276 | 971 of 998 | none | 2,625 ms | **Broke P5 once:** a timer was due 4.5 ms early, for [another reason](shard-time.md#the-order-of-two-readings). |
-| [`96ed7b5`](../docs/results/verify-hour-fourth.txt), with that fix | 1,061,921 | 953 of 999 | none | 2,347 ms | All held, also by the stricter checker of `1efb254`. |
+| [`2b35ef2`](runs/results/verify-hour-third.txt) | 1,070,276 | 971 of 998 | none | 2,625 ms | **Broke P5 once:** a timer was due 4.5 ms early, for [another reason](shard-time.md#the-order-of-two-readings). |
+| [`96ed7b5`](runs/results/verify-hour-fourth.txt), with that fix | 1,061,921 | 953 of 999 | none | 2,347 ms | All held, also by the stricter checker of `1efb254`. |
 
 None of the four rules that `f77f5f5` had broken was broken again. That agrees with a stalled disk as the cause, but does not prove it, because the code has changed too.
 In memory an fsync costs nothing, so this says nothing about an hour on a disk.

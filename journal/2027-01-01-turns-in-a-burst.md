@@ -63,7 +63,7 @@ With mailboxes read ahead it took 3.9 s without prefetching, 2.8 s with the pres
 
 ## Where it stands
 
-[Performance](../docs/performance.md#storms-and-fan-outs) has the commands, and [its part on overload](../docs/performance.md#floods) has each flood.
+[Performance](runs/performance.md#storms-and-fan-outs) has the commands, and [its part on overload](runs/performance.md#floods) has each flood.
 
 | aim | result | met? |
 |---|---|---|

@@ -35,6 +35,6 @@ That is listed among the README's known issues.
 ## Cost
 
 A publication that meets a wait on another shard takes three commits in a row instead of one, and so does a request that opens such a wait. Each is unknown while the other shard is down.
-With this rule alone, three nodes that ran 8,415 shipments a second took 255 µs of CPU time for each instead of 217, and the worst p99 rose from 58 to 95 ms (medians of three runs). [Performance](../docs/performance.md#what-the-fixes-since-5c48dae-cost) has the figures for all the fixes together.
+With this rule alone, three nodes that ran 8,415 shipments a second took 255 µs of CPU time for each instead of 217, and the worst p99 rose from 58 to 95 ms (medians of three runs). [Performance](runs/performance.md#what-the-fixes-since-5c48dae-cost) has the figures for all the fixes together.
 With all of them, the highest rate that kept a p99 of 100 ms in three runs of three on a disk was 3,500 a second. At 5,000 and at 6,500, one run of three did.
 Calls are now followed in any cluster in which a call can lead to a message wait. Subscriptions, mailboxes, signals and receipts have new fields, and lost others.

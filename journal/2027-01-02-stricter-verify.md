@@ -3,7 +3,7 @@
 Date: 2027-01-02
 Status: current
 
-`millrace verify` held on `5c48dae`, in which an independent check found [fifteen faults](../docs/promises.md#the-first-check-at-5c48dae). We compared each excuse of its rules,
+`millrace verify` held on `5c48dae`, in which an independent check found [fifteen faults](runs/promises.md#the-first-check-at-5c48dae). We compared each excuse of its rules,
 and of the simulation, with the contract, and added the stories and episodes that were missing. [verify.md](../docs/verify.md) describes them.
 
 ## The excuses

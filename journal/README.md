@@ -5,6 +5,9 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 [words that we have since replaced](#old-and-new-names). [Architecture](../docs/architecture.md) describes the system as it is now.
 
 The folder [bugs](bugs/README.md) holds the short entries that each describe one bug, its cause, its fix and its test.
+The folder [runs](runs/README.md) holds the records of past measurements and checks.
+
+To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table below. Git merges such rows without a conflict.
 
 ## The overall design
 

@@ -91,7 +91,7 @@ a deployment to leave a witness: a node that alone got it in one of its shards i
 
 ## Later: a founder that goes on alone
 
-That cannot be prevented; [the guarantees](../docs/guarantees.md#edges) say why. It can be noticed. An invitation from another cluster
+That cannot be prevented; [the guarantees](../docs/guarantees.md) say why. It can be noticed. An invitation from another cluster
 stops a node that founded its own alone and still joins only itself. Other nodes ignore such invitations, or one stray node could stop a
 sound cluster. And news now names the group that holds the catalog. A later one stops a node that is running the only replica of
 an earlier one, and the others take no changes from it. We stop it rather than let it rejoin, because only an operator can

@@ -24,7 +24,7 @@ Waiting longer saves packets, but a request has 100 ms in all. Relaying saves pa
 | **a de Bruijn graph,** two rounds in 20 ms (`bc92a03`) | 7 | 939 | 53 | 147 | 150 |
 | 12 nodes, direct, for comparison | 11 | 991 | 43 | 101 | 0 |
 
-The last two cost 878 and 958 µs of the process's CPU a shipment. [performance.md](../docs/performance.md#scaling) has the scores.
+The last two cost 878 and 958 µs of the process's CPU a shipment. [performance.md](runs/performance.md#scaling) has the scores.
 
 **Why the de Bruijn graph wins.** A grid needs one set of links for the first hop and another for the second, and the second must be flushed more often, since
 its frames arrive at any time. In a de Bruijn graph the same √N links serve both hops, so one timer does for all. It is also less code.

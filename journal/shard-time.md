@@ -57,7 +57,7 @@ One limit remains. A leader logs only about 30 commands of a kind in each batch 
 
 ## The order of two readings
 
-In [an hour of `verify`](../docs/results/verify-hour-third.txt) at `2b35ef2`, one of 94,742 timers counted its duration from 4.5 ms before its request was sent. The leader's clock was 200 ms slow.
+In [an hour of `verify`](runs/results/verify-hour-third.txt) at `2b35ef2`, one of 94,742 timers counted its duration from 4.5 ms before its request was sent. The leader's clock was 200 ms slow.
 
 A frame carries its sender's wall clock, and says how long the sender held the frame that it echoes. The receiver concludes that the wall clock was read no earlier than the end of that hold.
 But the sender read the wall clock first, then took a buffer, and only then measured the hold. If it stalled in between, its clock looked slow by the length of the stall. The bounds did not overlap the

@@ -30,7 +30,7 @@ between the moments of interest, and leaves the monotonic ones alone.
 
 ## What it found
 
-[testing.md](../docs/testing.md#bugs-that-were-found) lists the bugs. After the first twelve, seeds 1 to 5,000 passed,
+[testing.md](runs/tests.md#bugs-that-were-found) lists the bugs. After the first twelve, seeds 1 to 5,000 passed,
 in 380 s on 8 cores. With a live majority the latest timer was
 2.7 s late, and the longest wait of a request was 7.0 s. In the scripted failovers, at three seeds
 each, the latest timer was 1.0 s late with the leader killed, paused or mute, 1.4 s with its disk slow

@@ -80,6 +80,6 @@ that, but it would have to be saved with each checkpoint, or a restart would rea
 
 ## Earlier figures
 
-[performance.md](../docs/performance.md) had these tables until `6c9580b` was measured, and its history still does. The baseline scored 782 a core on 3 nodes and 728 on 12.
+[performance.md](runs/performance.md) had these tables until `6c9580b` was measured, and its history still does. The baseline scored 782 a core on 3 nodes and 728 on 12.
 With the stalls above removed (`a564998`), the highest rate held for 45 s on 3 nodes went from 2,500–3,500 a second to 3,000–7,000. With four clusters on one disk, `28bb92a` kept
 the limits for two minutes at 6,000 or more in two runs of three, and `27f2bef`, which has all the features, not even at 5,500. On 24 nodes at `b1f9fd2`, 2,000,000 timers took 4.2 to 5.0 s and 500,000 deliveries 4.5 to 6.2 s.

@@ -20,7 +20,7 @@ func nightCommand() *cobra.Command {
 	cmd.Long = `Night loads a population, restarts the nodes cold, and carries shipments while a
 storm of timers, a port's closure and a loss of power come in the same second.
 Its two subcommands do the same in steps, and take the same flags. By default
-each node gets its share of Kestrel's night on 400. docs/night.md has the details.`
+each node gets its share of Kestrel's night on 400. docs/benchmarks.md has the details.`
 	cmd.Example = `  millrace bench night --nodes 3 --residents 20000 --duration 30s
   millrace bench night --address "$all" --restart-command ./restart-all --power-loss-command './power-off 7'`
 	cmd.AddCommand(

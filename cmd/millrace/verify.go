@@ -36,7 +36,7 @@ func verifyCommand() *cobra.Command {
 		Long: `Verify starts a cluster on this machine, or uses the one at --address, and plays
 many clients against it while nodes crash, links break, disks go bad and clocks
 jump. It then checks what the clients saw against each promise of the contract.
-docs/verify.md lists the checks.`,
+docs/verify.md has the details.`,
 		Example: `  millrace verify --duration 5m --seed 7
   millrace verify --schedule aimed
   millrace verify --address a:8080,b:8080,c:8080 --data run --record-only

@@ -1,4 +1,4 @@
-# The severity "page" means that a guarantee is being broken or soon will be. docs/operations.md says what to do about each alert.
+# The severity "page" means that a guarantee is being broken or soon will be. docs/monitoring.md says what to do about each alert.
 groups:
   - name: millrace
     rules:

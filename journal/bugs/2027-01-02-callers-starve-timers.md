@@ -4,7 +4,7 @@
 `2224b8c` had timers 12 s late under the same load. With 3,000 callers the timers were on time. Nothing was lost, and the nodes recovered when the load ended.
 On `f3e1d67`, with the machine busy, the latest timer of one run was 17.4 s late. In three such runs, instances moved on after up to 8.0, 16.5 and 18.9 s.
 
-Timers were also up to 12.2 s late beside faults when 26 nodes shared two saturated cores (M24 in [the list of promises](../../docs/promises.md)). Each had `GOMAXPROCS=1`, where the default is at least 3, and one node took 70% of the requests and six loops of counts.
+Timers were also up to 12.2 s late beside faults when 26 nodes shared two saturated cores (M24 in [the list of promises](../runs/promises.md)). Each had `GOMAXPROCS=1`, where the default is at least 3, and one node took 70% of the requests and six loops of counts.
 That node was starved: while timers were late, reads through it took 1.8 to 4 s at the median, against 0.3 to 0.9 s through the others, and its syncs took 198 ms where another node's took 10 ms on the same disk. It had a replica for 13 of the 14 late timers, and leaders lost their quorum when they depended on it.
 But the logs do not show why the shard of the latest timer stood still for 11 s under that node's lead, and went on a second after it had another leader. So a second cause is not ruled out.
 `0bc56e4` had timers 5.4 s late with the same flags. Elections, links, moves and the gateways have not changed since, but some steps do a little more work, so a small regression is not ruled out either.

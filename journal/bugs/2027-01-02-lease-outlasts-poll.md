@@ -1,6 +1,6 @@
 # A job reads as leased to a poll that was answered without it
 
-**How it showed.** Beside a fault or on saturated cores, a job's wait named a worker whose poll got no job (M25 in [the list of promises](../../docs/promises.md)). `0bc56e4` showed it too.
+**How it showed.** Beside a fault or on saturated cores, a job's wait named a worker whose poll got no job (M25 in [the list of promises](../runs/promises.md)). `0bc56e4` showed it too.
 In the four cases that were traced, another poll had the job within 6 s, although the lease was for 20 s. No job was lost, or held by two workers.
 
 **Cause.** This is what [leased-to-nobody](2027-01-02-leased-to-nobody.md) has left. A leader leases jobs when it serves a fetch. If the answer takes too long, the worker's node gives the fetch up, and may answer the poll at once.

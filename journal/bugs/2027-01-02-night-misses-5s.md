@@ -14,7 +14,7 @@ the timers were accepted, or lie on a slower disk. Refused starts that are repea
 
 **Test.** `TestAStormOfTimersIsOnTimeWhenAMachineIsLost` in `internal/testing/sim/storms_test.go` fails without the fix, where its 1,500 timers are 10 s late. `TestAColdNodeAcceptsFewerTimersUnlessTheyAreDueSoon` in `internal/shardhost`
 fails without the factor. `TestAStormOfTimersIsOnTimeOnNodesThatAreColdByThen` is expected to fail, and stands for stores that are cold or slow for any of those reasons. `TestAColdNodeAddsNoTimersToAFullStormJustBeforeIt` is expected to fail too.
-[Performance](../../docs/performance.md#storms-and-overload-after-the-fixes) has the runs on real nodes.
+[Performance](../runs/performance.md#storms-and-overload-after-the-fixes) has the runs on real nodes.
 
 **Cost.** Storms above the limit are refused, even if no machine would have been lost. The lower limit goes by the budget, so it also applies where the page cache holds the larger stores. A node with large stores also refuses starts that steadily set more than about 9,000 distant timers a second for each core.
 

@@ -7,7 +7,7 @@
 **Fix.** A leader reads at most 7,680 rows a second, or a quarter of that while its node is crowded, and one more for each timer that fires and each delivery. It counts the cold timers of the next five minutes, and begins a large storm as early as half that pace requires.
 Each replica keeps the rows until they are written. Followers' reads give way in a burst.
 
-**Test.** `TestReadingAheadLeavesMostOfTheCoreToRequests`, `TestALargeStormIsReadEarlyAndSlowly` and `TestReadingAheadGivesWayOnACrowdedNode` in `internal/shardhost/readahead_test.go` fail without the fix. [Performance](../../docs/performance.md#the-peak-night) has the night that showed it.
+**Test.** `TestReadingAheadLeavesMostOfTheCoreToRequests`, `TestALargeStormIsReadEarlyAndSlowly` and `TestReadingAheadGivesWayOnACrowdedNode` in `internal/shardhost/readahead_test.go` fail without the fix. [Performance](../runs/performance.md#the-peak-night) has the night that showed it.
 
 **Cost.** Kept rows take up to a sixteenth of the memory budget. A leader scans up to 16,000 keys of timers a second in order to count them. One that is elected just before a large storm has read less of it by then.
 

@@ -33,7 +33,7 @@ Each link then waited for those of later requests. In the model of `TestShortCha
 Its longer ones and `TestShortChainsThatTakeKeptMessagesInABusyInstanceDoNotAddUp` show what is left, and are expected to fail.
 `TestAStartThatLeadsIntoAnEndlessCircleIsAcknowledged`, `TestACircleThatBranchesHoldsABoundedNumberOfLinks` and `TestEndlessCirclesLeaveRoomAtTheBarriersForOtherProcesses` guard the bounds.
 On three nodes, 74 of 121 messages behind circles of 10 to 63 turns expired before. Afterwards none of 44 did with up to eight circles at once, and 11 of 96 with 32 at once. Behind chains that came back to one instance, three of 2,480 did before, and none afterwards. Those runs had the first bound on circles, and the ones with circles had no rule for busy instances.
-The [independent check](../../docs/promises.md) ran the two final rules together. None of 293 messages expired behind finite circles, where 53 of 111 had, but 5 of 25 did beside an endless circle that branched. None of 12,347 requests through a busy instance was acknowledged too soon, where 32 had been.
+The [independent check](../runs/promises.md) ran the two final rules together. None of 293 messages expired behind finite circles, where 53 of 111 had, but 5 of 25 did beside an endless circle that branched. None of 12,347 requests through a busy instance was acknowledged too soon, where 32 had been.
 With the rule for circles alone, none of 300 random webs with splits and repeats was acknowledged too soon. One needed 22,000 random steps, where the test allows 20,000.
 On three nodes, a message behind 41 signals, or behind 300 or 1,000 throws of a multi-instance, expired in six tries of six before, and in none afterwards.
 Beside endless circles, one of which branched, other timers were at most 0.3 s late over 90 s, and memory and disk grew about as they had before.

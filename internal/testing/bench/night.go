@@ -11,7 +11,7 @@ import (
 )
 
 // The night is Kestrel's worst hour in a few minutes: shipments run on a cold population, and then a
-// storm, a closure and a loss of power come in the same second. docs/night.md describes it.
+// storm, a closure and a loss of power come in the same second. README.md describes it.
 
 // Each node's share of the night, which makes Kestrel's figures on 400 nodes.
 const nightRatePerNode, nightTimersPerNode, nightSubscribersPerNode = 25, 5000, 1250

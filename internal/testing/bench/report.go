@@ -35,7 +35,7 @@ type Setting struct {
 	Generators int `json:"generators"`
 }
 
-// A Report is the result of a run. docs/benchmarks.md defines each figure.
+// A Report is the result of a run. README.md defines each figure.
 type Report struct {
 	Setting
 	Seconds float64 `json:"seconds"`

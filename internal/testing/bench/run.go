@@ -1,5 +1,5 @@
-// Package bench runs the workloads of docs/workloads.md against a cluster,
-// through its public API only, and checks every answer. docs/benchmarks.md says
+// Package bench runs the workloads of docs/benchmarks.md against a cluster,
+// through its public API only, and checks every answer. README.md says
 // how each figure is measured.
 package bench
 

@@ -1,5 +1,5 @@
 // Package knownissue marks a test as expected to fail, because it shows a bug that is still open.
-// The README's section "Known issues" describes each such bug under the same name.
+// The README or docs/known-issues.md describes each such bug under the same name.
 package knownissue
 
 import (
@@ -19,7 +19,7 @@ func Expect(t testing.TB, name string, check func(t testing.TB)) {
 	t.Helper()
 	failures := run(t, check)
 	if len(failures) == 0 {
-		t.Fatalf("The known issue %q no longer shows. Make this an ordinary test, and remove the issue from the README.", name)
+		t.Fatalf("The known issue %q no longer shows. Make this an ordinary test, and delete its line in README.md or docs/known-issues.md.", name)
 	}
 	t.Skipf("Expected failure, known issue %q:\n%s", name, strings.Join(failures, "\n"))
 }

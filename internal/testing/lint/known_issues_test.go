@@ -3,7 +3,6 @@ package lint
 import (
 	"os"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,17 +10,18 @@ import (
 
 var (
 	expectedFailure = regexp.MustCompile(`(?:knownissue\.Expect|expectDenial)\(t, "([^"]+)"`)
-	listedIssue     = regexp.MustCompile(`(?m)^\| \[([a-z0-9-]+)\]\(journal/`)
+	listedIssue     = regexp.MustCompile(`(?m)^- .* \(\[([a-z0-9-]+)\]\((?:\.\./)?journal/[^)]*\)\)$`)
 )
 
-func TestTheReadmeListsExactlyTheIssuesThatHaveAnExpectedFailure(t *testing.T) {
-	readme, err := os.ReadFile("../../../README.md")
-	require.NoError(t, err)
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
+func TestTheDocumentsListExactlyTheIssuesThatHaveAnExpectedFailure(t *testing.T) {
 	listed := map[string]bool{}
-	for _, match := range listedIssue.FindAllStringSubmatch(section, -1) {
-		listed[match[1]] = true
+	for _, document := range []string{"README.md", "docs/known-issues.md"} {
+		text, err := os.ReadFile("../../../" + document)
+		require.NoError(t, err)
+		for _, match := range listedIssue.FindAllStringSubmatch(string(text), -1) {
+			require.False(t, listed[match[1]], "%s is listed twice", match[1])
+			listed[match[1]] = true
+		}
 	}
 	tested := map[string]bool{}
 	eachSource(t, func(_ string, source []byte) {
@@ -29,5 +29,5 @@ func TestTheReadmeListsExactlyTheIssuesThatHaveAnExpectedFailure(t *testing.T) {
 			tested[string(match[1])] = true
 		}
 	})
-	require.Equal(t, tested, listed)
+	require.Equal(t, tested, listed, "each known issue has one line: - What happens. ([name](journal/bugs/ENTRY.md))")
 }

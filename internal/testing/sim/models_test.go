@@ -355,7 +355,7 @@ func (p *randomClients) judgeJournals() {
 	p.must(listed == len(p.acknowledged), "only %d of %d instances that acknowledged a request are listed", listed, len(p.acknowledged))
 }
 
-// A fold reads a journal as docs/models.md says to, without any of the engine's code.
+// A fold reads a journal as docs/events.md says to, without any of the engine's code.
 type fold struct {
 	version          uint64
 	variables        map[string]json.RawMessage

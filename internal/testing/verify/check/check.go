@@ -1,4 +1,4 @@
-// Package check judges a record against the promises of docs/contract.md. It is
+// Package check judges a record against the promises of docs/guarantees.md. It is
 // a pure function of the record, and shares no code with the engine.
 //
 // Each rule convicts only on evidence that no correct engine could have

@@ -243,7 +243,7 @@ func TestEveryRuleCatchesAPlantedViolation(t *testing.T) {
 }
 
 func TestEveryRuleIsDocumented(t *testing.T) {
-	doc, err := os.ReadFile("../../../../docs/verify.md")
+	doc, err := os.ReadFile("../README.md")
 	require.NoError(t, err)
 	for _, p := range promises {
 		for _, rule := range p.rules {

@@ -6,7 +6,7 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// The known issues of the README that a run can meet. The contract excuses none of them. So a record is
+// The known issues that a run can meet. The contract excuses none of them. So a record is
 // first judged without them, and a report names each that was needed to explain a violation.
 const (
 	// slowPairLate lets a shard be late whose only majority has a link slower than slowPairLag.

@@ -2,7 +2,7 @@ package check
 
 import "github.com/millrace-io/millrace/internal/testing/verify/record"
 
-// A rule is one clause of a promise. docs/verify.md explains each under its name.
+// A rule is one clause of a promise. ../README.md explains each under its name.
 type rule struct {
 	name  string
 	apply func(*history, *tally)

@@ -36,7 +36,7 @@ type Report struct {
 	// ExcusedByStalls counts, by rule, the violations that the run would have but for those stalls.
 	// The nodes may have caused a stall themselves, so these must not pass unseen.
 	ExcusedByStalls map[string]int `json:"excusedByStalls,omitempty"`
-	// KnownIssues counts, by issue and rule, the violations that are put down to a known issue of the README.
+	// KnownIssues counts, by issue and rule, the violations that are put down to a known issue.
 	KnownIssues map[string]map[string]int `json:"knownIssues,omitempty"`
 
 	Seconds     float64 `json:"seconds"`

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Kind is a kind of fault; docs/verify.md says what each means for liveness.
+// Kind is a kind of fault; ../README.md says what each means for liveness.
 type Kind string
 
 // The kinds of fault. An Exit is not injected: it is a node ending by itself. Nor are

@@ -1,7 +1,7 @@
 # Reports from separate machines
 
 This folder has the raw reports for [Scaling](../performance.md#scaling), for the bursts on 12 machines on
-that page, and for the runs on separate machines in [testing.md](../testing.md#long-runs). Machines are
+that page, and for the runs on separate machines in [testing.md](../tests.md#long-runs). Machines are
 identified by number. The `raw` histograms have been removed from the benchmark's reports.
 
 | files | what they are |
@@ -19,7 +19,7 @@ identified by number. The `raw` histograms have been removed from the benchmark'
 | `equal-*` | The same 48 machines at one rate, as four clusters and as one. |
 | `signals-N-*` | `bench signals` at a given rate, and the log of each search. |
 | `growth-*` | 12 nodes growing to 24: during the moves, at the same rate after them, and their score. |
-| `bursts-M*` | The timer storm and the signal fan-out of [workloads.md](../workloads.md) at M times their size, with a loss of power. |
+| `bursts-M*` | The timer storm and the signal fan-out of [workloads.md](../../../docs/benchmarks.md#the-workload) at M times their size, with a loss of power. |
 | `verify-N*` | Verdicts and fault logs on N machines, and the reports of the shipments that ran at the same time on 24 machines. |
 | `verify-5-round-2.txt` | The verdict on five machines at `eb6de02`. |
 | `verify-hour-*` | Verdicts of an hour of `verify` on five nodes with seed 1639923477. |

@@ -1,17 +1,17 @@
 # What Millrace promises, and whether it holds
 
-This page lists what the customer's brief, the [contract](contract.md) and the other documents promised at `5c48dae`, each at its full strength. An edge that the documents admit does not weaken a row.
+This page lists what the customer's brief, the [contract](../../docs/guarantees.md) and the other documents promised at `5c48dae`, each at its full strength. An edge that the documents admit does not weaken a row.
 D38 and D39 were added in the fourth check. The ids are stable: add new rows at the end of their group, and do not renumber.
 
-The verdicts come from [`promise-check/`](../promise-check/README.md), which was written without reading the engine. It runs every node as its own process, records what clients send and get back
+The verdicts come from [`promise-check/`](../../promise-check/README.md), which was written without reading the engine. It runs every node as its own process, records what clients send and get back
 while nodes fail under load, and judges the record. The fourth column says how, and the names in brackets are its rules.
 
 There have been seven checks. This part of the page is about the seventh, and the [sixth](#the-sixth-check-at-0bc56e4), the [fifth](#the-fifth-check-up-to-e2fa674), the [fourth](#the-fourth-check-up-to-84fd7f0), the [third](#the-third-check-up-to-8fdeb62), the [second](#the-second-check-up-to-d17d18c) and the [first](#the-first-check-at-5c48dae) follow it.
 
 "Now" means `8c40d22`. In [75 runs](#every-run), on 3 to 26 nodes, the checker recorded 764,992 writes. Another 24 runs were of `0bc56e4`, for comparison. Three runs of each build are void.
 Of the 113 promises, **84 held and 29 are broken.**
-The runs showed 17 of the broken ones. The other 12 did not fail here, or could not be tried, but the README's [known issues](../README.md#known-issues) or limits break each.
-A later review found [lost-call-arrives-late](../journal/bugs/2027-01-02-lost-call-arrives-late.md), which breaks D1 again. The counts and verdicts here do not include that.
+The runs showed 17 of the broken ones. The other 12 did not fail here, or could not be tried, but the README's [known issues](../../docs/known-issues.md) or limits break each.
+A later review found [lost-call-arrives-late](../bugs/2027-01-02-lost-call-arrives-late.md), which breaks D1 again. The counts and verdicts here do not include that.
 Since the sixth check, D1 has come to hold, and C-J.3 has been seen to fail, on both builds. **D35's verdict rests on `0bc56e4`,** because the formats have changed since, and no second build had the new ones.
 A verdict's cases are summed over its rules and the runs of `promise-check/` on `8c40d22` that were not void, so one write may count several times. The run of M7 breaks nearly every rule at once, and counts only against its own row.
 Apart from M7, no run lost or doubled a recorded write that was acknowledged, although in M26 five messages with no time to live expired that should have been taken. The runs of `recover-catalog`, `recover-calls` and `recover-orphans` accept a loss, and carry no other load.
@@ -37,7 +37,7 @@ A finding keeps the name that an earlier check gave it, and M23 to M26 are new. 
 | M20 | The journal of an instance that was suspended shows an event-based gateway as completed, although an earlier message's path ends the gateway's scope first. No variable, and no other completion, differs. | message-goes-to-ending-wait | 495, 508, 509, 510 |
 | M23 | Requests whose thrown signals come back to one busy instance get 504 with no fault, and their wait grows while the load lasts. This is **worse than on `0bc56e4`**, which acknowledged some of them too soon. See [the table below](#chains-through-one-busy-instance). | endless-work-holds-reply | 463, 487 |
 | M24 | With 26 nodes and the recorder on two cores that were over 90% busy, timers were up to 12.2 s late beside faults that left a live majority, and answers took up to 10.7 s. Two of four seeds showed it, and one of the same four on `0bc56e4`, by 5.4 s. The logs show that the node which took most requests was starved of CPU time, and it had a replica for 13 of the 14 late timers on `8c40d22`. They do not show why one shard stood still for 11 s under that node's lead, so a second cause is not ruled out, and nor is a regression. Without faults, six pairs of runs on 24 nodes showed no difference between the builds beyond the machine's noise: a publication took 125 to 509 ms at p50, and 173 to 412 ms on `0bc56e4` (runs 535 to 546). | probably callers-starve-timers | 461, 534; 529 on `0bc56e4` |
-| M25 | Beside a fault or on saturated cores, a job reads as leased to a poll that is answered without it. In the four cases that were traced, another poll had the job within 6 s, where the lease was for 20 s. [The API](api.md) says that such leases are ended. | lease-outlasts-poll | 461, 462, 534; 529 on `0bc56e4` |
+| M25 | Beside a fault or on saturated cores, a job reads as leased to a poll that is answered without it. In the four cases that were traced, another poll had the job within 6 s, where the lease was for 20 s. [The API](../../docs/api.md) says that such leases are ended. | lease-outlasts-poll | 461, 462, 534; 529 on `0bc56e4` |
 | M26 | Beside an endless circle of signals that branches, a request that leads through a finite circle is acknowledged too soon. Of 25 messages with no time to live that followed, 5 expired. | thrown-signal-chain | 501 |
 
 The check also aimed at the latest fixes, and ran the same cases on `0bc56e4`.
@@ -438,12 +438,12 @@ The rules `unavailable-while-live`, `unavailable-while-all-live`, `refused-after
 The last build of that check was `e2fa674`. The check began on `2fa2bd1`, and the main runs were repeated on the last build with new seeds. [Its table of runs](#the-runs-of-the-fifth-check) names the commit of each, and a verdict that cites only runs before 348 rests on `2fa2bd1` alone.
 In 124 runs, on 3 to 24 nodes, the checker recorded 1,179,521 writes. The last build had 44 of those runs, with 501,853 writes.
 Of the 113 promises, **83 held, 29 are broken, and 1 was not checked.**
-The runs showed 15 of the broken ones. The other 14 did not fail on the last build, or could not be tried, but the README's [known issues](../README.md#known-issues) or limits break each.
+The runs showed 15 of the broken ones. The other 14 did not fail on the last build, or could not be tried, but the README's [known issues](../../docs/known-issues.md) or limits break each.
 Since the fourth check, D7 has come to hold, M21 breaks D1, and a new known issue breaks D28. B14 now counts as broken, by the README's own measurement. D35 was not checked.
 A verdict's cases are summed over its rules and the runs that were not void, so one write may count several times. The run of M7 breaks nearly every rule at once, and counts only against its own row.
 Apart from M7, M17 and M18, no run lost or doubled an acknowledged write, but three stopped on M4 before their journals could be judged. The runs of `recover-catalog` accept a loss, and carry no load.
 
-Four small changes of the engine came after `e2fa674`. One [undid the fix](../journal/bugs/2027-01-02-orphan-cannot-be-cancelled.md) that caused M21, and the seed that had shown it then held. M20 is now part of the known issue message-goes-to-ending-wait.
+Four small changes of the engine came after `e2fa674`. One [undid the fix](../bugs/2027-01-02-orphan-cannot-be-cancelled.md) that caused M21, and the seed that had shown it then held. M20 is now part of the known issue message-goes-to-ending-wait.
 Its verdicts have not been changed for that. A developer repeated the main run on `10690ea`, which has all four, with the seeds 17001 and 17002. Those showed only M10 and M14.
 
 ### What the fifth check found
@@ -648,7 +648,7 @@ The rules `unavailable-while-live`, `unavailable-while-all-live`, `refused-after
 The last build of that check was `84fd7f0`. The engine changed during the check, so many runs were on `f3e1d67` or `e762ae7`, and the main ones were repeated on the last build with new seeds. [Its table of runs](#the-runs-of-the-fourth-check) names the commit of each.
 In 132 runs, on 3 to 24 nodes, the checker recorded 1,180,285 writes through 677 episodes of faults. The last build had 31 of those runs, with 344,345 writes, and was the target of one upgrade.
 Of the 111 promises that every check has had, **84 held, 26 are broken, and 1 was not checked.** Of the two new rows, D38 is broken and D39 held.
-The runs showed 13 of those 26. The other 13 did not fail in these runs, but one of the README's [known issues](../README.md#known-issues) breaks each.
+The runs showed 13 of those 26. The other 13 did not fail in these runs, but one of the README's [known issues](../../docs/known-issues.md) breaks each.
 A verdict's cases are summed over its rules and the runs that were not void, so one write may count several times. The two runs of M7 break nearly every rule at once, and count only against their own row.
 No other run lost or doubled an acknowledged write, but three stopped before their journals could be judged.
 
@@ -675,7 +675,7 @@ Two more were found, and are gone from the last build.
 
 - **M15.** At `f3e1d67`, a message that went to the inbox beside an endless loop got 504 on every repeat, although that loop could reach no wait (runs 152 and 181). It is mended (runs 222 and 249).
 - **M16.** `f3e1d67` and `e762ae7` had the same cluster version, but computed different rows for the instances of M14. During a rolling upgrade, shards found that no quorum agreed, and stopped serving (runs 205 and 236).
-  Neither build did so alone, nor did the two without those instances (run 233). The upgrade from `f3e1d67` to the last build held (run 256). Only the cluster version keeps such builds apart, and [a developer must raise it](upgrades.md#changing-a-behaviour).
+  Neither build did so alone, nor did the two without those instances (run 233). The upgrade from `f3e1d67` to the last build held (run 256). Only the cluster version keeps such builds apart, and [a developer must raise it](../../docs/upgrades.md#changing-a-behaviour).
 
 The check also aimed at the fixes since the third.
 
@@ -865,7 +865,7 @@ The rules `unavailable-while-live`, `unavailable-while-all-live`, `refused-after
 
 That check covered the commits from `b7dbeb9` to `8fdeb62`. Fixes were landing during the check, so [its table of runs](#the-runs-of-the-third-check) names the commit of each. The verdicts cover nothing later.
 In 73 runs, on 3 to 24 nodes, the checker recorded 585,173 writes through 222 episodes of faults. Of the 111 promises, 85 held, 24 were broken, and 2 were not checked.
-The runs showed 14 of the broken ones. The other 10 held in these runs, but one of the README's [known issues](../README.md#known-issues) broke each.
+The runs showed 14 of the broken ones. The other 10 held in these runs, but one of the README's [known issues](../../docs/known-issues.md) broke each.
 A verdict's cases are summed over its rules and the runs that were not void, so one write may count several times. The run of M7 breaks nearly every rule at once, and counts only against its own row.
 
 ### What the third check found

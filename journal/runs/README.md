@@ -1,0 +1,10 @@
+# Past runs
+
+These are the records of measurements and checks, as they stood at the first release. They are not kept up to date. The manual has the current [figures](../../docs/performance.md) and [known issues](../../docs/known-issues.md).
+
+| Record | Subject |
+|---|---|
+| [performance](performance.md) | Every benchmark run, with its build and its command |
+| [tests](tests.md) | The long runs under faults, and the bugs that they found |
+| [promises](promises.md) | Seven independent checks of each promise |
+| [results](results/README.md) | The raw reports |
