@@ -38,7 +38,7 @@ func runDemo(cmd *cobra.Command, keep, asJSON bool) (err error) {
 		narration = cmd.ErrOrStderr()
 	}
 	fmt.Fprintf(narration, "Starting %d nodes in a temporary folder.\n", demo.Nodes)
-	cluster, err := localcluster.Start(localcluster.Config{Nodes: demo.Nodes, WellKnownPorts: true})
+	cluster, err := localcluster.Start(localcluster.Config{Nodes: demo.Nodes, Ports: localcluster.WellKnownPorts()})
 	if errors.Is(err, localcluster.ErrPortTaken) {
 		cluster, err = localcluster.Start(localcluster.Config{Nodes: demo.Nodes})
 	}

@@ -13,12 +13,12 @@ import (
 )
 
 func init() {
-	cfg := localcluster.Config{Persistent: true, WellKnownPorts: true}
+	cfg := localcluster.Config{Persistent: true, Ports: localcluster.WellKnownPorts()}
 	cmd := &cobra.Command{
 		Use:   "up [-- FLAGS FOR EVERY NODE]",
 		Short: "Run a cluster of node processes on this machine, until Ctrl-C",
 		Long: "Run a cluster of node processes on this machine, until Ctrl-C.\n" +
-			"They serve HTTP on 127.0.0.1:8080, 8081, … and gRPC on 26500, 26501, ….\n" +
+			"The first node listens on the given ports of 127.0.0.1, and each further node on the next higher ones.\n" +
 			"On a folder that was used before, the same cluster comes back, and a higher --nodes grows it.",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			cfg.Flags = args
@@ -27,6 +27,9 @@ func init() {
 	}
 	cmd.Flags().IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to run")
 	cmd.Flags().StringVar(&cfg.Dir, "data", "millrace-data", "the folder for the nodes' data and logs")
+	cmd.Flags().IntVar(&cfg.Ports.HTTP, "http-port", cfg.Ports.HTTP, "the first node's port for REST and the console")
+	cmd.Flags().IntVar(&cfg.Ports.GRPC, "grpc-port", cfg.Ports.GRPC, "the first node's port for gRPC")
+	cmd.Flags().IntVar(&cfg.Ports.Peer, "peer-port", cfg.Ports.Peer, "the first node's port for the other nodes; keep it the same for one --data")
 	root.AddCommand(cmd)
 }
 
@@ -40,6 +43,9 @@ func runUp(cmd *cobra.Command, cfg localcluster.Config) (err error) {
 		}
 	}
 	cluster, err := localcluster.Start(cfg)
+	if errors.Is(err, localcluster.ErrPortTaken) {
+		return fmt.Errorf("%w; or choose other ports with --http-port, --grpc-port and --peer-port", err)
+	}
 	if err != nil {
 		return err
 	}

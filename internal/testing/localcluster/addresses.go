@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strconv"
 )
 
@@ -20,11 +22,11 @@ const (
 	maxNodes       = (blockSize - 1) / portsPerNode
 )
 
-const (
-	wellKnownHTTP = 8080
-	wellKnownGRPC = 26500
-	wellKnownPeer = 26600
-)
+// Ports are where a cluster's first node listens. Each further node takes the next higher ones.
+type Ports struct{ HTTP, GRPC, Peer int }
+
+// WellKnownPorts returns the ports on which clients look for a local cluster by default.
+func WellKnownPorts() *Ports { return &Ports{HTTP: 8080, GRPC: 26500, Peer: 26600} }
 
 // ErrPortTaken means that another program listens where a node should.
 var ErrPortTaken = errors.New("a port is taken")
@@ -32,7 +34,7 @@ var ErrPortTaken = errors.New("a port is taken")
 // Addresses are where one node listens, each as host:port.
 type Addresses struct {
 	// Host is the node's IP address. On Linux no two nodes share one, unless
-	// they are on the well-known ports.
+	// their ports were given.
 	Host             string
 	HTTP, GRPC, Peer string
 }
@@ -45,10 +47,29 @@ func hostPort(host string, port int) string {
 	return net.JoinHostPort(host, strconv.Itoa(port))
 }
 
-func wellKnownAddresses(nodes int) ([]Addresses, error) {
+// check makes sure that the three ranges of ports exist and do not overlap.
+func (p Ports) check(nodes int) error {
+	firsts := []int{p.HTTP, p.GRPC, p.Peer}
+	slices.Sort(firsts)
+	highest := math.MaxUint16 - nodes + 1
+	for i, first := range firsts {
+		if first < 1 || first > highest {
+			return fmt.Errorf("the first port of %d nodes must be from 1 to %d, not %d", nodes, highest, first)
+		}
+		if i > 0 && first-firsts[i-1] < nodes {
+			return fmt.Errorf("the ports from %d and from %d overlap: choose first ports that are at least %d apart", firsts[i-1], first, nodes)
+		}
+	}
+	return nil
+}
+
+func (p Ports) addresses(nodes int) ([]Addresses, error) {
+	if err := p.check(nodes); err != nil {
+		return nil, err
+	}
 	all := make([]Addresses, nodes)
 	for i := range all {
-		all[i] = addressesOn("127.0.0.1", wellKnownHTTP+i, wellKnownGRPC+i, wellKnownPeer+i)
+		all[i] = addressesOn("127.0.0.1", p.HTTP+i, p.GRPC+i, p.Peer+i)
 	}
 	return all, checkFree(all)
 }

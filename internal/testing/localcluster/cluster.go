@@ -36,9 +36,9 @@ type Config struct {
 	// Persistent keeps the nodes' marks past Close, so that the next cluster on
 	// Dir does not look to them like a reboot.
 	Persistent bool
-	// WellKnownPorts puts the nodes on 127.0.0.1:8080, 8081, … and 26500,
-	// 26501, …. Otherwise they get addresses that no other local cluster has.
-	WellKnownPorts bool
+	// Ports puts the nodes on these ports of 127.0.0.1. If it is nil, they get
+	// addresses that no other local cluster has.
+	Ports *Ports
 	// Flags and Env are added for every node.
 	Flags, Env []string
 	// CPUs pins the nodes to these cores in turn, CoresPerNode each, or else one. Only Linux can do so.
@@ -101,8 +101,8 @@ func (c *Cluster) layOut(cfg Config) (err error) {
 		}
 	}
 	var addresses []Addresses
-	if cfg.WellKnownPorts {
-		addresses, err = wellKnownAddresses(cfg.Nodes + cfg.Spares)
+	if cfg.Ports != nil {
+		addresses, err = cfg.Ports.addresses(cfg.Nodes + cfg.Spares)
 	} else {
 		addresses, c.reservation, err = reserveAddresses(cfg.Nodes + cfg.Spares)
 	}
