@@ -71,6 +71,23 @@ func TestUpListensOnTheGivenPorts(t *testing.T) {
 	}
 }
 
+func TestUpKeepsThePeerPortOfItsFolder(t *testing.T) {
+	first := freePorts(t, 10)
+	data := t.TempDir()
+	stop := startUp(t, upCommand(t, data, first, first+2, first+4))
+	endpoint{t: t, address: loopback(first)}.must(deployment(orderModel))
+	stop()
+
+	output, err := upCommand(t, data, first, first+2, first+6).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), fmt.Sprintf("--peer-port %d, which cannot change", first+4))
+
+	again := exec.CommandContext(boundedContext(t), binary, "up", "--data", data,
+		"--http-port", fmt.Sprint(first+6), "--grpc-port", fmt.Sprint(first+8))
+	defer startUp(t, again)()
+	require.NotZero(t, endpoint{t: t, address: loopback(first + 6)}.start(order{ref: "o-1"}))
+}
+
 func TestUpExplainsPortsThatItCannotUse(t *testing.T) {
 	first := freePorts(t, 8)
 	taken, err := net.Listen("tcp", loopback(first+7))

@@ -5,6 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -29,7 +34,7 @@ func init() {
 	cmd.Flags().StringVar(&cfg.Dir, "data", "millrace-data", "the folder for the nodes' data and logs")
 	cmd.Flags().IntVar(&cfg.Ports.HTTP, "http-port", cfg.Ports.HTTP, "the first node's port for REST and the console")
 	cmd.Flags().IntVar(&cfg.Ports.GRPC, "grpc-port", cfg.Ports.GRPC, "the first node's port for gRPC")
-	cmd.Flags().IntVar(&cfg.Ports.Peer, "peer-port", cfg.Ports.Peer, "the first node's port for the other nodes; keep it the same for one --data")
+	cmd.Flags().IntVar(&cfg.Ports.Peer, "peer-port", cfg.Ports.Peer, "the first node's port for the other nodes; a --data that was used before keeps its own")
 	root.AddCommand(cmd)
 }
 
@@ -41,6 +46,9 @@ func runUp(cmd *cobra.Command, cfg localcluster.Config) (err error) {
 		if !cmd.Flags().Changed("nodes") {
 			cfg.Nodes = existing
 		}
+	}
+	if err := keepPeerPort(cfg.Dir, cfg.Ports, cmd.Flags().Changed("peer-port")); err != nil {
+		return err
 	}
 	cluster, err := localcluster.Start(cfg)
 	if errors.Is(err, localcluster.ErrPortTaken) {
@@ -55,6 +63,34 @@ func runUp(cmd *cobra.Command, cfg localcluster.Config) (err error) {
 		return err
 	}
 	return keepCluster(cmd.Context(), cluster, cmd.OutOrStdout())
+}
+
+// keepPeerPort notes the peer port of a new cluster in its folder, and gives an existing cluster the one
+// that it had. Nodes know each other by these addresses, and on others they would wait for ever.
+func keepPeerPort(dir string, ports *localcluster.Ports, given bool) error {
+	if dir == "" {
+		return nil // The cluster gets a temporary folder, and never comes back.
+	}
+	note := filepath.Join(dir, "peer-port")
+	if localcluster.NodesIn(dir) == 0 {
+		if err := os.MkdirAll(dir, 0o755); err != nil {
+			return err
+		}
+		return os.WriteFile(note, fmt.Appendln(nil, ports.Peer), 0o644)
+	}
+	had := localcluster.WellKnownPorts().Peer
+	text, err := os.ReadFile(note)
+	if err == nil {
+		had, err = strconv.Atoi(strings.TrimSpace(string(text)))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("reading %s: %w", note, err)
+	}
+	if given && ports.Peer != had {
+		return fmt.Errorf("%s holds a cluster with --peer-port %d, which cannot change: leave that flag out, or name another --data", dir, had)
+	}
+	ports.Peer = had
+	return nil
 }
 
 // keepCluster prints the nodes' addresses, and stops the nodes when ctx ends. It keeps running when
