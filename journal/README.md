@@ -5,6 +5,9 @@ decision still stands. Entries are not rewritten when the code changes, so they 
 [words that we have since replaced](#old-and-new-names). [Architecture](../docs/architecture.md) describes the system as it is now.
 
 The folder [bugs](bugs/README.md) holds the short entries that each describe one bug, its cause, its fix and its test.
+The folder [runs](runs/README.md) holds the records of past measurements and checks.
+
+To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table below. Git merges such rows without a conflict.
 
 ## The overall design
 
@@ -13,6 +16,7 @@ The folder [bugs](bugs/README.md) holds the short entries that each describe one
 | [how-others-shard](how-others-shard.md) | How production engines shard their histories and timers |
 | [design-and-libraries](design-and-libraries.md) | Why we chose this design, these libraries, and event loops instead of goroutines |
 | [edges](2027-01-01-edges.md) | Which limits of the guarantees cost only time, which are unavoidable, and which are open |
+| [manual](2027-01-08-manual.md) | Turning the documents into a manual, and where the rest went |
 | [readable-code](2027-01-01-readable-code.md) | Making the code readable for a newcomer, counted before and after |
 
 ## Running processes

@@ -5,6 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -13,12 +18,12 @@ import (
 )
 
 func init() {
-	cfg := localcluster.Config{Persistent: true, WellKnownPorts: true}
+	cfg := localcluster.Config{Persistent: true, Ports: localcluster.WellKnownPorts()}
 	cmd := &cobra.Command{
 		Use:   "up [-- FLAGS FOR EVERY NODE]",
 		Short: "Run a cluster of node processes on this machine, until Ctrl-C",
 		Long: "Run a cluster of node processes on this machine, until Ctrl-C.\n" +
-			"They serve HTTP on 127.0.0.1:8080, 8081, … and gRPC on 26500, 26501, ….\n" +
+			"The first node listens on the given ports of 127.0.0.1, and each further node on the next higher ones.\n" +
 			"On a folder that was used before, the same cluster comes back, and a higher --nodes grows it.",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			cfg.Flags = args
@@ -27,6 +32,9 @@ func init() {
 	}
 	cmd.Flags().IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to run")
 	cmd.Flags().StringVar(&cfg.Dir, "data", "millrace-data", "the folder for the nodes' data and logs")
+	cmd.Flags().IntVar(&cfg.Ports.HTTP, "http-port", cfg.Ports.HTTP, "the first node's port for REST and the console")
+	cmd.Flags().IntVar(&cfg.Ports.GRPC, "grpc-port", cfg.Ports.GRPC, "the first node's port for gRPC")
+	cmd.Flags().IntVar(&cfg.Ports.Peer, "peer-port", cfg.Ports.Peer, "the first node's port for the other nodes; a --data that was used before keeps its own")
 	root.AddCommand(cmd)
 }
 
@@ -39,7 +47,13 @@ func runUp(cmd *cobra.Command, cfg localcluster.Config) (err error) {
 			cfg.Nodes = existing
 		}
 	}
+	if err := keepPeerPort(cfg.Dir, cfg.Ports, cmd.Flags().Changed("peer-port")); err != nil {
+		return err
+	}
 	cluster, err := localcluster.Start(cfg)
+	if errors.Is(err, localcluster.ErrPortTaken) {
+		return fmt.Errorf("%w; or choose other ports with --http-port, --grpc-port and --peer-port", err)
+	}
 	if err != nil {
 		return err
 	}
@@ -49,6 +63,34 @@ func runUp(cmd *cobra.Command, cfg localcluster.Config) (err error) {
 		return err
 	}
 	return keepCluster(cmd.Context(), cluster, cmd.OutOrStdout())
+}
+
+// keepPeerPort notes the peer port of a new cluster in its folder, and gives an existing cluster the one
+// that it had. Nodes know each other by these addresses, and on others they would wait for ever.
+func keepPeerPort(dir string, ports *localcluster.Ports, given bool) error {
+	if dir == "" {
+		return nil // The cluster gets a temporary folder, and never comes back.
+	}
+	note := filepath.Join(dir, "peer-port")
+	if localcluster.NodesIn(dir) == 0 {
+		if err := os.MkdirAll(dir, 0o755); err != nil {
+			return err
+		}
+		return os.WriteFile(note, fmt.Appendln(nil, ports.Peer), 0o644)
+	}
+	had := localcluster.WellKnownPorts().Peer
+	text, err := os.ReadFile(note)
+	if err == nil {
+		had, err = strconv.Atoi(strings.TrimSpace(string(text)))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("reading %s: %w", note, err)
+	}
+	if given && ports.Peer != had {
+		return fmt.Errorf("%s holds a cluster with --peer-port %d, which cannot change: leave that flag out, or name another --data", dir, had)
+	}
+	ports.Peer = had
+	return nil
 }
 
 // keepCluster prints the nodes' addresses, and stops the nodes when ctx ends. It keeps running when
