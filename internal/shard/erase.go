@@ -146,11 +146,13 @@ func (e *eraser) askAboutParent(child *instance) {
 // onQueryConfirmed receives the time until which that parent is kept, which is zero if it is gone.
 func (e *eraser) onQueryConfirmed(query *record.InstanceQuery, keptUntil int64) {
 	child := query.Row[len(query.Row)-8:]
-	if keptUntil != 0 {
-		e.sweeps.at(max(keptUntil, e.meta.Passed), sweepJournal, child)
-	} else if i := e.instances.get(rows.Number(child)); i != nil {
-		e.sweeper.deleteJournal(i, i.EndedAt+e.idLife())
-	} else {
+	switch i := e.instances.get(rows.Number(child)); {
+	case i == nil:
 		e.sweeps.soon(sweepJournal, child) // It may have been erased meanwhile, and have left a row.
+	case keptUntil == 0:
+		e.sweeper.deleteJournal(i, i.EndedAt+e.idLife())
+	default:
+		// The pauses double, or the questions to a parent that calls for ever would grow without bound.
+		e.sweeps.at(max(keptUntil, 2*e.meta.Now-i.EndedAt), sweepJournal, child)
 	}
 }

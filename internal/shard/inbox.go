@@ -78,7 +78,7 @@ func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result)
 	case m.Erasure != nil:
 		ib.calls.eraser.onErasure(m.Erasure)
 	case m.MessageStart != nil:
-		result = ib.calls.onMessageStart(m)
+		result = ib.mailboxes.onMessageStart(m)
 	}
 	return result
 }
@@ -132,7 +132,7 @@ func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 		ib.calls.onChildUpdateConfirmed(m.Child)
 	case m.Call != nil:
 		ib.calls.onCallConfirmed(m.Call, receipt.GetStarted())
-	case m.MessageStart.GetMessage() != nil:
-		ib.mailboxes.onStartConfirmed(m, receipt.GetStarted())
+	case m.MessageStart != nil:
+		ib.mailboxes.onStartConfirmed(m.MessageStart, receipt.GetStarted())
 	}
 }

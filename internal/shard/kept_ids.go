@@ -130,7 +130,7 @@ func addReach(reaches []*record.Reach, r *record.Reach) []*record.Reach {
 func (it *instanceTable) answerQuery(query *record.InstanceQuery) *record.Receipt {
 	r := query.Reach
 	if r == nil {
-		return &record.Receipt{KeptUntil: it.keptUntil(query.Instance)}
+		return &record.Receipt{KeptUntil: max(it.keptUntil(query.Instance), it.mailboxes.startingUntil(query.Instance))}
 	}
 	receipt := new(record.Receipt)
 	if r.LastSlot > it.Slots.Last {
@@ -151,8 +151,8 @@ func (it *instanceTable) keptUntil(key uint64) int64 {
 	if !i.State.Ended() {
 		return it.meta.Now + max(it.meta.Settings.Retention, it.idLife())
 	}
-	if until := i.EndedAt + it.meta.Settings.Retention; until+minIDLife > it.meta.Passed {
+	if until := i.EndedAt + it.meta.Settings.Retention; until > it.meta.Passed || until+minIDLife > it.meta.Passed && i.Caller.Instance == 0 {
 		return until
 	}
-	return it.meta.Now + it.idLife() // It ended under a longer retention, or its sweep is behind.
+	return it.meta.Now + it.idLife() // Its parent keeps it, it ended under a longer retention, or its sweep is behind.
 }

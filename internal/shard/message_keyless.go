@@ -16,7 +16,7 @@ import (
 // is an expression counts as waiting for every name that begins like it.
 //
 // That mailbox decides what a referred message starts, but the instances still start in the slot of the id. A
-// MessageStart takes the message there, and a row in tableCall recognizes its repeats.
+// MessageStart takes the message there, and a row in tableKeptID recognizes its repeats.
 //
 // A deployment can change whether a repeat would be referred. So every attempt begins at the slot of
 // the id, which remembers what happened to the first.
@@ -81,32 +81,36 @@ func (mb *mailboxTable) mayOvertake(b *mailbox, consumer *record.Consumer, posit
 }
 
 // onMessageStart starts the instance of a referred message, once.
-func (ct *callTable) onMessageStart(m *record.Envelope) Result {
+func (mb *mailboxTable) onMessageStart(m *record.Envelope) Result {
 	start := m.MessageStart
-	key := rows.In(tableCall).Slot(m.Slot).Number(start.Key).Number(start.Definition)
-	if start.Message == nil {
-		ct.forgetCallLater(key)
-		return Result{}
+	row := rows.In(tableKeptID).Slot(m.Slot).Kind('r').Key(start.Key).Number(start.Definition)
+	id := rows.Load[record.KeptID](mb.rows, row)
+	if id == nil {
+		i := mb.starts.startByMessage(m.Slot, mb.models.process(start.Definition), start.Key, start.Message)
+		// The row lasts until the message's shard says that this envelope is confirmed; see startingUntil.
+		id = &record.KeptID{Key: i.Key, Instances: []uint64{start.Key}}
+		mb.keptIDs.keep(row, id, mb.meta.Now+minSeenFor)
 	}
-	if row := ct.rows.Get(key); row != nil {
-		return Result{Receipt: &record.Receipt{Started: rows.Number(row)}}
-	}
-	i := ct.starts.startByMessage(m.Slot, ct.models.process(start.Definition), start.Key, start.Message)
-	ct.rows.Insert(key, rows.NumberValue(i.Key))
-	return Result{Receipt: &record.Receipt{Started: i.Key}}
+	return Result{Receipt: &record.Receipt{Started: id.Key}}
 }
 
 // onStartConfirmed completes the delivery of a referred message with the instance that it has started.
-func (mb *mailboxTable) onStartConfirmed(m *record.Envelope, instance uint64) {
-	start := m.MessageStart
+func (mb *mailboxTable) onStartConfirmed(start *record.MessageStart, instance uint64) {
 	msg := mb.message(start.Key)
 	processID := mb.models.definition(start.Definition).ProcessId
 	if at := slices.IndexFunc(msg.GetDeliveries(), func(d *api.Delivery) bool { return d.ProcessId == processID }); at >= 0 {
 		msg.Deliveries[at].InstanceKey = instance
 		mb.rows.Put(rows.In(tableMessage).Key(start.Key), mb.encode(msg))
 	}
-	mb.outbox.send(&record.Envelope{Slot: m.Slot, MessageStart: &record.MessageStart{Key: start.Key, Definition: start.Definition}})
 }
 
 // isStarting reports whether a delivery still waits for the receipt of its MessageStart.
 func isStarting(d *api.Delivery) bool { return d.InstanceKey == 0 }
+
+// startingUntil answers an InstanceQuery that names a message: when to ask again, or zero if no MessageStart of it is unconfirmed.
+func (mb *mailboxTable) startingUntil(key uint64) int64 {
+	if keys.Slot(key) == keys.SlotOf(mb.Salt, "") && slices.ContainsFunc(mb.message(key).GetDeliveries(), isStarting) {
+		return mb.meta.Now + minSeenFor
+	}
+	return 0
+}

@@ -132,8 +132,13 @@ func TestCallsDoNotCopyVariablesThatGrowLaterInTheirStep(t *testing.T) {
 ship: callActivity; call child
 grow: scriptTask; script v =string join(for i in 1..100 return part)
 `+strings.Repeat("start -> ship\n", 120)+"start -> grow")
-	c.must("r", "k1", start("p", "", padded("part", 5000)))
-	require.Len(t, c.shards[0].outbox(), 120)
+	c.deploy("child", "work: serviceTask; job work\nstart -> work")
+	parent := c.must("r", "k1", start("p", "", padded("part", 5000)))
+	c.settle()
+	require.Len(t, c.allInstances(), 121)
+	for _, key := range c.allInstances() {
+		require.Equal(t, key == parent, len(c.describe(key).Variables) > 6000)
+	}
 }
 
 // awaitingPort starts an instance that waits for the signal s1 many times, each with a deadline.

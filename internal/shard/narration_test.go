@@ -158,10 +158,8 @@ func (s *script) gist(m *record.Envelope) string {
 		return "is " + s.names[m.InstanceQuery.Instance] + " still kept?"
 	case m.Erasure != nil:
 		return "the parent of " + s.names[m.Erasure.Child] + " is gone"
-	case m.MessageStart.GetMessage() != nil:
-		return s.names[m.MessageStart.Key] + " starts an instance"
 	case m.MessageStart != nil:
-		return s.names[m.MessageStart.Key] + " will not start it again"
+		return s.names[m.MessageStart.Key] + " starts an instance"
 	case m.Call != nil && m.Call.Cancelled:
 		return s.names[m.Call.Caller.Instance] + " calls off its child"
 	case m.Call != nil:

@@ -54,7 +54,7 @@ type signalFanouts struct {
 	ungiven    []*fanout
 	// postponed says that a delivery has left its step for later, and workLeft guesses the work of the waits that it has left.
 	postponed bool
-	workLeft int
+	workLeft  int
 }
 
 const (

@@ -75,7 +75,7 @@ func (se *startEventTable) resolve(cmd *record.Command) []uint64 {
 		}
 		return se.lookUp(true, request.Name)
 	}
-	if start := cmd.Envelope.GetMessageStart(); start.GetMessage() != nil {
+	if start := cmd.Envelope.GetMessageStart(); start != nil {
 		return []uint64{start.Definition}
 	}
 	return cmd.Definitions

@@ -29,7 +29,7 @@ const (
 	tableFamily      = 16 // family
 	tableHold        = 17 // hold
 	tableThrottling  = 19 // name
-	tableCall        = 30 // slot, and parent and wait, or message and definition
+	tableCall        = 30 // slot, parent, wait
 	tableSchedule    = 31 // slot, process
 	tableEvaluation  = 33 // slot, request id
 	tableErased      = 40 // instance
