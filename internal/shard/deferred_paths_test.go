@@ -86,7 +86,7 @@ func TestDeferredPathsRunInOrderOnceThereIsRoom(t *testing.T) {
 			require.Equal(t, api.State_ACTIVE, c.describe(key).Summary.State, "the paths outlive the wait that began them")
 
 			c.home(key).restart()
-			require.Greater(t, c.resolveAll(key), 1, "one step does not run them all")
+			require.Equal(t, 1, c.resolveAll(key), "a pause brings the incident back")
 			require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
 			require.Contains(t, string(c.describe(key).Variables), `"seen":[`+strings.Join(sent, ",")+`]`)
 			c.home(key).mustFold(key)

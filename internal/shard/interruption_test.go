@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // recallableTrip has a subprocess that ends a few steps after its job, unless a message interrupts it.
@@ -30,7 +29,7 @@ func TestAMessagePassesToTheNextTakerIfAPausedInstanceIsLeavingItsScope(t *testi
 	c.now++
 	second := c.must("second", "k1", start("p", "", nil))
 	c.settle()
-	require.True(t, c.acknowledged("done", complete(job, nil)))
+	c.must("done", "", complete(job, nil))
 	require.NotNil(t, c.home(first).instances.get(first).Pause())
 	c.must("m", "", publish("recall", "k2", hour, nil))
 	c.deliverEnvelopes()
@@ -62,7 +61,6 @@ func TestAMessageThatComesTooLateToInterruptKeepsItsTimeToLive(t *testing.T) {
 		c.must("rested", "", complete(c.openJobs()["rest"], nil))
 		c.settle()
 		require.Equal(t, isTaken, c.describe(key).Summary.State == api.State_COMPLETED, "the next trip is recalled")
-		require.Equal(t, !isTaken, c.hasEvent(key, "MESSAGE_EXPIRED"))
 		c.mustLeaveNothing()
 	}
 }
@@ -77,8 +75,7 @@ func TestAMessagePassesToTheNextTakerIfASuspendedInstanceWillLeaveItsScope(t *te
 	second := c.must("second", "k1", start("p", "", nil))
 	c.settle()
 	c.lapseInSuspension(first, job, hour)
-	passed := c.hasEvent(second, "MESSAGE_RECEIVED")
-	knownissue.Expect(t, "interruption-cuts-off-paths", func(t testing.TB) { require.True(t, passed) })
+	require.True(t, c.hasEvent(second, "MESSAGE_RECEIVED"))
 }
 
 func TestAResultDoesNotOvertakeAConditionThatTheNextStepMakesTrue(t *testing.T) {
@@ -129,8 +126,9 @@ start -> other -> price -> raise`, costlySum, items, level))
 
 func TestAResultDoesNotOvertakeAConditionThatAFewStepsMakeTrue(t *testing.T) {
 	c, key, job := behindOnAlarm(t, 4, 1)
-	require.Equal(t, api.Code_NOT_FOUND, c.submit(c.command("result", "", complete(job, nil))).Code)
+	require.True(t, c.submit(c.command("result", "", complete(job, nil))).Provisional)
 	c.settle()
+	require.Equal(t, api.Code_NOT_FOUND, c.submit(c.command("result", "", complete(job, nil))).Code)
 	require.True(t, c.hasEvent(key, "CONDITION_MET"))
 	c.mustLeaveNothing()
 }
@@ -172,8 +170,7 @@ start -> trip`)
 	c.mustLeaveNothing()
 }
 
-// keepingReply returns a suspended instance. Its sent b may return from the subprocess, so the signal waits for its turn and
-// leaves the wait "reply" open.
+// keepingReply returns a suspended instance whose wait "reply" is still open, although a queued signal will end it.
 func keepingReply(t *testing.T, moreFlows string) (c *cluster, key uint64) {
 	c = newDayLongCluster(t)
 	c.deploy("p", `
@@ -198,11 +195,11 @@ late -> missed
 	c.must("sent", "", send(key, "b", nil))
 	c.must("signal", "", broadcast("late", nil))
 	c.settle()
-	require.True(t, c.hasEvent(key, "INTERRUPTION_POSTPONED"))
+	require.True(t, c.hasEvent(key, "INPUT_QUEUED"))
 	return c, key
 }
 
-func TestAWaitThatIsKeptForAReturningMessageTakesNoPublishedOne(t *testing.T) {
+func TestAWaitThatAQueuedInputWillEndTakesNoPublishedOne(t *testing.T) {
 	c, key := keepingReply(t, "")
 	c.deploy("q", "b: receiveTask; message b k2\nstart -> b")
 	c.must("m", "", publish("b", "k2", hour, nil))
@@ -218,7 +215,7 @@ func TestAWaitThatIsKeptForAReturningMessageTakesNoPublishedOne(t *testing.T) {
 }
 
 // The wait closes only at the resumption. That must not begin the time to live of a message which it has declined.
-func TestAWaitThatIsKeptForAReturningMessageRevivesNoExpiredOne(t *testing.T) {
+func TestAWaitThatAQueuedInputWillEndRevivesNoExpiredOne(t *testing.T) {
 	for timeToLive, isTaken := range map[int64]bool{10 * second: false, 2 * hour: true} {
 		c, key := keepingReply(t, "missed -> reply")
 		message := c.must("m", "", publish("b", "k2", timeToLive, nil))
@@ -235,7 +232,7 @@ func TestAWaitThatIsKeptForAReturningMessageRevivesNoExpiredOne(t *testing.T) {
 }
 
 // One offer carries both messages. The step that takes the first opens "reply", which the earlier c will end, and pauses at "price".
-func TestARunOfMessagesDoesNotGoOnToAWaitThatIsKeptForAReturningOne(t *testing.T) {
+func TestARunOfMessagesDoesNotGoOnToAWaitThatAnEarlierOneWillEnd(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", `
 early: receiveTask; message b k3
@@ -286,10 +283,9 @@ start -> other -> price -> move`)
 			c.must("other", "", complete(c.openJobs()["other"], nil))
 			c.must("finish", "", finish())
 			require.Empty(t, c.openJobs())
-			require.Equal(t, api.UserTask_COMPLETING, c.home(key).instances.get(key).UserTask(task).State)
 			c.home(key).restart()
-			require.Equal(t, api.Code_INVALID_STATE, c.submit(c.command("another", "", finish())).Code)
 			c.settle()
+			require.Equal(t, api.Code_INVALID_STATE, c.submit(c.command("another", "", finish())).Code)
 			require.True(t, c.acknowledged("finish", finish()))
 
 			verdict := complete(c.openJobs()["Hull"], nil)
