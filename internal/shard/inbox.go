@@ -32,6 +32,7 @@ func (ib *inbox) receive(m *record.Envelope, cmd *record.Command) (result Result
 	switch {
 	case m.Settle != nil:
 		result.Hold = m.Settle.Hold
+		ib.meter.ChargeWork(1) // The leader takes a command without a cost for one that was put off, and would never learn how cheap it is.
 	case len(c.holds) == 0 || m.Wait != nil: // A family's rest depends on a mailbox's answer, so that never waits.
 		result.Hold = 0
 	case result.Hold == 0:

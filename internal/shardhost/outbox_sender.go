@@ -2,6 +2,7 @@ package shardhost
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/flow"
@@ -17,8 +18,8 @@ const window = 2048
 
 // maxWaiting is the part of the window that may wait for the receiver's holds, as a Settle does. A
 // hold ends only when other envelopes get through, so a window full of waiting envelopes could
-// deadlock. The rest is told not to wait, and is sent again after askAgainAfter.
-const maxWaiting, askAgainAfter = window / 4, 500 * time.Millisecond
+// deadlock. The rest is told not to wait, and is sent again when there is room, or else after askAgainAfter.
+const maxWaiting, maxNextToWait, askAgainAfter = window / 4, 16 * window, 500 * time.Millisecond
 
 const (
 	// A topic with less than topicShare in flight is not held up by a window that other topics have filled.
@@ -68,6 +69,8 @@ type destination struct {
 	load, waiting int
 	// resting counts the envelopes that are kept back before they are sent again; see retryLater.
 	resting int
+	// nextToWait has a function for each resting Settle, which sends it at once unless its rest is over already.
+	nextToWait []func()
 	// retries is the part of the window that the backlog may fill. What waits for a hold does not count.
 	retries flow.RetryWindow
 	// backlog says that the outbox has envelopes for these slots that are not in flight. The outbox is then
@@ -276,15 +279,24 @@ func (s *outboxSender) retryLater(sent inFlightEnvelope, pause time.Duration) {
 	sent.destination.waiting -= sent.waiting
 	sent.weight, sent.waiting = 0, 0
 	key := shard.OutboxKey(sent.envelope)
+	isSettle := sent.envelope.Settle != nil
 	sent.envelope = nil
 	sent.destination.resting++
-	s.after(pause*time.Duration(1+sent.destination.resting/window), func() {
+	retry := sync.OnceFunc(func() {
 		sent.destination.resting--
 		s.release(sent)
 		if envelope := s.shard.Unconfirmed(key, sent.serial); envelope != nil {
 			s.send([]*record.Envelope{envelope})
 		}
 	})
+	s.after(pause*time.Duration(1+sent.destination.resting/window), func() {
+		if retry(); sent.destination.resting == 0 {
+			sent.destination.nextToWait = nil
+		}
+	})
+	if isSettle && len(sent.destination.nextToWait) < maxNextToWait {
+		sent.destination.nextToWait = append(sent.destination.nextToWait, retry)
+	}
 	s.catchUp(sent.destination)
 }
 
@@ -319,6 +331,11 @@ func (s *outboxSender) tick() {
 
 // catchUp sends a destination's backlog, as far as the window allows.
 func (s *outboxSender) catchUp(dest *destination) {
+	for len(dest.nextToWait) > 0 && dest.waiting < maxWaiting && dest.hasRoomFor(topic{}) {
+		retry := dest.nextToWait[0]
+		dest.nextToWait = dest.nextToWait[1:]
+		retry()
+	}
 	if !dest.backlog && !dest.scanning || dest.load > window*3/4 || dest.retriesAreFull() || dest.passedOver >= maxPassedOver {
 		return
 	}
