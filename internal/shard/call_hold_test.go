@@ -65,3 +65,16 @@ func TestACallThatEndsInTheRunThatMakesItLeavesNoChild(t *testing.T) {
 		require.Empty(t, c.messageStatus(cleared).Deliveries)
 	})
 }
+
+// A small result comes both in the call's receipt and by itself, in either order.
+func TestAStartWaitsForWhatFollowsAChildThatEndsAtOnce(t *testing.T) {
+	for _, size := range []int{10, 2 * smallEnvelope} {
+		forEachKindOfCall(t, func(t *testing.T, c *impatientClient, call string) {
+			c.deploy("leaf", "start -> end")
+			c.deploy("order", call+"\nsent: receiveTask; message sent k3\nstart -> call -> sent")
+			order := c.then("r", start("order", "", padded("v", size)))
+			c.then("sent", publish("sent", "k3", 0, nil))
+			require.Equal(t, api.State_COMPLETED, c.describe(order).Summary.State)
+		})
+	}
+}

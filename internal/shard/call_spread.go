@@ -27,6 +27,9 @@ import (
 //  4. The parent removes the Call from its outbox when it gets that update. Some time after the
 //     update is confirmed, a sweep deletes the row on the child's shard.
 
+// smallEnvelope is the size, in bytes, up to which a further copy of an envelope does no harm.
+const smallEnvelope = 1 << 10
+
 // callSlot returns the slot in which a spread call's child starts. Only one from format 2 can have a deadline.
 func callSlot(salt keys.Salt, c *record.Caller) uint32 {
 	if c.HasDeadline {
@@ -61,11 +64,11 @@ func (ct *callTable) submit(i *instance, w *process.Wait, m *record.Envelope) Re
 		in.Path = []byte(i.PathOf(w))
 	}
 	// The parent's waits bound the number of these inputs, and only large ones have to be refused.
-	if m.SizeVT() > maxTail && !ct.families.hasRoom(i.Instance) {
+	if m.SizeVT() > smallEnvelope && !ct.families.hasRoom(i.Instance) {
 		return Result{Receipt: &record.Receipt{AskAgain: true}}
 	}
 	if awaitsResumption(i, in) {
-		seen := annex(i.Key, annexParked).Number(holdOfEnvelope(m))
+		seen := annex(i.Key, annexParked).Text(string(OutboxKey(m))).Number(m.Throw.GetAfterLoss())
 		if ct.rows.Get(seen) != nil {
 			return Result{}
 		}
@@ -109,12 +112,31 @@ func (ct *callTable) onCall(m *record.Envelope, definitions []uint64) Result {
 			ct.reportLostChild(call.Caller)
 		}
 	}
-	return Result{Receipt: &record.Receipt{Started: child}}
+	return Result{Receipt: &record.Receipt{Started: child, Result: ct.quickResult(call)}}
+}
+
+// quickResult returns the result that goes in a call's receipt, or nil. No hold here follows the small result of a child
+// that ends at once, which saves the call a Settle. The parent takes whichever copy comes first under the call's own holds.
+func (ct *callTable) quickResult(call *record.Call) *record.ChildUpdate {
+	m := rows.Load[record.Envelope](ct.rows, OutboxKey(toParent(&record.ChildUpdate{Caller: call.Caller})))
+	if m == nil || len(m.Cause.GetHolds()) > 0 || m.Child.SizeVT() > smallEnvelope {
+		return nil
+	}
+	return m.Child
+}
+
+// forCall runs some steps on the parent's shard under the holds of one of its calls. That has not got its reply, so its cause still stands.
+func (ct *callTable) forCall(call *record.Envelope, steps func()) {
+	c := ct.arrivedWith(call)
+	c.holds = call.Cause.Holds
+	ct.causedBy(c, steps)
 }
 
 // startItem returns the child of a spread call, or zero if the call has failed.
 func (ct *callTable) startItem(m *record.Envelope, definitions []uint64) uint64 {
+	ct.answering = !ct.Slots.Contains(keys.Slot(m.Call.Caller.Instance))
 	child, failure := ct.startChild(m.Slot, m.Call, cmp.Or(definitions...))
+	ct.answering = false
 	if child == 0 {
 		ct.outbox.follow(toParent(&record.ChildUpdate{Caller: m.Call.Caller, Failure: failure}))
 	}
@@ -122,11 +144,15 @@ func (ct *callTable) startItem(m *record.Envelope, definitions []uint64) uint64 
 }
 
 // onCallConfirmed tells the parent of a spread call which child, if any, that has started.
-func (ct *callTable) onCallConfirmed(call *record.Call, child uint64) {
-	if child != 0 && call.Cancelled {
-		ct.eraser.noteChild(call.Caller.Instance, child)
-	} else if child != 0 {
-		ct.openCaller(call.Caller, child)
+func (ct *callTable) onCallConfirmed(m *record.Envelope, receipt *record.Receipt) {
+	switch child := receipt.GetStarted(); {
+	case child == 0:
+	case m.Call.Cancelled:
+		ct.eraser.noteChild(m.Call.Caller.Instance, child)
+	case receipt.Result != nil && len(m.Cause.GetHolds()) > 0:
+		ct.forCall(m, func() { ct.onChildUpdate(toParent(receipt.Result)) })
+	default:
+		ct.openCaller(m.Call.Caller, child)
 	}
 }
 
@@ -153,7 +179,7 @@ func (ct *callTable) openCaller(c *record.Caller, child uint64) *instance {
 }
 
 // onChildUpdate receives the outcome of a spread call. An update from format 2 may only say that the child has started.
-func (ct *callTable) onChildUpdate(m *record.Envelope) Result {
+func (ct *callTable) onChildUpdate(m *record.Envelope) (result Result) {
 	c := m.Child.Caller
 	if ct.isForgotten(c, m.Child.Child) {
 		m.Child = lostChild(c) // This may have replaced the failure of the present call in its sender's outbox.
@@ -162,12 +188,19 @@ func (ct *callTable) onChildUpdate(m *record.Envelope) Result {
 	if parent == nil || !isLast(m.Child) {
 		return Result{}
 	}
+	submit := func() { result = ct.submit(parent, parent.Wait(c.Wait), m) }
+	call := ct.pendingCall(c)
+	if len(ct.cause.holds) == 0 && len(call.GetCause().GetHolds()) > 0 {
+		ct.forCall(call, submit)
+	} else {
+		submit()
+	}
 	// The child's shard is going to forget the call, so that must never be sent again.
-	if call := ct.pendingCall(c); call != nil {
+	if call != nil {
 		ct.outbox.remove(OutboxKey(call), call)
 		ct.outbox.settleLater(call, holdOfEnvelope(call))
 	}
-	return ct.submit(parent, parent.Wait(c.Wait), m)
+	return result
 }
 
 // isLast reports whether the child will send nothing after this update.

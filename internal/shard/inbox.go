@@ -132,7 +132,7 @@ func (ib *inbox) onConfirmed(m *record.Envelope, receipt *record.Receipt) {
 	case m.Child != nil:
 		ib.calls.onChildUpdateConfirmed(m.Child)
 	case m.Call != nil:
-		ib.calls.onCallConfirmed(m.Call, receipt.GetStarted())
+		ib.calls.onCallConfirmed(m, receipt)
 	case m.MessageStart != nil:
 		ib.mailboxes.onStartConfirmed(m.MessageStart, receipt.GetStarted())
 	}

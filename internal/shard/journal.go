@@ -88,7 +88,7 @@ const (
 	annexThrow        = 'e' // thrower, wait → ThrowReceipt
 	annexChild        = 'k' // child; see eraser.noteChild
 	annexParentGone   = 'n' // → a mark on an active child whose parent has been erased
-	annexParked       = 'r' // the hold of an envelope from another family → a mark that the journal shows it as queued
+	annexParked       = 'r' // the outbox key of an envelope from another family, its loss → a mark that the journal shows it as queued
 	annexOrphan       = 'o' // → the loss after which its parent had no call for it, while it runs
 	annexSetAside     = 'q' // → the instance's row, once an operator has set it aside
 	annexTask         = 'u' // user task → the task as it ended
