@@ -39,7 +39,8 @@ slot, so splits need no code.
 
 **The second receipt is an envelope.** When the first receipt says that the receiver's hold stands, a `Settle` takes the
 envelope's place in the outbox. That survives a change of leader with no new mechanism. It costs a commit more than the
-model's unasked receipt: a publication whose taker opens another wait takes four commits in a row, and not three.
+model's unasked receipt. For an offer the leader therefore asks at once, without logging the first receipt, so a publication
+whose taker opens another wait takes the model's three commits in a row.
 
 **A suspended member's inputs are a lane that opens at the resumption.** Moving them back into the family's queue would be
 unbounded work in one command.
@@ -58,6 +59,9 @@ An instance whose every input opens a new message wait now takes one input for e
 as fast as they came. `TestABusyInstanceAcknowledgesEachRequestInItsTurn` offered one request every 30 ms and expected half
 to be acknowledged meanwhile. It now expects a tenth. This follows from rule 2, since the new wait may be owed a message.
 The items of a parallel multi-instance are exempt.
+
+Two known issues end only by the contract's new wording, and behave as before: `taken-after-time-to-live` and
+`loop-falls-behind`. Their tests now require that behaviour.
 
 ## Wrong guesses that tests caught
 

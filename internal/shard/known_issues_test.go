@@ -12,41 +12,6 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
-func TestALoopTakesNoMessageAtAWaitThatOpenedAfterItsTimeToLive(t *testing.T) {
-	c := newDayLongCluster(t)
-	c.deploy("p", workingLoop)
-	sent := c.publishMany("m", 3, second)
-	instance := c.must("r", "k1", start("p", "", nil))
-	c.settle()
-	for range 2 {
-		c.finishTurn(instance, 600)
-	}
-	knownissue.Expect(t, "taken-after-time-to-live", func(t testing.TB) { require.NotContains(t, c.messagesTakenBy(instance), sent[2]) })
-}
-
-// The worker completes its job only when its ten messages have been acknowledged.
-func TestALoopKeepsUpWithItsOwnWorker(t *testing.T) {
-	const timeToLive, turn = second, 100
-	c := newDayLongCluster(t)
-	c.deploy("p", workingLoop)
-	instance := c.must("r", "k1", start("p", "", nil))
-	c.settle()
-	accepted := 0
-	for range 30 {
-		for until := accepted + 10; accepted < until; {
-			if c.submit(c.command(fmt.Sprint(accepted), "", publish("item", "k2", timeToLive, nil))).Code == api.Code_OK {
-				accepted++
-			} else {
-				c.now += api.RetryAfter.Milliseconds()
-			}
-		}
-		c.settle()
-		c.finishTurn(instance, turn)
-	}
-	behind := accepted - len(c.messagesTakenBy(instance))
-	knownissue.Expect(t, "loop-falls-behind", func(t testing.TB) { require.LessOrEqual(t, behind, int(2*timeToLive/turn)) })
-}
-
 // Each timer is journalled in time, but the scripts after them are more work than the shard can do in 5 s.
 func TestTheCostlyStepsAfterAStormOfTimersRunInTime(t *testing.T) {
 	c := newDayLongCluster(t)

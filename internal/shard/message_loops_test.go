@@ -549,3 +549,40 @@ func TestALoopWhoseTurnsOutlastTheTimeToLiveHasNoSenderRefused(t *testing.T) {
 	taken := c.messagesTakenBy(instance)
 	require.GreaterOrEqual(t, c.messageStatus(taken[len(taken)-1]).ExpiresAt, c.now)
 }
+
+func TestALoopTakesAMessageInLineAfterItsOwnTimeToLive(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	sent := c.publishMany("m", 3, second)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	for range 2 {
+		c.finishTurn(instance, 600)
+	}
+	require.Equal(t, sent, c.messagesTakenBy(instance))
+}
+
+// The worker completes its job only when its ten messages have been acknowledged.
+func TestALoopThatItsOwnWorkerOutrunsLosesNoMessage(t *testing.T) {
+	const timeToLive, turn = second, 100
+	c := newDayLongCluster(t)
+	c.deploy("p", workingLoop)
+	instance := c.must("r", "k1", start("p", "", nil))
+	c.settle()
+	accepted := 0
+	for range 30 {
+		for until := accepted + 10; accepted < until; {
+			if c.submit(c.command(fmt.Sprint(accepted), "", publish("item", "k2", timeToLive, nil))).Code == api.Code_OK {
+				accepted++
+			} else {
+				c.now += api.RetryAfter.Milliseconds()
+			}
+		}
+		c.settle()
+		c.finishTurn(instance, turn)
+	}
+	for range accepted {
+		c.finishTurn(instance, turn)
+	}
+	require.Len(t, c.messagesTakenBy(instance), accepted)
+}

@@ -38,6 +38,26 @@ func (s *outboxSender) measureClock(sent inFlightEnvelope, receipt *record.Recei
 	return receipt
 }
 
+// onStored takes the first receipt of an envelope. Nothing depends on that of an offer, so the leader asks for the second at once,
+// and logs them together. That saves the publication a commit. If the question fails, a Settle in the outbox takes over.
+func (s *outboxSender) onStored(sent inFlightEnvelope, receipt *record.Receipt) {
+	if sent.envelope.Offer == nil || receipt.GetUnsettled() == 0 || sent.destination.waiting+sent.weight > maxWaiting {
+		s.confirm(sent, receipt)
+		return
+	}
+	sent.waiting = sent.weight
+	sent.destination.waiting += sent.waiting
+	question, _ := (&record.Command{Envelope: &record.Envelope{Slot: sent.slot, Settle: &record.Settle{Hold: receipt.Unsettled}}}).MarshalVT()
+	s.Node.Deliver(sent.slot, nil, question, func(_ *record.Receipt, outcome Outcome) {
+		s.after(0, func() {
+			if outcome == Logged {
+				receipt.Unsettled = 0
+			}
+			s.confirm(sent, receipt)
+		})
+	})
+}
+
 // confirm queues a confirmation. Those that arrive together are logged as one command.
 func (s *outboxSender) confirm(sent inFlightEnvelope, receipt *record.Receipt) {
 	envelope := sent.envelope

@@ -243,7 +243,7 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 				s.retryLater(sent, askAgainAfter)
 			case outcome == Logged:
 				dest.retries.Accepted(sent.weight)
-				s.confirm(sent, receipt)
+				s.onStored(sent, receipt)
 			case outcome == Postponed && sent.topic != topic{}:
 				s.postpone(sent)
 			case outcome == StartsPostponed:
