@@ -216,6 +216,7 @@ func (h *Host) Serve(call *wire.Call, reply Reply) {
 	if r != nil && r.decision.Sealed {
 		reply(&wire.Reply{Status: wire.Reply_MOVED})
 	} else if r != nil && r.serving() && (!ordered || call.Term == r.node.term) {
+		r.calls++
 		r.node.serve(call, reply)
 	} else if r != nil && r.node != nil && r.node.leading && r.breaker.stopped() && (call.Kind == wire.Call_PING || call.Kind == wire.Call_OVERRIDE) {
 		r.node.serve(call, reply) // The operator must be able to find a leader that serves nobody else.
@@ -265,6 +266,8 @@ type Status struct {
 	// TimeAhead is how far the time in the log has run ahead of the clocks, if that holds timers up for too long.
 	TimeAhead time.Duration
 	Applied   uint64
+	// Calls counts the calls of any kind that it has served as the leader, since it was opened.
+	Calls uint64
 	// WriteSetEntries counts the entries for which it took the leader's rows, since it was opened.
 	WriteSetEntries uint64
 	// Halted says that it applies nothing because of a panic, and Panics counts those since the node started.
@@ -285,6 +288,7 @@ func (h *Host) Status() []Status {
 			continue
 		}
 		s := Status{Group: r.ID, Trouble: r.readinessProblem(), Store: r.vitals.Health, Lateness: time.Duration(r.applier.lateness.Load())}
+		s.Calls = r.calls
 		s.WriteSetEntries = r.applier.writeSetEntries.Load()
 		s.Trouble = cmp.Or(r.comparer.whyNotReady(), s.Trouble, h.scrubber.whyNotReady(r), r.whyTimeIsWrong())
 		s.TimeAhead = r.timeAhead

@@ -39,6 +39,8 @@ type Replica struct {
 	lastForeignEntry uint64
 	// latestCalls has the greatest call id that has arrived of each sequence; see Host.Serve.
 	latestCalls map[callSequence]uint64
+	// calls is Status.Calls.
+	calls uint64
 
 	// These find out whether the disk and the rows can be trusted.
 	recovery recovery.Machine

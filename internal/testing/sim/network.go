@@ -12,6 +12,8 @@ type link struct {
 	cuts int
 	// linkQuality is set while it is lossy and slow.
 	linkQuality *linkQuality
+	// lag delays all its frames, as over a long distance.
+	lag time.Duration
 	// lastUsed is when a frame was last sent on it.
 	lastUsed    time.Duration
 	lastArrival time.Duration
@@ -48,7 +50,7 @@ func (w *world) transmit(from, to *node, frame []byte) {
 	if l.cuts > 0 || w.chance(odds.loss) {
 		return
 	}
-	l.lastArrival = max(l.lastArrival, w.now+from.lag+to.lag+w.between(w.linkLatency/2, w.linkLatency))
+	l.lastArrival = max(l.lastArrival, w.now+l.lag+from.lag+to.lag+w.between(w.linkLatency/2, w.linkLatency))
 	delay := l.lastArrival - w.now
 	if w.chance(odds.repeats) {
 		w.deliver(to, bytes.Clone(frame), delay+w.between(0, odds.delay))
