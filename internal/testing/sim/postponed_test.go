@@ -10,16 +10,19 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// A sleeper's timer leads to a call, and to a signal that starts an echo and that a
+// A sleeper's timer leads to a call that spreads, to one within its family, and to a signal that starts an echo and that a
 // listener waits for. An alarm is started by a timer of its own.
 var postponedModels = map[string]string{
 	"sleeper": `
 nap: intermediateCatchEvent; duration PT4S
-call: callActivity; call child
+call: callActivity; call child; each item =[1]
+step: callActivity; call step
 shout: endEvent; signal awake
 start -> nap -> call
+nap -> step
 nap -> shout`,
 	"child":    "start -> end",
+	"step":     "start -> end",
 	"echo":     "start: startEvent; signal awake\nstart -> end",
 	"listener": "news: intermediateCatchEvent; signal awake\nstart -> news",
 	"alarm":    "start: startEvent; cycle R1/PT4S\nstart -> end",
@@ -33,7 +36,7 @@ func TestStartsThatNobodyAskedForWaitForRoomOnTheDisk(t *testing.T) {
 			w.open()
 			w.awaitReady()
 			var resources []*api.Resource
-			for _, id := range []string{"sleeper", "child", "echo", "listener", "alarm"} {
+			for _, id := range []string{"sleeper", "child", "step", "echo", "listener", "alarm"} {
 				resources = append(resources, sketched(id, postponedModels[id]))
 			}
 			w.deploy(resources...)
@@ -58,6 +61,8 @@ func TestStartsThatNobodyAskedForWaitForRoomOnTheDisk(t *testing.T) {
 			ended[in.Process] = in.Events[len(in.Events)-1].Time
 		}
 		require.Less(t, ended["listener"], roomAt, "a live instance has waited for its signal")
+		require.Len(t, began["step"], 1)
+		require.Less(t, ended["step"], roomAt, "a family's run has waited for room")
 		for _, id := range []string{"child", "echo", "alarm"} {
 			require.Len(t, began[id], 1, id)
 			require.Greater(t, began[id][0], roomAt, id)

@@ -150,9 +150,9 @@ func (w *world) openStore(n *node, disk *inode, shard int) *store.Store {
 func namesParcel(row []byte) bool { return bytes.Contains(row, []byte("parcel-")) }
 
 // spareRows waits for the checkpoints, and returns the rows of all replicas beyond
-// those that an empty shard has: its own state, its models and their message names, its view's state and its sweep's cursors.
+// those that an empty shard has: its own state, its cluster version, its models with their bindings and message names, its view's state and its sweep's cursors.
 func (w *world) spareRows() (spare [][]byte) {
-	ownTables := []byte{1, 2, store.Ordered | 20, store.Local | 3, store.Local | 0x3D}
+	ownTables := []byte{1, 2, 34, 0x3E, store.Ordered | 20, store.Local | 3, store.Local | 0x3D}
 	w.sleep(2 * w.sizes.CheckpointEvery)
 	for _, g := range w.groups()[1:] {
 		for _, n := range g.nodes {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -29,9 +28,17 @@ func publication(name, box string, timeToLive time.Duration) *api.Request {
 	return &api.Request{Op: &api.Request_Publish{Publish: &api.Publish{Name: name, CorrelationKey: box, TimeToLive: timeToLive.Milliseconds()}}}
 }
 
+func statusRead(message uint64) *api.Request {
+	return &api.Request{Op: &api.Request_GetMessage{GetMessage: &api.GetMessage{MessageKey: message}}}
+}
+
+func (w *world) messageStatus(key uint64) *api.MessageStatus {
+	_, response := w.ask(statusRead(key))
+	return response.GetMessage()
+}
+
 func (w *world) messageState(key uint64) api.MessageStatus_State {
-	_, response := w.ask(&api.Request{Op: &api.Request_GetMessage{GetMessage: &api.GetMessage{MessageKey: key}}})
-	return response.GetMessage().GetState()
+	return w.messageStatus(key).GetState()
 }
 
 func (w *world) shardOfBox(box string) group {
@@ -56,7 +63,7 @@ type sleeper struct {
 }
 
 // wakeWhileSeparated has many timers open their waits during a partition, and calls f for each instance once its wait is open.
-func (w *world) wakeWhileSeparated(f func(sleeper)) {
+func (w *world) wakeWhileSeparated(f func(sleeper)) []*sleeper {
 	sleepers := make([]*sleeper, 8*len(w.layout().Shards))
 	for n := range sleepers {
 		sleepers[n] = &sleeper{box: w.fresh("box")}
@@ -69,115 +76,103 @@ func (w *world) wakeWhileSeparated(f func(sleeper)) {
 		f(*s)
 	})
 	w.must(w.eventually(time.Minute, faults.idle), "the fault never ended")
+	return sleepers
 }
 
-func TestAMessageForAWaitThatATimerOpenedIsTakenBeforeItIsAcknowledged(t *testing.T) {
+func TestWaitsBehindOneThatWasCutOffCollectWhatTheyMissed(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "partition", func(t *testing.T, seed uint64) {
 		withSleepers(t, seed, func(w *world) {
-			w.wakeWhileSeparated(func(s sleeper) {
+			sleepers := w.wakeWhileSeparated(func(s sleeper) {
 				w.command(publication("paid", s.box, 0))
-				w.command(&api.Request{Op: &api.Request_Broadcast{Broadcast: &api.Broadcast{Name: s.box}}})
+				w.command(broadcastOf(s.box, nil))
 				w.command(publication("shipped", s.box, 0))
-				w.mustHaveEvent(record.Key(s.key), "INSTANCE_COMPLETED")
 			})
+			all(w, sleepers, func(s *sleeper) { w.mustHaveEvent(record.Key(s.key), record.InstanceCompleted) })
 		})
 	})
 }
 
-func TestACorrelationIsNotRefusedBesideAWaitThatATimerOpened(t *testing.T) {
-	t.Parallel()
-	eachSeed(t, "partition", func(t *testing.T, seed uint64) {
-		withSleepers(t, seed, func(w *world) {
-			w.wakeWhileSeparated(func(s sleeper) {
-				req := publication("paid", s.box, 0)
-				req.GetPublish().NeedsReceiver = true
-				response := w.command(req)
-				w.must(response.Code == api.Code_OK, "the message for instance %d got %s: %s", s.key, response.Code, response.Detail)
-			})
-		})
-	})
+func correlation(name, box string) *api.Request {
+	req := publication(name, box, 0)
+	req.GetPublish().NeedsReceiver = true
+	return req
 }
 
-// No timer is needed here, since the starts are not acknowledged.
-func TestAMessageReadsExpiredOnlyOnceNoWaitCanTakeIt(t *testing.T) {
+func TestACorrelationIsRefusedOnlyWhileItsWaitIsCutOffAndThenLeavesNothing(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "partition", func(t *testing.T, seed uint64) {
 		withSleepers(t, seed, func(w *world) {
-			w.deploy(sketched("reader", "read: receiveTask; message letter =box\nstart -> read"))
-			old := w.command(publication("letter", w.fresh("box"), 0)).Key
-			w.sleep(time.Second)
-			w.must(w.messageState(old) == api.MessageStatus_EXPIRED, "a message that nobody waits for has not expired")
-
-			faults := taskGroup{scheduler: &w.scheduler}
-			faults.spawn(func() { separations["partition"](w) })
-			w.sleep(3 * time.Second)
-			var expired, messages []uint64
-			all(w, slices.Repeat(w.nodes, 8), func(via *node) {
-				box := w.fresh("box")
-				w.exchange(via, &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: "reader", Variables: fmt.Appendf(nil, `{"box":%q}`, box)}}})
-				message := w.command(publication("letter", box, 0)).Key
-				messages = append(messages, message)
-				w.sleep(time.Second)
-				if w.messageState(message) == api.MessageStatus_EXPIRED {
-					expired = append(expired, message)
+			var refused []sleeper
+			sleepers := w.wakeWhileSeparated(func(s sleeper) {
+				w.sleep(time.Second) // The REST gateway repeats a correlation for so long.
+				if response := w.command(correlation("paid", s.box)); response.Code != api.Code_OK {
+					isCutOff := w.shardOfBox(s.box).needs(w.nodes[:2]) != w.shardOf(record.Key(s.key)).needs(w.nodes[:2])
+					w.must(response.Code == api.Code_NOT_FOUND && isCutOff, "the message for instance %d got %v", s.key, response)
+					refused = append(refused, s)
 				}
-				w.must(w.messageState(old) == api.MessageStatus_EXPIRED, "an outage has made an expired message read as buffered again")
 			})
-			w.must(w.eventually(time.Minute, faults.idle), "the fault never ended")
 			w.sleep(15 * time.Second)
-			for _, message := range messages {
-				state := w.messageState(message)
-				w.must(state != api.MessageStatus_BUFFERED, "message %d neither expires nor is taken", message)
-				w.must(state == api.MessageStatus_EXPIRED || !slices.Contains(expired, message), "message %d has expired, and was then delivered", message)
+			for _, s := range refused {
+				w.must(w.countEvents(record.Key(s.key), record.MessageReceived) == 0, "instance %d took a message that was refused", s.key)
+				w.command(correlation("paid", s.box))
+			}
+			all(w, sleepers, func(s *sleeper) { w.mustHaveEvent(record.Key(s.key), record.MessageReceived) })
+		})
+	})
+}
+
+func TestAMessageThatAWaitMayYetTakeHasNoFinalStatus(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, "partition", func(t *testing.T, seed uint64) {
+		withSleepers(t, seed, func(w *world) {
+			old := w.command(publication("paid", w.fresh("box"), 0)).Key
+			var statuses []*api.MessageStatus
+			w.wakeWhileSeparated(func(s sleeper) {
+				message := w.command(publication("paid", s.box, 0)).Key
+				w.sleep(time.Second)
+				status := w.messageStatus(message)
+				statuses = append(statuses, status)
+				w.must(w.messageState(old) == api.MessageStatus_EXPIRED, "a message that nobody waits for does not read as expired")
+			})
+			w.must(slices.ContainsFunc(statuses, func(s *api.MessageStatus) bool { return s.State == api.MessageStatus_EXPIRED }), "no wait was cut off")
+			w.sleep(15 * time.Second)
+			for _, early := range statuses {
+				w.must(early.Final == (early.State == api.MessageStatus_DELIVERED), "a message with a taker had the status %v", early)
+				last := w.messageStatus(early.Key)
+				w.must(last.Final && last.State == api.MessageStatus_DELIVERED, "a message with a taker ends with the status %v", last)
 			}
 		})
 	})
 }
 
-func TestOnlyAMessageThatAWaitMayYetTakeNeedsEveryShard(t *testing.T) {
+func TestAMessageNeedsOnlyTheShardsOfItsKeyAndItsTakers(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "two-dead", func(t *testing.T, seed uint64) {
-		var early api.Code
 		withSleepers(t, seed, func(w *world) {
-			dead := w.groups()[1].nodes[:2]
-			isLive := func(g group) bool { return !slices.Contains(g.nodes, dead[0]) || !slices.Contains(g.nodes, dead[1]) }
-			liveBox := func() string { return w.boxOutside(dead) }
-			var awake sleeper
-			for awake.key == 0 || !isLive(w.shardOf(record.Key(awake.key))) {
-				awake.box = liveBox()
-				awake.key = w.startWith("sleeper", fmt.Sprintf(`{"box":%q}`, awake.box))
-			}
-			defer w.stopAll(record.Kill, dead...)()
-			w.sleep(10 * time.Second)
-			mustGet := func(want api.Code, req *api.Request) {
-				_, response := w.exchange(w.others(dead...)[0], req)
-				w.must(response.GetCode() == want, "%v got %v", req, response)
-			}
-			mustGet(api.Code_OK, publication("paid", awake.box, time.Hour))
-			mustGet(api.Code_OK, publication("never caught", liveBox(), time.Hour))
-			_, response := w.exchange(w.others(dead...)[0], publication("paid", liveBox(), time.Hour))
-			early = response.GetCode()
+			former := w.deploy(sketched("former", "wait: receiveTask; message former =box\nstart -> wait")).Definitions[0]
+			w.command(&api.Request{Op: &api.Request_DeleteResource{DeleteResource: &api.DeleteResource{ResourceKey: former.Key}}})
+			w.deploy(sketched("anything", "wait: receiveTask; message =name =box\nstart -> wait"))
+			w.withOneShardDown(func(via *node, liveBox func() string) {
+				box := liveBox()
+				awake := w.command(startAt("sleeper", liveBox(), box)).Key
+				w.sleep(5 * time.Second)
+				for _, req := range []*api.Request{
+					publication("paid", box, time.Hour), publication("paid", liveBox(), time.Hour),
+					publication("never caught", liveBox(), time.Hour), publication("former", liveBox(), time.Hour),
+				} {
+					_, response := w.exchange(via, req)
+					w.must(response.GetKey() != 0 && response.Code == api.Code_OK, "%v got %v", req, response)
+				}
+				w.must(w.countEvents(record.Key(awake), record.MessageReceived) == 1, "the message was not taken")
+			})
 		})
-		require.Contains(t, []api.Code{api.Code_OK, api.Code_UNKNOWN}, early, "the message is stored")
-		knownissue.Expect(t, "early-message-needs-all-shards", func(t testing.TB) { require.Equal(t, api.Code_OK, early) })
 	})
 }
 
-// The process never had an instance, so no wait for its message can ever open.
-func TestAMessageForADeletedProcessNeedsNoOtherShard(t *testing.T) {
-	t.Parallel()
-	var code api.Code
-	withSleepers(t, 1, func(w *world) {
-		deployment := w.deploy(sketched("former", "wait: receiveTask; message former =box\nstart -> wait"))
-		w.command(&api.Request{Op: &api.Request_DeleteResource{DeleteResource: &api.DeleteResource{ResourceKey: deployment.Definitions[0].Key}}})
-		w.withOneShardDown(func(via *node, liveBox func() string) {
-			_, response := w.exchange(via, publication("former", liveBox(), time.Hour))
-			code = response.GetCode()
-		})
-	})
-	require.Contains(t, []api.Code{api.Code_OK, api.Code_UNKNOWN}, code, "the message is stored")
-	knownissue.Expect(t, "early-message-needs-all-shards", func(t testing.TB) { require.Equal(t, api.Code_OK, code) })
+// startAt starts an instance on the shard of a business id.
+func startAt(processID, businessID, box string) *api.Request {
+	return &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: processID, BusinessId: businessID, Variables: fmt.Appendf(nil, `{"box":%q}`, box)}}}
 }
 
 func TestAWorkersMessagesAreTakenAlthoughTheStartIsNotAcknowledged(t *testing.T) {
@@ -276,9 +271,7 @@ func (h hiddenDeployment) run(w *world) {
 		box = w.fresh("box")
 		pair = w.shardOfBox(box).nodes[:2]
 	}
-	start := func(processID, businessID string) *api.Request {
-		return &api.Request{Op: &api.Request_Start{Start: &api.Start{ProcessId: processID, BusinessId: businessID, Variables: fmt.Appendf(nil, `{"box":%q}`, box)}}}
-	}
+	start := func(processID, businessID string) *api.Request { return startAt(processID, businessID, box) }
 	if h.earlier != "" {
 		w.deploy(sketched(h.earlier, model+" -> end"))
 	}
@@ -321,8 +314,7 @@ func (h hiddenDeployment) run(w *world) {
 }
 
 func (w *world) takersOf(message uint64) (processIDs []string) {
-	_, response := w.ask(&api.Request{Op: &api.Request_GetMessage{GetMessage: &api.GetMessage{MessageKey: message}}})
-	for _, d := range response.GetMessage().GetDeliveries() {
+	for _, d := range w.messageStatus(message).GetDeliveries() {
 		processIDs = append(processIDs, d.ProcessId)
 	}
 	return processIDs
@@ -336,17 +328,26 @@ func (w *world) withOneShardDown(f func(via *node, liveBox func() string)) {
 	f(w.others(dead...)[0], func() string { return w.boxOutside(dead) })
 }
 
+// needs reports whether a group has no majority without two nodes.
+func (g group) needs(pair []*node) bool {
+	return slices.Contains(g.nodes, pair[0]) && slices.Contains(g.nodes, pair[1])
+}
+
 // boxOutside returns a correlation key whose shard does not depend on two nodes.
 func (w *world) boxOutside(pair []*node) string {
+	return w.boxWhere(func(g group) bool { return !g.needs(pair) })
+}
+
+// boxWhere returns a new correlation key or business id whose shard suits.
+func (w *world) boxWhere(suits func(group) bool) string {
 	for {
-		box := w.fresh("box")
-		if nodes := w.shardOfBox(box).nodes; !slices.Contains(nodes, pair[0]) || !slices.Contains(nodes, pair[1]) {
+		if box := w.fresh("box"); suits(w.shardOfBox(box)) {
 			return box
 		}
 	}
 }
 
-func TestPublicationsThatWaitForAShardCrowdOutNoOtherRequest(t *testing.T) {
+func TestEarlyPublicationsBesideADeadShardCrowdOutNoOtherRequest(t *testing.T) {
 	t.Parallel()
 	withSleepers(t, 1, func(w *world) {
 		w.withOneShardDown(func(via *node, liveBox func() string) {
@@ -361,55 +362,5 @@ func TestPublicationsThatWaitForAShardCrowdOutNoOtherRequest(t *testing.T) {
 			w.must(response.GetCode() == api.Code_OK, "a start on a live shard got %v", response)
 			w.must(w.eventually(time.Minute, senders.idle), "a publication was never answered")
 		})
-	})
-}
-
-func TestANodeThatHasMissedADeploymentStillAsksEveryShard(t *testing.T) {
-	t.Parallel()
-	eachSeed(t, "restart", func(t *testing.T, seed uint64) {
-		withSleepers(t, seed, func(w *world) {
-			dead := w.groups()[1].nodes[:2]
-			late := w.others(dead...)[0]
-			restart := w.stop(record.Kill, late)
-			w.deploy(sketched("reader", "nap: intermediateCatchEvent; duration PT1S\nread: receiveTask; message letter =box\nstart -> nap -> read"))
-			w.sleep(5 * time.Second)
-			box := w.boxOutside(dead)
-			defer w.stopAll(record.Kill, dead...)()
-			restart()
-			senders := taskGroup{scheduler: &w.scheduler}
-			for range 200 {
-				senders.spawn(func() {
-					_, response := w.exchange(late, publication("letter", box, time.Hour))
-					w.must(response == nil || response.Code != api.Code_OK, "a message was acknowledged without word from a shard")
-				})
-				w.sleep(5 * time.Millisecond)
-			}
-			w.must(w.eventually(time.Minute, senders.idle), "a publication was never answered")
-		})
-	})
-}
-
-// Each publication is logged twice in its own shard. No other shard has any part in them, apart from the queries.
-func TestAShardsQueriesDoNotGrowWithThePublications(t *testing.T) {
-	t.Parallel()
-	withSleepers(t, 1, func(w *world) {
-		const lasting = 500 * time.Millisecond
-		box := w.fresh("box")
-		bystander := w.groups()[1]
-		for w.shardOfBox(box).id == bystander.id {
-			box = w.fresh("box")
-		}
-		applied := func() uint64 { return bystander.nodes[0].replica(bystander.id).Applied }
-		before := applied()
-		began := w.now
-		senders := taskGroup{scheduler: &w.scheduler}
-		for w.now-began < lasting {
-			senders.spawn(func() { w.exchange(w.nodes[0], publication("paid", box, time.Hour)) })
-			w.sleep(200 * time.Microsecond)
-		}
-		w.must(w.eventually(time.Minute, senders.idle), "a publication was never answered")
-		rounds := uint64((w.now - began) / (time.Duration(len(w.layout().Shards)) * time.Millisecond))
-		entries := applied() - before
-		w.must(0 < entries && entries <= rounds, "a shard has logged %d entries, and there was time for %d rounds", entries, rounds)
 	})
 }
