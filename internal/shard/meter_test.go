@@ -132,8 +132,13 @@ func TestCallsDoNotCopyVariablesThatGrowLaterInTheirStep(t *testing.T) {
 ship: callActivity; call child
 grow: scriptTask; script v =string join(for i in 1..100 return part)
 `+strings.Repeat("start -> ship\n", 120)+"start -> grow")
-	c.must("r", "k1", start("p", "", padded("part", 5000)))
-	require.Len(t, c.shards[0].outbox(), 120)
+	c.deploy("child", "work: serviceTask; job work\nstart -> work")
+	parent := c.must("r", "k1", start("p", "", padded("part", 5000)))
+	c.settle()
+	require.Len(t, c.allInstances(), 121)
+	for _, key := range c.allInstances() {
+		require.Equal(t, key == parent, len(c.describe(key).Variables) > 6000)
+	}
 }
 
 // awaitingPort starts an instance that waits for the signal s1 many times, each with a deadline.
@@ -160,7 +165,7 @@ func TestALargeSignalForManyWaitsOfOneInstanceIsSpreadOverEntries(t *testing.T) 
 			signal := c.must("g", "", broadcast("s1", padded("notice", nearlyMaximal)))
 
 			c.now += 2 * second
-			c.commit(c.shards[0], work(512, 512, 0))
+			c.commit(c.shards[0], &record.Command{Work: &record.Work{Timers: 512, Process: c.definitions["bystander"]}})
 			require.Equal(t, api.State_COMPLETED, c.describe(bystander).Summary.State, "another instance's timer does not wait")
 			require.True(t, c.submit(c.command("set", "", set(key, numbered(1)))).Provisional, "no request overtakes the signal")
 
