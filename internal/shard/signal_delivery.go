@@ -128,8 +128,8 @@ func (sf *signalFanouts) give(f *fanout, i *instance) {
 
 // onHoldEnded is told that the runs which a fan-out has caused in one slot are settled.
 func (sf *signalFanouts) onHoldEnded(serial, hold uint64) {
+	f := sf.open().bySerial[serial] // This may load the list, which must still count the hold.
 	sf.rows.Delete(fanoutHoldKey(serial, hold))
-	f := sf.open().bySerial[serial]
 	if f.holds--; f.holds == 0 && f.Walked {
 		sf.end(f)
 	}
