@@ -139,3 +139,20 @@ func (c *cluster) allInstances() (all []uint64) {
 	}
 	return all
 }
+
+func TestTheConversionDropsEchoesAndTheRowsOfCatchers(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "start: startEvent; message order\nstart -> end")
+	r := c.shards[0]
+	r.Begin(c.now, c.now)
+	for wait, echo := range []bool{true, false} {
+		r.parts.outbox.persist(&record.Envelope{Throw: &record.Throw{Wait: uint64(wait), Echo: echo}})
+	}
+	r.rows.Put(startEventKey(false, "caught"), marshal(&record.StartEvent{Name: "caught", Caught: true}))
+	convertCalls(r.Shard)
+	r.Commit()
+	require.Len(t, r.outbox(), 1)
+	require.False(t, r.outbox()[0].Throw.Echo)
+	require.Nil(t, r.startEvents.row(false, "caught"))
+	require.NotNil(t, r.startEvents.row(false, "order"))
+}

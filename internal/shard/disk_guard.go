@@ -54,13 +54,20 @@ func (g *diskGuard) addChunk(instance uint64, bytes int) {
 	g.rows.Put(annex(instance, annexGrowth), rows.Key(nil).Number(uint64(level)).Number(uint64(g.meta.Now)))
 }
 
+// addChild counts a child like a chunk of the instance at the top of its family, because no admission holds it back.
+func (g *diskGuard) addChild(family uint64, bytes int) {
+	if g.meta.DiskLow || g.meta.DiskNearlyFull {
+		g.addChunk(family, bytes)
+	}
+}
+
 func (g *diskGuard) isFilling(instance uint64) bool {
 	return (g.meta.DiskLow || g.meta.DiskNearlyFull) && g.growth(instance) > stopGrowth
 }
 
 // MustStop implements process.Host.
 func (ph *processHost) MustStop(inst *process.Instance) bool {
-	return ph.instances.disk.isFilling(inst.Key)
+	return ph.instances.disk.isFilling(inst.Key) || inst.Caller.Family != 0 && ph.instances.disk.isFilling(inst.Family())
 }
 
 // report applies a DiskState.

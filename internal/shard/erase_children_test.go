@@ -98,3 +98,22 @@ func TestAChildWhoseErasureOvertakesItsTerminationGoesWhenItEnds(t *testing.T) {
 	require.Empty(t, c.allInstances())
 	c.mustLeaveNothing()
 }
+
+// The parent's own journal grows too slowly for it to be stopped.
+func TestALoopOfCallsIsStoppedOnAFullDiskAndGivesItsSpaceBack(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("child", "start -> end")
+	c.deploy("p", "nap: intermediateCatchEvent; duration PT1S\ncall: callActivity; call child propagateAllChildVariables false\nstart -> nap -> call -> nap")
+	parent := c.must("r", "k1", start("p", "", largeDocument))
+	c.workFor(20)
+	c.reportDisk(true)
+	c.workFor(5)
+	stopped := c.allInstances()
+	c.workFor(5)
+	require.Equal(t, stopped, c.allInstances())
+	c.must("stop", "", cancel(parent))
+	c.must("erase", "", erase(parent))
+	c.settle()
+	require.Empty(t, c.allInstances())
+	c.mustLeaveNothing()
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/keys"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 const startsAndCatches = "byMessage: startEvent; message item\ntake: receiveTask; message item =key\nbyMessage -> take"
@@ -48,4 +49,17 @@ func TestTheInstanceThatAReferredMessageStartsTakesTheNextOneAndNoEarlierOne(t *
 		}
 		require.Empty(t, c.messageStatus(early).Deliveries)
 	})
+}
+
+func TestAMessageWithoutAKeyNeedsOnlyTheShardOfItsID(t *testing.T) {
+	c := newDayLongCluster(t)
+	isReferred := func(id string) bool {
+		cmd := c.command(id, "", publish("item", "", 0, nil))
+		return c.commit(c.owner(cmd.Slot), cmd)[0].Receipt.GetReferred()
+	}
+	c.deploy("starter", "start: startEvent; message item\nstart -> end")
+	require.False(t, isReferred("first"))
+	c.deploy("never-started", "take: receiveTask; message item =key\nstart -> take")
+	referred := isReferred("second")
+	knownissue.Expect(t, "keyless-messages-pass-one-shard", func(t testing.TB) { require.False(t, referred) })
 }

@@ -6,8 +6,9 @@ If it came first, and both calls had the same millisecond, the child could be ca
 
 **Cause.** By reading, `onCall` takes any call that differs from its row for the newer one. And a child keeps its mark as an orphan when a repeated call takes it over.
 
-**Still open.** No fix has been tried. Ignoring a call that is older than its row may mend the first case.
+**Fix.** A call's row now has the latest loss that its sender knew of, and another call that knows only of an earlier loss is dropped. An up-to-date call that takes a child over clears its mark.
+Only spread calls are concerned, because a loss cannot part the members of a family.
 
-**Test.** The two tests in `internal/shard/loss_late_call_test.go` are expected to fail.
+**Test.** The two tests in `internal/shard/loss_late_call_test.go`, which were expected to fail.
 
-**Cost.** None.
+**Cost.** Eight bytes for each spread call.
