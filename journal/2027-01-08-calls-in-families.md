@@ -30,7 +30,7 @@ These are seconds from the start until the parent had completed, on three nodes 
 Our first guess, the pause of a resting `Settle`, was wrong. The leader learns a flow's cost only from commands that cost something, so it took each `Settle` for a costly command and let few into an entry.
 
 So this case is still about 0.1 s slower than it was, and a cluster's first manifest takes 0.9 to 1.2 s instead of 0.6 to 1.0 s. With children that wait for a second, both builds take 1.3 s, with or without a deadline.
-MANIFEST_COPIES
+With a copy of the whole list for each child, the spread manifest takes 12.9 to 13.3 s instead of 13.7 to 17.0 s, and the one with a deadline 11.8 to 12.1 s instead of 9.4 to 12.0 s. Their starts now get 504 until the children have started.
 
 ## Keeping and erasing children
 

@@ -54,6 +54,8 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [message-takers](2027-01-01-message-takers.md) | Messages for a child under a deadline, for a wait that is reopened, and for a loop that works between its waits |
 | [message-extensions](2027-01-01-message-extensions.md) | Keeping messages alive in line for an instance that comes back, indirect deadlines, and withdrawing a correlation |
 | [calls](calls.md) | Child instances and timer start events |
+| [calls-in-families](2027-01-08-calls-in-families.md) | Calls as tasks of a run, wide manifests, and keeping children with their parent |
+| [bindings](2027-01-08-bindings.md) | Finding a called process, a decision or a form without the catalog |
 | [runaway-calls](2027-01-01-runaway-calls.md) | Letting a cancellation overtake a tree of calls |
 | [start-events](2027-01-01-start-events.md) | Letting shards decide what a message or a signal starts |
 

@@ -156,3 +156,14 @@ func TestTheConversionDropsEchoesAndTheRowsOfCatchers(t *testing.T) {
 	require.Nil(t, r.startEvents.row(false, "caught"))
 	require.NotNil(t, r.startEvents.row(false, "order"))
 }
+
+func TestAnEndlessLoopOfCallsEndsInAnIncident(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("child", "work: scriptTask; script n =count(for i in 1..2000 return i)\nstart -> work")
+	c.deploy("p", "call: callActivity; call child\nstart -> call -> call")
+	started := c.submit(c.command("r", "k1", start("p", "", nil)))
+	c.workFor(200)
+	require.False(t, c.shards[0].HoldStands(started.Hold))
+	require.True(t, c.anyHasEvent("INCIDENT_RAISED"))
+	c.mustLeaveNothing()
+}
