@@ -55,6 +55,17 @@ lengthen the message's own time to live, would have let other instances take an 
 
 ## What it costs
 
+The main job takes as much CPU time as before, and its slowest requests are a commit shorter. These are three runs of each
+build in turn on a quiet machine of 32 cores (AMD EPYC), with `millrace bench shipments --nodes 3 --cpus 0-15 --rate 6000
+--duration 30s --residents 50000`. No answer was wrong.
+
+| Build | CPU time for a shipment, µs | A publication's median, ms | Its p99, ms | A start's p99, ms |
+|---|---|---|---|---|
+| `55b86ba7` | 369, 386, 372 | 45, 48, 47 | 130, 120, 110 | 61, 57, 53 |
+| `1f8d9302` | 367, 392, 327 | 37, 41, 33 | 81, 103, 61 | 51, 61, 40 |
+
+An early publication costs 1.1 log entries on 12 shards and on 96.
+
 An instance whose every input opens a new message wait now takes one input for each round trip, where it used to take them
 as fast as they came. `TestABusyInstanceAcknowledgesEachRequestInItsTurn` offered one request every 30 ms and expected half
 to be acknowledged meanwhile. It now expects a tenth. This follows from rule 2, since the new wait may be owed a message.
