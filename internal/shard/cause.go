@@ -90,7 +90,7 @@ func (s *state) knowsClockOffset(cmd *record.Command) bool {
 		return true
 	}
 	delay := s.meta.Now - cmd.SentAt - cmd.GetClockOffset()
-	return delay >= 0 && (cmd.ClockOffset != nil || delay <= maxUnmeasuredDelay)
+	return delay >= 0 && (!cmd.ClockUnchecked || delay <= maxUnmeasuredDelay)
 }
 
 // causedBy runs some steps.

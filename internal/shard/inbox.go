@@ -47,7 +47,7 @@ func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result)
 		for _, earlier := range m.Before {
 			ib.mailboxes.suspectStale(earlier)
 		}
-		result = ib.mailboxes.onSubscriptionUpdate(m)
+		result = ib.mailboxes.onSubscriptionUpdate(m, cmd.GetClockUnchecked())
 	case m.Offer != nil:
 		result = ib.messageWaits.onOffer(m)
 	case m.StartedInstanceEnded != nil:

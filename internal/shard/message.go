@@ -323,10 +323,13 @@ func (mb *mailboxTable) enqueue(b *mailbox, buffered *record.BufferedMessage, ms
 
 // onSubscriptionUpdate applies what an instance says about one of its waits, which may be the answer
 // to an offer. The updates of earlier waits that were sent along with it go first.
-func (mb *mailboxTable) onSubscriptionUpdate(m *record.Envelope) Result {
+func (mb *mailboxTable) onSubscriptionUpdate(m *record.Envelope, clockUnchecked bool) Result {
 	update := onOwnClock(m.Wait, m.ClockOffset)
 	b := mb.load(m.Slot, update.Name, update.CorrelationKey, "")
 	consumer := b.consumer(update.ProcessId)
+	if clockUnchecked && opens(update) && mb.mayHaveExpiredFor(b, consumer) {
+		return Result{Receipt: &record.Receipt{AskAgain: true}}
+	}
 	for _, earlier := range m.Before {
 		its := b.consumer(earlier.ProcessId)
 		mb.applyUpdate(b, its, onOwnClock(earlier, m.ClockOffset))
@@ -341,6 +344,19 @@ func (mb *mailboxTable) onSubscriptionUpdate(m *record.Envelope) Result {
 		return putOff
 	}
 	return Result{Receipt: mb.receiptFor(b, update)}
+}
+
+// mayHaveExpiredFor reports whether a message that a process has not taken may have expired. Only then
+// do the clocks decide what a new wait takes.
+func (mb *mailboxTable) mayHaveExpiredFor(b *mailbox, consumer *record.Consumer) bool {
+	switch next := consumer.Cursor + 1; {
+	case len(consumer.Skips) > 0:
+		return true
+	case next > b.Last || isHeld(consumer, next):
+		return false
+	default:
+		return b.Newest.GetPosition() != next || b.Newest.ExpiresAt < mb.meta.Now
+	}
 }
 
 // onOwnClock converts the times of an update from another shard. That of a wait's opening also names the wait, so its leeway changes instead.

@@ -1,5 +1,10 @@
 package shardhost
 
+import "time"
+
+// clockCheckLasts is how long a receipt vouches for a clockOffset. Either clock may be set at any time.
+const clockCheckLasts = time.Second
+
 // A clockOffset bounds how far another shard's clock is ahead of this one's, in milliseconds.
 //
 // The problem: a mailbox compares a message's expiry with the time of a wait on another shard. If their clocks differ, a message

@@ -29,6 +29,7 @@ func (s *outboxSender) measureClock(sent inFlightEnvelope, receipt *record.Recei
 	if _, now := s.shardTime(); sent.at != 0 {
 		// Each of the times has been cut to a whole millisecond.
 		clock.measure(receipt.Earliest-now-1, receipt.Latest-sent.at)
+		sent.destination.clockCheckedUntil = s.Runtime.Now() + clockCheckLasts
 	}
 	receipt.Earliest, receipt.Latest = 0, 0
 	if receipt.SizeVT() == 0 {

@@ -64,6 +64,8 @@ type outboxSender struct {
 type destination struct {
 	slots keys.Range
 	clock clockOffset
+	// clockCheckedUntil is on the runtime's clock.
+	clockCheckedUntil time.Duration
 	// load is the weight in flight, and waiting the part of it that maxWaiting bounds.
 	load, waiting int
 	// resting counts the envelopes that are kept back before they are sent again; see retryLater.
@@ -218,6 +220,7 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 		sent.at, _ = s.shardTime()
 		cmd.SentAt = sent.at
 		cmd.ClockOffset = dest.clock.outward()
+		cmd.ClockUnchecked = s.Runtime.Now() >= dest.clockCheckedUntil
 	}
 	if envelope.Settle != nil && dest.waiting+sent.weight > maxWaiting {
 		cmd.CannotWait = true
@@ -237,7 +240,7 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 	s.Node.Deliver(envelope.Slot, envelope.Binding, command, func(receipt *record.Receipt, outcome Outcome) {
 		s.after(0, func() {
 			switch receipt = s.measureClock(sent, receipt); {
-			case receipt.GetAskAgain() && (cmd.ClockOffset == nil || *cmd.ClockOffset != *dest.clock.outward()) && sent.at != 0:
+			case receipt.GetAskAgain() && (cmd.ClockUnchecked || *cmd.ClockOffset != *dest.clock.outward()) && sent.at != 0:
 				s.retryLater(sent, askAgainSoon)
 			case receipt.GetAskAgain():
 				s.retryLater(sent, askAgainAfter)

@@ -18,7 +18,7 @@ const maxCorrelationAttempts = 4
 
 // subscriptionPauses lie between the attempts. They let the subscription of a wait that has just opened
 // reach its mailbox.
-var subscriptionPauses = []time.Duration{25 * time.Millisecond, 250 * time.Millisecond}
+var subscriptionPauses = []time.Duration{25 * time.Millisecond, 250 * time.Millisecond, 725 * time.Millisecond}
 
 // The pause between two reads of a message's status doubles each time.
 const (

@@ -132,6 +132,7 @@ func (w *world) auditStatus(key record.Key, op record.Op) {
 	status := &record.Status{Exchange: e, Op: op, Key: key, Complete: signal.GetComplete(), Delivered: int(signal.GetDelivered())}
 	if message := response.GetMessage(); message != nil {
 		status.State = message.State.String()
+		status.Final = message.Final
 		for _, d := range message.Deliveries {
 			status.Takers = append(status.Takers, record.Key(d.InstanceKey))
 		}

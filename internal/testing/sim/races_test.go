@@ -36,9 +36,9 @@ pack: serviceTask; job pack
 recall: boundaryEvent; on pack; message recall =box
 nap -> pack -> end
 recall -> end`, func(r racer) []string {
-		job := r.eventsOf(r.key, record.JobCreated)[0].Key
+		job := r.jobOf(r.key)
 		recall := r.publish("recall", r.box)
-		result := r.command(completionOf(&api.Job{Key: uint64(job)}))
+		result := r.command(completionOf(job))
 		r.must(result.Code == api.Code_NOT_FOUND, "after the recall of instance %d, its job's result got %v", r.key, result)
 		return []string{recall}
 	}},
@@ -68,12 +68,12 @@ packed: receiveTask; message packed =box+"-b"
 pack: serviceTask; job pack
 nap -> paid -> packed
 nap -> pack`, func(r racer) []string {
-		job := r.eventsOf(r.key, record.JobCreated)[0].Key
+		job := r.jobOf(r.key)
 		sent := []string{r.publish("paid", r.box)}
 		r.tell(suspension(r.key, false))
 		sent = append(sent, r.publish("packed", r.box+"-b"))
 		r.sleep(2 * time.Second) // The clocks order a message whose wait has had no answer.
-		sent = append(sent, r.tell(completionOf(&api.Job{Key: uint64(job)})))
+		sent = append(sent, r.tell(completionOf(job)))
 		r.tell(suspension(r.key, true))
 		r.must(r.countEvents(record.Key(r.key), record.InstanceCompleted) == 1, "instance %d was resumed, and has not taken its inputs", r.key)
 		return sent

@@ -59,7 +59,7 @@ func (s script) repairs() {
 // sawStatus adds a reading of a message's status before the audit's.
 func sawStatus(sent int, key record.Key, state string) func(script) {
 	return func(s script) {
-		s.Statuses = slices.Insert(s.Statuses, 0, &record.Status{Exchange: exchange(sent, 200), Op: record.Publish, Key: key, State: state})
+		s.Statuses = slices.Insert(s.Statuses, 0, &record.Status{Exchange: exchange(sent, 200), Op: record.Publish, Key: key, State: state, Final: state != "BUFFERED"})
 	}
 }
 
@@ -100,6 +100,7 @@ func TestTheEdgesOfChainsRepairsAndSlowLinks(t *testing.T) {
 
 		{"an expired message is delivered after a repeat", "status-is-final", sawStatus(34_500, 635, "EXPIRED"), asItIs, true},
 		{"an expired message is delivered after its last repeat", "status-is-final", sawStatus(36_100, 635, "EXPIRED"), asItIs, false},
+		{"an expired message that was not called final is delivered", "status-is-final", sawStatus(36_100, 635, "EXPIRED"), func(s script) { s.Statuses[0].Final = false }, true},
 		{"a delivered message is buffered again", "status-is-final", sawStatus(45_200, 675, "DELIVERED"), sawStatus(45_300, 675, "BUFFERED"), false},
 
 		{"a late timer, with one slow replica", "timer-within-5s", fireLate, slowLink(6000, 14_000, 2*time.Second, "a"), false},

@@ -7,7 +7,7 @@ import (
 )
 
 // statusesAreFinal holds every status of a message to what came after it. DELIVERED is never taken back,
-// and only a repeat that renews a message can end EXPIRED.
+// and only a repeat that renews a message can end an EXPIRED that was called final.
 func statusesAreFinal(h *history, t *tally) {
 	seen := map[record.Key][]*record.Status{}
 	for _, s := range where(h.Statuses, func(s *record.Status) bool { return s.Op == record.Publish && s.OK() }) {
@@ -16,7 +16,7 @@ func statusesAreFinal(h *history, t *tally) {
 	for _, m := range where(h.requestsOf(record.Publish), func(m *request) bool { return m.ack != nil }) {
 		statuses := seen[m.ack.Key]
 		for _, s := range statuses {
-			if s.State == "BUFFERED" || s.State == "EXPIRED" && m.mayHaveBeenRepeatedAfter(s.Sent) {
+			if !s.Final && s.State != "DELIVERED" || s.State == "EXPIRED" && m.mayHaveBeenRepeatedAfter(s.Sent) {
 				continue
 			}
 			changed := slices.ContainsFunc(statuses, func(later *record.Status) bool { return later.Sent > s.Done && later.State != s.State })

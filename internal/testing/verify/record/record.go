@@ -336,8 +336,9 @@ type Status struct {
 	Exchange
 	Op  Op
 	Key Key
-	// State and Takers describe a message.
+	// State, Final and Takers describe a message.
 	State  string `json:",omitempty"`
+	Final  bool   `json:",omitempty"`
 	Takers []Key  `json:",omitempty"`
 	// Complete and Delivered describe a signal, or a batch operation and the instances that it has changed.
 	Complete  bool `json:",omitempty"`

@@ -198,6 +198,7 @@ func (a *actor) readStatus(via node, s subject) record.Exchange {
 	path := map[record.Op]string{record.Publish: "messages", record.Signal: "signals"}[s.op]
 	var answer struct {
 		State      string
+		Final      bool
 		Deliveries []struct{ ProcessInstanceKey record.Key }
 		Complete   bool
 		Delivered  int
@@ -205,6 +206,7 @@ func (a *actor) readStatus(via node, s subject) record.Exchange {
 	status := record.Status{Op: s.op, Key: s.key}
 	status.Exchange = a.exchange(a.ctx, via, get("/api/v1/%s/%d", path, s.key), &answer).Exchange
 	status.State = answer.State
+	status.Final = answer.Final
 	status.Complete = answer.Complete
 	status.Delivered = answer.Delivered
 	for _, d := range answer.Deliveries {

@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// distantSites has instances on one site, and their mailboxes on another. Its client is close to both.
+type distantSites struct {
+	*world
+	home, post site
+	lag        time.Duration
+	// All the instances of a run are on one shard, and all the mailboxes on another.
+	instances, mailboxes group
+}
+
+const awaitLetter = "read: receiveTask; message letter =box\n"
+
+// waysToWait are models that come to wait for a letter.
+var waysToWait = map[string]string{
+	"at once":       awaitLetter + "start -> read",
+	"beside a job":  awaitLetter + "ask: serviceTask; job ask\nstart -> ask\nstart -> read",
+	"after a timer": awaitLetter + "nap: intermediateCatchEvent; duration PT0S\nstart -> nap -> read",
+}
+
+// eachWayToWait runs a script on two shards that have not heard from each other yet.
+func eachWayToWait(t *testing.T, lag, ahead time.Duration, script func(d distantSites)) {
+	for way, model := range waysToWait {
+		t.Run(fmt.Sprint("lag ", lag, ", mailbox ahead by ", ahead, ", ", way), func(t *testing.T) {
+			withSites(t, *firstSeed, 2, func(w *world, sites []site) {
+				d := distantSites{w, sites[0], sites[1], lag, sites[0].anyShard(), sites[1].anyShard()}
+				w.deploy(sketched("reader", model))
+				d.home.setLag(d.post, lag)
+				d.setClocks(ahead)
+				script(d)
+			})
+		})
+	}
+}
+
+// setClocks puts the mailboxes' clocks ahead of the instances', or behind them. No clock goes back, since a shard's time would then stand still.
+func (d distantSites) setClocks(ahead time.Duration) {
+	step, stepped := ahead-(d.post.members[0].clockError-d.home.members[0].clockError), d.post
+	if step < 0 {
+		step, stepped = -step, d.home
+	}
+	for _, n := range stepped.members {
+		n.clockError += step
+	}
+	d.sleep(min(step, time.Minute) + 2*time.Second) // A clock that has jumped is on probation.
+}
+
+func (d distantSites) hasEvent(key uint64, eventType string) bool {
+	events := d.home.tell(&api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{InstanceKey: key}}}).GetJournal().GetEvents()
+	return slices.ContainsFunc(events, func(e *api.Event) bool { return e.Type == eventType })
+}
+
+func (d distantSites) instanceKeys() []uint64 {
+	list := &api.ListInstances{Shard: d.instances.id}
+	return d.home.tell(&api.Request{Op: &api.Request_ListInstances{ListInstances: list}}).GetKeys().GetKeys()
+}
+
+// takesOneSentOnSight publishes a message without a time to live as soon as its wait can be seen.
+func (d distantSites) takesOneSentOnSight() bool {
+	box := d.boxOn(d.mailboxes)
+	earlier := d.instanceKeys()
+	d.spawn(func() { d.home.tell(startAt("reader", d.boxOn(d.instances), box)) })
+	var started []uint64
+	for len(started) == 0 || !d.hasEvent(started[0], record.MessageWaitOpened) {
+		started = without(d.instanceKeys(), func(key uint64) bool { return slices.Contains(earlier, key) })
+	}
+	d.post.tell(publication("letter", box, 0))
+	return d.comesToTake(started[0])
+}
+
+// takesOneThatExpired starts an instance some time after its message has expired.
+func (d distantSites) takesOneThatExpired(ago time.Duration) bool {
+	box := d.boxOn(d.mailboxes)
+	d.post.tell(publication("letter", box, 0))
+	d.sleep(ago)
+	return d.comesToTake(d.home.tell(startAt("reader", d.boxOn(d.instances), box)).Key)
+}
+
+func (d distantSites) comesToTake(key uint64) bool {
+	return d.eventually(time.Second+20*d.lag, func() bool { return d.hasEvent(key, record.MessageReceived) })
+}
+
+var clockOffsets = []time.Duration{
+	-time.Hour, -3 * time.Second, -400 * time.Millisecond, -2 * time.Millisecond, 0, 2 * time.Millisecond, 200 * time.Millisecond, 3 * time.Second, time.Hour,
+}
+
+var linkLags = []time.Duration{0, 40 * time.Millisecond, 300 * time.Millisecond}
+
+func eachOffset(t *testing.T, script func(d distantSites)) {
+	t.Parallel()
+	for _, lag := range linkLags {
+		for _, ahead := range clockOffsets {
+			eachWayToWait(t, lag, ahead, script)
+		}
+	}
+}
+
+// This fails if the clocks are trusted, or if a wait is judged by its age as it arrives.
+func TestAMessageSentOnSightOfItsWaitIsTakenAlthoughTheClocksDiffer(t *testing.T) {
+	eachOffset(t, func(d distantSites) {
+		d.must(d.takesOneSentOnSight(), "the message was lost at the shards' first contact")
+		d.must(d.takesOneSentOnSight(), "the message was lost after the shards had compared their clocks")
+		d.setClocks(-time.Minute)
+		d.must(d.takesOneSentOnSight(), "the message was lost after a clock had been set")
+	})
+}
+
+func TestAMessageThatExpiredARoundTripBeforeItsWaitIsNotTakenAlthoughTheClocksDiffer(t *testing.T) {
+	eachOffset(t, func(d distantSites) {
+		roundTrip := 2*d.lag + 25*time.Millisecond
+		d.must(!d.takesOneThatExpired(roundTrip), "the message was taken at the shards' first contact")
+		d.must(!d.takesOneThatExpired(roundTrip), "the message was taken after the shards had compared their clocks")
+		d.setClocks(0)
+		d.must(!d.takesOneThatExpired(roundTrip), "the message was taken after the clocks had been put right")
+	})
+}
+
+// This fails if a wait always counts from the earliest time that a round trip allows.
+func TestWithGoodClocksAMessageThatHasJustExpiredIsNotTaken(t *testing.T) {
+	t.Parallel()
+	for _, lag := range linkLags {
+		eachWayToWait(t, lag, 0, func(d distantSites) {
+			for range 3 {
+				d.must(!d.takesOneThatExpired(2*time.Millisecond), "the message was taken")
+			}
+		})
+	}
+}
+
+// The delay makes up for the offset, so the first envelope seems to arrive promptly.
+func TestABriefDelayDoesNotHideThatAMailboxsClockIsBehind(t *testing.T) {
+	t.Parallel()
+	eachWayToWait(t, 0, -30*time.Millisecond, func(d distantSites) {
+		for _, n := range d.home.members {
+			d.readShard(n, d.catalog().Placement(d.mailboxes.id).FirstSlot)
+		}
+		d.eachLink(d.home.members, d.post.members, func(l *link) { l.lastArrival = d.now + 150*time.Millisecond })
+		d.must(d.takesOneSentOnSight(), "the message was lost")
+	})
+}
+
+// The two shards cannot tell this from good clocks and a message that expired just before its wait.
+func TestALastingDelayDoesNotHideThatAMailboxsClockIsBehind(t *testing.T) {
+	t.Parallel()
+	lost := 0
+	eachWayToWait(t, 300*time.Millisecond, -200*time.Millisecond, func(d distantSites) {
+		if !d.takesOneSentOnSight() {
+			lost++
+		}
+	})
+	knownissue.Expect(t, "slow-link-hides-clock", func(t testing.TB) { require.Zero(t, lost) })
+}
