@@ -16,6 +16,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [how-others-shard](how-others-shard.md) | How production engines shard their histories and timers |
 | [design-and-libraries](design-and-libraries.md) | Why we chose this design, these libraries, and event loops instead of goroutines |
 | [edges](2027-01-01-edges.md) | Which limits of the guarantees cost only time, which are unavoidable, and which are open |
+| [core in simulation](2027-01-08-core-in-simulation.md) | What whole clusters showed of the new core, how far clocks are trusted, and which tests changed |
 | [manual](2027-01-08-manual.md) | Turning the documents into a manual, and where the rest went |
 | [readable-code](2027-01-01-readable-code.md) | Making the code readable for a newcomer, counted before and after |
 

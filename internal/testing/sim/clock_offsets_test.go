@@ -55,7 +55,7 @@ func (d distantSites) setClocks(ahead time.Duration) {
 	for _, n := range stepped.members {
 		n.clockError += step
 	}
-	d.sleep(min(step, time.Minute) + 2*time.Second) // A clock that has jumped is on probation.
+	d.leap(time.Millisecond) // After a leap, the nodes put no clock on probation for a jump.
 }
 
 func (d distantSites) hasEvent(key uint64, eventType string) bool {
