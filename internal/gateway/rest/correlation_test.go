@@ -28,11 +28,11 @@ func TestACorrelationIsRefusedOnlyIfNothingWasStored(t *testing.T) {
 		body    string
 	}{
 		"the subscription is late":      {[]*api.Response{nobody, stored, status(api.MessageStatus_BUFFERED), taken}, 200, `"processInstanceKey":"9"`},
-		"nobody waits":                  {[]*api.Response{nobody, nobody, nobody}, 404, "nobody"},
+		"nobody waits":                  {[]*api.Response{nobody, nobody, nobody, nobody}, 404, "nobody"},
 		"the mailbox is congested":      {[]*api.Response{busy}, 503, "busy"},
-		"the wait has closed":           {[]*api.Response{stored, expired, nobody, nobody, nobody}, 404, "nobody"},
+		"the wait has closed":           {[]*api.Response{stored, expired, nobody, nobody, nobody, nobody}, 404, "nobody"},
 		"another wait has opened":       {[]*api.Response{stored, expired, stored, taken}, 200, `"processInstanceKey":"9"`},
-		"a repeat has withdrawn it":     {[]*api.Response{stored, api.Failure(api.Code_NOT_FOUND, "gone"), nobody, nobody, nobody}, 404, "nobody"},
+		"a repeat has withdrawn it":     {[]*api.Response{stored, api.Failure(api.Code_NOT_FOUND, "gone"), nobody, nobody, nobody, nobody}, 404, "nobody"},
 		"the withdrawal is not logged":  {[]*api.Response{stored, expired, busy}, 504, "/api/v1/messages/7"},
 		"one wait after another closes": {slices.Repeat([]*api.Response{stored, expired}, maxCorrelationAttempts), 504, "/api/v1/messages/7"},
 		"the status cannot be read":     {[]*api.Response{stored, busy}, 504, "/api/v1/messages/7"},

@@ -48,12 +48,13 @@ func eachWayToWait(t *testing.T, lag, ahead time.Duration, script func(d distant
 
 // setClocks puts the mailboxes' clocks ahead of the instances', or behind them. No clock goes back, since a shard's time would then stand still.
 func (d distantSites) setClocks(ahead time.Duration) {
-	step, stepped := ahead-(d.post.members[0].clockError-d.home.members[0].clockError), d.post
+	step := ahead - (d.post.members[0].clockError - d.home.members[0].clockError)
+	stepped := d.post
 	if step < 0 {
-		step, stepped = -step, d.home
+		stepped = d.home
 	}
 	for _, n := range stepped.members {
-		n.clockError += step
+		n.clockError += step.Abs()
 	}
 	d.leap(time.Millisecond) // After a leap, the nodes put no clock on probation for a jump.
 }

@@ -17,12 +17,15 @@ func TestTheMainJobsRequestsTakeAtMostTwoCommitsInARow(t *testing.T) {
 	const lag = 40 * time.Millisecond
 	eachSeed(t, "3-sites", func(t *testing.T, seed uint64) {
 		withSites(t, seed, 3, func(w *world, sites []site) {
-			home, post, entrance := sites[0], sites[1], site{w, sites[2].members[:1]}
+			home := sites[0]
+			post := sites[1]
+			entrance := site{w, sites[2].members[:1]}
 			w.command(&api.Request{Op: deployment(models.Shipment)})
 			home.setLag(home, lag)
 			post.setLag(post, lag)
 			w.sleep(5 * time.Second)
-			instances, mailboxes := home.anyShard(), post.anyShard()
+			instances := home.anyShard()
+			mailboxes := post.anyShard()
 			// The first shipment also has its shard log the model, find the other leaders and register for the signal.
 			for n := range 4 {
 				mustTake := func(commits int, req *api.Request) *api.Response {
