@@ -16,10 +16,20 @@ import (
 
 // expression compiles the one boxed or literal expression in a box.
 func (p *parser) expression(at element, source func() string) *feel.Expression {
-	before := len(p.problems) + p.unshown
+	before := p.problems.count()
 	text := source()
-	if len(p.problems)+p.unshown > before {
+	if p.problems.count() > before {
 		return nil
+	}
+	if strings.Contains(text, conformName) {
+		if checked, err := append(slices.Clip(p.functions), conformName).Compile(text); err == nil {
+			p.compiled += len(text)
+			return checked
+		}
+		p.warn(at, "the boxed expression is too large to have the types inside it checked: split it")
+		p.withoutChecks = true
+		text = source()
+		p.withoutChecks = false
 	}
 	return p.compile(cellElement{element: at, Text: text}, "the boxed expression", p.functions.Compile)
 }
@@ -81,7 +91,11 @@ func (p *parser) context(c contextElement, callable feel.Functions) string {
 			key = p.quoted(entry.element, entry.Variable.Name)
 			callable = p.withName(entry.element, callable, entry.Variable.Name)
 		}
-		entries = append(entries, key+":"+p.source(entry.element, entry.boxElement, callable))
+		value := p.source(entry.element, entry.boxElement, callable)
+		if len(entry.Functions) == 0 { // Some modelers give a function the type of its result.
+			value = p.checked(entry.Variable, value)
+		}
+		entries = append(entries, key+":"+value)
 	}
 	return "{" + strings.Join(entries, ",") + "}" + suffix
 }
@@ -104,7 +118,7 @@ func (p *parser) relation(r relationElement, callable feel.Functions) string {
 	for i, column := range r.Columns {
 		parameter := "`#" + strconv.Itoa(i) + "`"
 		parameters = append(parameters, parameter)
-		entries = append(entries, p.quoted(column, column.Name)+":"+parameter)
+		entries = append(entries, p.quoted(column, column.Name)+":"+p.checked(column, parameter))
 	}
 	for _, row := range r.Rows {
 		cells := p.cells(row, callable)
@@ -137,7 +151,18 @@ func (p *parser) function(f functionElement, callable feel.Functions) string {
 		parameters = append(parameters, p.quoted(parameter, parameter.Name))
 		callable = p.withName(parameter, callable, parameter.Name)
 	}
-	return "function(" + strings.Join(parameters, ",") + ") " + p.source(cmp.Or(f.element, p.owner), f.boxElement, callable)
+	head := "function(" + strings.Join(parameters, ",") + ") "
+	body := p.source(cmp.Or(f.element, p.owner), f.boxElement, callable)
+	arguments := slices.Clone(parameters)
+	for i, parameter := range f.Parameters {
+		if !p.converted[parameter.Name] {
+			arguments[i] = p.checked(parameter, parameters[i])
+		}
+	}
+	if slices.Equal(arguments, parameters) {
+		return head + body
+	}
+	return fmt.Sprintf("%s{`#body`: %[1]s%s, `#result`: `#body`(%s)}.`#result`", head, body, strings.Join(arguments, ","))
 }
 
 // quoted returns a name as FEEL writes one that may have spaces.

@@ -8,6 +8,7 @@ package dmn
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/millrace-io/millrace/internal/model/feel"
@@ -31,6 +32,10 @@ type Decision struct {
 	knowledge []*knowledge
 	table     *table
 	literal   *feel.Expression
+
+	types  typeTable
+	inputs []*typedInput
+	result *dataType
 }
 
 // Decision returns the decision with an id, or nil.
@@ -76,11 +81,15 @@ type evaluation struct {
 	trail   []*finding
 	found   map[*Decision]*finding
 	defined map[*knowledge]feel.Value
+	inputs  map[*typedInput]feel.Value
+	// conformer is the function that has conformName.
+	conformer feel.Value
 }
 
 // Evaluate computes the decisions that d requires, each once, and then d.
 func (d *Decision) Evaluate(scope feel.Scope, now time.Time) Outcome {
-	e := evaluation{Series: feel.NewSeries(scope, now), found: map[*Decision]*finding{}, defined: map[*knowledge]feel.Value{}}
+	e := evaluation{Series: feel.NewSeries(scope, now), found: map[*Decision]*finding{}, defined: map[*knowledge]feel.Value{}, inputs: map[*typedInput]feel.Value{}}
+	e.conformer = e.conformFunction(d.types)
 	var output []byte
 	value, err := e.decide(d)
 	if err == nil {
@@ -118,15 +127,31 @@ func (e *evaluation) decide(d *Decision) (feel.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	visible, err := e.Context(append(names, functionNames...), append(results, functions...))
+	inputNames, inputs, err := e.readInputs(d.inputs)
 	if err != nil {
 		return nil, err
 	}
-	e.Bind(visible)
+	if err := e.show(slices.Concat(inputNames, names, functionNames), slices.Concat(inputs, results, functions)); err != nil {
+		return nil, err
+	}
 	if d.table != nil {
 		f.value, err = e.consult(d.table, f)
 	} else {
 		f.value, err = e.Eval(d.literal)
 	}
-	return f.value, err
+	if err != nil {
+		return nil, err
+	}
+	f.value, err = e.conform(d.result, f.value)
+	if err != nil {
+		return nil, fmt.Errorf("the result: %w", err)
+	}
+	return f.value, nil
+}
+
+// show lets the next expressions see some values in front of the variables.
+func (e *evaluation) show(names []string, values []feel.Value) error {
+	visible, err := e.Context(append(names, conformName), append(values, e.conformer))
+	e.Bind(visible)
+	return err
 }

@@ -33,7 +33,7 @@ func TestScripts(t *testing.T) {
 				if err != nil {
 					return err.Error()
 				}
-				return "ok"
+				return strings.Join(append([]string{"ok"}, Warnings("m.dmn", xml)...), "\n")
 			}
 			for line := range strings.Lines(d.Input) {
 				doc, err := variables.Normalize([]byte(line))

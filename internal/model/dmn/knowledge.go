@@ -49,6 +49,7 @@ func (p *parser) knowledgeModels(elements []knowledgeElement) {
 // require returns the models that some arrows lead to, and lets the expressions that are compiled next call them.
 func (p *parser) require(arrows []referenceElement) (required []*knowledge) {
 	p.functions = nil
+	p.converted = map[string]bool{}
 	for _, arrow := range arrows {
 		id, local := strings.CutPrefix(arrow.Href, "#")
 		if k := p.knowledge[id]; !local || k == nil {
@@ -81,10 +82,8 @@ func (e *evaluation) defineOne(k *knowledge) (feel.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	visible, err := e.Context(names, functions)
-	if err != nil {
+	if err := e.show(names, functions); err != nil {
 		return nil, err
 	}
-	e.Bind(visible)
 	return e.Eval(k.definition)
 }

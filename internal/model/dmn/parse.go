@@ -36,29 +36,34 @@ var unsupported = map[string]string{
 // Parse reads a DMN file. Its error lists every problem, one a line, as
 // "file:line: element: what is wrong: what to do".
 func Parse(resourceName string, xml []byte) (*Graph, error) {
+	graph, _, err := parse(resourceName, xml)
+	return graph, err
+}
+
+// Warnings lists what Parse accepts in a file although it will not work as its author may expect. They have
+// the same form as the problems.
+func Warnings(resourceName string, xml []byte) []string {
+	_, warnings, _ := parse(resourceName, xml)
+	return warnings
+}
+
+func parse(resourceName string, xml []byte) (_ *Graph, warnings []string, err error) {
 	root, line, err := readXML(xml)
 	if err != nil {
-		return nil, fmt.Errorf("%s:%d: not a well-formed DMN file: %w", resourceName, line, err)
+		return nil, nil, fmt.Errorf("%s:%d: not a well-formed DMN file: %w", resourceName, line, err)
 	}
 	if root.Tag != "definitions" || !strings.Contains(root.XMLName.Space, "://www.omg.org/spec/DMN/") {
-		return nil, fmt.Errorf(`%s:%d: not a DMN file: its root must be <definitions xmlns="https://www.omg.org/spec/DMN/20191111/MODEL/">`,
+		return nil, nil, fmt.Errorf(`%s:%d: not a DMN file: its root must be <definitions xmlns="https://www.omg.org/spec/DMN/20191111/MODEL/">`,
 			resourceName, root.Line)
 	}
-	p := parser{owner: root.element, byID: map[string]*Decision{}, knowledge: map[string]*knowledge{}}
+	p := parser{owner: root.element, byID: map[string]*Decision{}, knowledge: map[string]*knowledge{}, converted: map[string]bool{}}
 	graph := p.graph(root)
-	if len(p.problems) == 0 {
-		graph.Work = len(xml)*ByteWork + p.compiled*sourceWork
-		return graph, nil
+	warnings = p.warnings.lines(resourceName, "warnings")
+	if p.problems.count() > 0 {
+		return nil, warnings, errors.New(strings.Join(p.problems.lines(resourceName, "problems"), "\n"))
 	}
-	slices.SortStableFunc(p.problems, func(a, b problem) int { return cmp.Compare(a.line, b.line) })
-	var problems []error
-	for _, problem := range p.problems {
-		problems = append(problems, fmt.Errorf("%s:%d: %s", resourceName, problem.line, problem.text))
-	}
-	if p.unshown > 0 {
-		problems = append(problems, fmt.Errorf("%s: and %d more problems", resourceName, p.unshown))
-	}
-	return nil, errors.Join(problems...)
+	graph.Work = len(xml)*ByteWork + p.compiled*sourceWork
+	return graph, warnings, nil
 }
 
 // A parser goes on after a problem, so that one deployment shows them all.
@@ -70,26 +75,60 @@ type parser struct {
 	// ambiguous has the names with a keyword in them that each input and each decision declares, by its id.
 	ambiguous map[string][]string
 	// functions are those that the owner requires, and the names with a keyword in them that it can read.
-	functions feel.Functions
-	problems  []problem
-	unshown   int
+	functions          feel.Functions
+	problems, warnings remarks
+
+	types typeTable
+	// typedInputs has input data by its id.
+	typedInputs map[string]*typedInput
+	// converted has the names that the owner's expressions convert from text themselves. Those are left as they are.
+	converted map[string]bool
+	// withoutChecks has a boxed expression written out without the checks of its types.
+	withoutChecks bool
 	// compiled counts the bytes of FEEL.
 	compiled int
 }
 
-type problem struct {
+// remarks holds the first of a file's problems or warnings, and counts the rest.
+type remarks struct {
+	shown   []remark
+	unshown int
+}
+
+type remark struct {
 	line int
 	text string
 }
 
-func (p *parser) refuse(at element, format string, args ...any) {
-	if len(p.problems) == maxProblems {
-		p.unshown++
+func (r *remarks) count() int { return len(r.shown) + r.unshown }
+
+func (r *remarks) add(owner, at element, format string, args ...any) {
+	if len(r.shown) == maxProblems {
+		r.unshown++
 		return
 	}
-	text := fmt.Sprintf("%s %.256q: %.500s", p.owner.Tag, p.owner.ID, fmt.Sprintf(format, args...))
+	text := fmt.Sprintf("%s %.256q: %.500s", owner.Tag, owner.ID, fmt.Sprintf(format, args...))
 	// An element that is missing has no line.
-	p.problems = append(p.problems, problem{cmp.Or(at.Line, p.owner.Line), text})
+	r.shown = append(r.shown, remark{cmp.Or(at.Line, owner.Line), text})
+}
+
+func (r *remarks) lines(resourceName, what string) (lines []string) {
+	slices.SortStableFunc(r.shown, func(a, b remark) int { return cmp.Compare(a.line, b.line) })
+	for _, shown := range r.shown {
+		lines = append(lines, fmt.Sprintf("%s:%d: %s", resourceName, shown.line, shown.text))
+	}
+	if r.unshown > 0 {
+		lines = append(lines, fmt.Sprintf("%s: and %d more %s", resourceName, r.unshown, what))
+	}
+	return lines
+}
+
+func (p *parser) refuse(at element, format string, args ...any) {
+	p.problems.add(p.owner, at, format, args...)
+}
+
+func (p *parser) warn(at element, format string, args ...any) {
+	p.warnings.add(p.owner, at, format, args...)
 }
 
 func (p *parser) graph(root *definitionsElement) *Graph {
@@ -101,6 +140,8 @@ func (p *parser) graph(root *definitionsElement) *Graph {
 		return nil
 	}
 	p.noteAmbiguousNames(root)
+	p.itemDefinitions(root.Items)
+	p.inputData(root.Inputs)
 	p.knowledgeModels(root.Knowledge)
 	for _, e := range root.Decisions {
 		g.Decisions = append(g.Decisions, p.decision(e))
@@ -161,6 +202,10 @@ func (p *parser) decision(e decisionElement) *Decision {
 		Name:       p.short(e.element, "name", e.Name),
 		VersionTag: p.short(e.element, "version tag", e.VersionTag.Value),
 		variable:   p.short(e.Variable, "variable's name", e.Variable.Name),
+		types:      p.types,
+	}
+	if e.OldVersionTag != "" && d.VersionTag == "" {
+		p.warn(e.element, "Camunda 7's attribute versionTag is ignored: use the extension element zeebe:versionTag")
 	}
 	if d.ID != "" && p.byID[d.ID] != nil {
 		p.refuse(e.element, "another decision has this id: change one of them")
@@ -179,6 +224,8 @@ func (p *parser) decision(e decisionElement) *Decision {
 	default:
 		d.literal = p.expression(e.element, func() string { return p.source(e.element, e.boxElement, p.functions) })
 	}
+	d.inputs = p.inputsOf(e)
+	d.result = p.resultType(e, d.table)
 	return d
 }
 
@@ -256,6 +303,7 @@ func (p *parser) compile(c cellElement, what string, compile func(string) (*feel
 		return nil
 	}
 	p.compiled += len(c.Text)
+	p.noteConversions(c.Text)
 	expression, err := compile(c.Text)
 	if err != nil {
 		p.refuse(c.element, "%s is not valid FEEL: %v", what, err)

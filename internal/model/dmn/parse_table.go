@@ -15,13 +15,30 @@ func (p *parser) table(e tableElement) *table {
 	for i, in := range e.Inputs {
 		in.Expression.Line = cmp.Or(in.Expression.Line, in.Line)
 		expression := p.required(in.Expression, fmt.Sprint("the expression of input ", i+1))
-		t.inputs = append(t.inputs, input{in.ID, cmp.Or(in.Label, in.Expression.Text), expression})
+		declared := p.columnType(in.Expression.element, fmt.Sprint("input ", i+1), e.column(i, func(r ruleElement) []cellElement { return r.Tests }))
+		t.inputs = append(t.inputs, input{in.ID, cmp.Or(in.Label, in.Expression.Text), expression, declared})
+		p.warnOfValues(in.Values)
+		if in.Variable != "" {
+			p.warn(in.element, "Camunda 7's input variable %.64q is not set: write ? in the cells instead", in.Variable)
+		}
 	}
 	t.outputs = p.outputs(e, t.policy.ranked)
 	for i, r := range e.Rules {
 		t.rules = append(t.rules, p.rule(t, r, i+1))
 	}
 	return t
+}
+
+// column returns one of the cells of each rule that has it.
+func (e tableElement) column(i int, cellsOf func(ruleElement) []cellElement) (column []cellElement) {
+	for _, r := range e.Rules {
+		cells := cellsOf(r)
+		if i >= len(cells) {
+			break // The table is refused.
+		}
+		column = append(column, cells[i])
+	}
+	return column
 }
 
 func (p *parser) policy(e tableElement) policy {
@@ -64,6 +81,7 @@ func (p *parser) outputs(e tableElement, ranked bool) (outputs []output) {
 			out.priorities = p.compile(o.Values, fmt.Sprint("the list of values of output ", i+1), compileList)
 			hasPriorities = hasPriorities || o.Values.Text != ""
 		}
+		out.declared = p.columnType(o.element, fmt.Sprint("output ", i+1), e.column(i, func(r ruleElement) []cellElement { return r.Entries }))
 		outputs = append(outputs, out)
 	}
 	if len(outputs) == 0 {

@@ -102,7 +102,7 @@ func (e *evaluation) rank(t *table, matches []match) ([]match, error) {
 		if out.priorities == nil {
 			continue
 		}
-		priorities, err := e.Eval(out.priorities)
+		priorities, err := e.evalAs(&dataType{base: out.declared, isCollection: true}, out.priorities)
 		if err != nil {
 			return nil, fmt.Errorf("the values of output %d: %w", column+1, err)
 		}

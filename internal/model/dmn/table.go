@@ -13,11 +13,14 @@ type table struct {
 	rules   []*rule
 	// aggregate, if set, turns the list `?` of the matches' outputs into the result.
 	aggregate *feel.Expression
+	// rowType is that of each item, if the result is a list.
+	rowType *dataType
 }
 
 type input struct {
 	id, label  string
 	expression *feel.Expression
+	declared   *dataType
 }
 
 type output struct {
@@ -25,6 +28,7 @@ type output struct {
 	// fallback is the value when no rule matches, and priorities the list of
 	// values from the highest priority down. Either may be nil.
 	fallback, priorities *feel.Expression
+	declared             *dataType
 }
 
 type rule struct {
@@ -42,14 +46,14 @@ type match struct {
 
 func (e *evaluation) consult(t *table, f *finding) (feel.Value, error) {
 	for i, in := range t.inputs {
-		value, err := e.Eval(in.expression)
+		value, err := e.evalAs(in.declared, in.expression)
 		if err != nil {
 			return nil, fmt.Errorf("input %d: %w", i+1, err)
 		}
 		f.inputs = append(f.inputs, value)
 	}
 	for _, r := range t.rules {
-		m, err := e.try(r, f.inputs)
+		m, err := e.try(t, r, f.inputs)
 		if err != nil {
 			return nil, fmt.Errorf("rule %d: %w", r.number, err)
 		}
@@ -67,26 +71,30 @@ func (e *evaluation) consult(t *table, f *finding) (feel.Value, error) {
 }
 
 // try returns nil for a rule that does not match.
-func (e *evaluation) try(r *rule, inputs []feel.Value) (*match, error) {
+func (e *evaluation) try(t *table, r *rule, inputs []feel.Value) (*match, error) {
 	for i, test := range r.tests {
-		if passed, err := e.Test(test, inputs[i]); !passed {
+		passed, err := e.Test(test, inputs[i])
+		if !passed && err == nil && e.MixedZones() {
+			err = fmt.Errorf("input %d: a time with a zone cannot be compared with one without: give both a zone, or neither", i+1)
+		}
+		if !passed {
 			return nil, err
 		}
 	}
-	values, err := e.evalAll(r.entries)
+	values, err := e.evalOutputs(t, r.entries)
 	return &match{r, values}, err
 }
 
-// evalAll gives null for a nil expression.
-func (e *evaluation) evalAll(expressions []*feel.Expression) (values feel.List, err error) {
+// evalOutputs evaluates an expression for each output. A nil one gives null.
+func (e *evaluation) evalOutputs(t *table, expressions []*feel.Expression) (values feel.List, err error) {
 	values = make(feel.List, len(expressions))
 	for i, expression := range expressions {
 		if expression == nil {
 			expression = null
 		}
-		values[i], err = e.Eval(expression)
+		values[i], err = e.evalAs(t.outputs[i].declared, expression)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("output %d: %w", i+1, err)
 		}
 	}
 	return values, nil
@@ -103,7 +111,7 @@ func (e *evaluation) fallBack(t *table) (feel.Value, error) {
 	if !hasDefaults {
 		return nil, nil
 	}
-	values, err := e.evalAll(fallbacks)
+	values, err := e.evalOutputs(t, fallbacks)
 	if err != nil {
 		return nil, fmt.Errorf("default output: %w", err)
 	}
@@ -113,11 +121,15 @@ func (e *evaluation) fallBack(t *table) (feel.Value, error) {
 // row is the value of a single output, or a context of several.
 func (e *evaluation) row(t *table, values feel.List) (feel.Value, error) {
 	if len(values) == 1 {
-		return values[0], nil
+		return e.conform(t.rowType, values[0])
 	}
 	names := make([]string, len(t.outputs))
 	for i, out := range t.outputs {
 		names[i] = out.name
 	}
-	return e.Context(names, values)
+	row, err := e.Context(names, values)
+	if err != nil {
+		return nil, err
+	}
+	return e.conform(t.rowType, row)
 }

@@ -14,11 +14,12 @@ const maxXMLDepth = 100
 // Elements are matched by their local names, which DMN's versions share.
 type (
 	element struct {
-		Tag   string `xml:"urn:millrace tag,attr"`
-		Line  int    `xml:"urn:millrace line,attr"`
-		ID    string `xml:"id,attr"`
-		Name  string `xml:"name,attr"`
-		Label string `xml:"label,attr"`
+		Tag     string `xml:"urn:millrace tag,attr"`
+		Line    int    `xml:"urn:millrace line,attr"`
+		ID      string `xml:"id,attr"`
+		Name    string `xml:"name,attr"`
+		Label   string `xml:"label,attr"`
+		TypeRef string `xml:"typeRef,attr"`
 	}
 	definitionsElement struct {
 		XMLName xml.Name
@@ -27,7 +28,16 @@ type (
 		Decisions []decisionElement  `xml:"decision"`
 		Knowledge []knowledgeElement `xml:"businessKnowledgeModel"`
 		Inputs    []inputDataElement `xml:"inputData"`
+		Items     []itemElement      `xml:"itemDefinition"`
 		Others    []element          `xml:",any"`
+	}
+	itemElement struct {
+		element
+		Base         string        `xml:"typeRef"`
+		IsCollection string        `xml:"isCollection,attr"`
+		Allowed      cellElement   `xml:"allowedValues"`
+		Constraint   cellElement   `xml:"typeConstraint"`
+		Components   []itemElement `xml:"itemComponent"`
 	}
 	inputDataElement struct {
 		element
@@ -39,9 +49,11 @@ type (
 		VersionTag struct {
 			Value string `xml:"value,attr"`
 		} `xml:"extensionElements>versionTag"`
-		Requires  []referenceElement `xml:"informationRequirement>requiredDecision"`
-		Inputs    []referenceElement `xml:"informationRequirement>requiredInput"`
-		Knowledge []referenceElement `xml:"knowledgeRequirement>requiredKnowledge"`
+		// OldVersionTag is Camunda 7's.
+		OldVersionTag string             `xml:"versionTag,attr"`
+		Requires      []referenceElement `xml:"informationRequirement>requiredDecision"`
+		Inputs        []referenceElement `xml:"informationRequirement>requiredInput"`
+		Knowledge     []referenceElement `xml:"knowledgeRequirement>requiredKnowledge"`
 		boxElement
 	}
 	knowledgeElement struct {
@@ -108,6 +120,9 @@ type (
 	inputElement struct {
 		element
 		Expression cellElement `xml:"inputExpression"`
+		Values     cellElement `xml:"inputValues"`
+		// Variable is Camunda 7's.
+		Variable string `xml:"inputVariable,attr"`
 	}
 	outputElement struct {
 		element

@@ -34,6 +34,7 @@ func equality(want bool) operator {
 		switch a.(type) {
 		case Time, DateTime:
 			if _, _, placed := instants(a, b); b != nil && !placed {
+				m.mixedZones = true
 				return nil
 			}
 		}
@@ -66,6 +67,10 @@ func (m *machine) compare(a, b Value) (order int, ok bool) {
 		return cmp.Compare(x.months, y.months), ok
 	}
 	x, y, ok := instants(a, b)
+	switch a.(type) {
+	case Time, DateTime:
+		m.mixedZones = m.mixedZones || !ok && TypeName(a) == TypeName(b)
+	}
 	return x.Compare(y), ok
 }
 

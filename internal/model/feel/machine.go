@@ -62,6 +62,8 @@ type machine struct {
 	patterns  map[string]*pattern
 	// decoded has the variables that the earlier expressions of a Series have read.
 	decoded map[string]Value
+	// mixedZones is for Series.MixedZones.
+	mixedZones bool
 }
 
 type variable struct {

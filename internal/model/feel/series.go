@@ -31,8 +31,19 @@ func (s *Series) Apply(e *Expression, input Value) (Value, error) {
 
 // Test reports whether input passes tests, which come from CompileTests.
 func (s *Series) Test(tests *Expression, input Value) (bool, error) {
+	s.m.mixedZones = false
 	result, err := s.Apply(tests, input)
 	return result == true, err
+}
+
+// MixedZones reports whether the last Test has compared a time that has a zone with one that has none, which gives null.
+func (s *Series) MixedZones() bool { return s.m.mixedZones }
+
+// Touch charges for one operation on a value, without what it contains.
+func (s *Series) Touch(v Value) (err error) {
+	defer catchAbort(&err)
+	s.m.touch(v)
+	return nil
 }
 
 // Context returns a context with a value for each name.

@@ -14,7 +14,7 @@ import (
 //	> 5    | "NL"    => 10
 //	total: =fee * 2; requires fee; variable sum
 //
-// A table's first line has its input expressions and its outputs' names. Each line
+// A table's first line has its input expressions and its outputs' names, each perhaps with " as TYPE". Each line
 // of the sketch is the same line of the file.
 func Sketch(id, text string) []byte {
 	var out strings.Builder
@@ -82,11 +82,13 @@ func decision(out *strings.Builder, line string) (closing string) {
 
 func header(out *strings.Builder, inputs, outputs []string) {
 	for _, in := range inputs {
-		out.WriteString("<input>" + cell("inputExpression", in) + "</input>")
+		in, typeRef, _ := strings.Cut(in, " as ")
+		fmt.Fprintf(out, "<input><inputExpression typeRef=%q><text>%s</text></inputExpression></input>", typeRef, html.EscapeString(in))
 	}
 	for _, output := range outputs {
 		parts := split(output, ";")
-		fmt.Fprintf(out, "<output name=%q>", parts[0])
+		name, typeRef, _ := strings.Cut(parts[0], " as ")
+		fmt.Fprintf(out, "<output name=%q typeRef=%q>", name, typeRef)
 		for _, part := range parts[1:] {
 			what, value, _ := strings.Cut(part, " ")
 			out.WriteString(cell(map[string]string{"default": "defaultOutputEntry", "values": "outputValues"}[what], value))
