@@ -41,13 +41,25 @@ func (u *Usage) Parse(resourceName string, xml []byte) ([]*Process, error) {
 // Warnings lists what Parse passes over in a file although its author may expect an effect. They have
 // the same form as the problems.
 func Warnings(resourceName string, xml []byte) []string {
-	_, warnings, _ := new(Usage).parse(resourceName, xml, everyProcess)
-	return warnings
+	processes, p, _ := new(Usage).parse(resourceName, xml, everyProcess)
+	if p == nil {
+		return nil
+	}
+	for _, process := range processes {
+		p.warnOfIgnored(p.byID[process.ID])
+		p.warnOfUnreached(process)
+	}
+	for n := range p.root.in(bpmnSpace) {
+		if p.named[n] != nil {
+			p.warnOfIgnored(n)
+		}
+	}
+	return describe(resourceName, p.warnings, "warnings")
 }
 
 func everyProcess(*node) bool { return true }
 
-func (u *Usage) parse(resourceName string, xml []byte, wanted func(process *node) bool) (processes []*Process, warnings []string, err error) {
+func (u *Usage) parse(resourceName string, xml []byte, wanted func(process *node) bool) (processes []*Process, p *parser, err error) {
 	doc, line, err := readXML(xml)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s:%d: not a well-formed BPMN file: %w", resourceName, line, err)
@@ -56,7 +68,7 @@ func (u *Usage) parse(resourceName string, xml []byte, wanted func(process *node
 	if root.Name.Space != bpmnSpace || root.Name.Local != "definitions" {
 		return nil, nil, fmt.Errorf("%s:%d: not a BPMN 2.0 file: its root must be <definitions xmlns=%q>", resourceName, root.line, bpmnSpace)
 	}
-	p := parser{
+	p = &parser{
 		document:   doc,
 		Usage:      u,
 		byID:       map[string]*node{},
@@ -67,11 +79,10 @@ func (u *Usage) parse(resourceName string, xml []byte, wanted func(process *node
 	}
 	p.findAssociations(root)
 	processes = p.definitions(root, wanted)
-	warnings = describe(resourceName, p.warnings, "warnings")
 	if len(p.problems) > 0 {
-		return nil, warnings, errors.New(strings.Join(describe(resourceName, p.problems, "problems"), "\n"))
+		return nil, p, errors.New(strings.Join(describe(resourceName, p.problems, "problems"), "\n"))
 	}
-	return processes, warnings, nil
+	return processes, p, nil
 }
 
 // A parser goes on after a problem, so that one deployment shows them all.
