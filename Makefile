@@ -19,7 +19,7 @@ FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 
 .PHONY: build release demo test test-unit compile-nodes test-race test-cluster test-e2e test-disk test-clients test-openapi test-postgres test-s3 test-console
-.PHONY: console lint lint-console generate soak test-feel test-alerts test-helm test-systemd test-image fuzz bench
+.PHONY: console lint lint-console generate soak test-feel test-mappings test-alerts test-helm test-systemd test-image fuzz bench
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/millrace ./cmd/millrace
@@ -112,11 +112,15 @@ soak: build
 	go test ./internal/testing/sim -timeout 0 -run Backup -backup-seeds 2000
 	go test ./internal/testing/sim -timeout 0 -seeds 1 -script-seeds 50
 	$(MAKE) test-openapi OPENAPI_FLAGS="-timeout 0 -schemathesis-seconds 900"
-	$(MAKE) test-feel test-alerts test-helm test-systemd test-image fuzz
+	$(MAKE) test-feel test-mappings test-alerts test-helm test-systemd test-image fuzz
 
 # Compares FEEL with Camunda's library, which Maven fetches. Needs Java 17.
 test-feel:
 	go test -count 1 -tags oracle -run Oracle -v ./internal/model/feel
+
+# Compares generated input and output mappings with one context of that library.
+test-mappings:
+	go test -count 1 -tags oracle -run Oracle ./internal/process
 
 test-alerts: build
 	@command -v promtool >/dev/null || $(call apt-install,prometheus)

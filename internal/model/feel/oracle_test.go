@@ -9,8 +9,6 @@ import (
 	"maps"
 	"math"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -20,27 +18,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/model/feel/feeltest"
 )
 
-// askOracle runs testdata/oracle/Oracle.java and returns the lines that it prints.
-func askOracle(t *testing.T, questions []string, args ...string) []string {
-	file := filepath.Join(t.TempDir(), "classpath")
-	output, err := exec.Command("mvn", "-q", "-B", "-f", "testdata/oracle/pom.xml", "dependency:build-classpath", "-Dmdep.outputFile="+file).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	classpath, err := os.ReadFile(file)
-	require.NoError(t, err)
-
-	var problems strings.Builder
-	java := exec.Command("java", append([]string{"-Duser.timezone=UTC", "-cp", string(classpath), "testdata/oracle/Oracle.java"}, args...)...)
-	java.Stdin = strings.NewReader(strings.Join(questions, "\n"))
-	java.Stderr = &problems
-	output, err = java.Output()
-	require.NoError(t, err, "%s", &problems)
-	return strings.Split(strings.TrimSuffix(string(output), "\n"), "\n")
-}
-
 func TestEveryFunctionOfTheOracleIsKnown(t *testing.T) {
-	for _, signature := range askOracle(t, nil) {
+	for _, signature := range feeltest.AskOracle(t, "testdata/oracle", nil) {
 		name, parameters, _ := strings.Cut(strings.TrimSuffix(signature, ")"), "(")
 		var arguments []string
 		for parameter := range strings.FieldsFuncSeq(parameters, func(r rune) bool { return r == ',' }) {
@@ -65,7 +48,7 @@ func TestAnswersAgreeWithTheOracle(t *testing.T) {
 		scope = append(scope, fmt.Sprintf("%q: %s", name, testScope[name]))
 	}
 	questions := oracleQuestions(t)
-	answers := askOracle(t, questions, testNow.UTC().Format(time.RFC3339), "{"+strings.Join(scope, ",")+"}")
+	answers := feeltest.AskOracle(t, "testdata/oracle", questions, testNow.UTC().Format(time.RFC3339), "{"+strings.Join(scope, ",")+"}")
 	require.Len(t, answers, len(questions))
 
 	known := loadKnownDifferences(t)
