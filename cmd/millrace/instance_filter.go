@@ -28,7 +28,7 @@ func (f *instanceFilter) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.process, "process", "", "only instances of this process")
 	versionFlag(cmd, &f.version, "only instances of this `version` of their process")
 	flags.StringVar(&f.state, "state", "", "only instances that are active, suspended, completed or terminated")
-	flags.StringVar(&f.businessID, "business-id", "", "only instances that were started with this business id")
+	flags.StringVar(&f.businessID, "business-id", "", "only instances with this business id, which children share")
 	flags.StringVar(&f.element, "element", "", "only instances in which this element is active")
 	flags.StringArrayVar(&f.variables, "variable", nil, "only instances with `NAME=VALUE`, where a value that is not JSON is a string")
 	flags.BoolVar(&f.incident, "incident", false, "only instances that have an incident")
@@ -48,7 +48,8 @@ func (f *instanceFilter) members() (map[string]any, error) {
 	}
 	if f.errorPattern != "" {
 		filter["hasIncident"] = true
-		filter["errorMessage"] = map[string]any{"$like": f.errorPattern}
+		// Unlike errorMessage, this keeps a batch operation from resolving an instance's other incidents.
+		filter["incidentErrorMessage"] = map[string]any{"$like": f.errorPattern}
 	}
 	if f.given("incident") {
 		filter["hasIncident"] = f.incident

@@ -46,24 +46,31 @@ func (f *frontend) searchDefinitions(op *api.Search, done func(*api.Response)) {
 		if op.Kind != api.Search_DEFINITIONS {
 			return matchingDecisions(m, op)
 		}
-		return matchingDefinitions(m, op)
+		return f.matchingDefinitions(m, op)
 	}, done)
 }
 
-func matchingDefinitions(m *catalog.Map, op *api.Search) *api.Response {
+func (f *frontend) matchingDefinitions(m *catalog.Map, op *api.Search) *api.Response {
 	meter := &search.Meter{Limit: maxDefinitionSearchCost}
 	filter := search.NewMeteredFilter(op.Conditions, meter)
 	matches := &api.Found{Exact: true}
 	for _, deployed := range m.Definitions() {
 		d := deployed.Definition
 		key := d.Key
-		if m.Deleted(key) || filter.Judge(search.OfDefinition(d), ofListing(d, m.Process(d.ProcessId, 0).Definition == d)) == search.Fails {
+		if m.Deleted(key) {
+			continue
+		}
+		described, err := f.describeDefinition(deployed)
+		if err != nil {
+			return unreadableFile(err)
+		}
+		if filter.Judge(search.OfDefinition(d), ofListing(described, m.Process(d.ProcessId, 0).Definition == d)) == search.Fails {
 			continue
 		}
 		matches.Total++
 		// A definition's key is a counter, so it sorts like a block of keys in slot zero.
 		if place := (&api.Place{Key: keys.New(0, key)}); !search.Skips(op, place) {
-			matches.Items = append(matches.Items, &api.Item{Place: place, Instance: &api.View{Definition: d}, Status: m.Status(key)})
+			matches.Items = append(matches.Items, &api.Item{Place: place, Instance: described, Status: m.Status(key)})
 		}
 	}
 	if meter.Exceeded() {
@@ -74,11 +81,14 @@ func matchingDefinitions(m *catalog.Map, op *api.Search) *api.Response {
 	return found(page)
 }
 
-func ofListing(d *api.Definition, latest bool) search.Facts {
+func ofListing(described *api.View, latest bool) search.Facts {
+	d := described.Definition
 	return func(c search.Condition) search.Verdict {
 		switch c.Field {
 		case api.FieldName:
-			return c.Texts(d.ProcessId)
+			return c.Texts(described.ProcessName)
+		case api.FieldVersionTag:
+			return c.Texts(described.VersionTag)
 		case api.FieldVersion:
 			return c.Number(int64(d.Version))
 		case api.FieldResourceName:
@@ -103,7 +113,11 @@ func (f *frontend) getDefinition(op *api.GetDefinition, done func(*api.Response)
 		if err != nil {
 			return unreadableFile(err)
 		}
-		item := &api.Item{Instance: &api.View{Definition: d.Definition}, Xml: content}
+		described, err := f.describeDefinition(d)
+		if err != nil {
+			return unreadableFile(err)
+		}
+		item := &api.Item{Instance: described, Xml: content}
 		if op.WithStatus {
 			item.Status = m.Status(key)
 		}

@@ -103,6 +103,9 @@ func fingerprint(req *api.Request) uint64 {
 
 // timeless returns a plan without the dates that its client has worked out from an age, and that a repeat works out anew.
 func timeless(plan *api.BatchPlan) *api.BatchPlan {
+	if key := plan.ForInstance; key != 0 {
+		return &api.BatchPlan{Type: plan.Type, Conditions: []*api.Condition{{Field: api.FieldInstanceKey, Operands: []*api.Operand{{Number: int64(key)}}}}}
+	}
 	if plan.EndedAgo == nil {
 		return plan
 	}

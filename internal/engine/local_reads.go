@@ -32,10 +32,12 @@ var localReadLimits = fair.Limits{Flows: firstDecisionFlow + decisionFlows, Task
 type localReads struct {
 	loop  loop.Loop
 	queue *fair.Queue
+	// processNames belongs to frontend.processName.
+	processNames map[*api.Definition]string
 }
 
 func newLocalReads(runtime loop.Runtime, l loop.Loop) *localReads {
-	return &localReads{l, fair.NewQueue(runtime, l, localReadLimits)}
+	return &localReads{l, fair.NewQueue(runtime, l, localReadLimits), map[*api.Definition]string{}}
 }
 
 // run calls done with what answer returns, or with a refusal. It is safe on any goroutine.

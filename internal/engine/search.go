@@ -20,18 +20,32 @@ func (f *frontend) search(op *api.Search, done func(*api.Response)) {
 		done(refuseWhereEndedInstancesWere())
 		return
 	}
-	slots := slotsOf(search.NewFilter(op.Conditions), m.Salt)
-	share := op.Limit
+	op.WithoutChildren = false
+	slots, mayMissChildren := slotsOf(search.NewFilter(op.Conditions), m.Salt)
+	// Instances are spread evenly, so a shard seldom has more of a page than this.
+	share := min(op.Limit, 2*op.Limit/uint32(len(m.Shards))+8)
 	if slots == allSlots {
-		// Instances are spread evenly, so a shard seldom has more of a page than this.
-		share = min(share, 2*op.Limit/uint32(len(m.Shards))+8)
+		f.searchShards(op, allSlots, share, done)
+		return
 	}
-	f.searchShards(op, slots, share, done)
+	first := proto.CloneOf(op)
+	first.WithoutChildren = mayMissChildren
+	f.searchShards(first, slots, op.Limit, func(response *api.Response) {
+		page := response.GetFound()
+		if page.GetMayHaveChildren() {
+			f.searchShards(op, allSlots, share, done)
+			return
+		}
+		if mayMissChildren && len(page.GetCoverage().GetMissingShards()) > 0 {
+			page.Next = search.NextCursor(op, new(api.Found), []keys.Range{allSlots}) // Any shard may yet have to be asked.
+		}
+		done(response)
+	})
 }
 
 func refuseWhereEndedInstancesWere() *api.Response {
 	return api.Failure(api.Code_INVALID_ARGUMENT,
-		"this filter knows the elements and incidents of active instances only: filter by the state ACTIVE, or search element instances or incidents")
+		"this filter knows the elements and incidents of active instances only: leave out the ended states and the end date, or search element instances or incidents")
 }
 
 // searchShards asks each shard for its share of the page. If that was too little to fill the page, it asks
@@ -79,17 +93,26 @@ func (f *frontend) searchShards(op *api.Search, slots keys.Range, share uint32, 
 
 func found(f *api.Found) *api.Response { return &api.Response{Result: &api.Response_Found{Found: f}} }
 
-// slotsOf returns the slots in which a filter can find anything.
-func slotsOf(f search.Filter, salt keys.Salt) keys.Range {
-	var slot uint32
-	if c, ok := f.Listed(search.KeyFields...); ok && len(c.Operands) == 1 && keys.Valid(uint64(c.Operands[0].Number)) {
-		slot = keys.Slot(uint64(c.Operands[0].Number))
-	} else if c, ok := f.Listed(api.FieldBusinessID); ok && len(c.Operands) == 1 {
-		slot = keys.SlotOf(salt, c.Operands[0].Text)
-	} else {
-		return allSlots
+// slotsOf returns the slots in which a filter can find anything, unless it names the top of a tree of calls.
+// The children may then be in any slot.
+func slotsOf(f search.Filter, salt keys.Salt) (_ keys.Range, mayMissChildren bool) {
+	only := func(slot uint32) keys.Range { return keys.Range{First: slot, Last: slot} }
+	ofKey := func(c search.Condition) keys.Range {
+		if len(c.Operands) != 1 || !keys.Valid(uint64(c.Operands[0].Number)) {
+			return allSlots
+		}
+		return only(keys.Slot(uint64(c.Operands[0].Number)))
 	}
-	return keys.Range{First: slot, Last: slot}
+	if c, ok := f.Listed(search.KeyFields...); ok {
+		return ofKey(c), false
+	}
+	if c, ok := f.Listed(api.FieldRootKey); ok {
+		return ofKey(c), !search.ExcludesChildren(f)
+	}
+	if c, ok := f.Listed(api.FieldBusinessID); ok && len(c.Operands) == 1 {
+		return only(keys.SlotOf(salt, c.Operands[0].Text)), !search.ExcludesChildren(f)
+	}
+	return allSlots, false
 }
 
 func (f *frontend) count(req *api.Request, done func(*api.Response)) {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
-	"strings"
 
 	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -32,6 +31,9 @@ func (c *check) search(s *api.Search) {
 	c.gaps(s.From.GetGaps())
 	if api.Fields[s.Kind] == nil {
 		c.invalid("there is no search of kind %d", s.Kind)
+	}
+	if s.Tally && s.Kind != api.Search_INSTANCES {
+		c.invalid("only a search of instances can tally their elements")
 	}
 	if s.Kind == api.Search_TASK_VARIABLES || s.Kind == api.Search_EFFECTIVE_TASK_VARIABLES {
 		c.oneTask(s.Conditions)
@@ -122,21 +124,7 @@ func (c *check) condition(kind api.Search_Kind, condition *api.Condition) {
 	default:
 		c.invalid("there is no operator %d", condition.Operator)
 	}
-	if condition.Field == api.FieldState || condition.Field == api.FieldSubscriptionState {
-		c.states(kind, condition)
-	}
-}
-
-// states refuses a state that does not exist, because an empty answer would mislead the client.
-func (c *check) states(kind api.Search_Kind, condition *api.Condition) {
-	states := api.States[kind]
-	used := slices.Concat(states.Current, states.Past)
-	for _, operand := range condition.Operands {
-		known := slices.Contains(used, operand.Text) || slices.Contains(states.Unused, operand.Text)
-		if !known && condition.Operator != api.Condition_LIKE {
-			c.invalid("the state is %.40q: give one of %s", operand.Text, strings.Join(used, ", "))
-		}
-	}
+	c.enumerated(enumerationOf(kind, condition.Field), condition)
 }
 
 func (c *check) counting(count *api.Count) {

@@ -96,8 +96,11 @@ type Summary struct {
 	// These are the keys of the instance and of the call activity that started it, if one did.
 	Parent, ParentElement uint64
 	// Root is what Instance.RootKey returns.
-	Root    uint64
-	options *startOptions
+	Root uint64
+	// These come from its model.
+	ProcessName, VersionTag string
+	MayHaveChildren         bool
+	options                 *startOptions
 }
 
 // Summary returns the instance in brief.
@@ -105,6 +108,7 @@ func (inst *Instance) Summary() Summary {
 	summary := Summary{
 		Version: inst.Version, DefinitionKey: inst.DefinitionKey, State: inst.ShownState(), BusinessID: inst.BusinessID,
 		StartedAt: inst.StartedAt, EndedAt: inst.EndedAt, Root: inst.RootKey(),
+		ProcessName: inst.Model.Name, VersionTag: inst.Model.VersionTag, MayHaveChildren: inst.Model.HasCalls || inst.WasMigrated(),
 		HasIncident: inst.incidents > 0, Parent: inst.Caller.Instance, ParentElement: inst.Caller.Element, options: inst.options,
 	}
 	if summary.State == api.State_SUSPENDED {
@@ -120,6 +124,7 @@ func (s Summary) View(key uint64) *api.View {
 		InstanceKey: key, JournalVersion: s.Version, State: s.State, BusinessId: s.BusinessID,
 		StartedAt: s.StartedAt, EndedAt: s.EndedAt, SuspendedAt: s.SuspendedAt, HasIncident: s.HasIncident,
 		ParentInstanceKey: s.Parent, ParentElementInstanceKey: s.ParentElement, RootInstanceKey: s.Root, Tags: s.options.tags(),
+		ProcessName: s.ProcessName, VersionTag: s.VersionTag, MayHaveChildren: s.MayHaveChildren,
 	}
 }
 

@@ -346,10 +346,15 @@ func ItemOfJob(w *Wait, eventAt func(version uint64) *api.Event) *api.Item {
 
 // ItemOfWait returns an open job or message subscription as a search finds it.
 func ItemOfWait(w *Wait) *api.Item {
-	return &api.Item{State: "CREATED", Wait: &api.Wait{
+	item := &api.Item{State: "CREATED", Wait: &api.Wait{
 		ElementId: w.element.ID, ElementInstanceKey: w.token.shownKey(), Since: w.OpenedAt,
 		Key: w.JobKey, Name: w.Name, CorrelationKey: w.CorrelationKey, Retries: w.token.job.retries,
 	}}
+	if w.Kind == MessageWait {
+		item.WaitId = w.ID
+		item.Properties = w.element.Properties
+	}
+	return item
 }
 
 func (r *recorder) noteSubscription(m *moment) {
@@ -404,7 +409,7 @@ func (r *recorder) noteCorrelation(m *moment) {
 	} else if at := slices.IndexFunc(m.closed, func(w *Wait) bool { return w.ID == m.subject }); at >= 0 {
 		taken.ElementInstanceKey = m.closed[at].token.shownKey()
 	}
-	r.add(r.inst.Version, &api.Item{Wait: taken})
+	r.add(r.inst.Version, &api.Item{Wait: taken, WaitId: max(1, m.subject)})
 }
 
 // noteDecision gives an item only the decision's key and id, and the key of its file.

@@ -27,6 +27,8 @@ func (it *instanceTable) userTask(key uint64) *api.UserTask {
 		task.Definition = it.models.definition(i.DefinitionKey)
 		task.Tags = i.Tags()
 		task.BusinessId = i.BusinessID
+		task.RootInstanceKey = i.RootKey()
+		task.ProcessName = i.Model.Name
 		task.JournalVersion = i.Version
 	}
 	return task

@@ -212,10 +212,10 @@ func (j *jobLeaser) activate(ask *api.ActivateJobs, fetch uint64) (found []*api.
 	return found
 }
 
-// showHolders adds to an instance's job waits who holds them. The instance may be nil.
-func (j *jobLeaser) showHolders(instance *api.Instance) {
+// showHolders adds to the waits for jobs who holds them.
+func (j *jobLeaser) showHolders(waits ...*api.Wait) {
 	now := j.Runtime.Now()
-	for _, w := range instance.GetWaits() {
+	for _, w := range waits {
 		if l, leased := j.leases.byJob[w.Key]; leased && w.Kind == "JOB" && l.until > now {
 			w.Worker = l.worker
 			w.Holder = l.holder

@@ -84,7 +84,7 @@ func TestALeaseShowsTheStreamThatHoldsItEvenAfterARenewal(t *testing.T) {
 	r.host.leader.jobs.renew(shard.JobChange{Type: held.jobType, Place: held.place, Lease: &timeout})
 
 	wait := &api.Wait{Kind: "JOB", Key: held.place.Key}
-	r.host.leader.jobs.showHolders(&api.Instance{Waits: []*api.Wait{wait}})
+	r.host.leader.jobs.showHolders(wait)
 	require.EqualValues(t, 7, wait.Holder)
 }
 

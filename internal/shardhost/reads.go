@@ -91,7 +91,7 @@ func (r *readScheduler) readNow(req *api.Request, reply replica.Reply) {
 	r.readObject(req, reply, func() *api.Response {
 		response := r.shard.Read(req, r.env.Now())
 		if req.GetGetInstance().GetVersion() == 0 {
-			r.jobs.showHolders(response.GetInstance())
+			r.jobs.showHolders(response.GetInstance().GetWaits()...)
 		}
 		return response
 	})
@@ -264,7 +264,14 @@ func (r *searchRead) answer() *api.Response {
 	if r.search.TooCostly() {
 		return search.TooCostly()
 	}
-	return &api.Response{Result: &api.Response_Found{Found: r.search.Found()}}
+	found := r.search.Found()
+	for _, item := range found.Items {
+		if item.Job != nil && item.State == "CREATED" {
+			item.Wait.Kind = "JOB"
+			r.jobs.showHolders(item.Wait)
+		}
+	}
+	return &api.Response{Result: &api.Response_Found{Found: found}}
 }
 
 // drop answers a search that has run out of time with what it has found, and where to go on.

@@ -50,6 +50,9 @@ func (v *View) describeCount(c index.Count) *api.DefinitionCount {
 	default:
 		d.Terminated = times
 	}
+	if d.Active > 0 {
+		d.ProcessName = v.processOf(c.Term).processName
+	}
 	return d
 }
 

@@ -17,10 +17,12 @@ const elementCacheBytes, elementOverhead = 8 << 20, 200
 type element struct {
 	id, name, typeName               string
 	isBody, mayHaveJob, hasListeners bool
+	// processName and versionTag are set for the process itself.
+	processName, versionTag string
 }
 
 func summarize(e *bpmn.Element) element {
-	return element{e.ID, e.Name, e.Type, e.Kind == bpmn.MultiInstance, e.MayHaveJob(), e.Listeners != nil}
+	return element{id: e.ID, name: e.Name, typeName: e.Type, isBody: e.Kind == bpmn.MultiInstance, mayHaveJob: e.MayHaveJob(), hasListeners: e.Listeners != nil}
 }
 
 // withElements runs f, which may call element and affordableModel. If it reports false, some elements were not known and the slice has
@@ -51,6 +53,15 @@ func (v *View) element(term index.Term) element {
 		return element{}
 	}
 	e := summarize(model.Elements[term.Value()])
-	v.elements.Put(term, &e, elementOverhead+len(e.id)+len(e.name))
+	if term.Value() == 0 {
+		e.processName = model.Name
+		e.versionTag = model.VersionTag
+	}
+	v.elements.Put(term, &e, elementOverhead+len(e.id)+len(e.name)+len(e.processName)+len(e.versionTag))
 	return e
+}
+
+// processOf returns the element that stands for the process of a term's definition.
+func (v *View) processOf(term index.Term) element {
+	return v.element(index.NewTerm(index.Element, term.Definition(), 0))
 }

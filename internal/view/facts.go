@@ -18,15 +18,13 @@ func ofOwner(inst *process.Instance) search.Facts {
 		case api.FieldInstanceKey:
 			return c.Number(int64(inst.Key))
 		case api.FieldBusinessID:
-			// A child is on another shard than its business id, where no look-up would find it.
-			if inst.Caller.Instance != 0 {
-				return c.Texts()
-			}
 			return c.Texts(inst.BusinessID)
+		case api.FieldRootKey:
+			return c.Number(int64(cmp.Or(inst.RootKey(), inst.Key)))
 		case api.FieldTags:
 			return c.Texts(inst.Tags()...)
 		}
-		return search.Unknown
+		return search.OfModel(inst.Model.Name, inst.Model.VersionTag)(c)
 	}
 }
 

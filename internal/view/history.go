@@ -78,7 +78,11 @@ func canHold(e *bpmn.Element, kind api.Search_Kind) bool {
 
 // history returns an instance's records. ok is false if its journal is too long.
 func (s *Search) history(kept shard.Kept) (records []*process.Record, ok bool) {
-	s.chargeReads(s.view.shard, func() { records, ok = kept.History(s.req.Kind) })
+	return s.historyOf(kept, s.req.Kind)
+}
+
+func (s *Search) historyOf(kept shard.Kept, kind api.Search_Kind) (records []*process.Record, ok bool) {
+	s.chargeReads(s.view.shard, func() { records, ok = kept.History(kind) })
 	if ok {
 		s.chargeUndivided(costOfReplayedEvent * time.Duration(kept.Version))
 		s.loadedAt = s.Spent

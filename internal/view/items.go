@@ -100,6 +100,8 @@ func (s *Search) admitsItem(kept shard.Kept, item *api.Item, holder process.Acti
 		item.UserTask.Definition = kept.Definition()
 		item.UserTask.Tags = kept.Tags()
 		item.UserTask.BusinessId = kept.BusinessID
+		item.UserTask.RootInstanceKey = kept.RootKey()
+		item.UserTask.ProcessName = kept.Model.Name
 		return s.admits(ofState(item), ofUserTask(item.UserTask), ofTaskVariables(kept.Instance, holder))
 	case item.Job != nil:
 		return s.admits(ofState(item), ofWait(item.Wait), ofJob(item.Job, item.JobProgress))

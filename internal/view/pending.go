@@ -106,6 +106,7 @@ func (b *batch) appendEntry(inst *process.Instance, settings *record.ProcessSett
 		}
 	})
 	b.terms = appendVariableTerms(b.terms, inst, settings)
+	b.terms = appendChildTerms(b.terms, inst)
 	b.entries = index.AppendEntry(b.entries, inst.StartedAt, inst.EndedAt, inst.DefinitionKey, traitsOf(inst), b.terms)
 }
 

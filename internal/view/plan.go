@@ -138,6 +138,9 @@ func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 			return c.Presence(term.Has(index.Child))
 		case c.Field == api.FieldHasIncident && (of == index.HasIncident || of == index.Incident):
 			return c.Truth(true)
+		case c.Field == api.FieldDefinitionName || c.Field == api.FieldDefinitionTag:
+			process := v.processOf(term)
+			return search.OfModel(process.processName, process.versionTag)(c)
 		case of == index.State || of == index.HasIncident:
 			return search.Unknown
 		}

@@ -42,6 +42,9 @@ type Search struct {
 	// traced to their instances.
 	lookUp     bool
 	unresolved []uint64
+	// A search of some trees of calls has a clause for their children, and the keys of their roots.
+	children *clause
+	roots    map[uint64]bool
 	// ofVariables says that those are the keys of variables. slotCursor is then how far the first one's slot has been read.
 	ofVariables bool
 	slotCursor  []byte
@@ -59,17 +62,18 @@ type Search struct {
 	// its version at that position. That is zero if it had not started.
 	versions map[uint64]uint64
 	tracked  uint64
-	// changedPages has, in order, the pages of those that had started. The index no longer tells whether they matched.
+	// changedPages has, in order, the pages of those that had started, and of the roots. The index does not tell whether they match.
 	changedPages []uint64
 
 	found   *api.Found
 	counted bool
 	bytes   int
+	tallied map[string]*api.ElementCount
 }
 
 // Search prepares a search.
 func (v *View) Search(req *api.Search) *Search {
-	s := &Search{view: v, req: proto.CloneOf(req), firstPage: req.From == nil}
+	s := &Search{view: v, req: proto.CloneOf(req), firstPage: req.From == nil, tallied: map[string]*api.ElementCount{}}
 	s.req.From = search.FromIn(req, v.shard.Slots)
 	s.prepareFilter()
 	s.past = wantsPast(req.Kind, search.NewFilter(req.Conditions))
@@ -83,24 +87,25 @@ func (s *Search) prepareFilter() {
 	s.ofIncidents = search.NewMeteredFilter(api.IncidentConditions(s.req.Conditions), &s.Meter)
 }
 
-// findNamed reports whether the filter names its instances by key or by business id, and notes them.
+// findNamed reports whether the filter names its instances by key or by business id, and notes them. That does not hold for their children.
 func (s *Search) findNamed() bool {
 	state := s.view.shard
 	if c, ok := s.filter.Listed(search.KeyFields...); ok {
 		s.ofVariables = c.Field == api.FieldVariableKey
-		for _, operand := range c.Operands {
-			if key := uint64(operand.Number); keys.Valid(key) && state.Slots.Contains(keys.Slot(key)) {
-				s.unresolved = append(s.unresolved, key)
-			}
-		}
+		s.noteKeys(c)
 		return true
+	}
+	if c, ok := s.filter.Listed(api.FieldRootKey); ok {
+		s.noteKeys(c)
+		return !s.wantChildren(c)
 	}
 	c, ok := s.filter.Listed(api.FieldBusinessID)
 	if !ok || len(c.Operands) != 1 {
 		return false
 	}
 	processID := ""
-	if process, ok := s.filter.Listed(api.FieldProcessID); ok && len(process.Operands) == 1 {
+	// Otherwise the process may be that of a child.
+	if process, ok := s.filter.Listed(api.FieldProcessID); ok && len(process.Operands) == 1 && search.ExcludesChildren(s.filter) {
 		processID = process.Operands[0].Text
 	}
 	instances := state.StartedAs(processID, c.Operands[0].Text, maxSameBusinessID)
@@ -108,7 +113,16 @@ func (s *Search) findNamed() bool {
 		return false
 	}
 	s.instances = instances
-	return true
+	return !s.wantChildren(c)
+}
+
+// noteKeys notes those of a condition's keys that belong to this shard.
+func (s *Search) noteKeys(c search.Condition) {
+	for _, operand := range c.Operands {
+		if key := uint64(operand.Number); keys.Valid(key) && s.view.shard.Slots.Contains(keys.Slot(key)) {
+			s.unresolved = append(s.unresolved, key)
+		}
+	}
 }
 
 func (s *Search) sortInstances() {
@@ -173,7 +187,14 @@ func (s *Search) trackChanges() (goOn bool) {
 
 func (s *Search) noteChanged(key, version uint64) {
 	s.versions[key] = version
-	if at, found := slices.BinarySearch(s.changedPages, index.PageOf(key)); !found && version != 0 {
+	if version != 0 {
+		s.mustRead(key)
+	}
+}
+
+// mustRead has the page of an instance read, whatever the index says of it.
+func (s *Search) mustRead(key uint64) {
+	if at, found := slices.BinarySearch(s.changedPages, index.PageOf(key)); !found {
 		s.changedPages = slices.Insert(s.changedPages, at, index.PageOf(key))
 	}
 }
@@ -235,6 +256,9 @@ func (s *Search) stepThroughIndex() {
 	}
 	if !s.Begun() {
 		s.begin(clauses)
+		if s.req.Tally && s.counted && s.found.Total > maxTallied {
+			s.found.Next = new(api.Place)
+		}
 	}
 	if !s.trackChanges() {
 		return
@@ -252,11 +276,14 @@ func (s *Search) stepThroughIndex() {
 	}
 }
 
-func (s *Search) clauses() []clause {
-	if s.past {
-		return []clause{s.view.pastClause(s.req.Kind, s.filter)}
+func (s *Search) clauses() (clauses []clause) {
+	if s.children != nil {
+		clauses = append(clauses, *s.children)
 	}
-	return s.view.clauses(s.req.Kind, s.filter)
+	if s.past {
+		return append(clauses, s.view.pastClause(s.req.Kind, s.filter))
+	}
+	return append(clauses, s.view.clauses(s.req.Kind, s.filter)...)
 }
 
 func (s *Search) begin(clauses []clause) {
@@ -340,7 +367,7 @@ func (s *Search) candidates(page index.Page, clauses []clause) (candidates []uin
 	s.Charge(2 * costOfRow)
 	for key, entry := range page.Entries() {
 		changed := s.versions[key] != 0
-		if (changed || s.promising(entry, clauses)) && !s.isBeforeCursor(key, entry) {
+		if (changed || s.roots[key] || s.promising(entry, clauses)) && !s.isBeforeCursor(key, entry) {
 			candidates = append(candidates, key)
 		}
 	}
@@ -384,13 +411,19 @@ func (s *Search) examine(key uint64) {
 	if changed && version == 0 || s.isBeyondLimit(key) {
 		return
 	}
+	mayHaveChildren := true // They may outlast it.
 	s.view.shard.Visit(key, func(kept shard.Kept) {
+		mayHaveChildren = kept.Summary().MayHaveChildren
 		s.chargeLoad(max(kept.Size(), kept.Weight())) // A search may read all its pages.
 		if changed && !s.rewind(&kept, version) {
 			return
 		}
 		s.loadedAt = s.Spent
 		for item := range s.items(kept) {
+			if s.req.Tally {
+				s.tally(kept)
+				return
+			}
 			// The first item that does not fit marks where the next page begins.
 			if len(s.found.Items) == int(s.req.Limit) || s.bytes >= search.PageBytes {
 				s.found.Next = item.Place
@@ -400,6 +433,7 @@ func (s *Search) examine(key uint64) {
 			s.bytes += item.SizeVT()
 		}
 	})
+	s.found.MayHaveChildren = s.found.MayHaveChildren || s.req.WithoutChildren && mayHaveChildren
 }
 
 // rewind takes an instance back to a version. If that is too costly it reports false, and ends the page before
@@ -428,6 +462,9 @@ func (s *Search) pauseBefore(kept shard.Kept, rank uint64) bool {
 
 // Found returns the page. It may be called as soon as the search has Begun, to cut the search short.
 func (s *Search) Found() *api.Found {
+	if s.req.WithoutChildren && (!s.lookUp || len(s.instances) > 0) {
+		s.found.MayHaveChildren = true // Some have not been looked at.
+	}
 	if !s.over() {
 		s.found.Next = s.frontier()
 	}

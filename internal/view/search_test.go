@@ -33,7 +33,7 @@ func TestALookUpNeedsNoIndex(t *testing.T) {
 		{api.Search_INCIDENTS, []*api.Condition{is(api.FieldIncidentKey, incident.Key), is(api.FieldErrorMessage, "no box")}, []uint64{second}},
 		{api.Search_ELEMENTS, []*api.Condition{is(api.FieldElementInstanceKey, incident.ElementInstanceKey)}, []uint64{second}},
 	} {
-		req := &api.Search{Kind: c.kind, Conditions: c.conditions, Limit: 10}
+		req := &api.Search{Kind: c.kind, Conditions: c.conditions, Limit: 10, WithoutChildren: true}
 		require.False(t, f.Search(req).NeedsIndex())
 		require.Equal(t, c.want, instancesOf(f.page(req).Items), "%v", c.conditions)
 	}

@@ -57,7 +57,7 @@ const (
 // Sample answers req as a small cluster with one instance might.
 func Sample(req *api.Request) *api.Response {
 	definition := &api.Definition{Key: 9, ProcessId: "shipment", Version: 2, ResourceName: "shipment.bpmn"}
-	view := &api.View{InstanceKey: Key, JournalVersion: 2, Definition: definition, BusinessId: "S-1", StartedAt: Time}
+	view := &api.View{InstanceKey: Key, JournalVersion: 2, Definition: definition, ProcessName: "Shipment", BusinessId: "S-1", StartedAt: Time}
 	variables := []byte(`{"port":"Oslo"}`)
 	resp := &api.Response{Key: Key}
 	switch op := req.Op.(type) {
@@ -79,7 +79,7 @@ func Sample(req *api.Request) *api.Response {
 		resp.Result = &api.Response_Resource{Resource: &api.StoredResource{Content: []byte("file"), Form: &api.Form{Key: 12, Id: "claim", Version: 5}}}
 	case *api.Request_GetUserTask:
 		resp.Result = &api.Response_UserTask{UserTask: &api.UserTask{
-			JournalVersion: 2,
+			JournalVersion: 2, ProcessName: "Shipment",
 			Key:            7, InstanceKey: Key, Definition: definition, ElementId: "inspect", ElementInstanceKey: 6, Name: "Inspect",
 			Assignee: "ada", CandidateGroups: []string{"customs"}, DueDate: "2026-03-02T12:00:00Z", Priority: 50, CreatedAt: Time,
 		}}

@@ -19,7 +19,7 @@ func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
 	case req.GetCount() != nil:
 		return &api.Response{Result: &api.Response_Counts{Counts: &api.Counts{
 			Definitions: []*api.DefinitionCount{{
-				Definition: instance.Definition, Active: 5, Completed: 4, Terminated: 3, WithIncident: 1,
+				Definition: instance.Definition, ProcessName: instance.ProcessName, Active: 5, Completed: 4, Terminated: 3, WithIncident: 1,
 				Elements: []*api.ElementCount{{ElementId: "book", Active: 5, Incidents: 1}},
 			}},
 			Hours: []*api.HourCount{{Hour: Time - 50, Timers: 7}}, Coverage: coverage,
@@ -33,7 +33,8 @@ func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
 		}}}
 	}
 	place := &api.Place{StartedAt: Time, Key: Key}
-	found := &api.Found{Total: 1, Exact: true, Coverage: coverage, Items: []*api.Item{{
+	tally := []*api.ElementCount{{ElementId: "book", Active: 5, Incidents: 1, Completed: 3, Terminated: 2}}
+	found := &api.Found{Total: 1, Exact: true, Tally: tally, Coverage: coverage, Items: []*api.Item{{
 		State: stateOf(req.GetSearch().GetKind()), SequenceFlowId: "to-book",
 		DecisionInstance: &api.DecisionInstance{Version: 4, Type: "DECISION_TABLE", Result: []byte(`"green"`)},
 		Place:            place, Instance: instance, Xml: []byte("<definitions/>\n"),
@@ -41,7 +42,7 @@ func sampleOfViews(req *api.Request, instance *api.View) *api.Response {
 			Key: 6, ElementId: "book", Name: "Book", Type: "SERVICE_TASK", StartedAt: Time,
 			Incident: &api.Incident{Key: 5, Type: "JOB_NO_RETRIES", Message: "no ship", RaisedAt: Time, JobKey: 7},
 		},
-		UserTask: &api.UserTask{Key: 6, InstanceKey: Key, Definition: instance.Definition, ElementId: "check", CreatedAt: Time},
+		UserTask: &api.UserTask{Key: 6, InstanceKey: Key, Definition: instance.Definition, ProcessName: instance.ProcessName, ElementId: "check", CreatedAt: Time},
 		Decision: decision(), Requirements: &api.Requirements{Key: 10, Id: "customs", Version: 4, Name: "Customs", ResourceName: "customs.dmn"},
 		Wait:     &api.Wait{ElementId: "book", ElementInstanceKey: 6, Since: Time, Key: 7, Name: "book", Retries: 3},
 		Variable: &api.Variable{Name: "port", Value: []byte(`"Oslo"`), ScopeKey: Key, Key: 13},

@@ -98,7 +98,7 @@ func filterBatch(kind api.BatchPlan_Type) func(*call, *batchRequest) *api.Reques
 }
 
 func resolveIncidentsOfInstance(c *call, _ *emptyRequest) *api.Request {
-	return createBatch(&api.BatchPlan{Type: api.BatchPlan_RESOLVE_INCIDENT, Conditions: []*api.Condition{c.keyIs(api.FieldInstanceKey)}})
+	return createBatch(&api.BatchPlan{Type: api.BatchPlan_RESOLVE_INCIDENT, Conditions: []*api.Condition{c.withDescendants()}, ForInstance: c.path("key")})
 }
 
 func migrateBatch(c *call, b *batchMigrationRequest) *api.Request {

@@ -175,7 +175,7 @@ func readSequenceFlows(c *call, _ *noBody) *SequenceFlows {
 type Caller struct {
 	ProcessInstanceKey    Key    `json:"processInstanceKey"`
 	ProcessDefinitionKey  Key    `json:"processDefinitionKey"`
-	ProcessDefinitionName string `json:"processDefinitionName" doc:"The process's id."`
+	ProcessDefinitionName string `json:"processDefinitionName" doc:"The process's id, if it has no name."`
 	JournalVersion        uint64 `json:"journalVersion" doc:"The last event of this instance that the entry reflects."`
 }
 
@@ -186,7 +186,7 @@ const maxCallers = 1000
 func readCallHierarchy(c *call, _ *noBody) *[]Caller {
 	var chain []Caller
 	for view := c.ask(getView(c)).GetView(); view != nil; {
-		chain = append(chain, Caller{Key(view.InstanceKey), Key(view.Definition.GetKey()), view.Definition.GetProcessId(), view.JournalVersion})
+		chain = append(chain, Caller{Key(view.InstanceKey), Key(view.Definition.GetKey()), view.ProcessName, view.JournalVersion})
 		if view.ParentInstanceKey == 0 {
 			break
 		}

@@ -109,49 +109,6 @@ func countsOf(resp *api.Response) Counts {
 	}), coverageOf(counts.GetCoverage())}
 }
 
-type statisticsRequest struct {
-	Filter filter `json:"filter,omitempty" doc:"Must be empty."`
-}
-
-func countElements(c *call, b *statisticsRequest) *api.Request {
-	for _, member := range b.Filter {
-		if !unset(member) {
-			c.invalid("statistics cannot be filtered: leave the filter out, or search element instances")
-		}
-	}
-	key := c.path("key")
-	if key == 0 {
-		c.invalid("the process definition key is 0: it must be a positive 64-bit integer")
-	}
-	return c.count(&api.Count{DefinitionKey: key})
-}
-
-// Statistics are the counts of one definition's elements, in Camunda's words.
-type Statistics struct {
-	Items []ElementStatistics `json:"items"`
-	Coverage
-}
-
-// ElementStatistics says how often an element is active.
-type ElementStatistics struct {
-	ElementID string `json:"elementId"`
-	Active    uint64 `json:"active" doc:"Without an incident."`
-	Incidents uint64 `json:"incidents"`
-	Completed uint64 `json:"completed" doc:"Always 0 for a definition, of which only what is active is counted."`
-	Canceled  uint64 `json:"canceled" doc:"Always 0 for a definition."`
-}
-
-func statisticsOf(resp *api.Response) Statistics {
-	counts := countsOf(resp)
-	statistics := Statistics{[]ElementStatistics{}, counts.Coverage}
-	for _, d := range counts.Definitions {
-		for _, e := range d.Elements {
-			statistics.Items = append(statistics.Items, ElementStatistics{ElementID: e.ElementID, Active: e.Active - e.Incidents, Incidents: e.Incidents})
-		}
-	}
-	return statistics
-}
-
 func countTimers(c *call) *api.Request {
 	const week = 7 * 24
 	return c.count(&api.Count{TimerHours: uint32(min(cmp.Or(c.query("hours"), week), math.MaxUint32))})

@@ -1,9 +1,11 @@
 package rest
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
 type decisionInstanceSearch searchRequest[decisionInstanceFilter]
@@ -15,7 +17,7 @@ func searchDecisionInstances(c *call, b *decisionInstanceSearch) *api.Request {
 // A DecisionInstance is one evaluation by a business rule task. The decisions that it required have none.
 type DecisionInstance struct {
 	DecisionEvaluationInstanceKey string       `json:"decisionEvaluationInstanceKey" doc:"The instance's key, and the version of the event in its journal."`
-	DecisionEvaluationKey         Key          `json:"decisionEvaluationKey" doc:"The same as processInstanceKey."`
+	DecisionEvaluationKey         Key          `json:"decisionEvaluationKey"`
 	State                         string       `json:"state" doc:"EVALUATED or FAILED."`
 	EvaluationDate                Time         `json:"evaluationDate"`
 	EvaluationFailure             NullableText `json:"evaluationFailure"`
@@ -42,7 +44,8 @@ func decisionInstanceOf(item *api.Item) DecisionInstance {
 	evaluated := item.DecisionInstance
 	return DecisionInstance{
 		DecisionEvaluationInstanceKey: api.EvaluationKey(item.Instance.InstanceKey, evaluated.Version),
-		DecisionEvaluationKey:         Key(item.Instance.InstanceKey), State: item.State, EvaluationDate: timeOf(item.EndedAt),
+		DecisionEvaluationKey:         Key(cmp.Or(keys.OfElement(item.Instance.InstanceKey, evaluated.Version), item.Instance.InstanceKey)),
+		State:                         item.State, EvaluationDate: timeOf(item.EndedAt),
 		EvaluationFailure: NullableText(evaluated.Failure), Result: string(evaluated.Result),
 		DecisionDefinitionID: d.Id, DecisionDefinitionKey: Key(d.Key), DecisionDefinitionName: d.Name, DecisionDefinitionVersion: d.Version,
 		DecisionDefinitionType: evaluated.Type, RootDecisionDefinitionKey: Key(d.Key),

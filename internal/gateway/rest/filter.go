@@ -66,6 +66,7 @@ func (c *call) conditions(kind api.Search_Kind, f filter) (all []*api.Condition)
 			all = append(all, c.alternatives(kind, f[field]))
 		case datatype == 0:
 			c.invalid("this search cannot filter by %.40q: leave it out", field)
+		case field == api.FieldIsLatest && string(f[field]) == "false": // As in Camunda, that asks for all versions.
 		case api.FiltersVariables(field):
 			all = append(all, c.variableConditions(field, f[field])...)
 		case field == api.FieldTags:

@@ -34,16 +34,16 @@ func foundTaskOf(item *api.Item) UserTask {
 
 // A ProcessDefinition is one version of a process.
 type ProcessDefinition struct {
-	ProcessDefinitionKey Key      `json:"processDefinitionKey"`
-	ProcessDefinitionID  string   `json:"processDefinitionId"`
-	Name                 string   `json:"name" doc:"The same as processDefinitionId."`
-	Version              int32    `json:"version"`
-	ResourceName         string   `json:"resourceName"`
-	TenantID             string   `json:"tenantId"`
-	HasStartForm         bool     `json:"hasStartForm"`
-	State                string   `json:"state" doc:"ACTIVE or SUSPENDED."`
-	VersionTag           Null     `json:"versionTag"`
-	IndexedVariables     []string `json:"indexedVariables" doc:"Those that its model or an operator has declared."`
+	ProcessDefinitionKey Key          `json:"processDefinitionKey"`
+	ProcessDefinitionID  string       `json:"processDefinitionId"`
+	Name                 string       `json:"name" doc:"The process's id, if it has no name."`
+	Version              int32        `json:"version"`
+	ResourceName         string       `json:"resourceName"`
+	TenantID             string       `json:"tenantId"`
+	HasStartForm         bool         `json:"hasStartForm"`
+	State                string       `json:"state" doc:"ACTIVE or SUSPENDED."`
+	VersionTag           NullableText `json:"versionTag"`
+	IndexedVariables     []string     `json:"indexedVariables" doc:"Those that its model or an operator has declared."`
 }
 
 func processDefinitionOf(item *api.Item) ProcessDefinition {
@@ -53,8 +53,8 @@ func processDefinitionOf(item *api.Item) ProcessDefinition {
 		state = api.State_SUSPENDED
 	}
 	return ProcessDefinition{
-		Key(d.Key), d.ProcessId, d.ProcessId, d.Version, d.ResourceName, defaultTenant, d.StartForm != nil, state.String(), Null{},
-		append([]string{}, item.Status.GetIndexedVariables()...),
+		Key(d.Key), d.ProcessId, item.Instance.ProcessName, d.Version, d.ResourceName, defaultTenant, d.StartForm != nil, state.String(),
+		NullableText(item.Instance.VersionTag), append([]string{}, item.Status.GetIndexedVariables()...),
 	}
 }
 
@@ -89,11 +89,19 @@ type Owner struct {
 	JournalVersion     uint64       `json:"journalVersion" doc:"The last event of the instance that this item reflects."`
 	BusinessID         NullableText `json:"businessId"`
 	Definition
-	RootProcessInstanceKey Null `json:"rootProcessInstanceKey"`
+	RootProcessInstanceKey Key `json:"rootProcessInstanceKey" doc:"The instance at the top of the tree of calls, which may be this one."`
 }
 
 func ownerOf(v *api.View) Owner {
-	return Owner{Key(v.InstanceKey), v.JournalVersion, NullableText(v.BusinessId), definitionOf(v.Definition), Null{}}
+	return Owner{Key(v.InstanceKey), v.JournalVersion, NullableText(v.BusinessId), definitionOf(v.Definition), rootOf(v)}
+}
+
+// rootOf returns the key of the instance at the top of the tree of calls that something belongs to.
+func rootOf(owned interface {
+	GetRootInstanceKey() uint64
+	GetInstanceKey() uint64
+}) Key {
+	return Key(cmp.Or(owned.GetRootInstanceKey(), owned.GetInstanceKey()))
 }
 
 // An Incident is a failure that holds an element up, or once did.
@@ -124,7 +132,7 @@ func incidentPageOf(resp *api.Response) IncidentPage {
 
 // An ElementInstance is one run of an element.
 type ElementInstance struct {
-	ElementInstanceKey Key          `json:"elementInstanceKey" doc:"0 if it has none."`
+	ElementInstanceKey Key          `json:"elementInstanceKey"`
 	State              string       `json:"state" doc:"ACTIVE, COMPLETED or TERMINATED."`
 	ElementID          string       `json:"elementId"`
 	ElementName        string       `json:"elementName" doc:"Its id, if it has no name."`
@@ -153,7 +161,7 @@ type Variable struct {
 	Name        string `json:"name"`
 	Value       string `json:"value" doc:"Its JSON text."`
 	IsTruncated bool   `json:"isTruncated"`
-	ScopeKey    Key    `json:"scopeKey" doc:"The key of the instance or the element, or 0 if that has none."`
+	ScopeKey    Key    `json:"scopeKey" doc:"The key of the instance or the element."`
 	VariableKey Key    `json:"variableKey" doc:"It follows from the instance, the scope and the name."`
 	Owner
 }

@@ -119,7 +119,7 @@ type View struct {
 	State              string `json:"state" doc:"ACTIVE, SUSPENDED, COMPLETED or TERMINATED."`
 	JournalVersion     uint64 `json:"journalVersion" doc:"The last event that this reply reflects."`
 	Definition
-	ProcessDefinitionName       string       `json:"processDefinitionName" doc:"The same as processDefinitionId."`
+	ProcessDefinitionName       string       `json:"processDefinitionName" doc:"The process's id, if it has no name."`
 	BusinessID                  NullableText `json:"businessId"`
 	StartDate                   Time         `json:"startDate"`
 	EndDate                     NullableTime `json:"endDate"`
@@ -127,8 +127,8 @@ type View struct {
 	ParentProcessInstanceKey    NullableKey  `json:"parentProcessInstanceKey" doc:"Of the instance that called this one."`
 	ParentElementInstanceKey    NullableKey  `json:"parentElementInstanceKey" doc:"Of its call activity."`
 	Tags                        []string     `json:"tags"`
-	RootProcessInstanceKey      Null         `json:"rootProcessInstanceKey"`
-	ProcessDefinitionVersionTag Null         `json:"processDefinitionVersionTag"`
+	RootProcessInstanceKey      Key          `json:"rootProcessInstanceKey" doc:"The instance at the top of the tree of calls, which may be this one."`
+	ProcessDefinitionVersionTag NullableText `json:"processDefinitionVersionTag"`
 	SuspendedDate               NullableTime `json:"suspendedDate"`
 }
 
@@ -137,7 +137,8 @@ func viewReply(resp *api.Response) View { return viewOf(resp.GetView()) }
 func viewOf(v *api.View) View {
 	return View{
 		ProcessInstanceKey: Key(v.GetInstanceKey()), State: v.GetState().String(), JournalVersion: v.GetJournalVersion(),
-		Definition: definitionOf(v.GetDefinition()), ProcessDefinitionName: v.GetDefinition().GetProcessId(),
+		Definition: definitionOf(v.GetDefinition()), ProcessDefinitionName: v.GetProcessName(),
+		ProcessDefinitionVersionTag: NullableText(v.GetVersionTag()), RootProcessInstanceKey: rootOf(v),
 		BusinessID: NullableText(v.GetBusinessId()), StartDate: timeOf(v.GetStartedAt()), EndDate: nullableTime(v.GetEndedAt()),
 		HasIncident: v.GetHasIncident(), SuspendedDate: nullableTime(v.GetSuspendedAt()), Tags: tagsOf(v.GetTags()),
 		ParentProcessInstanceKey: NullableKey(v.GetParentInstanceKey()), ParentElementInstanceKey: NullableKey(v.GetParentElementInstanceKey()),

@@ -17,7 +17,7 @@ type taskProperties struct {
 	DueDate           NullableText `json:"dueDate"`
 	FollowUpDate      NullableText `json:"followUpDate"`
 	Priority          int32        `json:"priority"`
-	FormKey           Null         `json:"formKey"`
+	FormKey           NullableKey  `json:"formKey"`
 }
 
 func taskPropertiesOf(change *api.TaskChange) *taskProperties {
@@ -28,7 +28,7 @@ func taskPropertiesOf(change *api.TaskChange) *taskProperties {
 	return &taskProperties{
 		UserTaskKey: Key(task.Key), Action: change.Action, ChangedAttributes: append([]string{}, change.ChangedAttributes...),
 		Assignee: NullableText(task.Assignee), CandidateUsers: append([]string{}, task.CandidateUsers...), CandidateGroups: append([]string{}, task.CandidateGroups...),
-		DueDate: NullableText(task.DueDate), FollowUpDate: NullableText(task.FollowUpDate), Priority: task.Priority,
+		DueDate: NullableText(task.DueDate), FollowUpDate: NullableText(task.FollowUpDate), Priority: task.Priority, FormKey: NullableKey(task.FormKey),
 	}
 }
 

@@ -46,7 +46,7 @@ type job struct {
 	Tags                   []string        `json:"tags" doc:"Those of its instance."`
 	PhysicalTenantID       string          `json:"physicalTenantId" doc:"Always default."`
 	Priority               int32           `json:"priority" doc:"Always 0."`
-	RootProcessInstanceKey Null            `json:"rootProcessInstanceKey"`
+	RootProcessInstanceKey Key             `json:"rootProcessInstanceKey" doc:"The instance at the top of the tree of calls, which may be this one."`
 	UserTask               *taskProperties `json:"userTask" doc:"Null unless the job is a task listener's."`
 	JobLeaseToken          Null            `json:"jobLeaseToken"`
 }
@@ -58,7 +58,7 @@ func jobsOf(resp *api.Response) jobs {
 			Definition: definitionOf(j.Definition), ElementID: j.ElementId, ElementInstanceKey: Key(j.ElementInstanceKey),
 			CustomHeaders: object(j.CustomHeaders), Worker: j.Worker, Retries: j.Retries, Deadline: j.Deadline,
 			Variables: object(j.Variables), Kind: j.Kind.String(), ListenerEventType: j.ListenerEvent.String(), Tags: tagsOf(j.Tags),
-			PhysicalTenantID: "default", UserTask: taskPropertiesOf(j.TaskChange),
+			PhysicalTenantID: "default", RootProcessInstanceKey: rootOf(j), UserTask: taskPropertiesOf(j.TaskChange),
 		}
 	})}
 }

@@ -49,7 +49,7 @@ func searchIncidents(c *call, b *incidentSearch) *api.Request {
 
 func searchIncidentsOfInstance(c *call, b *incidentSearch) *api.Request {
 	req := searchIncidents(c, b)
-	req.GetSearch().Conditions = append(req.GetSearch().Conditions, c.keyIs(api.FieldInstanceKey))
+	req.GetSearch().Conditions = append(req.GetSearch().Conditions, c.withDescendants())
 	return req
 }
 

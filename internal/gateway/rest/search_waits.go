@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/schema/keys"
 )
 
 type (
@@ -54,9 +55,9 @@ type FoundJob struct {
 	IsDenied                 bool         `json:"isDenied"`
 	DeniedReason             NullableText `json:"deniedReason"`
 
-	Worker   string `json:"worker" doc:"Always empty: leases are not stored."`
-	Deadline Null   `json:"deadline"`
-	Priority int32  `json:"priority" doc:"Always 0."`
+	Worker   string       `json:"worker" doc:"The worker that holds it now. Leases are not stored, so this is empty afterwards."`
+	Deadline NullableTime `json:"deadline" doc:"The end of the lease, while a worker holds it."`
+	Priority int32        `json:"priority" doc:"Always 0."`
 }
 
 func jobPageOf(resp *api.Response) JobPage { return JobPage(pageOf(api.Search_JOBS, resp, foundJobOf)) }
@@ -65,7 +66,7 @@ func foundJobOf(item *api.Item) FoundJob {
 	w := item.Wait
 	progress := item.JobProgress
 	return FoundJob{
-		JobKey: Key(w.Key), State: item.State, Type: w.Name, Retries: w.Retries,
+		JobKey: Key(w.Key), State: item.State, Type: w.Name, Retries: w.Retries, Worker: w.Worker, Deadline: nullableTime(w.LeasedUntil),
 		CustomHeaders: object(item.Job.GetCustomHeaders()), ElementID: w.ElementId, ElementInstanceKey: Key(w.ElementInstanceKey),
 		Kind: item.Job.GetKind().String(), ListenerEventType: item.Job.GetListenerEvent().String(), Owner: ownerOf(item.Instance),
 		CreationTime: nullableTime(progress.GetCreatedAt()), LastUpdateTime: timeOf(w.Since), EndTime: nullableTime(item.EndedAt),
@@ -76,7 +77,7 @@ func foundJobOf(item *api.Item) FoundJob {
 
 // A Subscription is an instance's wait for a message.
 type Subscription struct {
-	MessageSubscriptionKey   Key             `json:"messageSubscriptionKey" doc:"The key of its element, or else of its instance. It is not unique."`
+	MessageSubscriptionKey   Key             `json:"messageSubscriptionKey"`
 	MessageSubscriptionState string          `json:"messageSubscriptionState" doc:"CREATED, CORRELATED or DELETED."`
 	MessageSubscriptionType  string          `json:"messageSubscriptionType" doc:"Always PROCESS_EVENT."`
 	MessageName              string          `json:"messageName"`
@@ -84,10 +85,10 @@ type Subscription struct {
 	ElementID                string          `json:"elementId"`
 	ElementInstanceKey       NullableKey     `json:"elementInstanceKey"`
 	LastUpdatedDate          Time            `json:"lastUpdatedDate"`
-	ProcessDefinitionName    string          `json:"processDefinitionName" doc:"The same as processDefinitionId."`
-	ToolProperties           json.RawMessage `json:"toolProperties" doc:"Always empty."`
-	ToolName                 Null            `json:"toolName"`
-	InboundConnectorType     Null            `json:"inboundConnectorType"`
+	ProcessDefinitionName    string          `json:"processDefinitionName" doc:"The process's id, if it has no name."`
+	ToolProperties           json.RawMessage `json:"toolProperties" doc:"Its element's extension properties that begin with io.camunda.tool:."`
+	ToolName                 NullableText    `json:"toolName"`
+	InboundConnectorType     NullableText    `json:"inboundConnectorType"`
 	Owner
 }
 
@@ -97,16 +98,22 @@ func subscriptionPageOf(resp *api.Response) SubscriptionPage {
 
 func subscriptionOf(item *api.Item) Subscription {
 	w := item.Wait
+	properties := map[string]NullableText{}
+	_ = json.Unmarshal(object(item.Properties), &properties) // It is an object of strings.
+	connector := properties[api.InboundTypeProperty]
+	delete(properties, api.InboundTypeProperty)
+	tool, _ := json.Marshal(properties)
 	return Subscription{
 		MessageSubscriptionKey: subscriptionKeyOf(item), MessageSubscriptionState: item.State, MessageSubscriptionType: "PROCESS_EVENT",
 		MessageName: w.Name, CorrelationKey: w.CorrelationKey, ElementID: w.ElementId, ElementInstanceKey: NullableKey(w.ElementInstanceKey),
-		LastUpdatedDate: timeOf(w.Since), ProcessDefinitionName: item.Instance.Definition.GetProcessId(),
-		ToolProperties: object(nil), Owner: ownerOf(item.Instance),
+		LastUpdatedDate: timeOf(w.Since), ProcessDefinitionName: item.Instance.ProcessName,
+		ToolProperties: tool, ToolName: properties[api.ToolPropertyPrefix+"name"], InboundConnectorType: connector, Owner: ownerOf(item.Instance),
 	}
 }
 
+// subscriptionKeyOf computes a key from the event that opened the wait, if that is not too far into the journal.
 func subscriptionKeyOf(item *api.Item) Key {
-	return Key(cmp.Or(item.Wait.ElementInstanceKey, item.Instance.InstanceKey))
+	return Key(cmp.Or(keys.OfElement(item.Instance.InstanceKey, item.WaitId), item.Wait.ElementInstanceKey, item.Instance.InstanceKey))
 }
 
 // A Correlation is a published message that an instance has taken, or that has started it.

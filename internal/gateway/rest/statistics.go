@@ -5,8 +5,46 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/gateway"
 	"github.com/millrace-io/millrace/internal/schema/api"
+	"github.com/millrace-io/millrace/internal/view/search"
 )
+
+type statisticsRequest struct {
+	Filter instanceFilter `json:"filter,omitempty" doc:"As in a search of instances."`
+}
+
+// Statistics are the counts of one definition's elements, in Camunda's words.
+type Statistics struct {
+	Items []ElementStatistics `json:"items"`
+	Coverage
+}
+
+// ElementStatistics counts the runs of an element in the instances that are kept.
+type ElementStatistics struct {
+	ElementID string `json:"elementId"`
+	Active    uint64 `json:"active" doc:"Without an incident."`
+	Incidents uint64 `json:"incidents"`
+	Completed uint64 `json:"completed"`
+	Canceled  uint64 `json:"canceled"`
+}
+
+// countElements has the shards replay journals, because counting what has ended would make every write dearer.
+func countElements(c *call, b *statisticsRequest) *Statistics {
+	key := c.path("key")
+	if key == 0 {
+		c.invalid("the process definition key is 0: it must be a positive 64-bit integer")
+	}
+	conditions := append(c.conditions(api.Search_INSTANCES, b.Filter), c.keyIs(api.FieldDefinitionKey))
+	found := c.ask(&api.Request{Op: &api.Request_Search{Search: &api.Search{Conditions: conditions, Tally: true}}}).GetFound()
+	if found.GetNext() != nil && !search.OnlyMissingRemain(new(api.Search), found) || len(found.GetPartialInstances()) > 0 {
+		c.fail(api.Code_TOO_LARGE, "these instances have too much history to count what has ended: narrow the filter, such as by startDate, "+
+			"or read /api/v1/counts?processDefinitionKey=%d, which counts what is active in any number of instances", key)
+	}
+	return &Statistics{list(found.GetTally(), func(e *api.ElementCount) ElementStatistics {
+		return ElementStatistics{e.ElementId, e.Active - e.Incidents, e.Incidents, e.Completed, e.Terminated}
+	}), coverageOf(found.GetCoverage())}
+}
 
 // InstanceStatistics are the counts of one instance's elements.
 type InstanceStatistics struct {
@@ -92,15 +130,15 @@ func (a *ActiveCounts) add(d *api.DefinitionCount) {
 type ProcessCount struct {
 	ProcessDefinitionID         string `json:"processDefinitionId"`
 	TenantID                    string `json:"tenantId"`
-	LatestProcessDefinitionName string `json:"latestProcessDefinitionName" doc:"The same as processDefinitionId."`
-	HasMultipleVersions         bool   `json:"hasMultipleVersions" doc:"More than one version has active instances."`
+	LatestProcessDefinitionName string `json:"latestProcessDefinitionName" doc:"The process's id, if it has no name."`
+	HasMultipleVersions         bool   `json:"hasMultipleVersions" doc:"More than one version is deployed, or has active instances."`
 	ActiveCounts
 }
 
 // A VersionCount counts the active instances of one version of a process.
 type VersionCount struct {
 	Definition
-	ProcessDefinitionName string `json:"processDefinitionName" doc:"The same as processDefinitionId."`
+	ProcessDefinitionName string `json:"processDefinitionName" doc:"The process's id, if it has no name."`
 	ActiveCounts
 }
 
@@ -123,15 +161,42 @@ func (c *call) activeDefinitions() ([]*api.DefinitionCount, Coverage) {
 func countByProcess(c *call, b *processCountRequest) *ProcessCountPage {
 	definitions, coverage := c.activeDefinitions()
 	var all []ProcessCount
+	activeVersions := map[string]uint64{}
 	for _, d := range definitions {
 		if id := d.Definition.ProcessId; len(all) > 0 && all[len(all)-1].ProcessDefinitionID == id {
 			all[len(all)-1].HasMultipleVersions = true
 		} else {
-			all = append(all, ProcessCount{ProcessDefinitionID: id, TenantID: defaultTenant, LatestProcessDefinitionName: id})
+			all = append(all, ProcessCount{ProcessDefinitionID: id, TenantID: defaultTenant})
 		}
+		all[len(all)-1].LatestProcessDefinitionName = d.ProcessName
+		activeVersions[d.Definition.ProcessId] = d.Definition.Key
 		all[len(all)-1].add(d)
 	}
-	return new(ProcessCountPage(pageAt(c, b.Page, all, coverage)))
+	page := pageAt(c, b.Page, all, coverage)
+	c.addDeployedVersions(page.Items, activeVersions)
+	return new(ProcessCountPage(page))
+}
+
+// addDeployedVersions corrects some counts for the versions without active instances. It takes the key of one that has some, for each process.
+func (c *call) addDeployedVersions(counts []ProcessCount, activeVersions map[string]uint64) {
+	byID := map[string]*ProcessCount{}
+	for i := range counts {
+		byID[counts[i].ProcessDefinitionID] = &counts[i]
+	}
+	op := &api.Search{Kind: api.Search_DEFINITIONS, Limit: gateway.MaxItems}
+	for more := len(counts) > 0; more; more = op.From != nil {
+		resp := c.ask(&api.Request{Op: &api.Request_Search{Search: op}})
+		for _, item := range resp.GetFound().GetItems() {
+			d := item.Instance.Definition
+			if count := byID[d.ProcessId]; count != nil {
+				count.LatestProcessDefinitionName = item.Instance.ProcessName
+				count.HasMultipleVersions = count.HasMultipleVersions || d.Key != activeVersions[d.ProcessId]
+			}
+		}
+		op.From = resp.GetFound().GetNext()
+		c.forget(resp)
+	}
+	c.w.Header().Del(positionHeader) // The counts have the position of the shards.
 }
 
 func countByVersion(c *call, b *versionCountRequest) *VersionCountPage {
@@ -142,7 +207,7 @@ func countByVersion(c *call, b *versionCountRequest) *VersionCountPage {
 	var all []VersionCount
 	for _, d := range definitions {
 		if d.Definition.ProcessId == b.Filter.ProcessDefinitionID {
-			count := VersionCount{Definition: definitionOf(d.Definition), ProcessDefinitionName: d.Definition.ProcessId}
+			count := VersionCount{Definition: definitionOf(d.Definition), ProcessDefinitionName: d.ProcessName}
 			count.add(d)
 			all = append(all, count)
 		}

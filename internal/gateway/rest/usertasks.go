@@ -32,8 +32,8 @@ type UserTask struct {
 	CompletionDate         NullableTime    `json:"completionDate"`
 	Tags                   []string        `json:"tags" doc:"Those of its instance."`
 	FormKey                NullableKey     `json:"formKey" doc:"The version of its deployed form."`
-	RootProcessInstanceKey Null            `json:"rootProcessInstanceKey"`
-	ProcessName            Null            `json:"processName"`
+	RootProcessInstanceKey Key             `json:"rootProcessInstanceKey" doc:"The instance at the top of the tree of calls, which may be this one."`
+	ProcessName            string          `json:"processName" doc:"The process's id, if it has no name."`
 	BusinessID             NullableText    `json:"businessId" doc:"That of its instance."`
 	JournalVersion         uint64          `json:"journalVersion" doc:"The last event of the instance that this reflects."`
 }
@@ -48,7 +48,7 @@ func userTaskOf(u *api.UserTask) UserTask {
 		DueDate: NullableText(u.GetDueDate()), FollowUpDate: NullableText(u.GetFollowUpDate()), Priority: u.GetPriority(),
 		FormID: u.GetFormId(), FormKey: NullableKey(u.GetFormKey()), ExternalFormReference: NullableText(u.GetExternalFormReference()), CustomHeaders: object(u.GetCustomHeaders()),
 		CreationDate: timeOf(u.GetCreatedAt()), CompletionDate: nullableTime(u.GetEndedAt()), Tags: tagsOf(u.GetTags()), BusinessID: NullableText(u.GetBusinessId()),
-		JournalVersion: u.GetJournalVersion(),
+		JournalVersion: u.GetJournalVersion(), RootProcessInstanceKey: rootOf(u), ProcessName: u.GetProcessName(),
 	}
 }
 

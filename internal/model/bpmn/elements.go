@@ -85,7 +85,7 @@ func typeOf(tag string) string {
 }
 
 func (p *parser) element(n *node) *Element {
-	e := &Element{ID: p.identify(n), Name: n.attr("name"), Type: typeOf(n.Name.Local)}
+	e := &Element{ID: p.identify(n), Name: n.attr("name"), Type: typeOf(n.Name.Local), Properties: shownProperties(n)}
 	switch tag := n.Name.Local; tag {
 	case "startEvent", "endEvent", "intermediateCatchEvent", "intermediateThrowEvent", "boundaryEvent":
 		p.event(e, n)
@@ -125,6 +125,16 @@ func (p *parser) element(n *node) *Element {
 		p.refuse(n, "instantiate is not supported: use a message start event")
 	}
 	return e
+}
+
+// shownProperties returns Element.Properties.
+func shownProperties(n *node) (doc []byte) {
+	for property := range n.extension("properties").in(zeebeSpace) {
+		if name := property.attr("name"); name == api.InboundTypeProperty || strings.HasPrefix(name, api.ToolPropertyPrefix) {
+			doc = variables.Append(doc, []byte(name), variables.AppendString(nil, []byte(property.attr("value"))))
+		}
+	}
+	return doc
 }
 
 func (p *parser) gateway(e *Element, n *node, kind Kind) {

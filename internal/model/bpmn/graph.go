@@ -23,6 +23,8 @@ func (p *parser) process(n *node) *Process {
 	p.needed = map[*part]bool{n.part: true}
 	g := graph{parser: p, links: map[link]*Element{}}
 	g.Process = &Process{ID: p.identify(n), namedStarts: map[namedStart]*Element{}, elements: map[string]*Element{}}
+	name := strings.TrimSpace(n.attr("name"))
+	g.Name = cmp.Or(strings.ToValidUTF8(name[:min(len(name), api.MaxName)], ""), g.ID)
 	p.allowExtensions(n, "versionTag", "userTaskForm")
 	if tag := n.extension("versionTag"); tag != nil {
 		g.VersionTag = tag.attr("value")
@@ -53,6 +55,7 @@ func (g *graph) add(e *Element, n *node, scope *Element) *Element {
 	n.part.work += elementWork
 	e.Index = len(g.Elements)
 	e.Scope = scope
+	g.HasCalls = g.HasCalls || e.Call != nil
 	g.Elements = append(g.Elements, e)
 	g.nodes = append(g.nodes, n)
 	if scope != nil && scope.Kind != MultiInstance && e.Kind != AdHocPath {
@@ -83,9 +86,12 @@ func (g *graph) fillWith(n *node, scope *Element) {
 	}
 }
 
+// BodyType is the Element.Type of a multi-instance body.
+const BodyType = "MULTI_INSTANCE_BODY"
+
 func (g *graph) place(e *Element, n *node, scope *Element) {
 	if loop := loopOf(n); loop != nil && e.Kind != unsupported {
-		scope = g.add(&Element{ID: e.ID, Name: e.Name, Type: "MULTI_INSTANCE_BODY", Kind: MultiInstance, Loop: g.loop(loop, e)}, n, scope)
+		scope = g.add(&Element{ID: e.ID, Name: e.Name, Type: BodyType, Kind: MultiInstance, Loop: g.loop(loop, e)}, n, scope)
 	}
 	g.add(e, n, scope)
 	if e.Kind != unsupported {

@@ -17,6 +17,10 @@ import (
 // an AdHocPath just after its subprocess, and the flows that are not drawn come after those that are.
 type Process struct {
 	ID string
+	// Name is for readers. It is the id if the process has no name.
+	Name string
+	// HasCalls says that it has a call activity.
+	HasCalls bool
 	// Elements starts with the process itself, as the outermost scope.
 	Elements []*Element
 	Flows    []*Flow
@@ -119,6 +123,8 @@ type Element struct {
 	Name, Type         string
 	Incoming, Outgoing []*Flow
 	Inputs, Outputs    []Mapping
+	// Properties is a JSON object of the extension properties about connectors and tools, or nil.
+	Properties []byte
 	// Scope is the process, subprocess or multi-instance body around the element.
 	Scope *Element
 

@@ -6,6 +6,7 @@ func (p *parser) subProcess(e *Element, n *node) {
 	e.Kind = SubProcess
 	if isEventSubProcess(n) {
 		e.Kind = EventSubProcess
+		e.Type = "EVENT_SUB_PROCESS"
 	}
 	p.allowExtensions(n, "ioMapping")
 	p.mappings(e, n)

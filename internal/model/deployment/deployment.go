@@ -122,6 +122,7 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
 			HasConditionalStarts: len(process.ConditionalStarts) > 0,
 			MessageCatches:       process.MessageCatches(),
+			ProcessName:          process.Name,
 			Excerpt:              process.Excerpt.Offsets,
 			ParseWork:            int64(process.Excerpt.Work),
 			IndexedVariables:     process.IndexedVariables,

@@ -24,6 +24,7 @@ const (
 	FieldDefinitionKey       = "processDefinitionKey"
 	FieldDefinitionName      = "processDefinitionName"
 	FieldDefinitionVersion   = "processDefinitionVersion"
+	FieldDefinitionTag       = "processDefinitionVersionTag"
 	FieldDeniedReason        = "deniedReason"
 	FieldDueDate             = "dueDate"
 	FieldElementID           = "elementId"
@@ -69,6 +70,7 @@ const (
 	FieldResourceName        = "resourceName"
 	FieldRetries             = "retries"
 	FieldRootDecisionKey     = "rootDecisionDefinitionKey"
+	FieldRootKey             = "rootProcessInstanceKey"
 	FieldScopeKey            = "scopeKey"
 	FieldStartDate           = "startDate"
 	FieldState               = "state"
@@ -81,7 +83,11 @@ const (
 	FieldVariableKey         = "variableKey"
 	FieldVariables           = "variables"
 	FieldVersion             = "version"
+	FieldVersionTag          = "versionTag"
 )
+
+// The extension properties of an element that its message subscriptions show.
+const InboundTypeProperty, ToolPropertyPrefix = "inbound.type", "io.camunda.tool:"
 
 // FieldOr is the field of a condition that has alternatives. As in Camunda, only a filter of instances can have one.
 const FieldOr = "$or"
@@ -103,11 +109,13 @@ const (
 
 // Fields has the fields of each kind of search.
 var Fields = map[Search_Kind]map[string]Datatype{
-	Search_DEFINITIONS: ofDefinition(map[string]Datatype{FieldName: Text, FieldVersion: Number, FieldResourceName: Text, FieldIsLatest: Truth, FieldHasStartForm: Truth}),
+	Search_DEFINITIONS: ofDefinition(map[string]Datatype{
+		FieldName: Text, FieldVersion: Number, FieldVersionTag: Text, FieldResourceName: Text, FieldIsLatest: Truth, FieldHasStartForm: Truth,
+	}),
 	Search_INSTANCES: ofInstance(map[string]Datatype{
 		FieldState: Text, FieldHasIncident: Truth, FieldStartDate: Time, FieldEndDate: Time, FieldElementID: Text,
 		FieldErrorMessage: Text, FieldParentKey: Key, FieldParentElementKey: Key, FieldVariables: Text, FieldTags: Text, FieldDefinitionName: Text,
-		FieldIncidentElementID: Text, FieldIncidentMessage: Text,
+		FieldIncidentElementID: Text, FieldIncidentMessage: Text, FieldDefinitionTag: Text,
 	}),
 	Search_INCIDENTS: ofInstance(map[string]Datatype{
 		FieldIncidentKey: Key, FieldErrorType: Text, FieldErrorMessage: Text, FieldElementID: Text,
@@ -201,6 +209,7 @@ func ofDefinition(fields map[string]Datatype) map[string]Datatype {
 func ofInstance(fields map[string]Datatype) map[string]Datatype {
 	fields[FieldInstanceKey] = Key
 	fields[FieldBusinessID] = Text
+	fields[FieldRootKey] = Key
 	return ofDefinition(fields)
 }
 

@@ -198,7 +198,11 @@ type Search struct {
 	// For definitions: Response.catalog_version of an earlier answer, which this one must reach.
 	MinCatalogVersion uint64 `protobuf:"varint,8,opt,name=min_catalog_version,json=minCatalogVersion,proto3" json:"min_catalog_version,omitempty"`
 	// For decision instances: adds the inputs and the rules that matched.
-	Explain       bool `protobuf:"varint,9,opt,name=explain,proto3" json:"explain,omitempty"`
+	Explain bool `protobuf:"varint,9,opt,name=explain,proto3" json:"explain,omitempty"`
+	// A look-up by business id or root leaves out the children. A node first asks one shard so, and all only if it must.
+	WithoutChildren bool `protobuf:"varint,10,opt,name=without_children,json=withoutChildren,proto3" json:"without_children,omitempty"`
+	// For instances: the answer has no items, but counts all the runs of their elements. It is whole only if it has no next.
+	Tally         bool `protobuf:"varint,11,opt,name=tally,proto3" json:"tally,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +296,20 @@ func (x *Search) GetMinCatalogVersion() uint64 {
 func (x *Search) GetExplain() bool {
 	if x != nil {
 		return x.Explain
+	}
+	return false
+}
+
+func (x *Search) GetWithoutChildren() bool {
+	if x != nil {
+		return x.WithoutChildren
+	}
+	return false
+}
+
+func (x *Search) GetTally() bool {
+	if x != nil {
+		return x.Tally
 	}
 	return false
 }
@@ -1218,10 +1236,13 @@ func (x *Count) GetMinPosition() []*Progress {
 }
 
 type ElementCount struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ElementId     string                 `protobuf:"bytes,1,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
-	Active        uint64                 `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
-	Incidents     uint64                 `protobuf:"varint,3,opt,name=incidents,proto3" json:"incidents,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ElementId string                 `protobuf:"bytes,1,opt,name=element_id,json=elementId,proto3" json:"element_id,omitempty"`
+	Active    uint64                 `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
+	Incidents uint64                 `protobuf:"varint,3,opt,name=incidents,proto3" json:"incidents,omitempty"`
+	// Only in Found.tally.
+	Completed     uint64 `protobuf:"varint,4,opt,name=completed,proto3" json:"completed,omitempty"`
+	Terminated    uint64 `protobuf:"varint,5,opt,name=terminated,proto3" json:"terminated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1273,6 +1294,20 @@ func (x *ElementCount) GetActive() uint64 {
 func (x *ElementCount) GetIncidents() uint64 {
 	if x != nil {
 		return x.Incidents
+	}
+	return 0
+}
+
+func (x *ElementCount) GetCompleted() uint64 {
+	if x != nil {
+		return x.Completed
+	}
+	return 0
+}
+
+func (x *ElementCount) GetTerminated() uint64 {
+	if x != nil {
+		return x.Terminated
 	}
 	return 0
 }
@@ -1542,7 +1577,7 @@ var File_millrace_v1_views_proto protoreflect.FileDescriptor
 
 const file_millrace_v1_views_proto_rawDesc = "" +
 	"\n" +
-	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\x8a\x05\n" +
+	"\x17millrace/v1/views.proto\x12\vmillrace.v1\"\xcb\x05\n" +
 	"\x06Search\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.millrace.v1.Search.KindR\x04kind\x126\n" +
 	"\n" +
@@ -1554,7 +1589,10 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\fmin_position\x18\x06 \x03(\v2\x15.millrace.v1.ProgressR\vminPosition\x12\x1a\n" +
 	"\btruncate\x18\a \x01(\bR\btruncate\x12.\n" +
 	"\x13min_catalog_version\x18\b \x01(\x04R\x11minCatalogVersion\x12\x18\n" +
-	"\aexplain\x18\t \x01(\bR\aexplain\"\x98\x02\n" +
+	"\aexplain\x18\t \x01(\bR\aexplain\x12)\n" +
+	"\x10without_children\x18\n" +
+	" \x01(\bR\x0fwithoutChildren\x12\x14\n" +
+	"\x05tally\x18\v \x01(\bR\x05tally\"\x98\x02\n" +
 	"\x04Kind\x12\r\n" +
 	"\tINSTANCES\x10\x00\x12\r\n" +
 	"\tINCIDENTS\x10\x01\x12\f\n" +
@@ -1661,12 +1699,16 @@ const file_millrace_v1_views_proto_rawDesc = "" +
 	"\x0edefinition_key\x18\x01 \x01(\x04R\rdefinitionKey\x12\x1f\n" +
 	"\vtimer_hours\x18\x02 \x01(\rR\n" +
 	"timerHours\x128\n" +
-	"\fmin_position\x18\x03 \x03(\v2\x15.millrace.v1.ProgressR\vminPosition\"c\n" +
+	"\fmin_position\x18\x03 \x03(\v2\x15.millrace.v1.ProgressR\vminPosition\"\xa1\x01\n" +
 	"\fElementCount\x12\x1d\n" +
 	"\n" +
 	"element_id\x18\x01 \x01(\tR\telementId\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\x04R\x06active\x12\x1c\n" +
-	"\tincidents\x18\x03 \x01(\x04R\tincidents\"7\n" +
+	"\tincidents\x18\x03 \x01(\x04R\tincidents\x12\x1c\n" +
+	"\tcompleted\x18\x04 \x01(\x04R\tcompleted\x12\x1e\n" +
+	"\n" +
+	"terminated\x18\x05 \x01(\x04R\n" +
+	"terminated\"7\n" +
 	"\tHourCount\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x03R\x04hour\x12\x16\n" +
 	"\x06timers\x18\x02 \x01(\x04R\x06timers\"W\n" +

@@ -813,6 +813,8 @@ type Deployed struct {
 	HasTimerStarts       bool                   `protobuf:"varint,31,opt,name=has_timer_starts,json=hasTimerStarts,proto3" json:"has_timer_starts,omitempty"`
 	HasConditionalStarts bool                   `protobuf:"varint,50,opt,name=has_conditional_starts,json=hasConditionalStarts,proto3" json:"has_conditional_starts,omitempty"`
 	VersionTag           string                 `protobuf:"bytes,32,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
+	// As in millrace.v1.View. It is empty in the definitions of cluster version 1, and is then read from the file.
+	ProcessName string `protobuf:"bytes,192,opt,name=process_name,json=processName,proto3" json:"process_name,omitempty"`
 	// An instance may wait for a message or a signal, or throw a signal, as soon as it starts.
 	ListensAtStart bool `protobuf:"varint,33,opt,name=listens_at_start,json=listensAtStart,proto3" json:"listens_at_start,omitempty"`
 	// The ids of the processes that it calls. An empty id stands for an expression.
@@ -898,6 +900,13 @@ func (x *Deployed) GetHasConditionalStarts() bool {
 func (x *Deployed) GetVersionTag() string {
 	if x != nil {
 		return x.VersionTag
+	}
+	return ""
+}
+
+func (x *Deployed) GetProcessName() string {
+	if x != nil {
+		return x.ProcessName
 	}
 	return ""
 }
@@ -1469,7 +1478,7 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\tdecisions\x18\v \x03(\v2\x15.millrace.v1.DecisionR\tdecisions\x12%\n" +
 	"\x04form\x18\f \x01(\v2\x11.millrace.v1.FormR\x04form\x12\x1e\n" +
 	"\n" +
-	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\x90\x04\n" +
+	"parse_work\x18\xbe\x01 \x01(\x03R\tparseWork\"\xb4\x04\n" +
 	"\bDeployed\x127\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x17.millrace.v1.DefinitionR\n" +
@@ -1479,7 +1488,8 @@ const file_millrace_record_v1_catalog_proto_rawDesc = "" +
 	"\x10has_timer_starts\x18\x1f \x01(\bR\x0ehasTimerStarts\x124\n" +
 	"\x16has_conditional_starts\x182 \x01(\bR\x14hasConditionalStarts\x12\x1f\n" +
 	"\vversion_tag\x18  \x01(\tR\n" +
-	"versionTag\x12(\n" +
+	"versionTag\x12\"\n" +
+	"\fprocess_name\x18\xc0\x01 \x01(\tR\vprocessName\x12(\n" +
 	"\x10listens_at_start\x18! \x01(\bR\x0elistensAtStart\x12\x14\n" +
 	"\x05calls\x18\" \x03(\tR\x05calls\x12,\n" +
 	"\x12listens_after_call\x18$ \x01(\bR\x10listensAfterCall\x12'\n" +

@@ -860,6 +860,15 @@ func (m *Deployed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ProcessName) > 0 {
+		i -= len(m.ProcessName)
+		copy(dAtA[i:], m.ProcessName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ProcessName)))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.ParseWork != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParseWork))
 		i--
@@ -1833,6 +1842,10 @@ func (m *Deployed) SizeVT() (n int) {
 	}
 	if m.ParseWork != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ParseWork))
+	}
+	l = len(m.ProcessName)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4553,6 +4566,38 @@ func (m *Deployed) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 192:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProcessName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

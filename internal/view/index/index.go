@@ -17,7 +17,7 @@ import (
 )
 
 // Format is the version of the rows.
-const Format = 5
+const Format = 6
 
 const table = store.Local | store.Ordered | 1
 

@@ -12,13 +12,6 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
-const (
-	// maxPatternText is how much of a text a pattern sees.
-	maxPatternText = 10_000
-	// maxPatternSpelling is how long that much of a value is if each character has an escape.
-	maxPatternSpelling = maxPatternText * len(`\u0026`)
-)
-
 // A Filter is conditions that must all hold.
 type Filter []Condition
 
@@ -141,9 +134,6 @@ func (c Condition) Texts(values ...string) Verdict {
 func (c Condition) Values(values ...[]byte) Verdict {
 	texts := make([]string, len(values))
 	for i, value := range values {
-		if c.Operator == api.Condition_LIKE {
-			value = value[:min(len(value), maxPatternSpelling)]
-		}
 		if c.needsCanonical(value) {
 			c.meter.Charge(costOfValue + costOfCanonicalByte*time.Duration(len(value)))
 			if !c.meter.Exceeded() {
@@ -169,7 +159,7 @@ func (c Condition) isLike(text string) bool {
 		c.matcher.pattern = compile(c.Operands[0].Text)
 		c.meter.Charge(costOfCompiling)
 	}
-	matches, read := c.matcher.pattern.match(text[:min(len(text), maxPatternText)])
+	matches, read := c.matcher.pattern.match(text)
 	c.meter.Charge(costOfPatternWord * time.Duration(read*(len(c.matcher.pattern.state)+3)))
 	return matches
 }
@@ -283,7 +273,7 @@ var KeyFields = []string{
 func OfDefinition(d *api.Definition) Facts {
 	return func(c Condition) Verdict {
 		switch c.Field {
-		case api.FieldProcessID, api.FieldDefinitionName:
+		case api.FieldProcessID:
 			return c.Texts(d.ProcessId)
 		case api.FieldDefinitionKey:
 			return c.Number(int64(d.Key))
@@ -294,4 +284,22 @@ func OfDefinition(d *api.Definition) Facts {
 		}
 		return Unknown
 	}
+}
+
+// OfModel returns the facts of a definition that only its model tells.
+func OfModel(name, versionTag string) Facts {
+	return func(c Condition) Verdict {
+		switch c.Field {
+		case api.FieldDefinitionName:
+			return c.Texts(name)
+		case api.FieldDefinitionTag:
+			return c.Texts(versionTag)
+		}
+		return Unknown
+	}
+}
+
+// ExcludesChildren reports whether only instances without a parent can meet a filter.
+func ExcludesChildren(f Filter) bool {
+	return slices.ContainsFunc(f, func(c Condition) bool { return c.Field == api.FieldParentKey && c.Operator == api.Condition_ABSENT })
 }

@@ -42,6 +42,9 @@ func AsksWhereEndedInstancesWere(s *api.Search) bool {
 
 func asksWhereEndedWere(filter Filter) bool {
 	excludesActive := slices.ContainsFunc(filter, func(c Condition) bool {
+		if c.Field == api.FieldEndDate {
+			return c.Optional(0) == Fails
+		}
 		return c.Field == api.FieldState && c.Texts(api.State_ACTIVE.String()) == Fails && c.Texts(api.State_SUSPENDED.String()) == Fails
 	})
 	return excludesActive && slices.ContainsFunc(filter, func(c Condition) bool {

@@ -44,6 +44,8 @@ func MergeFound(s *api.Search, all, part *api.Found) {
 	all.Total = all.Total + part.Total
 	all.Exact = all.Exact && part.Exact && len(part.PartialInstances) == 0
 	all.PartialInstances = AddPartial(all.PartialInstances, part.PartialInstances...)
+	all.MayHaveChildren = all.MayHaveChildren || part.MayHaveChildren
+	all.Tally = mergeElements(all.Tally, part.Tally)
 	if all.Next == nil || part.Next != nil && Compare(s, part.Next, all.Next) < 0 {
 		all.Next = part.Next
 	}
@@ -75,9 +77,16 @@ func addDefinition(to, d *api.DefinitionCount) {
 	to.Suspended = to.Suspended + d.Suspended
 	to.Completed = to.Completed + d.Completed
 	to.Terminated = to.Terminated + d.Terminated
-	to.Elements = merge(to.Elements, d.Elements, func(e *api.ElementCount) string { return e.ElementId }, func(to, e *api.ElementCount) {
+	to.ProcessName = cmp.Or(to.ProcessName, d.ProcessName)
+	to.Elements = mergeElements(to.Elements, d.Elements)
+}
+
+func mergeElements(sorted, counts []*api.ElementCount) []*api.ElementCount {
+	return merge(sorted, counts, func(e *api.ElementCount) string { return e.ElementId }, func(to, e *api.ElementCount) {
 		to.Active = to.Active + e.Active
 		to.Incidents = to.Incidents + e.Incidents
+		to.Completed = to.Completed + e.Completed
+		to.Terminated = to.Terminated + e.Terminated
 	})
 }
 

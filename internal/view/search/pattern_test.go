@@ -41,7 +41,7 @@ func TestAFilterStopsComparingOnceItsMeterIsExceeded(t *testing.T) {
 	filter := NewMeteredFilter([]*api.Condition{{Operator: api.Condition_LIKE, Operands: []*api.Operand{{Text: "*b*"}}}}, meter)
 	values := make([]string, 200)
 	for i := range values {
-		values[i] = strings.Repeat("a", maxPatternText)
+		values[i] = strings.Repeat("a", 10_000)
 	}
 	require.Equal(t, Fails, filter.Judge(func(c Condition) Verdict { return c.Texts(values...) }))
 	require.True(t, meter.Exceeded())
@@ -49,7 +49,7 @@ func TestAFilterStopsComparingOnceItsMeterIsExceeded(t *testing.T) {
 }
 
 func BenchmarkPatterns(b *testing.B) {
-	text := strings.Repeat("anchor chain ", maxPatternText/13)
+	text := strings.Repeat("anchor chain ", 10_000/13)
 	for name, source := range map[string]string{"short": "*chair*", "longest": "*" + strings.Repeat("?", 254) + "!"} {
 		b.Run(name, func(b *testing.B) {
 			p := compile(source)

@@ -1,0 +1,61 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+)
+
+// startStuckTree starts an instance that calls four children, each of which calls one whose job then fails for good.
+func startStuckTree(d endpoint, businessID string) rest.Key {
+	d.must(deployment(
+		string(bpmntest.Sketch("parcel", "customs: callActivity; call customs; each box =[1, 2, 3, 4]\nstart -> customs")),
+		string(bpmntest.Sketch("customs", "declare: callActivity; call declare\nstart -> declare")),
+		strings.Replace(string(bpmntest.Sketch("declare", "file: serviceTask; job file\nstart -> file")), "isExecutable", `name="Declare goods" isExecutable`, 1),
+	))
+	root := answer[rest.Started](d, post(object{"processDefinitionId": "parcel", "businessId": businessID}, "/v2/process-instances")).ProcessInstanceKey
+	for failed := 0; failed < 4; {
+		for _, job := range d.activate("file", 5000) {
+			d.must(post(object{"errorMessage": "no tariff code"}, "/v2/jobs/%d/failure", job.JobKey))
+			failed++
+		}
+	}
+	return root
+}
+
+func TestTheIncidentsOfChildrenAreFoundAndResolvedThroughTheirCallers(t *testing.T) {
+	t.Parallel()
+	d := found(t, 3).endpoint(0)
+	other := startStuckTree(d, "P-0")
+	root := startStuckTree(d, "P-1")
+	open := func(key rest.Key) []rest.Incident {
+		return answer[rest.IncidentPage](d, post(object{"filter": object{"state": "ACTIVE"}}, "/v2/process-instances/%d/incidents/search", key)).Items
+	}
+	incidents := open(root)
+	require.Len(t, incidents, 4)
+	require.Equal(t, root, incidents[0].RootProcessInstanceKey)
+	require.Equal(t, incidents, answer[rest.IncidentPage](d, post(object{"filter": object{"businessId": "P-1"}}, "/v2/incidents/search")).Items)
+
+	instances := func(filter object) []rest.View {
+		return answer[rest.InstancePage](d, post(object{"filter": filter}, "/v2/process-instances/search")).Items
+	}
+	require.Len(t, instances(object{"businessId": "P-1"}), 9)
+	require.Len(t, instances(object{"rootProcessInstanceKey": root}), 9)
+	require.Len(t, instances(object{"businessId": "P-1", "parentProcessInstanceKey": object{"$exists": false}}), 1)
+	leaves := instances(object{"businessId": "P-1", "processDefinitionName": "Declare goods"})
+	require.Len(t, leaves, 4)
+
+	middle := rest.Key(leaves[0].ParentProcessInstanceKey)
+	require.Len(t, open(middle), 1)
+	require.Equal(t, open(middle), open(leaves[0].ProcessInstanceKey))
+	d.must(post(nil, "/v2/process-instances/%d/incident-resolution", middle))
+	await(t, "the incident below the child is resolved", func() bool { return len(open(middle)) == 0 })
+	require.Len(t, open(root), 3)
+	d.must(post(nil, "/v2/process-instances/%d/incident-resolution", root))
+	await(t, "all incidents of the tree are resolved", func() bool { return len(open(root)) == 0 })
+	require.Len(t, open(other), 4)
+}
