@@ -8,6 +8,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // startStuckTree starts an instance that calls four children, each of which calls one whose job then fails for good.
@@ -49,6 +50,8 @@ func TestTheIncidentsOfChildrenAreFoundAndResolvedThroughTheirCallers(t *testing
 	leaves := instances(object{"businessId": "P-1", "processDefinitionName": "Declare goods"})
 	require.Len(t, leaves, 4)
 
+	require.Contains(t, d.run("instances", "--process", "parcel", "--incident"), `such as "declare", have incidents`)
+
 	middle := rest.Key(leaves[0].ParentProcessInstanceKey)
 	require.Len(t, open(middle), 1)
 	require.Equal(t, open(middle), open(leaves[0].ProcessInstanceKey))
@@ -58,4 +61,12 @@ func TestTheIncidentsOfChildrenAreFoundAndResolvedThroughTheirCallers(t *testing
 	d.must(post(nil, "/v2/process-instances/%d/incident-resolution", root))
 	await(t, "all incidents of the tree are resolved", func() bool { return len(open(root)) == 0 })
 	require.Len(t, open(other), 4)
+}
+
+func TestACallerIsMarkedWithTheIncidentsOfItsChildren(t *testing.T) {
+	t.Parallel()
+	d, _, _ := launchDev(t)
+	startStuckTree(d, "P-1")
+	marked := d.matching("process-instances", object{"processDefinitionId": "parcel", "hasIncident": true})
+	knownissue.Expect(t, "caller-not-marked-stuck", func(t testing.TB) { require.Len(t, marked, 1) })
 }

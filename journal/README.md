@@ -39,6 +39,9 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [queue-census](2027-01-01-queue-census.md) | Counting waiting jobs without a stored counter |
 | [shard-time](shard-time.md) | A shard's time, which one wrong clock cannot move |
 | [cycle-catch-up](2027-01-01-cycle-catch-up.md) | Firing every occurrence of a timer cycle after an outage |
+| [mappings-and-types](2027-01-08-mappings-and-types.md) | What a mapping's source sees, and how DMN's types are checked |
+| [compensation-snapshots](2027-01-08-compensation-snapshots.md) | Keeping a completed subprocess's variables for its handlers |
+| [element-keys](2027-01-08-element-keys.md) | Keys for elements that are computed, and not stored |
 
 ## Work that crosses shards
 
@@ -120,6 +123,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [security](security.md) | Secure defaults, and what TLS costs |
 | [metrics](metrics.md) | Keeping metrics and traces cheap |
 | [console](console.md) | A web console without a database |
+| [true-searches](2027-01-08-true-searches.md) | Finding children on any shard, and an audit of every field and filter |
 
 ## Testing
 

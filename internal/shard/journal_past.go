@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/millrace-io/millrace/internal/model/variables"
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/shard/rows"
@@ -35,6 +36,11 @@ func (k Kept) Explain(record *process.Record) (_ *api.EvaluatedDecision, steps i
 	file := k.shard.models.dmnFile(deployed.RequirementsKey)
 	outcome, err := k.Reevaluate(record, file.Decision(deployed.Id), journal)
 	rows.Check(err)
+	// Another release may have evaluated it, under other rules. The explanation would then be of another result.
+	failed := record.Item.State == "FAILED"
+	if failed != (outcome.Failure != nil) || !failed && !bytes.Equal(variables.Canonical(outcome.Output), variables.Canonical(record.Item.DecisionInstance.Result)) {
+		return nil, outcome.Steps
+	}
 	// A decision comes after those that it requires, and is missing if one of them has failed.
 	evaluated := outcome.Explain(file.deployed).Decisions
 	if at := slices.IndexFunc(evaluated, func(e *api.EvaluatedDecision) bool { return e.Decision.GetId() == deployed.Id }); at >= 0 {
