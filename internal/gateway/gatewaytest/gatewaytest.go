@@ -80,7 +80,7 @@ func Sample(req *api.Request) *api.Response {
 	case *api.Request_GetUserTask:
 		resp.Result = &api.Response_UserTask{UserTask: &api.UserTask{
 			JournalVersion: 2, ProcessName: "Shipment",
-			Key:            7, InstanceKey: Key, Definition: definition, ElementId: "inspect", ElementInstanceKey: 6, Name: "Inspect",
+			Key: 7, InstanceKey: Key, Definition: definition, ElementId: "inspect", ElementInstanceKey: 6, Name: "Inspect",
 			Assignee: "ada", CandidateGroups: []string{"customs"}, DueDate: "2026-03-02T12:00:00Z", Priority: 50, CreatedAt: Time,
 		}}
 	case *api.Request_ActivateJobs:
