@@ -468,6 +468,7 @@ func (s *Search) Found() *api.Found {
 	if !s.over() {
 		s.found.Next = s.frontier()
 	}
+	s.found.Tally = s.sortedTally()
 	s.found.Exact = s.counted
 	if !s.counted {
 		s.found.Total = uint64(len(s.found.Items))

@@ -153,3 +153,12 @@ func TestLargeVariablesAreCutOrEndThePage(t *testing.T) {
 	require.True(t, found.Items[0].Variable.Truncated)
 	require.Equal(t, `"`+strings.Repeat("€", (search.MaxShownValue-1)/3), string(found.Items[0].Variable.Value))
 }
+
+func TestATallyOfTooManyInstancesEndsAtOnceAndIsNotWhole(t *testing.T) {
+	f := newFixture(t)
+	f.startOrders(maxTallied + 1)
+	f.Follow()
+	s := f.Search(&api.Search{Conditions: []*api.Condition{is(api.FieldProcessID, "order")}, Limit: 10, Tally: true})
+	require.True(t, s.Step())
+	require.NotNil(t, s.Found().Next)
+}
