@@ -47,7 +47,7 @@ func useViewRoutes(d endpoint, definition rest.Key) {
 	require.Empty(t, search[rest.IncidentPage](d, "incidents", nil).Items)
 	require.Empty(t, search[rest.IncidentPage](d, fmt.Sprintf("process-instances/%d/incidents", instance.ProcessInstanceKey), nil).Items)
 
-	require.Equal(t, []rest.ElementStatistics{{ElementID: element.ElementID, Active: 1}},
+	require.Equal(t, []rest.ElementStatistics{{ElementID: element.ElementID, Active: 1}, {ElementID: "placed", Completed: 1}},
 		answer[rest.Statistics](d, post(nil, "/v2/process-definitions/%d/statistics/element-instances", definition)).Items)
 	require.EqualValues(t, 1, read[rest.Counts](d, "/api/v1/counts").Definitions[0].Active)
 	require.Empty(t, read[rest.Timers](d, "/api/v1/timers").Hours)

@@ -23,7 +23,7 @@ func (inst *Instance) tokenShownAs(key uint64) *token {
 	if key == inst.Key {
 		return &inst.root
 	}
-	if instance, id, ok := keys.SplitElement(key); ok && instance == inst.Key {
+	if id, ok := keys.VersionOfElement(inst.Key, key); ok {
 		return inst.token(id)
 	}
 	if t := inst.tokenWith(key); t != nil && t.key == key {
@@ -38,11 +38,12 @@ func waitsWithoutKey(e *bpmn.Element) bool {
 }
 
 // needsKeyAtActivation reports whether the next event, which activates an element, has to give it a key.
+// A write that names only an element must find its instance without a scan.
 func (inst *Instance) needsKeyAtActivation(e *bpmn.Element) bool {
-	return e.IsScope() || waitsWithoutKey(e) && keys.OfElement(inst.Key, inst.Version+1) == 0
+	return e.IsScope() || waitsWithoutKey(e) && keys.PackedElement(inst.Key, inst.Version+1) == 0
 }
 
 // keepsComputedKey reports whether a client may have seen t's computed key, which an incident must then not replace.
 func (r *Runner) keepsComputedKey(t *token) bool {
-	return t.id <= r.closings.before && waitsWithoutKey(t.element) && t.shownKey() != 0
+	return t.id <= r.closings.before && waitsWithoutKey(t.element) && keys.PackedElement(r.inst.Key, t.id) != 0
 }

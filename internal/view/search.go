@@ -232,17 +232,25 @@ const rowsPerSlotRead = 256
 // resolveNext traces the first unresolved key to its instance, or goes on doing so.
 func (s *Search) resolveNext() {
 	key := s.unresolved[0]
-	if s.ofVariables {
+	if s.ofVariables || keys.IsHashedElement(key) {
 		var inSlot []uint64
 		inSlot, s.slotCursor = s.view.shard.InstancesOfSlot(keys.Slot(key), s.slotCursor, rowsPerSlotRead)
 		s.Charge(costOfItem * time.Duration(len(inSlot)))
-		s.instances = append(s.instances, slices.DeleteFunc(inSlot, func(instance uint64) bool { return !keys.MayHaveVariable(instance, key) })...)
+		s.instances = append(s.instances, slices.DeleteFunc(inSlot, func(instance uint64) bool { return !s.mayOwn(instance, key) })...)
 	} else {
 		s.instances = append(s.instances, s.view.shard.Owner(key))
 	}
 	if s.slotCursor == nil {
 		s.unresolved = s.unresolved[1:]
 	}
+}
+
+func (s *Search) mayOwn(instance, key uint64) bool {
+	if s.ofVariables {
+		return keys.MayHaveVariable(instance, key)
+	}
+	_, ok := keys.VersionOfElement(instance, key)
+	return ok
 }
 
 func (s *Search) stepThroughIndex() {
