@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
+	"github.com/millrace-io/millrace/internal/model/jsonfile"
 )
 
 // variablesFlag adds --variables to cmd and returns where its JSON will be.
@@ -28,18 +29,26 @@ func variablesFlag(cmd *cobra.Command) *json.RawMessage {
 		default:
 			*variables, err = os.ReadFile(name)
 		}
-		if err == nil && !json.Valid(*variables) {
-			err = errors.New(`it is not JSON: write it as in '{"port": "Rotterdam"}'`)
+		if err == nil {
+			*variables, err = readVariables(*variables)
 		}
 		return err
 	})
 	return variables
 }
 
+func readVariables(content []byte) ([]byte, error) {
+	text, mistake := jsonfile.Read(content)
+	if mistake != nil {
+		return nil, fmt.Errorf("it is not JSON at %w", mistake)
+	}
+	return text, nil
+}
+
 // versionFlag adds --process-version to cmd. The version stays zero only if the flag is not given.
 func versionFlag(cmd *cobra.Command, version *int, usage string) {
 	cmd.Flags().Func("process-version", usage, func(text string) (err error) {
-		*version, err = strconv.Atoi(text)
+		*version, err = strconv.Atoi(strings.TrimSpace(text))
 		if err != nil || *version < 1 {
 			return errors.New("a version is a whole number from 1 on")
 		}
@@ -57,7 +66,7 @@ func instanceKeyArg(text string) (rest.Key, error) {
 
 // keyArg parses a key. lister is the command that shows such keys.
 func keyArg(text, what, lister string) (rest.Key, error) {
-	key, err := strconv.ParseUint(text, 10, 63)
+	key, err := strconv.ParseUint(strings.TrimSpace(text), 10, 63)
 	if err != nil {
 		return 0, fmt.Errorf("%q is not %s: `millrace %s` lists them", text, what, lister)
 	}

@@ -58,7 +58,8 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 // Warnings lists what a deployment of the files accepts and ignores, though it may be a mistake.
 func Warnings(resources []*api.Resource) (warnings []string) {
 	for _, r := range resources {
-		warnings = append(warnings, bpmn.Warnings(r.Name, r.Content)...) // Other kinds of file have none.
+		warnings = append(warnings, bpmn.Warnings(r.Name, r.Content)...) // Each of these passes over other kinds of file.
+		warnings = append(warnings, formWarnings(r)...)
 	}
 	return warnings
 }

@@ -42,9 +42,9 @@ func TestAllProblemsAreListed(t *testing.T) {
 b.dmn: decision "fee" is also defined in a.dmn: deploy only one of them
 c.dmn: the decision requirements graph "a" is also defined in a.dmn: deploy only one of them
 b.form: form "f" is also defined in a.form: deploy only one of them
-c.form:2: not well-formed JSON: invalid character '"' after object key
+c.form:2: not well-formed JSON at column 6: a colon must follow a name
 d.form:1: not a form: it must be a JSON object whose "id" is a string, as is its "versionTag" if it has one
-e.form:1: not well-formed JSON: unexpected end of JSON input
+e.form:1: not well-formed JSON at column 1: there is nothing to read: write an object, such as {"port": "Oslo"}
 f.form:1: the form's id or version tag is longer than 256 bytes: shorten it`)
 }
 

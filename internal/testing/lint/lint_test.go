@@ -24,7 +24,7 @@ const module = "github.com/millrace-io/millrace/"
 // may import those on earlier lines only.
 var layers = [][]string{
 	{"gateway/console", "storage/folder", "platform/nap", "platform/spool", "platform/version", "platform/machine", "platform/memory", "platform/lru", "platform/buffers", "security/reload", "raft/recovery", "flow", "raft/handoff", "security/auth/authtest", "testing/knownissue", "testing/statements"},
-	{"schema/api", "security/certs", "schema/keys", "model/variables", "model/feel", "platform/loop", "transport/tcp", "raft/wal", "storage/store", "examples/models", "model/bpmn/bpmntest", "model/dmn/dmntest"},
+	{"schema/api", "security/certs", "schema/keys", "model/variables", "model/jsonfile", "model/feel", "platform/loop", "transport/tcp", "raft/wal", "storage/store", "examples/models", "model/bpmn/bpmntest", "model/dmn/dmntest"},
 	{"model/cycle", "gateway/tracing"},
 	{"schema/record", "security/auth", "model/bpmn", "model/dmn", "view/index", "view/search", "transport/mesh", "platform/loop/looptest", "platform/fair", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
 	{"schema/wire", "gateway/serve", "storage/backup", "model/deployment", "model/parsed", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},

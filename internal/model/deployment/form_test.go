@@ -1,0 +1,52 @@
+package deployment
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/schema/api"
+)
+
+// formWith has a component on its third line, inside a group.
+func formWith(component string) []*api.Resource {
+	text := "{\"id\": \"f\", \"components\": [\n{\"components\": [\n" + component + "\n], \"type\": \"group\"}]}"
+	return []*api.Resource{{Name: "f.form", Content: []byte(text)}}
+}
+
+func TestAFormThatNeedsDocumentsIsRefused(t *testing.T) {
+	for component, want := range map[string]string{
+		`{"key": "photo", "type": "filepicker"}`:    `f.form:3: component "photo": a file picker is not supported`,
+		`{"id": "P", "type": "documentPreview"}`:    `f.form:3: component "P": a document preview is not supported`,
+		`{"type": "group", "components": {"a": 1}}`: `f.form:3: "components" must be a list of objects`,
+		`"text"`: `f.form:3: "components" must be a list of objects`,
+	} {
+		_, err := Parse(formWith(component))
+		require.ErrorContains(t, err, want)
+	}
+}
+
+func TestWhatOnlyTheConsoleCannotShowIsAWarning(t *testing.T) {
+	for component, want := range map[string]string{
+		`{"type": "iframe", "url": "https://example.com"}`:               "no frames",
+		`{"type": "image", "source": "https://example.com/a.png"}`:       "no images",
+		`{"type": "text", "text": "![logo](https://example.com/a.png)"}`: "no images",
+		`{"type": "html", "content": "<img src='//example.com/a.png'>"}`: "no images",
+		`{"type": "html", "content": "<script>sum()</script>"}`:          "no scripts",
+		`{"type": "signature"}`: `of type "signature"`,
+	} {
+		_, err := Parse(formWith(component))
+		require.NoError(t, err)
+		warnings := Warnings(formWith(component))
+		require.Len(t, warnings, 1, component)
+		require.Regexp(t, "^f.form:3: .*"+want, warnings[0])
+	}
+	require.Empty(t, Warnings(formWith(`{"type": "image", "source": "data:image/png;base64,", "properties": {"type": "iframe"}},
+		{"type": "text", "text": "[terms](https://example.com)"}`)))
+}
+
+func TestAFormIsStoredWithoutItsByteOrderMark(t *testing.T) {
+	sources, err := Parse([]*api.Resource{{Name: "f.form", Content: []byte("\ufeff" + `{"id": "f"}`)}})
+	require.NoError(t, err)
+	require.Equal(t, `{"id": "f"}`, string(sources[0].Xml))
+}
