@@ -47,9 +47,25 @@ func (c batchCoordinator) get(key uint64, done func(*api.Response)) {
 		if key != 0 && len(all.Batches) == 0 {
 			done(noSuchBatch(false, key, all.Coverage))
 		} else {
-			done(batchesResponse(all))
+			c.completeOlder(all, api.MaxListedBatches, done)
 		}
 	})
+}
+
+// completeOlder reads the operations of a list from some index on, one by one. They are listed because they have
+// not ended, so the shards that have done their parts have left them out.
+func (c batchCoordinator) completeOlder(all *api.Batches, from int, done func(*api.Response)) {
+	for ; from < len(all.Batches) && len(all.Coverage.MissingShards) == 0; from++ {
+		if all.Batches[from].State == api.Batch_CREATED {
+			c.read(all.Batches[from].Key, done, func(one *api.Batches) {
+				copy(all.Batches[from:], one.Batches)
+				all.Coverage.MissingShards = one.Coverage.MissingShards
+				c.completeOlder(all, from+1, done)
+			})
+			return
+		}
+	}
+	done(batchesResponse(all))
 }
 
 func noSuchBatch(isWrite bool, key uint64, coverage *api.Coverage) *api.Response {
@@ -59,7 +75,7 @@ func noSuchBatch(isWrite bool, key uint64, coverage *api.Coverage) *api.Response
 	return api.Failure(api.Code_NOT_FOUND, "there is no batch operation with key %d: it never existed, or is no longer kept", key)
 }
 
-// read gathers the parts of one operation, or of the newest ones, and merges them. It calls refused instead if it may not.
+// read gathers the parts of one operation, or of the newest and the unfinished ones, and merges them. It calls refused instead if it may not.
 func (c batchCoordinator) read(key uint64, refused func(*api.Response), done func(*api.Batches)) {
 	all := &api.Batches{Coverage: new(api.Coverage)}
 	parts := map[uint64][]*api.Batch{}
@@ -81,7 +97,11 @@ func (c batchCoordinator) read(key uint64, refused func(*api.Response), done fun
 				all.Batches = append(all.Batches, mergeParts(parts[key], all.Coverage))
 			}
 			slices.SortStableFunc(all.Batches, func(a, b *api.Batch) int { return cmp.Compare(b.CreatedAt, a.CreatedAt) })
-			all.Batches = all.Batches[:min(len(all.Batches), api.MaxListedBatches)]
+			newest := min(len(all.Batches), api.MaxListedBatches)
+			unfinished := slices.DeleteFunc(all.Batches[newest:], func(b *api.Batch) bool {
+				return !slices.ContainsFunc(parts[b.Key], func(part *api.Batch) bool { return !part.Ended() })
+			})
+			all.Batches = all.Batches[:newest+len(unfinished)]
 			done(all)
 		},
 	}

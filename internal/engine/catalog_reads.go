@@ -97,7 +97,7 @@ func (f *frontend) getDefinition(op *api.GetDefinition, done func(*api.Response)
 	answer := func(m *catalog.Map) *api.Response {
 		d := m.Definition(key)
 		if d == nil {
-			return api.Failure(api.Code_NOT_FOUND, "there is no process definition %d: a search of definitions lists them", key)
+			return noSuchDefinition(key)
 		}
 		content, err := f.catalog.Content(d.File)
 		if err != nil {
@@ -114,6 +114,10 @@ func (f *frontend) getDefinition(op *api.GetDefinition, done func(*api.Response)
 		return
 	}
 	f.readCatalog(resourceFlow, 0, answer, done)
+}
+
+func noSuchDefinition(key uint64) *api.Response {
+	return api.Failure(api.Code_NOT_FOUND, "there is no process definition %d: a search of definitions lists them", key)
 }
 
 func (f *frontend) getAuditLog(op *api.GetAuditLog, done func(*api.Response)) {

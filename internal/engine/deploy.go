@@ -18,7 +18,15 @@ func (f *frontend) deploy(cmd *record.Command, op *api.Deploy, deadline time.Dur
 		done(api.Failure(api.Code_INVALID_ARGUMENT, "%v", err))
 		return
 	}
-	store := func() { f.changeResources(cmd, &record.CatalogCommand{Deploy: sources}, deadline, done) }
+	warnings := deployment.Warnings(op.Resources)
+	store := func() {
+		f.changeResources(cmd, &record.CatalogCommand{Deploy: sources}, deadline, func(response *api.Response) {
+			if deployed := response.GetDeployment(); deployed != nil {
+				deployed.Warnings = warnings
+			}
+			done(response)
+		})
+	}
 	catchers := f.catalog.Map().NewCatchers(sources)
 	if len(catchers) == 0 {
 		store()

@@ -97,6 +97,8 @@ func (f *frontend) submit(ctx context.Context, req *api.Request, held time.Durat
 		batchCoordinator{f.calls}.get(op.GetBatches.BatchKey, done)
 	case *api.Request_GetDefinition:
 		f.getDefinition(op.GetDefinition, done)
+	case *api.Request_ProposeMigration:
+		f.proposeMigration(op.ProposeMigration, done)
 	case *api.Request_GetAuditLog:
 		f.getAuditLog(op.GetAuditLog, done)
 	case *api.Request_ReadFeed:

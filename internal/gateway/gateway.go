@@ -167,6 +167,9 @@ func (c *check) op() {
 	case *api.Request_IndexVariable:
 		c.required("process definition id", op.IndexVariable.ProcessId)
 		c.required("name of the variable", op.IndexVariable.Variable)
+	case *api.Request_ProposeMigration:
+		c.key("source process definition key", op.ProposeMigration.SourceKey)
+		c.key("target process definition key", op.ProposeMigration.TargetKey)
 	case *api.Request_GetAuditLog:
 		c.position("version to list before", op.GetAuditLog.BeforeVersion)
 	case *api.Request_Erase:

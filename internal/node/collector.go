@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -176,7 +177,8 @@ func (s scrape) queues(all []*api.JobQueue) {
 	s.gauge("jobs_unlisted_idle_seconds", "How long ago a worker fetched jobs of a type that this node had no room to remember.", unlistedIdle)
 
 	others := new(api.JobQueue)
-	for n, q := range listed {
+	onlyHeld := func(q *api.JobQueue) bool { return q.Waiting == 0 && len(q.Workers) == 0 }
+	for n, q := range slices.DeleteFunc(listed, onlyHeld) {
 		fitsLabel := utf8.ValidString(q.Type)
 		if fitsLabel && n < maxLabelledQueues {
 			s.with("job_type", q.Type).queue(q)
@@ -201,7 +203,7 @@ func (s scrape) queue(q *api.JobQueue) {
 }
 
 func (s scrape) idleTime(q *api.JobQueue) {
-	s.gauge("jobs_idle_seconds", "How long ago a worker last asked this node or its shards for these jobs, or else their leader was elected.", float64(q.Unasked)/1000)
+	s.gauge("jobs_idle_seconds", "How long ago a worker last asked this node or its shards for these jobs, or else for how long none is known to have.", float64(q.Unasked)/1000)
 }
 
 func (s scrape) tally(t shard.Tally) {

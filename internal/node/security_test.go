@@ -134,7 +134,7 @@ func TestEveryDoorRefusesAMissingExpiredOrWeakCredential(t *testing.T) {
 var (
 	wildcard = regexp.MustCompile(`\{[^$]*?\}`)
 	// mayRead matches the routes that change nothing, whatever their method.
-	mayRead = regexp.MustCompile(`^GET |/(search|evaluation|statistics|preview)\b`)
+	mayRead = regexp.MustCompile(`^GET |/(search|evaluation|statistics|preview|proposal)\b`)
 )
 
 func (n *guardedNode) tryRoutes(t *testing.T, c credential) {

@@ -48,7 +48,9 @@ func (t *token) facts(add func(Fact, int)) {
 	for w := t.waits; w != nil; w = w.next {
 		switch w.Kind {
 		case TimerWait:
-			add(Fact{TimerDue, int(max(w.DueAt, w.OpenedAt) / hour)}, 1)
+			if elementID(w.element) != "" { // Otherwise it is a pause, in which the instance waits for its turn.
+				add(Fact{TimerDue, int(max(w.DueAt, w.OpenedAt) / hour)}, 1)
+			}
 		case UserTaskWait:
 			add(Fact{UserTaskOpen, t.element.Index}, 1)
 		}

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
 	"github.com/millrace-io/millrace/internal/schema/api"
@@ -44,9 +45,10 @@ type batchOperations struct {
 
 // The kinds of row in tableBatch, with the rest of each key and, after the arrow, the value.
 const (
-	batchByKey  = 'k' // operation → its BatchPart
-	batchByAge  = 'l' // time until the end of time, operation → operation
-	batchActive = 'a' // operation → operation
+	batchByKey     = 'k' // operation → its BatchPart
+	batchByAge     = 'l' // time until the end of time, operation → operation
+	batchActive    = 'a' // operation → operation
+	batchSuspended = 's' // operation → operation
 )
 
 const (
@@ -91,11 +93,17 @@ func (bo *batchOperations) save(part *record.BatchPart) {
 }
 
 func (bo *batchOperations) setState(b *api.Batch, state api.Batch_State) {
+	if b.State == api.Batch_SUSPENDED {
+		bo.rows.Delete(batchKey(batchSuspended, b.Key))
+	}
 	b.State = state
 	if state == api.Batch_ACTIVE {
 		bo.rows.Put(batchKey(batchActive, b.Key), rows.NumberValue(b.Key))
 	} else {
 		bo.rows.Delete(batchKey(batchActive, b.Key))
+	}
+	if state == api.Batch_SUSPENDED {
+		bo.rows.Put(batchKey(batchSuspended, b.Key), rows.NumberValue(b.Key))
 	}
 	if b.Ended() {
 		b.EndedAt = bo.meta.Now
@@ -128,6 +136,7 @@ func (bo *batchOperations) update(sent *api.Batch) Result {
 func (bo *batchOperations) forget(operation uint64) {
 	bo.rows.Delete(batchAgeKey(bo.load(operation).Batch))
 	bo.rows.Delete(batchKey(batchActive, operation))
+	bo.rows.Delete(batchKey(batchSuspended, operation))
 	bo.rows.Delete(batchKey(batchByKey, operation))
 }
 
@@ -180,11 +189,10 @@ func (bo *batchOperations) read(operation uint64) *api.Batches {
 		}
 		return answer
 	}
-	all := rows.In(tableBatch).Kind(batchByAge)
-	for _, key := range bo.rows.FirstKeys(all, all.End(), 2*api.MaxListedBatches) {
-		part := bo.load(rows.Number(key[len(key)-8:]))
+	for _, key := range bo.listed() {
+		part := bo.load(key)
 		if part == nil {
-			panic(fmt.Sprintf("shard: the list of batch operations has the row %x, but no part", key))
+			panic(fmt.Sprintf("shard: the list of batch operations has the key %d, but no part", key))
 		}
 		b := part.Batch
 		b.Plan = &api.BatchPlan{Type: b.Plan.Type}
@@ -193,4 +201,17 @@ func (bo *batchOperations) read(operation uint64) *api.Batches {
 		answer.Batches = append(answer.Batches, b)
 	}
 	return answer
+}
+
+// listed returns the keys of the newest operations, and then of the others that have not ended.
+func (bo *batchOperations) listed() (operations []uint64) {
+	for _, kind := range []byte{batchByAge, batchActive, batchSuspended} {
+		all := rows.In(tableBatch).Kind(kind)
+		for _, row := range bo.rows.FirstKeys(all, all.End(), 2*api.MaxListedBatches) {
+			if key := rows.Number(row[len(row)-8:]); !slices.Contains(operations, key) {
+				operations = append(operations, key)
+			}
+		}
+	}
+	return operations
 }

@@ -96,6 +96,7 @@ func (c *queueCensus) takeTurn(jobType string, q *jobQueue) int {
 
 func (c *queueCensus) report(now time.Duration) []*api.JobQueue {
 	var report []*api.JobQueue
+	held := maps.Clone(c.leader.leases.ofType)
 	for _, jobType := range slices.Sorted(maps.Keys(c.counts)) {
 		count := c.counts[jobType]
 		if count.oldest == 0 {
@@ -103,10 +104,21 @@ func (c *queueCensus) report(now time.Duration) []*api.JobQueue {
 		}
 		age := max(0, c.leader.env.Now()-count.oldest)
 		q := c.leader.jobs.queues[jobType]
+		idle := min(age, (now - max(q.offeredAt, q.askedAt)).Milliseconds())
+		unasked := (now - q.askedAt).Milliseconds()
+		if q.askedAt == c.leader.jobs.electedAt {
+			// An election is no sign of a worker. One that asked an earlier leader is reported by the node that it polled.
+			idle = age
+			unasked = max(age, unasked)
+		}
 		report = append(report, &api.JobQueue{
-			Type: jobType, Waiting: max(count.whole, count.soFar), Counting: !count.passed, OldestAge: age,
-			Idle: min(age, (now - max(q.offeredAt, q.askedAt)).Milliseconds()), Unasked: (now - q.askedAt).Milliseconds(),
+			Type: jobType, Waiting: max(count.whole, count.soFar), Counting: !count.passed, OldestAge: age, Idle: idle, Unasked: unasked,
+			Held: uint64(held[jobType]),
 		})
+		delete(held, jobType)
+	}
+	for _, jobType := range slices.Sorted(maps.Keys(held)) {
+		report = append(report, &api.JobQueue{Type: jobType, Held: uint64(held[jobType])})
 	}
 	slices.SortStableFunc(report, func(a, b *api.JobQueue) int { return cmp.Compare(b.OldestAge, a.OldestAge) })
 	return report[:min(len(report), maxReportedQueues)]

@@ -14,6 +14,11 @@ func (v *View) Count(req *api.Count, now int64) *api.Counts {
 		for _, c := range v.serving.Counts(index.NewTerm(index.Timer, 0, 0), index.NewTerm(index.Timer, 0, uint64(now/hour)+uint64(req.TimerHours))) {
 			counts.Hours = append(counts.Hours, &api.HourCount{Hour: int64(c.Term.Value()) * hour, Timers: uint64(c.Times)})
 		}
+		for _, due := range v.shard.NextTimerStarts() {
+			if due/hour < now/hour+int64(req.TimerHours) {
+				search.MergeCounts(counts, &api.Counts{Hours: []*api.HourCount{{Hour: max(due, now) / hour * hour, Timers: 1}}})
+			}
+		}
 		return counts
 	}
 	if !v.withElements(func() { v.countDefinitions(req, counts) }) {

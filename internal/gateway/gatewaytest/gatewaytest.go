@@ -117,6 +117,10 @@ func Sample(req *api.Request) *api.Response {
 		}}}}
 	case *api.Request_SuspendProcess:
 		resp.Result = &api.Response_Deployment{Deployment: &api.Deployment{Definitions: []*api.Definition{definition}, BatchKey: 8}}
+	case *api.Request_ProposeMigration:
+		resp.Result = &api.Response_MigrationProposal{MigrationProposal: &api.MigrationProposal{NewEventIds: []string{"overdue"}, Mappings: []*api.ProposedMapping{
+			{SourceId: "book", TargetId: "reserve"}, {SourceId: "late", IfUnmapped: api.ProposedMapping_WAIT_CLOSED, Candidates: []string{"overdue"}},
+		}}}
 	case *api.Request_GetAuditLog:
 		entry := &api.AuditEntry{Version: 4, Time: Time, Actor: "ada", Action: "DEPLOY", Subjects: []string{"process shipment version 2"}}
 		resp.Result = &api.Response_AuditLog{AuditLog: &api.AuditLog{Entries: []*api.AuditEntry{entry}}}

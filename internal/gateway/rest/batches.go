@@ -181,13 +181,14 @@ func listBatches(*call, *batchSearch) *api.Request {
 // A BatchOperation says how far one has got. It counts instances.
 type BatchOperation struct {
 	BatchCreated
-	State                    string         `json:"state" doc:"ACTIVE, SUSPENDED, CANCELED, COMPLETED or FAILED. It is CREATED while some shard has not logged it."`
-	StartDate                Time           `json:"startDate"`
-	EndDate                  NullableTime   `json:"endDate"`
-	OperationsTotalCount     uint64         `json:"operationsTotalCount" doc:"An estimate, until the operation has completed."`
-	OperationsCompletedCount uint64         `json:"operationsCompletedCount"`
-	OperationsFailedCount    uint64         `json:"operationsFailedCount"`
-	Failures                 []BatchFailure `json:"failures" doc:"The first few. A list of operations leaves them out."`
+	State                    string          `json:"state" doc:"ACTIVE, SUSPENDED, CANCELED, COMPLETED or FAILED. It is CREATED while some shard has not logged it."`
+	StartDate                Time            `json:"startDate"`
+	EndDate                  NullableTime    `json:"endDate"`
+	OperationsTotalCount     uint64          `json:"operationsTotalCount" doc:"Until the operation has completed, this is an estimate, and only a lower bound if a search cannot count the filter's matches."`
+	OperationsCompletedCount uint64          `json:"operationsCompletedCount"`
+	OperationsFailedCount    uint64          `json:"operationsFailedCount"`
+	Failures                 []BatchFailure  `json:"failures" doc:"The first few. A list of operations leaves them out."`
+	Filter                   json.RawMessage `json:"filter,omitempty" doc:"As in a search of instances. A list of operations leaves it out."`
 	Coverage
 
 	ActorType Null         `json:"actorType"`
@@ -222,8 +223,8 @@ func batchPageOf(resp *api.Response) BatchPage {
 			State:        b.State.String(), StartDate: timeOf(b.CreatedAt), EndDate: nullableTime(b.EndedAt),
 			OperationsTotalCount: total, OperationsCompletedCount: b.Completed, OperationsFailedCount: b.Failed,
 			Failures: list(b.Failures, func(f *api.BatchFailure) BatchFailure { return BatchFailure{Key(f.InstanceKey), f.Detail} }),
-			Coverage: coverageOf(all.Coverage), ActorID: NullableText(b.Actor), Errors: []Null{},
+			Filter:   instanceFilterOf(b.Plan.Conditions), Coverage: coverageOf(all.Coverage), ActorID: NullableText(b.Actor), Errors: []Null{},
 		}
 	})
-	return BatchPage{items, Paging{TotalItems: uint64(len(items)), HasMoreTotalItems: len(items) == api.MaxListedBatches}, coverageOf(all.GetCoverage())}
+	return BatchPage{items, Paging{TotalItems: uint64(len(items)), HasMoreTotalItems: len(items) >= api.MaxListedBatches}, coverageOf(all.GetCoverage())}
 }

@@ -40,13 +40,14 @@ type JobQueue struct {
 	Waiting   uint64   `json:"waiting" doc:"Counted in the background, at up to 4,096 jobs a second on each shard."`
 	Counting  bool     `json:"counting,omitempty" doc:"The first count is not finished, so there are more."`
 	OldestAge int64    `json:"oldestAge" doc:"Milliseconds since the oldest was queued."`
-	Idle      int64    `json:"idle" doc:"Milliseconds that jobs have been waiting since a worker last asked for them, or since their leader was elected."`
-	Unserved  bool     `json:"unserved" doc:"It has been idle for a minute."`
+	Idle      int64    `json:"idle" doc:"Milliseconds that jobs have been waiting since a worker last asked for them."`
+	Unserved  bool     `json:"unserved" doc:"It has been idle for a minute, and no worker holds a job of its type."`
 	Workers   []string `json:"workers" doc:"The names of up to 20 workers that have polled in the last 70 s."`
+	Held      uint64   `json:"held,omitempty" doc:"The jobs of this type that workers hold. A busy worker may not poll."`
 }
 
 func jobQueueOf(q *api.JobQueue) JobQueue {
-	return JobQueue{q.Type, q.Waiting, q.Counting, q.OldestAge, q.Idle, q.Unserved(), append([]string{}, q.Workers...)}
+	return JobQueue{q.Type, q.Waiting, q.Counting, q.OldestAge, q.Idle, q.Unserved(), append([]string{}, q.Workers...), q.Held}
 }
 
 // A Move is the replacement of a shard by one or more successors, which take over its keys.

@@ -20,6 +20,7 @@ type Deployment struct {
 	TenantID       string     `json:"tenantId"`
 	Deployments    []Deployed `json:"deployments"`
 	UnreachedNodes []uint64   `json:"unreachedNodes" doc:"The nodes that may still start an earlier version."`
+	Warnings       []string   `json:"warnings,omitempty" doc:"What the files use that is accepted, but may not work as meant. Each names its file, line and remedy."`
 }
 
 // Deployed is one thing in a deployment, and all but one of its members are null.
@@ -81,7 +82,7 @@ func deploymentOf(resp *api.Response) Deployment {
 	for _, f := range d.GetForms() {
 		all = append(all, Deployed{Form: &DeployedForm{f.Id, f.Version, Key(f.Key), f.ResourceName, defaultTenant}})
 	}
-	return Deployment{DeploymentKey: Key(d.GetKey()), TenantID: defaultTenant, Deployments: all, UnreachedNodes: ids(d.GetUnreachedNodes())}
+	return Deployment{DeploymentKey: Key(d.GetKey()), TenantID: defaultTenant, Deployments: all, UnreachedNodes: ids(d.GetUnreachedNodes()), Warnings: d.GetWarnings()}
 }
 
 type deletionRequest struct {

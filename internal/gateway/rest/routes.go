@@ -78,6 +78,7 @@ var routes = []route{
 		withBody(filterBatch(api.BatchPlan_DELETE_PROCESS_INSTANCE)), replyOf(batchCreatedOf)},
 	{"POST", "/v2/process-instances/migration", api.RoleWrite, "Migrate instances by filter", withBody(migrateBatch), replyOf(batchCreatedOf)},
 	{"POST", "/v2/process-instances/modification", api.RoleWrite, "Modify instances by filter", withBody(modifyBatch), replyOf(batchCreatedOf)},
+	{"POST", "/api/v1/migrations/proposal", api.RoleRead, "Propose the mappings of a migration", withBody(proposeMigration), replyTo(proposalOf)},
 	{"POST", "/api/v1/batch-operations/preview", api.RoleRead, "Preview a batch operation", withBody(previewBatch), replyOf(batchPreviewOf)},
 	{"POST", "/v2/batch-operations/search", api.RoleRead, "List the newest batch operations", withBody(listBatches), replyOf(batchPageOf)},
 	{"GET", "/v2/batch-operations/{key}", api.RoleRead, "Read a batch operation", withQuery(getBatch), replyOf(batchReply)},

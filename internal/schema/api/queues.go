@@ -15,8 +15,8 @@ const (
 	UnlistedTypes = ""
 )
 
-// Unserved reports whether jobs have been waiting for a while, and no worker has asked for them meanwhile.
-func (q *JobQueue) Unserved() bool { return q.Idle >= unservedAfter }
+// Unserved reports whether jobs have been waiting for a while, and no worker has asked for them meanwhile or is busy with one.
+func (q *JobQueue) Unserved() bool { return q.Idle >= unservedAfter && q.Held == 0 }
 
 // knowsUnasked reports whether Unasked is set. A shard knows it only while it has jobs, so a worker that has taken
 // a shard's last job is known only to the node that it polled.
@@ -38,6 +38,7 @@ func MergeQueues(parts []*JobQueue) []*JobQueue {
 		// A worker that asks one shard is at work for all. A job that reaches another shard is no sign of a worker.
 		q.Idle = min(max(q.Idle, part.Idle), q.Unasked)
 		q.Waiting += part.Waiting
+		q.Held += part.Held
 		q.Counting = q.Counting || part.Counting
 		q.OldestAge = max(q.OldestAge, part.OldestAge)
 		q.Workers = append(q.Workers, part.Workers...)
