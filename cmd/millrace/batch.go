@@ -7,7 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -72,7 +72,7 @@ func createBatchCommand() *cobra.Command {
 func instructions(pairs map[string]string) []map[string]string {
 	all := []map[string]string{}
 	for _, source := range slices.Sorted(maps.Keys(pairs)) {
-		all = append(all, map[string]string{"sourceElementId": source, "targetElementId": pairs[source]})
+		all = append(all, map[string]string{"sourceElementId": strings.TrimSpace(source), "targetElementId": strings.TrimSpace(pairs[source])})
 	}
 	return all
 }
@@ -168,6 +168,10 @@ func describeBatches(w io.Writer, all ...rest.BatchOperation) {
 
 func describeBatch(w io.Writer, b rest.BatchOperation) {
 	describeBatches(w, b)
+	if b.Filter != nil {
+		fmt.Fprintln(w)
+		tableRow(w, "Filter: "+string(b.Filter))
+	}
 	if len(b.Failures) > 0 {
 		fmt.Fprintln(w)
 		tableRow(w, "INSTANCE", "WHY IT FAILED")
@@ -178,7 +182,7 @@ func describeBatch(w io.Writer, b rest.BatchOperation) {
 }
 
 func listBatchesCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list", Short: "List the newest batch operations", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "list", Short: "List the newest batch operations, and those that have not ended", Args: cobra.NoArgs}
 	remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		var page rest.BatchPage
 		if err := r.post(ctx, "/v2/batch-operations/search", nil, &page); err != nil {
@@ -190,11 +194,7 @@ func listBatchesCommand() *cobra.Command {
 }
 
 func batchKeyArg(text string) (rest.Key, error) {
-	key, err := strconv.ParseUint(text, 10, 63)
-	if err != nil {
-		return 0, fmt.Errorf("%q is not the key of a batch operation: `millrace batch list` has them", text)
-	}
-	return rest.Key(key), nil
+	return keyArg(text, "the key of a batch operation", "batch list")
 }
 
 func showBatchCommand() *cobra.Command {

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
-	"github.com/millrace-io/millrace/internal/model/deployment"
 	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
@@ -38,7 +37,7 @@ func deployCommand() *cobra.Command {
 			return err
 		}
 		return r.report(reply, func(w io.Writer) {
-			for _, warning := range deployment.Warnings(resources) {
+			for _, warning := range reply.Warnings {
 				fmt.Fprintln(w, "Warning:", warning)
 			}
 			for _, deployed := range reply.Deployments {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -30,7 +31,7 @@ func (f *instanceFilter) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.state, "state", "", "only instances that are active, suspended, completed or terminated")
 	flags.StringVar(&f.businessID, "business-id", "", "only instances that were started with this business id")
 	flags.StringVar(&f.element, "element", "", "only instances in which this element is active")
-	flags.StringArrayVar(&f.variables, "variable", nil, "only instances with `NAME=VALUE`, where a value that is not JSON is a string")
+	flags.StringArrayVar(&f.variables, "variable", nil, "only instances with `NAME=VALUE`, where a value without quotes also matches that text")
 	flags.BoolVar(&f.incident, "incident", false, "only instances that have an incident")
 	flags.StringVar(&f.errorPattern, "error", "", "only instances that have an incident with this message, where * stands for any text")
 	flags.DurationVar(&f.endedAgo, "ended-ago", 0, "only instances that ended at least this long ago")
@@ -48,7 +49,7 @@ func (f *instanceFilter) members() (map[string]any, error) {
 	}
 	if f.errorPattern != "" {
 		filter["hasIncident"] = true
-		filter["errorMessage"] = map[string]any{"$like": f.errorPattern}
+		filter["errorMessage"] = likePattern(f.errorPattern)
 	}
 	if f.given("incident") {
 		filter["hasIncident"] = f.incident
@@ -65,7 +66,7 @@ func (f *instanceFilter) members() (map[string]any, error) {
 		if !ok {
 			return nil, fmt.Errorf("--variable is %q: give NAME=VALUE", pair)
 		}
-		variables = append(variables, map[string]string{"name": name, "value": asJSON(value)})
+		variables = append(variables, map[string]any{"name": strings.TrimSpace(name), "value": typedValue(strings.TrimSpace(value))})
 	}
 	if variables != nil {
 		filter["variables"] = variables
@@ -73,11 +74,26 @@ func (f *instanceFilter) members() (map[string]any, error) {
 	return filter, nil
 }
 
-// asJSON returns a text that is JSON already, and quotes any other.
-func asJSON(text string) string {
-	if json.Valid([]byte(text)) {
+// backslashes finds those that escape something in a pattern, with what they escape, and each other one alone.
+var backslashes = regexp.MustCompile(`\\[*?\\]?`)
+
+// likePattern returns a comparison with a pattern in which a backslash that escapes nothing stands for itself, as in C:\data.
+func likePattern(typed string) map[string]any {
+	return map[string]any{"$like": backslashes.ReplaceAllStringFunc(typed, func(found string) string { return `\` + found[len(found)-1:] })}
+}
+
+// typedValue returns the comparison for a variable's value. Who types 12345 need not know whether it is stored as a number or as text.
+func typedValue(text string) any {
+	switch {
+	case !json.Valid([]byte(text)):
+		return quote(text)
+	case strings.HasPrefix(text, `"`):
 		return text
 	}
+	return map[string]any{"$in": []string{text, quote(text)}}
+}
+
+func quote(text string) string {
 	var quoted strings.Builder
 	encoder := json.NewEncoder(&quoted)
 	encoder.SetEscapeHTML(false)

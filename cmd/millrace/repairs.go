@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -50,7 +51,7 @@ func modifyCommand() *cobra.Command {
 
 func byElementID(ids []string) (instructions []map[string]string) {
 	for _, id := range ids {
-		instructions = append(instructions, map[string]string{"elementId": id})
+		instructions = append(instructions, map[string]string{"elementId": strings.TrimSpace(id)})
 	}
 	return instructions
 }

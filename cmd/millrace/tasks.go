@@ -21,7 +21,8 @@ func tasksCommand() *cobra.Command {
 	group := cmd.Flags().String("group", "", "only tasks that have this candidate group")
 	limit := limitFlag(cmd)
 	remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
-		filter := map[string]any{"state": "CREATED", "processDefinitionId": *process, "assignee": *assignee, "candidateGroup": *group}
+		open := map[string]any{"$in": []string{"CREATED", "ASSIGNING", "UPDATING", "COMPLETING"}} // A listener may deny each of these changes.
+		filter := map[string]any{"state": open, "processDefinitionId": *process, "assignee": *assignee, "candidateGroup": *group}
 		maps.DeleteFunc(filter, func(_ string, value any) bool { return value == "" })
 		q := query{"user-tasks", filter, []map[string]string{sortBy("priority", "DESC"), sortBy("dueDate", "ASC")}, *limit}
 		return reportSearch(ctx, r, q, "tasks", []any{"KEY", "NAME", "PRIORITY", "DUE", "ASSIGNEE", "PROCESS", "BUSINESS ID"}, func(t rest.UserTask) []any {
