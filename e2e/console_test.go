@@ -26,6 +26,8 @@ func TestTheConsoleInABrowser(t *testing.T) {
 		"walk.spec.ts": {Nodes: 3}, "faults.spec.ts": {Nodes: 3}, "moves.spec.ts": {Nodes: 4}, "roles.spec.ts": {Nodes: 3, Secure: true},
 		"operate.spec.ts": {Nodes: 3}, "mend.spec.ts": {Nodes: 1}, "backlog.spec.ts": {Nodes: 3}, "sign-in.spec.ts": withSignIn(t),
 		"forms.spec.ts": {Nodes: 1}, "resend.spec.ts": {Nodes: 1}, "slips.spec.ts": {Nodes: 1},
+		"migrate.spec.ts": {Nodes: 1}, "tasks.spec.ts": {Nodes: 1}, "dialogs.spec.ts": {Nodes: 1}, "truth.spec.ts": {Nodes: 1},
+		"elections.spec.ts": {Nodes: 3},
 	}
 	specs, err := filepath.Glob("../console/test/*.spec.ts")
 	require.NoError(t, err)

@@ -19,6 +19,11 @@ export class Problem extends Error {
  */
 export const outcomeUnknown = (error: unknown) => error instanceof Problem && (error.status === 0 || error.status >= 500);
 
+export const isMissing = (error: unknown) => error instanceof Problem && error.status === 404;
+
+/** unlessMissing is for catch. It passes on every failure but a 404. */
+export const unlessMissing = (error: unknown) => (isMissing(error) ? undefined : Promise.reject(error));
+
 /** parseJSON keeps the digits of numbers that a float would round, such as a variable's 64-bit id. */
 export function parseJSON(text: string) {
   return JSON.parse(text, (_, value, context?: { source: string }) =>
@@ -101,12 +106,12 @@ export const search = <Item>(what: string, query: object) => ask<Found<Item>>(`v
 /** searchUpTo follows a search's pages until it has a number of items. more says that it stopped before the last. */
 export async function searchUpTo<Item>(path: string, filter: object, most: number) {
   // A page may be empty although more follow, so the number of requests needs a bound of its own.
-  const mostRequests = 10;
+  const mostRequests = 10 + Math.floor(most / 1000);
   const all = { items: [] as Item[], missingShards: [] as number[], more: true };
   for (let after: string | undefined, requests = 0; all.more && all.items.length < most && requests < mostRequests; requests++) {
     const { items, page, missingShards } = await ask<Found<Item>>(path, {
       filter,
-      page: { limit: most - all.items.length, after },
+      page: { limit: Math.min(1000, most - all.items.length), after },
     });
     all.items.push(...items);
     all.missingShards = [...new Set([...all.missingShards, ...missingShards])];

@@ -1,7 +1,8 @@
-// This is the one module that knows form-js. It is loaded with the first form.
+// Only this module and strict-fields.ts know form-js. They are loaded with the first form.
 import { Checklist, Form, Taglist } from "@bpmn-io/form-js-viewer";
 import { Draft, forFormJS, isSame, valueAt, type Path } from "./draft";
 import type { Variables } from "./replies";
+import { inputProblem, isUnreadable, momentProblems, newNumberField, noteTyping } from "./strict-fields";
 
 /** A FieldInstance is a field on the screen. One in a list has an instance for each item. */
 interface FieldInstance {
@@ -13,7 +14,8 @@ interface FieldInstance {
 interface Field {
   type: string;
   disabled?: boolean;
-  serializeToString?: boolean;
+  readonly?: unknown;
+  timeInterval?: number;
   valuesKey?: string;
   valuesExpression?: string;
 }
@@ -29,19 +31,13 @@ for (const { config } of [Checklist, Taglist]) {
   config.sanitizeValue = (field) => (Array.isArray(field.value) ? sanitize(field) : []);
 }
 
-/** exactNumber returns a typed number with all its digits, if it has more than a float is sure to hold. */
-function exactNumber(typed: string) {
-  const [, sign, whole, fraction = ""] = /^(-?)0*(\d*)[.,]?(\d*)$/.exec(typed.trim()) ?? [];
-  if (whole === undefined || (whole + fraction).length <= 15) return undefined;
-  return JSON.rawJSON?.(`${sign}${whole || 0}${fraction && "." + fraction}`);
-}
-
 const pathsOf = (instances: FieldInstance[]) => instances.map((instance) => instance.valuePath);
 
 const fieldElement = (target: EventTarget | null) => (target as Element | null)?.closest(".fjs-form-field");
 
 /** A Filling is a deployed form on the screen. */
 export class Filling {
+  asksForFiles = false;
   private readonly form: Form;
   private given: Variables = {};
   private draft = new Draft({}, {});
@@ -51,27 +47,51 @@ export class Filling {
   private readonly settled = new WeakSet<Element>();
   private readonly drawings = new MutationObserver(() => this.noteDrawn());
 
-  constructor(private readonly container: HTMLElement) {
+  /** buttons has what the form's own buttons do. */
+  constructor(
+    private readonly container: HTMLElement,
+    private readonly buttons: Record<string, () => void>,
+  ) {
     // With its usual delay, form-js erases what has just been typed whenever it draws the form again. Its types lack the option.
     const options = { container, debounce: false };
     this.form = new Form(options);
+    this.form.get<{ register(type: string, field: object): void }>("formFields").register("number", newNumberField());
+    const validator = this.form.get<{ validateFieldInstance(instance: FieldInstance, value: unknown): string[] }>("validator");
+    const validate = validator.validateFieldInstance.bind(validator);
+    validator.validateFieldInstance = (instance, value) => {
+      const problems = this.typingProblems(instance, value);
+      return problems.length > 0 ? problems : validate(instance, value);
+    };
   }
 
   async show(schema: string, variables: Variables) {
     this.given = variables;
     const bus = this.form.get<{ on<E>(type: string, listener: (event: E) => void): void }>("eventBus");
     bus.on("import.done", () => void (this.draft = new Draft(variables, structuredClone(this.form._getState().data))));
-    bus.on<{ fieldInstance: FieldInstance; value: unknown }>("field.updated", ({ fieldInstance, value }) => {
-      if (this.changesByItself(fieldInstance)) this.draft.noteShown(fieldInstance.valuePath, value);
-      else if (this.isSelection(fieldInstance)) this.draft.noteChosen(fieldInstance.valuePath, value);
-    });
+    bus.on<{ fieldInstance: FieldInstance; value: unknown; exact?: unknown }>(
+      "field.updated",
+      ({ fieldInstance, value, exact }) => {
+        if (exact) this.draft.noteExact(fieldInstance.valuePath, value, exact);
+        else if (this.changesByItself(fieldInstance)) this.draft.noteShown(fieldInstance.valuePath, value);
+        else if (this.isSelection(fieldInstance)) this.draft.noteChosen(fieldInstance.valuePath, value);
+      },
+    );
     bus.on<ListChange>("repeatRenderManager.add", ({ dataPath, index }) => this.draft.spliceList(dataPath, index, 0, {}));
     bus.on<ListChange>("repeatRenderManager.remove", ({ dataPath, index }) => this.draft.spliceList(dataPath, index, 1));
     for (const type of ["pointerdown", "click", "keydown", "input", "change"]) {
       this.container.addEventListener(type, (event) => this.noteTouch(event), { capture: true });
     }
+    for (const type of ["input", "blur", "focusout", "keydown"]) {
+      this.container.addEventListener(type, (event) => this.guardMoment(event), { capture: true });
+    }
+    this.container.addEventListener("click", (click) => this.pressButton(click));
     this.drawings.observe(this.container, { childList: true, subtree: true });
     await this.form.importSchema(JSON.parse(schema), forFormJS(variables));
+    // A deployment refuses file pickers, but an earlier release may have stored one.
+    for (const field of this.fields()
+      .getAll()
+      .filter(({ type }) => type === "filepicker"))
+      field.readonly = this.asksForFiles = true;
     await this.redraw();
   }
 
@@ -81,7 +101,8 @@ export class Filling {
    */
   async entries(): Promise<Variables> {
     await this.redraw();
-    const { data, errors } = this.form.submit();
+    const { data, errors, files } = this.form.submit();
+    if (files.size > 0) throw new Error("Millrace stores no files: open the task again, and pick none");
     if (Object.keys(errors).length > 0) throw new Error("some fields are missing or not valid: correct those that are marked");
     const enabled = this.instances().filter((instance) => !this.fieldOf(instance).disabled);
     const selections = enabled.filter((instance) => this.isSelection(instance));
@@ -107,8 +128,12 @@ export class Filling {
     return this.form.get<{ getAllKeyed(): FieldInstance[] }>("formFieldInstanceRegistry").getAllKeyed();
   }
 
+  private fields() {
+    return this.form.get<{ get(id: string): Field; getAll(): Field[] }>("formFieldRegistry");
+  }
+
   private fieldOf({ id }: FieldInstance) {
-    return this.form.get<{ get(id: string): Field }>("formFieldRegistry").get(id);
+    return this.fields().get(id);
   }
 
   private isSelection(instance: FieldInstance) {
@@ -127,18 +152,36 @@ export class Filling {
     requestAnimationFrame(() => setTimeout(() => drawn.forEach((element) => this.settled.add(element))));
   }
 
-  private noteTouch({ type, target, isTrusted }: Event) {
+  private noteTouch({ target, isTrusted }: Event) {
     // The calendar of a date field makes up events whenever it is given a value.
     if (!isTrusted && (target as Element).matches(".flatpickr-input")) return;
     const element = fieldElement(target);
     if (element) this.touched.add(element);
-    const exact = type === "input" && exactNumber((target as HTMLInputElement).value ?? "");
-    if (!exact) return;
-    const instance = this.instances().find((instance) => this.elementOf(instance) === element);
-    if (!instance) return;
-    const field = this.fieldOf(instance);
-    if (field.type === "number" && !field.serializeToString)
-      this.draft.noteExact(instance.valuePath, Number(JSON.stringify(exact)), exact);
+  }
+
+  private pressButton(click: MouseEvent) {
+    const button = (click.target as Element).closest<HTMLButtonElement>(".fjs-form-field-button button");
+    if (!button) return;
+    click.preventDefault();
+    // Enter in a field also clicks the first button, but is more likely meant to end a date or to pick an option.
+    if (click.detail === 1 || (click.detail === 0 && button === document.activeElement)) this.buttons[button.type]?.();
+  }
+
+  /** guardMoment keeps form-js from taking a date or a time for anything but what was typed. */
+  private guardMoment(event: Event) {
+    const input = event.target as HTMLInputElement;
+    if (!input.matches(".fjs-form-field-datetime .fjs-input")) return;
+    if (event.type === "input") return noteTyping(input);
+    if (!input.closest(".fjs-timepicker") || (event instanceof KeyboardEvent && event.key !== "Enter")) return;
+    const instance = this.instances().find((instance) => this.elementOf(instance) === fieldElement(input));
+    if (instance && inputProblem(input, this.fieldOf(instance).timeInterval)) event.stopPropagation();
+  }
+
+  private typingProblems(instance: FieldInstance, value: unknown): string[] {
+    const { type, timeInterval } = this.fieldOf(instance);
+    if (type === "number" && isUnreadable(value)) return [value.problem];
+    const element = type === "datetime" && this.elementOf(instance);
+    return element && this.touched.has(element) ? momentProblems(element, timeInterval) : [];
   }
 
   /** changesByItself is true of a field that the user has left alone, unless it is meant to follow other fields. */

@@ -13,6 +13,7 @@ import { MessagePage, SendPage, SignalPage } from "./pages/send";
 import { TaskPage } from "./pages/task";
 import { TasksPage } from "./pages/tasks";
 import { TimersPage } from "./pages/timers";
+import { LateFailures } from "./parts/late-failures";
 import { Page } from "./parts/layout";
 import { Empty } from "./parts/states";
 import { go, isKey, link, usePlace, type Place } from "./place";
@@ -63,6 +64,7 @@ function Console({ caller, ended }: { caller?: Caller; ended: boolean }) {
         <Account caller={caller} />
       </header>
       {ended && <SessionEnded />}
+      <LateFailures />
       <Screen key={`${place.section}/${place.key}`} place={place} pulse={pulse} />
     </>
   );

@@ -22,6 +22,7 @@ export interface JobQueue {
   idle: number;
   unserved: boolean;
   workers: string[];
+  held?: number;
 }
 
 export interface Node {
@@ -142,6 +143,7 @@ export interface Subject {
 export interface Wait extends Subject {
   kind: string;
   elementId: string;
+  elementInstanceKey?: Key;
   since?: Time;
   worker?: string;
   leasedUntil?: Time;
@@ -195,6 +197,20 @@ export interface Deployment {
     form?: { formId: string; version: number };
   }[];
   unreachedNodes: number[];
+  warnings?: string[];
+}
+
+export interface MigrationProposal {
+  migrationPlan: object;
+  elements: ProposedMapping[];
+  newEventIds: string[];
+}
+
+export interface ProposedMapping {
+  sourceElementId: string;
+  targetElementId: string | null;
+  ifUnmapped: "REFUSED" | "WAIT_CLOSED" | "NOT_COMPENSATED";
+  candidates: string[];
 }
 
 export type BatchType =
@@ -221,6 +237,7 @@ export interface BatchOperation extends Gathered {
   operationsCompletedCount: number;
   operationsFailedCount: number;
   actorId?: string;
+  filter?: object;
   failures: { processInstanceKey?: Key; errorMessage: string }[];
 }
 
@@ -235,11 +252,14 @@ export interface Variable {
 export interface ElementInstance {
   elementInstanceKey: Key;
   elementId: string;
+  type: string;
+  startDate: Time;
 }
 
 export interface UserTask extends OfInstance {
   userTaskKey: Key;
-  state: "CREATED" | "COMPLETED" | "CANCELED";
+  state: "CREATING" | "CREATED" | "ASSIGNING" | "UPDATING" | "COMPLETING" | "COMPLETED" | "CANCELING" | "CANCELED";
+  journalVersion: number;
   name: string;
   elementId: string;
   assignee?: string;

@@ -5,7 +5,8 @@
 // - An intention ends when a write is acknowledged, or when its button comes to mean something else. The next press gets a new id.
 // - Where each write overwrites the last, an intention also ends once a later one may have taken effect.
 // - A refusal speaks for one attempt. An outcome that was once unknown stays so until a write is acknowledged.
-import { useMemo, useRef, useState } from "preact/hooks";
+// - A failure is shown even if its form has gone by then.
+import { useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import { newRequestId, outcomeUnknown } from "./api";
 import { refresh } from "./hooks";
 
@@ -26,25 +27,53 @@ export interface Failure {
   refusal?: Error;
 }
 
+export interface LateFailure extends Failure {
+  /** what names the button and its page. */
+  what: string;
+}
+
+export const lateFailures = { report(_: LateFailure) {} };
+
 export interface Writer {
   busy: boolean;
   failure: Failure;
-  /** send does nothing while a write is under way. content is what the user has filled in. */
-  send(content: string, write: Write): Promise<void>;
+  /**
+   * send does nothing while a write is under way. content is what the user has filled in. check can stop the write by
+   * throwing. It is left out once the write may have taken effect, because it would then see the write's own effects.
+   */
+  send(content: string, write: Write, check?: () => Promise<void>): Promise<void>;
 }
 
-/** useWriter takes the purpose of a button whose meaning follows what the page reads, such as Suspend and Resume. */
-export function useWriter({ purpose = "", overwrites = false } = {}): Writer {
+interface Options {
+  /** name is that of the button. */
+  name: string;
+  /** purpose is for a button whose meaning follows what the page reads, such as Suspend and Resume. */
+  purpose?: string;
+  overwrites?: boolean;
+}
+
+/** unsent keeps a failed read from being taken for a write whose outcome is unknown. */
+const unsent = (error: Error) =>
+  Promise.reject(outcomeUnknown(error) ? new Error(`nothing was sent, because ${error.message}`) : error);
+
+export function useWriter({ name, purpose, overwrites }: Options): Writer {
+  const gone = useRef(false);
+  useLayoutEffect(() => () => void (gone.current = true), []);
   const intentions = useMemo(() => new Map<string, Intention>(), [purpose]);
   const sending = useRef(false);
   const [shown, show] = useState<{ busy?: boolean; doubted?: Intention; refusal?: Error }>({});
-  async function send(content: string, write: Write) {
+  async function send(content: string, write: Write, check?: () => Promise<void>) {
     if (sending.current) return;
     sending.current = true;
     const intention = intentions.get(content) ?? { requestId: newRequestId(), write };
     intentions.set(content, intention);
     show({ busy: true });
+    const what = `"${name}" on the page ${document.querySelector("h1")?.textContent}`;
     try {
+      if (!intention.doubt) {
+        intention.write = write;
+        await check?.().catch(unsent);
+      }
       await intention.write(intention.requestId);
       intentions.clear();
       show({});
@@ -57,6 +86,7 @@ export function useWriter({ purpose = "", overwrites = false } = {}): Writer {
       } else {
         show({ doubted: [...intentions.values()].find((other) => other.doubt), refusal: error as Error });
       }
+      if (gone.current) lateFailures.report({ what, [intention.doubt ? "doubt" : "refusal"]: error });
     }
     sending.current = false;
     refresh();

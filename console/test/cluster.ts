@@ -63,6 +63,16 @@ export class Programs {
     return (await this.call("/v2/jobs/activation", { type, timeout: 60_000, maxJobsToActivate: 1 })).jobs[0];
   }
 
+  /** takeAll leases so many jobs of a type. */
+  async takeAll(type: string, count: number) {
+    const jobs = [];
+    while (jobs.length < count) jobs.push(await this.take(type));
+    return jobs;
+  }
+
+  set = async (scopeKey: string, variables: object) =>
+    expect(await this.request.put(`/v2/element-instances/${scopeKey}/variables`, { data: { variables } })).toBeOK();
+
   /** work gives so many jobs of a type the same outcome. */
   async work(type: string, count: number, outcome: "completion" | "failure", body: object = {}) {
     while (count > 0) {
@@ -90,6 +100,9 @@ export const test = base.extend<{ programs: Programs }>({
     expect(faults).toEqual([]);
   },
 });
+
+/** ownId returns an id that no other test has. */
+export const ownId = (prefix: string) => `${prefix}-${test.info().testId.slice(-8)}`;
 
 export const button = (page: Page, name: string) => page.getByRole("button", { name, exact: true });
 export const card = (page: Page, name: string) => page.getByRole("region", { name });

@@ -14,8 +14,19 @@ export function manyJobs(id: string, count: number) {
   return element("serviceTask", id, extensions(`<zeebe:taskDefinition type="${id}"/>`) + loop);
 }
 
-export const userTask = (id: string, formId?: string) =>
-  element("userTask", id, extensions(`<zeebe:userTask/>${formId ? `<zeebe:formDefinition formId="${formId}"/>` : ""}`));
+/** userTask has a listener for each of some events, whose job type is the event's name. */
+export function userTask(id: string, formId?: string, events: string[] = []) {
+  const form = formId ? `<zeebe:formDefinition formId="${formId}"/>` : "";
+  const listeners = events.map((event) => `<zeebe:taskListener eventType="${event}" type="${event}"/>`).join("");
+  return element(
+    "userTask",
+    id,
+    extensions(`<zeebe:userTask/>${form}${listeners && `<zeebe:taskListeners>${listeners}</zeebe:taskListeners>`}`),
+  );
+}
+
+export const calls = (process: string) =>
+  element("callActivity", `call-${process}`, extensions(`<zeebe:calledElement processId="${process}"/>`));
 
 export const timer = (id: string, duration: string) =>
   element("intermediateCatchEvent", id, `<timerEventDefinition><timeDuration>${duration}</timeDuration></timerEventDefinition>`);

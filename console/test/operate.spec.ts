@@ -64,7 +64,9 @@ test("a timer is put off, and then fired now", async ({ page, programs }) => {
   await expect.poll(journal).toContain("2999-01-01T00:00:00.000Z");
   await expect(page.getByRole("dialog")).toBeHidden();
   expect(await journal()).not.toContain("TIMER_FIRED");
-  await submit(page, "Move timer", {}, "Move");
+  await button(page, "Move timer").click();
+  await page.getByLabel("Fire it").selectOption("Now");
+  await button(page, "Move").click();
   await expect.poll(journal).toContain("TIMER_FIRED");
 });
 

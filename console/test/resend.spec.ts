@@ -126,7 +126,7 @@ test("a migration", async ({ page, programs }) => {
 
 test("a timer that is fired", async ({ page, programs }) => {
   const key = await open(page, programs, "hurried", [timer("hold", "P30D"), timer("rest", "P30D")]);
-  await inDialog(page, "Move timer", "Move", {}, busy(page, "rest"));
+  await inDialog(page, "Move timer", "Move", { "Fire it": "Now" }, busy(page, "rest"));
   expect(await programs.events(key, "TIMER_FIRED")).toHaveLength(1);
 });
 
@@ -265,7 +265,7 @@ test("each other kind of batch operation", async ({ page, programs }) => {
   }
   await change("SUSPEND_PROCESS_INSTANCE", "Suspend instances");
   await change("RESUME_PROCESS_INSTANCE", "Resume instances");
-  await change("MIGRATE_PROCESS_INSTANCE", "Migrate instances", { "Target definition key": target, Elements: "check=check" });
+  await change("MIGRATE_PROCESS_INSTANCE", "Migrate instances", { Target: target });
   await change("MODIFY_PROCESS_INSTANCE", "Move to another element", { Elements: "check=pay" });
   for (const type of ["SUSPENDED", "RESUMED", "MIGRATED", "MODIFIED"])
     expect(await programs.events(key, `INSTANCE_${type}`)).toHaveLength(1);
@@ -319,6 +319,13 @@ test("the resumption of a batch operation, which has ended in between", async ({
   await page.goto(`/#/batches/${batch.key}`);
   await onPage(page, "Resume", () => batch.reaches("COMPLETED"));
   expect(await batch.inJournals()).toBe(batch.instances.length);
+});
+
+test("a batch operation that has not ended stays listed, however many follow it", async ({ page, programs }) => {
+  const batch = await Cancellation.suspended(page, programs, "buried");
+  for (let n = 0; n < 110; n++) await programs.call("/v2/process-instances/cancellation", { filter: { businessId: "none" } });
+  await page.goto("/#/batches");
+  await expect(page.getByRole("row").filter({ has: page.locator(`[href$="/${batch.key}"]`) })).toContainText("Suspended");
 });
 
 test("the cancellation of a batch operation", async ({ page, programs }) => {

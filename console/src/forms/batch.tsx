@@ -1,11 +1,15 @@
+import type { ComponentChildren as Children } from "preact";
 import { useState } from "preact/hooks";
-import { ask, write } from "../api";
+import { ask, get, write } from "../api";
 import { plural } from "../format";
 import { useRead } from "../hooks";
-import { Loaded, MissingShards } from "../parts/states";
+import { Criteria } from "../parts/criteria";
+import type { sharedFilter } from "../parts/filters";
+import { Empty, Loaded, MissingShards, NoneFound } from "../parts/states";
 import { go } from "../place";
-import type { BatchOperation, BatchPreview, BatchType } from "../replies";
-import { Dialog, Field, Form, type Entries } from "./form";
+import type { BatchOperation, BatchPreview, BatchType, Counts } from "../replies";
+import { Choice, Field, Form, openDialog, type Entries } from "./form";
+import { Migration } from "./migrate";
 
 interface Action {
   verb: string;
@@ -59,18 +63,19 @@ const pairs = (text = "") =>
     .filter(([source, target]) => source && target)
     .map(([sourceElementId, targetElementId]) => ({ sourceElementId, targetElementId }));
 
-function instructions(type: BatchType, target?: string, elements?: string) {
-  if (type === "MIGRATE_PROCESS_INSTANCE")
-    return { migrationPlan: { targetProcessDefinitionKey: target, mappingInstructions: pairs(elements) } };
-  return type === "MODIFY_PROCESS_INSTANCE" ? { moveInstructions: pairs(elements) } : {};
+interface BatchProps {
+  type: BatchType;
+  filter: object;
+  /** instructions are the other members of the request, and children the fields that give them. */
+  instructions?: object;
+  effect?: string;
+  children?: Children;
 }
 
-/** BatchForm shows how many instances an operation would change, and begins it. */
-function BatchForm({ type, filter, effect = actions[type].effect }: { type: BatchType; filter: object; effect?: string }) {
-  const [target, setTarget] = useState("");
-  const [elements, setElements] = useState("");
+/** BatchForm says which instances an operation would change, and how many, and begins it. */
+function BatchForm({ type, filter, instructions, effect = actions[type].effect, children }: BatchProps) {
   const { verb, route } = actions[type];
-  const body = { filter, ...instructions(type, target, elements) };
+  const body = { filter, ...instructions };
   const preview = useRead(
     () => ask<BatchPreview>("api/v1/batch-operations/preview", { ...body, batchOperationType: type }),
     [JSON.stringify(body)],
@@ -79,28 +84,10 @@ function BatchForm({ type, filter, effect = actions[type].effect }: { type: Batc
     const { batchOperationKey } = await write<BatchOperation>("POST", `v2/process-instances/${route}`, body, requestId);
     go(`batches/${batchOperationKey}`);
   }
+  if (!preview.value && !children) return <Loaded reading={preview}>{() => null}</Loaded>;
   return (
     <Form verb={verb} dangerous={type !== "RESOLVE_INCIDENT" && type !== "RESUME_PROCESS_INSTANCE"} submit={begin}>
-      {type === "MIGRATE_PROCESS_INSTANCE" && (
-        <Field
-          label="Target definition key"
-          name="target"
-          required
-          pattern="\d+"
-          onInput={(event) => setTarget(event.currentTarget.value)}
-        />
-      )}
-      {(type === "MIGRATE_PROCESS_INSTANCE" || type === "MODIFY_PROCESS_INSTANCE") && (
-        <Field
-          label="Elements"
-          name="elements"
-          required
-          pattern={pairsPattern}
-          placeholder="source=target, source=target"
-          hint="The ids of the elements where instances are now, and where they are to be."
-          onInput={(event) => setElements(event.currentTarget.value)}
-        />
-      )}
+      {children}
       <Loaded reading={preview}>
         {(found) => (
           <>
@@ -115,47 +102,104 @@ function BatchForm({ type, filter, effect = actions[type].effect }: { type: Batc
           </>
         )}
       </Loaded>
+      <div>
+        It takes each instance of which all this is true when its turn comes:
+        <Criteria filter={filter} />
+      </div>
     </Form>
+  );
+}
+
+function MoveAll({ filter }: { filter: object }) {
+  const [elements, setElements] = useState("");
+  return (
+    <BatchForm type="MODIFY_PROCESS_INSTANCE" filter={filter} instructions={{ moveInstructions: pairs(elements) }}>
+      <Field
+        label="Elements"
+        name="elements"
+        required
+        pattern={pairsPattern}
+        placeholder="source=target, source=target"
+        hint="The ids of the elements where instances are now, and where they are to be."
+        onInput={(event) => setElements(event.currentTarget.value)}
+      />
+    </BatchForm>
+  );
+}
+
+type InstanceFilter = ReturnType<typeof sharedFilter>;
+
+/** MigrateAll takes one source version at a time, because mappings are made for one. */
+function MigrateAll({ filter }: { filter: InstanceFilter }) {
+  const counts = useRead(() => get<Counts>("api/v1/counts"), []);
+  const sources = (counts.value?.definitions ?? []).filter(
+    (d) =>
+      d.active > 0 &&
+      (["processDefinitionId", "processDefinitionVersion"] as const).every((field) => (filter[field] ?? d[field]) === d[field]),
+  );
+  const [at, choose] = useState("0");
+  const source = sources[Number(at)];
+  if (!source)
+    return (
+      <Loaded reading={counts}>
+        {(found) => (
+          <NoneFound of={found}>
+            <Empty title="No active instance matches" />
+          </NoneFound>
+        )}
+      </Loaded>
+    );
+  const { processDefinitionId, processDefinitionVersion } = source;
+  return (
+    <>
+      <Choice
+        label="From"
+        name="source"
+        options={sources.map((s, n) => [String(n), `${s.processDefinitionId} v${s.processDefinitionVersion}`])}
+        onChoose={choose}
+      />
+      <Migration key={at} source={source}>
+        {(fields, migrationPlan) => (
+          <BatchForm
+            type="MIGRATE_PROCESS_INSTANCE"
+            filter={{ ...filter, processDefinitionId, processDefinitionVersion }}
+            instructions={{ migrationPlan }}
+          >
+            {fields}
+          </BatchForm>
+        )}
+      </Migration>
+    </>
   );
 }
 
 /** An IncidentFilter is a search of open incidents. */
 interface IncidentFilter {
+  processInstanceKey?: string;
   elementId?: string;
   errorMessage?: unknown;
   state: string;
 }
 
-/** RetryAll retries the incidents that a search finds, and no other of their instances' incidents. */
-export function RetryAll({ filter, label = "Retry all matching" }: { filter: IncidentFilter; label?: string }) {
-  const { elementId, errorMessage, state: _, ...ofInstance } = filter;
+/** openRetryAll offers to retry the incidents that a search finds, and no other of their instances' incidents. */
+export function openRetryAll({ elementId, errorMessage, state: _, ...ofInstance }: IncidentFilter) {
   const selection = { ...ofInstance, hasIncident: true, incidentElementId: elementId, incidentErrorMessage: errorMessage };
-  return (
-    <Dialog button={label} title="Retry all matching incidents">
-      {() => <BatchForm type="RESOLVE_INCIDENT" filter={selection} effect="will have their matching incidents retried once." />}
-    </Dialog>
-  );
+  openDialog("Retry all matching incidents", () => (
+    <BatchForm type="RESOLVE_INCIDENT" filter={selection} effect="will have their matching incidents retried once." />
+  ));
 }
 
-export const ChangeAll = ({ filter }: { filter: object }) => (
-  <Dialog button="Change all matching" title="Change all matching instances">
-    {() => <AnyBatchForm filter={filter} />}
-  </Dialog>
-);
+export const openChangeAll = (filter: InstanceFilter) =>
+  openDialog("Change all matching instances", () => <AnyBatchForm filter={filter} />);
 
-function AnyBatchForm({ filter }: { filter: object }) {
+function AnyBatchForm({ filter }: { filter: InstanceFilter }) {
   const [type, setType] = useState<BatchType>("RESOLVE_INCIDENT");
+  const options = Object.entries(actions).map(([value, { verb }]) => [value, verb]);
+  const Operation = type === "MIGRATE_PROCESS_INSTANCE" ? MigrateAll : type === "MODIFY_PROCESS_INSTANCE" ? MoveAll : BatchForm;
   return (
     <div class="form">
-      <div class="field">
-        <label for="batch-type">Operation</label>
-        <select id="batch-type" value={type} onChange={(event) => setType(event.currentTarget.value as BatchType)}>
-          {Object.entries(actions).map(([value, { verb }]) => (
-            <option value={value}>{verb}</option>
-          ))}
-        </select>
-      </div>
-      <BatchForm key={type} type={type} filter={filter} />
+      <Choice label="Operation" name="type" options={options} onChoose={(chosen) => setType(chosen as BatchType)} />
+      <Operation key={type} type={type} filter={filter} />
     </div>
   );
 }

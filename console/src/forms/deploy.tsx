@@ -3,7 +3,7 @@ import { write } from "../api";
 import { Notice } from "../parts/states";
 import { ProcessLink } from "../parts/values";
 import type { Deployment } from "../replies";
-import { Dialog, Field, Form } from "./form";
+import { Dialog, Field, Form, type Entries } from "./form";
 
 export const Deploy = () => (
   <Dialog button="Deploy" title="Deploy files" primary>
@@ -11,12 +11,32 @@ export const Deploy = () => (
   </Dialog>
 );
 
+/** readFiles takes copies. A browser fails to send a file that has changed since it was chosen, and that looks like a lost reply. */
+async function readFiles({ data }: Entries, forget: () => void) {
+  const chosen = data.getAll("resources") as File[];
+  data.delete("resources");
+  for (const file of chosen) {
+    try {
+      data.append("resources", new File([await file.arrayBuffer()], file.name));
+    } catch {
+      forget();
+      throw new Error(`${file.name} has changed or moved since it was chosen: choose the files again`);
+    }
+  }
+}
+
 function DeployForm() {
+  const [choice, setChoice] = useState(0);
   const [deployed, setDeployed] = useState<Deployment>();
   if (deployed) return <Deployed {...deployed} />;
   return (
-    <Form verb="Deploy" submit={async ({ data }, id) => setDeployed(await write("POST", "v2/deployments", data, id))}>
+    <Form
+      verb="Deploy"
+      check={(entries) => readFiles(entries, () => setChoice(choice + 1))}
+      submit={async ({ data }, id) => setDeployed(await write("POST", "v2/deployments", data, id))}
+    >
       <Field
+        key={choice}
         label="Files"
         name="resources"
         type="file"
@@ -29,7 +49,7 @@ function DeployForm() {
   );
 }
 
-function Deployed({ deployments, unreachedNodes }: Deployment) {
+function Deployed({ deployments, unreachedNodes, warnings = [] }: Deployment) {
   return (
     <div class="form">
       <Notice tone="good">Deployed.</Notice>
@@ -44,6 +64,9 @@ function Deployed({ deployments, unreachedNodes }: Deployment) {
           form && <li>{`Form ${form.formId} v${form.version}`}</li>,
         ])}
       </ul>
+      {warnings.map((warning) => (
+        <Notice tone="warn">{warning}</Notice>
+      ))}
       {unreachedNodes.length > 0 && (
         <Notice tone="warn">
           These nodes were not reached, and may still start an earlier version: {unreachedNodes.join(", ")}.

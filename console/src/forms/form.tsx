@@ -3,6 +3,7 @@ import { useState } from "preact/hooks";
 import { parseJSON } from "../api";
 import { WriteFailure } from "../parts/states";
 import type { Variables } from "../replies";
+import { Warning } from "../warnings";
 import { isRepeatedClick, useWriter } from "../writer";
 
 let fields = 0;
@@ -21,14 +22,31 @@ export function Field({ label, hint, ...input }: { label: string; hint?: string 
   );
 }
 
-export function Choice({ label, name, options, chosen }: { label: string; name: string; options: string[][]; chosen?: string }) {
+/** nothing is the value of an option by which the user chooses no element. No id has a space. */
+export const nothing = "no element";
+
+interface ChoiceProps {
+  label: string;
+  name: string;
+  options: string[][];
+  chosen?: string;
+  /** required refuses a first option whose value is empty. */
+  required?: boolean;
+  onChoose?: (value: string) => void;
+}
+
+export function Choice({ label, name, options, chosen, required, onChoose }: ChoiceProps) {
   const id = useFieldId();
   // Preact would put a chosen value back at each render, undoing the user's choice.
   const [value, setValue] = useState(chosen ?? options[0]?.[0]);
+  function choose(value: string) {
+    setValue(value);
+    onChoose?.(value);
+  }
   return (
     <div class="field">
       <label for={id}>{label}</label>
-      <select id={id} name={name} value={value} onChange={(event) => setValue(event.currentTarget.value)}>
+      <select id={id} name={name} value={value} required={required} onChange={(event) => choose(event.currentTarget.value)}>
         {options.map(([value, text]) => (
           <option value={value}>{text}</option>
         ))}
@@ -46,6 +64,9 @@ export function VariablesField({ required }: { required?: boolean }) {
     </div>
   );
 }
+
+/** Pending keeps its form from being sent while that does not yet show what it would do. */
+export const Pending = () => <input type="hidden" class="pending" />;
 
 /** Entries are what a user filled in. */
 export class Entries {
@@ -76,17 +97,28 @@ interface FormProps {
   overwrites?: boolean;
   /** cancel gives a form that is not in a dialog a way out. */
   cancel?: () => void;
+  /** check runs before anything is sent, and stops the write by throwing. */
+  check?: (entries: Entries) => Promise<void>;
   submit: (entries: Entries, requestId: string) => Promise<unknown>;
   children: Children;
 }
 
 /** A Form sends one write, and shows how that failed. */
-export function Form({ verb, dangerous, overwrites, cancel, submit, children }: FormProps) {
-  const writer = useWriter({ overwrites });
+export function Form({ verb, dangerous, overwrites, cancel, check, submit, children }: FormProps) {
+  const writer = useWriter({ name: verb, overwrites });
   const send = (event: Event) => {
     event.preventDefault();
-    const entries = new Entries(new FormData(event.currentTarget as HTMLFormElement));
-    writer.send(String(entries), (requestId) => submit(entries, requestId));
+    const form = event.currentTarget as HTMLFormElement;
+    const entries = new Entries(new FormData(form));
+    const pending = form.querySelector(".pending");
+    writer.send(
+      String(entries),
+      (requestId) => submit(entries, requestId),
+      async () => {
+        if (pending) throw new Warning("The dialog had not yet shown what this would do.");
+        await check?.(entries);
+      },
+    );
   };
   return (
     <form class="form" onSubmit={send}>
@@ -116,7 +148,7 @@ type DialogContent = (close: () => void) => Children;
  * openDialog draws a dialog apart from the page, which goes on reading. So the dialog keeps what was on the screen when
  * it was opened, and stays even if its button goes. It closes when the user leaves the page.
  */
-function openDialog(title: string, content: DialogContent) {
+export function openDialog(title: string, content: DialogContent) {
   const dialog = document.body.appendChild(document.createElement("dialog"));
   const close = () => dialog.close();
   dialog.setAttribute("aria-label", title);
@@ -156,7 +188,7 @@ interface ActionProps {
 
 /** An Action is a button that sends one write at once. */
 export function Action({ label, subject = "", primary, send }: ActionProps) {
-  const writer = useWriter({ purpose: `${label} ${subject}` });
+  const writer = useWriter({ name: label, purpose: `${label} ${subject}` });
   return (
     <div class="retry">
       <button

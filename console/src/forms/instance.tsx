@@ -1,8 +1,10 @@
+import { useState } from "preact/hooks";
 import { write } from "../api";
-import { go } from "../place";
+import { moment, plural } from "../format";
 import type { Instance } from "../replies";
 import { Action, Choice, Dialog, Field, Form, VariablesField, type Entries } from "./form";
-import { MigrateForm, ModifyForm } from "./repair";
+import { MigrateForm } from "./migrate";
+import { ModifyForm } from "./modify";
 
 /** thisMinute is the earliest time that a timer can be moved to. One in the past would fire it, and is likely a slip. */
 function thisMinute() {
@@ -16,6 +18,7 @@ export function InstanceActions({ of }: { of: Instance }) {
   const [verb, route] = of.state === "SUSPENDED" ? ["Resume", "resumption"] : ["Suspend", "suspension"];
   const awaited = waits.find((wait) => wait.kind === "MESSAGE")?.name;
   const timers = [...new Set(waits.filter((wait) => wait.kind === "TIMER" && wait.elementId).map((wait) => wait.elementId))];
+  const called = waits.filter((wait) => wait.kind === "CHILD").length;
   function moveTimer(entries: Entries, requestId: string) {
     const due = entries.text("due");
     return write(
@@ -36,15 +39,7 @@ export function InstanceActions({ of }: { of: Instance }) {
         <Dialog button="Move timer" title="Move a timer, or fire it now">
           {(close) => (
             <Form verb="Move" overwrites submit={(e, id) => moveTimer(e, id).then(close)}>
-              <Choice label="Timer" name="element" options={timers.map((id) => [id, id])} />
-              <Field
-                label="Due"
-                name="due"
-                type="datetime-local"
-                min={thisMinute()}
-                max="9999-12-31T23:59"
-                hint="Leave this empty to fire it now."
-              />
+              <TimerFields of={of} timers={timers} />
             </Form>
           )}
         </Dialog>
@@ -98,7 +93,9 @@ export function InstanceActions({ of }: { of: Instance }) {
             submit={(_, id) => write("POST", `v2/process-instances/${key}/cancellation`, {}, id).then(close)}
           >
             <p tabindex={-1} autofocus>
-              It ends at once, with its jobs, timers and waits. Its journal is kept. This cannot be undone.
+              It ends at once, with its jobs, timers and waits
+              {called > 0 && `, and so ${called === 1 ? "does" : "do"} the ${plural(called, "instance")} that it has called`}. Its
+              journal is kept. This cannot be undone.
             </p>
           </Form>
         )}
@@ -107,21 +104,21 @@ export function InstanceActions({ of }: { of: Instance }) {
   );
 }
 
-/** Erase is what can be done to an instance that has ended. */
-export function Erase({ of: { processInstanceKey: key, businessId } }: { of: Instance }) {
+function TimerFields({ of, timers }: { of: Instance; timers: string[] }) {
+  const [now, setNow] = useState(false);
+  function describe(id: string) {
+    const [first, ...others] = of.waits.filter((wait) => wait.kind === "TIMER" && wait.elementId === id);
+    return [id, `${id}: ${others.length > 0 ? `all ${plural(others.length + 1, "timer")}` : `due ${moment(first!.dueAt!)}`}`];
+  }
+  const times = [
+    ["later", "At a time"],
+    ["now", "Now"],
+  ];
   return (
-    <Dialog button="Erase" title={`Erase ${businessId ?? key}?`}>
-      {() => (
-        <Form
-          verb="Erase it"
-          dangerous
-          submit={(_, id) => write("POST", `v2/process-instances/${key}/deletion`, {}, id).then(() => go("instances"))}
-        >
-          <p tabindex={-1} autofocus>
-            Its journal and variables are deleted. Backups and exports keep their copies. This cannot be undone.
-          </p>
-        </Form>
-      )}
-    </Dialog>
+    <>
+      <Choice label="Timer" name="element" options={timers.map(describe)} />
+      <Choice label="Fire it" name="when" options={times} onChoose={(when) => setNow(when === "now")} />
+      {!now && <Field label="Due" name="due" type="datetime-local" required min={thisMinute()} max="9999-12-31T23:59" />}
+    </>
   );
 }

@@ -1,9 +1,6 @@
-import { outcomeUnknown, Problem, write } from "../api";
+import { isMissing, outcomeUnknown, write } from "../api";
 import type { Incident } from "../replies";
 import { Action } from "./form";
-
-/** An incident that is gone has been seen to by somebody else. */
-const isGone = (error: unknown) => error instanceof Problem && error.status === 404;
 
 async function retry(incidents: Incident[], requestId: string) {
   const outcomes = await Promise.allSettled(
@@ -11,8 +8,9 @@ async function retry(incidents: Incident[], requestId: string) {
       write("POST", `v2/incidents/${incidentKey}/resolution`, { giveRetry: true }, `${requestId}-${n}`),
     ),
   );
+  // An incident that is gone has been seen to by somebody else.
   const errors = outcomes.flatMap((outcome) =>
-    outcome.status === "fulfilled" || isGone(outcome.reason) ? [] : [outcome.reason],
+    outcome.status === "fulfilled" || isMissing(outcome.reason) ? [] : [outcome.reason],
   );
   if (errors.length === 0) return;
   const partly = new Error(`${errors.length} of the ${incidents.length} retries: ${errors[0].message}`);

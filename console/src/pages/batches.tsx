@@ -3,8 +3,9 @@ import { count, moment, words } from "../format";
 import { actions } from "../forms/batch";
 import { Action } from "../forms/form";
 import { often, useRead } from "../hooks";
+import { Criteria } from "../parts/criteria";
 import { Card, Page, Table, Tile, type Column, type Tone } from "../parts/layout";
-import { Empty, Loaded, MissingShards, Notice } from "../parts/states";
+import { Empty, Loaded, MissingShards, NoneFound, Notice } from "../parts/states";
 import { InstanceLink, Nothing, Pill, When } from "../parts/values";
 import { link } from "../place";
 import type { BatchOperation, Key } from "../replies";
@@ -27,13 +28,13 @@ const columns: Column<BatchOperation>[] = [
   { name: "By", cell: (b) => b.actorId ?? <Nothing /> },
   { name: "Changed", numeric: true, cell: (b) => count(b.operationsCompletedCount) },
   { name: "Failed", numeric: true, cell: (b) => count(b.operationsFailedCount) },
-  { name: "Of", numeric: true, cell: (b) => count(b.operationsTotalCount) },
+  { name: "Of", numeric: true, cell: (b) => (b.state === "COMPLETED" ? count(b.operationsTotalCount) : <Nothing />) },
 ];
 
 export function BatchesPage() {
   const reading = useRead(() => search<BatchOperation>("batch-operations", {}), [], often);
   return (
-    <Page title="Batch operations" lead="Each changes all the instances that meet a filter.">
+    <Page title="Batch operations" lead="Each changes all the instances that meet a filter. One that has not ended stays listed.">
       <MissingShards of={reading.value} />
       <Card title="Newest operations">
         <Loaded reading={reading}>
@@ -41,10 +42,12 @@ export function BatchesPage() {
             all.length > 0 ? (
               <Table rows={all} id={(b) => b.batchOperationKey} columns={columns} />
             ) : (
-              <Empty title="No batch operations">
-                Begin one from a filtered list of <a href={link("instances")}>instances</a>, or from the{" "}
-                <a href={link("incidents")}>incidents</a>.
-              </Empty>
+              <NoneFound of={reading.value!}>
+                <Empty title="No batch operations">
+                  Begin one from a filtered list of <a href={link("instances")}>instances</a>, or from the{" "}
+                  <a href={link("incidents")}>incidents</a>.
+                </Empty>
+              </NoneFound>
             )
           }
         </Loaded>
@@ -87,16 +90,30 @@ export function BatchPage({ batchKey }: { batchKey: Key }) {
 
 function Progress({ of: batch }: { of: BatchOperation }) {
   const { operationsCompletedCount: changed, operationsFailedCount: failed, operationsTotalCount: total } = batch;
+  // Unless the index can count the filter's matches, the total is only how many had been found when the work began.
+  const sample = useRead(() => search("process-instances", { filter: batch.filter, page: { limit: 1 } }), []).value;
+  const done = batch.state === "COMPLETED";
+  const known = done || (sample?.page.hasMoreTotalItems === false && changed + failed < total);
   return (
     <>
       <MissingShards of={batch} />
       {batch.state === "CREATED" && <Notice tone="warn">Some shards have not got this operation. Resuming it tells them.</Notice>}
       <div class="tiles">
-        <Tile label="Changed" value={count(changed)} unit={`of ${batch.state === "COMPLETED" ? "" : "about "}${count(total)}`}>
-          <progress aria-label="Progress" max={total || 1} value={changed + failed} />
+        <Tile
+          label="Changed"
+          value={count(changed)}
+          unit={known ? `of ${done ? "" : "about "}${count(total)}` : "of a total that is not known"}
+        >
+          {known && <progress aria-label="Progress" max={total || 1} value={changed + failed} />}
+          {!known && batch.state === "ACTIVE" && <progress aria-label="Progress" />}
         </Tile>
         <Tile label="Failed" value={count(failed)} tone={failed > 0 ? "bad" : ""} />
       </div>
+      {batch.filter && (
+        <Card title="Filter">
+          <Criteria filter={batch.filter} />
+        </Card>
+      )}
       {batch.failures.length > 0 && (
         <Card title="First failures">
           <Table rows={batch.failures} id={(failure) => failure.processInstanceKey ?? ""} columns={failureColumns} />

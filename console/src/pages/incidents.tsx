@@ -1,10 +1,10 @@
 import { get, search } from "../api";
 import { words } from "../format";
-import { RetryAll } from "../forms/batch";
+import { openRetryAll } from "../forms/batch";
 import { Field } from "../forms/form";
 import { Retry } from "../forms/retry";
 import { seldom, useRead } from "../hooks";
-import { Filters, sharedFilter } from "../parts/filters";
+import { AllMatching, Filters, IgnoredFilters, like, readQuery, sharedFilter } from "../parts/filters";
 import { Card, Page, Table, type Column } from "../parts/layout";
 import { Results } from "../parts/results";
 import { Empty } from "../parts/states";
@@ -33,7 +33,12 @@ type Group = DefinitionCounts & { elementId: string; incidents: number };
 
 const mostGroups = 10;
 
-const groupFilter = ({ processDefinitionKey, elementId }: Group) => ({ processDefinitionKey, elementId, state: "ACTIVE" });
+const groupFilter = ({ processDefinitionId, processDefinitionVersion, elementId }: Group) => ({
+  processDefinitionId,
+  processDefinitionVersion,
+  elementId,
+  state: "ACTIVE",
+});
 
 function Example({ of }: { of: Group }) {
   const found = useRead(() => search<Incident>("incidents", { filter: groupFilter(of), page: { limit: 1 } }), []).value?.items[0];
@@ -59,7 +64,7 @@ const groupColumns: Column<Group>[] = [
   { name: "Process", cell: (g) => <ProcessLink to={g} /> },
   { name: "Element", cell: (g) => <code>{g.elementId}</code> },
   { name: "Cause of the oldest", cell: (g) => <Example of={g} /> },
-  { name: "Action", numeric: true, cell: (g) => <RetryAll label="Retry all" filter={groupFilter(g)} /> },
+  { name: "Action", numeric: true, cell: (g) => <button onClick={() => openRetryAll(groupFilter(g))}>Retry all</button> },
 ];
 
 function Groups() {
@@ -76,12 +81,21 @@ function Groups() {
   );
 }
 
-export function IncidentsPage({ query }: { query: Query }) {
-  const filter = { ...sharedFilter(query), state: "ACTIVE", errorMessage: query.message && { $like: `*${query.message}*` } };
+const filterOf = (query: Query) => ({
+  ...sharedFilter(query),
+  state: "ACTIVE",
+  errorMessage: query.message && like(`*${query.message}*`),
+});
+
+export function IncidentsPage({ query: address }: { query: Query }) {
+  const query = readQuery(address, ["message"]);
+  const filter = filterOf(query);
   const retryAll = (incidents: Incident[]) => (
     <>
       {incidents.length > 1 && <Retry label={`Retry these ${incidents.length}`} incidents={incidents} />}
-      {incidents.length > 0 && <RetryAll filter={filter} />}
+      {incidents.length > 0 && (
+        <AllMatching section="incidents" label="Retry all matching" open={(shown) => openRetryAll(filterOf(shown))} />
+      )}
     </>
   );
   const none =
@@ -93,6 +107,7 @@ export function IncidentsPage({ query }: { query: Query }) {
   return (
     <Page title="Incidents" lead="Fix the cause, then retry. If it fails again, a new incident is raised.">
       {Object.keys(query).length === 0 && <Groups />}
+      <IgnoredFilters address={address} query={query} />
       <Filters section="incidents" query={query}>
         <Field label="Error contains" name="message" defaultValue={query.message} />
       </Filters>

@@ -1,8 +1,10 @@
 import { useEffect, useState } from "preact/hooks";
 import { get, search } from "../api";
 import type { Mark } from "../drawing";
-import { moment, plural, words } from "../format";
-import { Erase, InstanceActions } from "../forms/instance";
+import { moment, plural, sum, words } from "../format";
+import { openRetryAll } from "../forms/batch";
+import { Erase } from "../forms/erase";
+import { InstanceActions } from "../forms/instance";
 import { Retry } from "../forms/retry";
 import { often, useRead, useSettled } from "../hooks";
 import { nameOf, useModel, type Model } from "../model";
@@ -77,7 +79,7 @@ function History({ now, asked }: { now: Instance; asked: number }) {
       )}
       {now.hasIncident && <Incidents of={now} model={model.value} />}
       <Loaded reading={model}>
-        {(model) => <Diagram key={model.xml} model={model} marks={instanceMarks(shown, events, taken, isPast)} />}
+        {(model) => <Diagram key={model.xml} model={model} marks={instanceMarks(model, shown, events, taken, isPast)} />}
       </Loaded>
       <Stepper
         version={version}
@@ -107,14 +109,14 @@ function History({ now, asked }: { now: Instance; asked: number }) {
 }
 
 /** instanceMarks shows where an instance is, and by the events at hand where it has been. */
-function instanceMarks(shown: Instance, events: JournalEvent[], taken: SequenceFlow[], isPast: boolean): Mark[] {
+function instanceMarks(model: Model, shown: Instance, events: JournalEvent[], taken: SequenceFlow[], isPast: boolean): Mark[] {
   const left = events.filter((e) => e.version <= shown.journalVersion && /^ELEMENT_(COMPLETED|TERMINATED)$/.test(e.type));
   const lastLeaving = new Map(left.map((e) => [e.elementId ?? "", e.type === "ELEMENT_COMPLETED" ? "passed" : "cut"]));
   const concerned = isPast && events.find((e) => e.version === shown.journalVersion)?.elementId;
   return [
     ...[...lastLeaving].map(([id, how]) => ({ id, classes: [how] })),
     ...taken.map(({ elementId }) => ({ id: elementId, classes: ["taken"] })),
-    ...marksOf(shown.elements),
+    ...marksOf(model, shown.elements),
     ...(concerned ? [{ id: concerned, classes: ["concerned"] }] : []),
   ];
 }
@@ -127,6 +129,8 @@ function Incidents({ of, model }: { of: Instance; model?: Model }) {
   const query = { filter: { processInstanceKey: of.processInstanceKey, state: "ACTIVE" }, page: { limit: mostListed } };
   const incidents = useRead(() => search<Incident>("incidents", query), [of.journalVersion]).value?.items ?? [];
   if (incidents.length === 0) return null;
+  const total = incidents.length < mostListed ? incidents.length : sum(of.elements, (element) => element.incidents);
+  const label = total > 1 ? `Retry ${plural(total, "incident")}` : "Retry";
   return (
     <Notice tone="bad">
       <div class="row spread">
@@ -136,8 +140,13 @@ function Incidents({ of, model }: { of: Instance; model?: Model }) {
               <strong>{`${words(incident.errorType)} at ${nameOf(model, incident.elementId)}:`}</strong> {incident.errorMessage}
             </p>
           ))}
+          {total > mostIncidents && <p>And {plural(total - mostIncidents, "other")}.</p>}
         </div>
-        <Retry label={incidents.length > 1 ? `Retry ${incidents.length} incidents` : "Retry"} incidents={incidents} />
+        {total > incidents.length ? (
+          <button onClick={() => openRetryAll(query.filter)}>{label}</button>
+        ) : (
+          <Retry label={label} incidents={incidents} />
+        )}
       </div>
     </Notice>
   );

@@ -1,8 +1,8 @@
 import { parseJSON } from "../api";
 import { duration, moment } from "../format";
-import { ChangeAll } from "../forms/batch";
+import { openChangeAll } from "../forms/batch";
 import { Choice, Field } from "../forms/form";
-import { Filters, sharedFilter } from "../parts/filters";
+import { AllMatching, Filters, IgnoredFilters, like, readQuery, sharedFilter } from "../parts/filters";
 import { Page, Table, type Column } from "../parts/layout";
 import { Results } from "../parts/results";
 import { Empty } from "../parts/states";
@@ -11,25 +11,30 @@ import { link, type Query } from "../place";
 import type { View } from "../replies";
 import { standings } from "./processes";
 
-/** variableFilter reads name=value. A value that is not JSON is a string, so that port=Oslo needs no quotes. */
+/** variableFilter reads name=value. A value without quotes also stands for that text, so port=Oslo and zip=12345 need none. */
 function variableFilter(text: string) {
   const [name = "", ...rest] = text.split("=");
-  const value = rest.join("=").trim();
+  const typed = rest.join("=").trim();
+  const asText = JSON.stringify(typed);
   try {
-    return { name: name.trim(), value: JSON.stringify(parseJSON(value)) };
+    const asJSON = JSON.stringify(parseJSON(typed));
+    return { name: name.trim(), value: typed.startsWith('"') ? asJSON : { $in: [asJSON, asText] } };
   } catch {
-    return { name: name.trim(), value: JSON.stringify(value) };
+    return { name: name.trim(), value: asText };
   }
 }
 
 const instant = (local?: string) => (local ? (new Date(local).toJSON() ?? local) : undefined);
 
+/** endOf makes a time that names a minute stand for all of that minute. */
+const endOf = (local?: string) => local?.replace(/T\d\d:\d\d$/, "$&:59.999");
+
 const filterOf = ({ businessId, state, variable, from, until, ...query }: Query) => ({
   ...sharedFilter(query),
   ...(state === "INCIDENT" ? { hasIncident: true } : { state }),
-  businessId: businessId?.includes("*") ? { $like: businessId } : businessId,
+  businessId: businessId?.includes("*") ? like(businessId) : businessId,
   variables: variable && [variableFilter(variable)],
-  startDate: from || until ? { $gte: instant(from), $lte: instant(until) } : undefined,
+  startDate: from || until ? { $gte: instant(from), $lte: instant(endOf(until)) } : undefined,
 });
 
 const columns: Column<View>[] = [
@@ -45,19 +50,29 @@ const columns: Column<View>[] = [
   { name: "Key", numeric: true, cell: (view) => <code class="muted">{view.processInstanceKey}</code> },
 ];
 
-export function InstancesPage({ query }: { query: Query }) {
+const narrows = (query: Query) => Object.keys(query).length > 0;
+
+export function InstancesPage({ query: address }: { query: Query }) {
+  const query = readQuery(address, ["state", "businessId", "variable", "from", "until"]);
   const changeAll = (views: View[]) =>
-    Object.keys(query).length > 0 && views.length > 0 && <ChangeAll filter={filterOf(query)} />;
-  const none =
-    Object.keys(query).length > 0 ? (
-      <Empty title="No instance matches">Instances that ended longer ago than the cluster's retention are no longer kept.</Empty>
-    ) : (
-      <Empty title="No instances yet">
-        Start one from its <a href={link("processes")}>process</a>.
-      </Empty>
+    narrows(query) &&
+    views.length > 0 && (
+      <AllMatching
+        section="instances"
+        label="Change all matching"
+        open={(shown) => narrows(shown) && openChangeAll(filterOf(shown))}
+      />
     );
+  const none = narrows(query) ? (
+    <Empty title="No instance matches">Instances that ended longer ago than the cluster's retention are no longer kept.</Empty>
+  ) : (
+    <Empty title="No instances yet">
+      Start one from its <a href={link("processes")}>process</a>.
+    </Empty>
+  );
   return (
     <Page title="Instances" lead="Newest first, from all shards.">
+      <IgnoredFilters address={address} query={query} />
       <Filters section="instances" query={query}>
         <Choice
           label="State"

@@ -25,12 +25,15 @@ export function ProcessPage({ definitionKey }: { definitionKey: Key }) {
 function Process({ definition }: { definition: Definition }) {
   const model = useModel(definition);
   const counts = useRead(() => get<Counts>(`api/v1/counts?processDefinitionKey=${definition.processDefinitionKey}`), [], often);
+  const versions = useRead(() => definitions({ processDefinitionId: definition.processDefinitionId }), [], seldom).value;
+  // A deleted version can still be read, for the sake of its instances, but no search lists it.
+  const deleted = versions?.every((version) => version.processDefinitionKey !== definition.processDefinitionKey);
   const own = counts.value?.definitions[0];
   const scope = { process: definition.processDefinitionId, version: String(definition.version) };
   return (
     <Page
       title={model.value?.name ?? definition.processDefinitionId}
-      beside={<Versions of={definition} />}
+      beside={<Versions of={definition} versions={deleted || !versions ? [definition, ...(versions ?? [])] : versions} />}
       lead={
         <>
           <code>{definition.processDefinitionId}</code> from {definition.resourceName}. Choose a count or an element to see its
@@ -42,10 +45,11 @@ function Process({ definition }: { definition: Definition }) {
         <>
           <IndexVariable of={definition} />
           <Suspension of={definition} />
-          <Start of={definition} />
+          {!deleted && <Start of={definition} />}
         </>
       }
     >
+      {deleted && <Notice tone="warn">This version has been deleted, so it cannot be started.</Notice>}
       {definition.state === "SUSPENDED" && <Notice tone="warn">This version is suspended, so it cannot be started.</Notice>}
       <MissingShards of={counts.value} />
       <Loaded reading={counts}>
@@ -67,7 +71,7 @@ function Process({ definition }: { definition: Definition }) {
           <>
             <Diagram
               model={model}
-              marks={marksOf(own?.elements ?? [])}
+              marks={marksOf(model, own?.elements ?? [])}
               onPick={(element) => go("instances", { ...scope, element })}
             />
             {counts.value && <Elements model={model} counts={own?.elements ?? []} scope={scope} />}
@@ -78,8 +82,7 @@ function Process({ definition }: { definition: Definition }) {
   );
 }
 
-function Versions({ of }: { of: Definition }) {
-  const versions = useRead(() => definitions({ processDefinitionId: of.processDefinitionId }), []).value ?? [of];
+function Versions({ of, versions }: { of: Definition; versions: Definition[] }) {
   return (
     <select
       aria-label="Version"

@@ -1,13 +1,14 @@
-import { count, duration } from "../format";
+import { count, duration, plural } from "../format";
 import type { Reading } from "../hooks";
 import { Card, Page, Table, type Column } from "../parts/layout";
-import { Empty, Loaded, MissingShards } from "../parts/states";
+import { Empty, Loaded, MissingShards, NoneFound } from "../parts/states";
 import { Nothing, Pill } from "../parts/values";
 import type { Pulse } from "../pulse";
 import type { JobQueue } from "../replies";
 
 function workers(queue: JobQueue) {
   if (queue.unserved) return <Pill tone="bad">None for {duration(queue.idle)}</Pill>;
+  if (queue.workers.length === 0 && queue.held) return `Busy with ${plural(queue.held, "job")}`;
   if (queue.workers.length === 0) return <Pill tone="warn">None</Pill>;
   return queue.workers.map((name) => name || "(no name)").join(", ");
 }
@@ -21,16 +22,19 @@ const columns: Column<JobQueue>[] = [
 
 export function QueuesPage({ pulse }: { pulse: Reading<Pulse> }) {
   const leaderless = pulse.value?.cluster.shards.filter((shard) => shard.leader === null) ?? [];
+  const gathered = { missingShards: leaderless.map((shard) => shard.id) };
   return (
     <Page title="Queues" lead="The jobs that no worker holds, and the workers that have polled in the last 70 seconds.">
-      <MissingShards of={{ missingShards: leaderless.map((shard) => shard.id) }} />
+      <MissingShards of={gathered} />
       <Card title="Job types">
         <Loaded reading={pulse}>
           {({ cluster: { queues } }) =>
             queues ? (
               <Table rows={queues} id={(queue) => queue.type} columns={columns} />
             ) : (
-              <Empty title="No job is waiting, and no worker is polling" />
+              <NoneFound of={gathered}>
+                <Empty title="No job is waiting, and no worker is polling" />
+              </NoneFound>
             )
           }
         </Loaded>

@@ -1,40 +1,86 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import { get, parseJSON, searchUpTo, write } from "../api";
+import { get, write } from "../api";
 import { useAssignee } from "../assignee";
-import type { Filling } from "../filling";
 import { moment, words } from "../format";
-import { Action, Dialog, Field, Form, VariablesField } from "../forms/form";
+import { Action, Dialog, Field, Form } from "../forms/form";
+import { TaskForm, useWork } from "../forms/task";
 import { often, useRead } from "../hooks";
 import { Card, Page } from "../parts/layout";
-import { Empty, Loaded, Loading, Notice, WriteFailure } from "../parts/states";
+import { Empty, Loaded, Notice } from "../parts/states";
 import { InstanceLink, Nothing, Pill, ProcessLink } from "../parts/values";
 import { go, link } from "../place";
-import type { Key, UserTask, Variable, Variables, View } from "../replies";
-import { isRepeatedClick, useWriter } from "../writer";
-import { candidates, Due } from "./tasks";
+import type { Journal, Key, UserTask, View } from "../replies";
+import { eventsPerPage } from "./journal";
+import { candidates, Due, openStates } from "./tasks";
 import { VariableList } from "./variables";
 
+/** changes names what each of these events proposes to a task's listeners. */
+const changes: Record<string, string> = {
+  USER_TASK_ASSIGNING: "assignment",
+  USER_TASK_UPDATING: "update",
+  USER_TASK_COMPLETING: "completion",
+};
+
+/** A Followed is a task, with the latest change that was proposed since its page was opened, and why that was denied if it was. */
+interface Followed {
+  task: UserTask;
+  change?: string;
+  denial?: string;
+}
+
+/** follow reads a task, and what its journal has gained since an earlier reading. Only the journal has a denial. */
+async function follow(taskKey: Key, earlier?: Followed): Promise<Followed> {
+  const now = { ...earlier, task: await get<UserTask>(`v2/user-tasks/${taskKey}`) };
+  const { processInstanceKey, journalVersion, state } = now.task;
+  for (let seen = earlier?.task.journalVersion ?? journalVersion; seen < journalVersion && openStates.includes(state);) {
+    const limit = Math.min(journalVersion - seen, eventsPerPage);
+    const { events } = await get<Journal>(`api/v1/instances/${processInstanceKey}/journal?from=${seen + 1}&limit=${limit}`);
+    for (const { type, errorMessage } of events.filter((event) => event.key === taskKey)) {
+      now.change = changes[type] ?? now.change;
+      now.denial = type === "USER_TASK_CHANGE_DENIED" ? (errorMessage ?? "it gave no reason") : undefined;
+    }
+    seen = events.at(-1)?.version ?? journalVersion;
+  }
+  return now;
+}
+
 export function TaskPage({ taskKey }: { taskKey: Key }) {
-  const reading = useRead(() => get<UserTask>(`v2/user-tasks/${taskKey}`), [], often);
-  const task = reading.value;
-  const open = task?.state === "CREATED";
+  const me = useAssignee();
+  const last = useRef<Followed | undefined>(undefined);
+  const reading = useRead(async () => (last.current = await follow(taskKey, last.current)), [], often);
+  const task = reading.value?.task;
+  const [accepted, setAccepted] = useState(false);
+  useEffect(() => void (accepted && task?.state === "COMPLETED" && go("tasks")), [accepted, task?.state]);
+  const settled = task?.state === "CREATED";
   return (
     <Page
       title={task ? task.name || task.elementId : "Task"}
-      beside={task && <Pill tone={open ? "live" : ""}>{open ? "Open" : words(task.state)}</Pill>}
+      beside={task && <Pill tone={settled ? "live" : ""}>{settled ? "Open" : words(task.state)}</Pill>}
       lead={task && <Origin of={task} />}
-      aside={open && <Claim task={task} />}
+      aside={settled && <Claim task={task} me={me} />}
     >
       <Loaded reading={reading}>
-        {(task) =>
-          open ? (
-            <Work task={task} />
-          ) : (
+        {({ task, change = "change", denial }) =>
+          task.state === "COMPLETED" || task.state === "CANCELED" ? (
             <div class="card">
               <Empty title="This task has ended">
                 Go back to the <a href={link("tasks")}>open tasks</a>.
               </Empty>
             </div>
+          ) : (
+            <>
+              {denial && (
+                <Notice tone="bad">
+                  A listener denied the {change}: {denial}
+                </Notice>
+              )}
+              {!settled && (
+                <Notice tone="warn">
+                  This task is {words(task.state).toLowerCase()}, and waits for its listeners to answer.
+                </Notice>
+              )}
+              {openStates.includes(task.state) && <Work task={task} me={me.name} onAccepted={() => setAccepted(true)} />}
+            </>
           )
         }
       </Loaded>
@@ -51,8 +97,7 @@ function Origin({ of: task }: { of: UserTask }) {
   );
 }
 
-function Claim({ task }: { task: UserTask }) {
-  const me = useAssignee();
+function Claim({ task, me }: { task: UserTask; me: ReturnType<typeof useAssignee> }) {
   const path = `v2/user-tasks/${task.userTaskKey}`;
   const claim = (assignee: string, requestId: string) =>
     write("POST", `${path}/assignment`, { assignee, allowOverride: false }, requestId);
@@ -83,22 +128,8 @@ function Claim({ task }: { task: UserTask }) {
   );
 }
 
-async function readWork({ userTaskKey, formId }: UserTask) {
-  const path = `v2/user-tasks/${userTaskKey}`;
-  const [found, form] = await Promise.all([
-    searchUpTo<Variable>(`${path}/effective-variables/search?truncateValues=false`, {}, 1000),
-    formId ? get<{ schema: string }>(`${path}/form`) : undefined,
-  ]);
-  // A form that lacked a variable would show its field empty, and overwrite it.
-  if (form && (found.more || found.missingShards.length > 0)) throw new Error("not all of the task's variables could be read");
-  const variables: Variables = Object.fromEntries(found.items.map(({ name, value }) => [name, parseJSON(value)]));
-  return { variables, schema: form?.schema };
-}
-
-function Work({ task }: { task: UserTask }) {
-  const reading = useRead(() => readWork(task), []);
-  const complete = (variables: Variables, requestId: string) =>
-    write("POST", `v2/user-tasks/${task.userTaskKey}/completion`, { variables }, requestId).then(() => go("tasks"));
+function Work({ task, me, onAccepted }: { task: UserTask; me?: string; onAccepted: () => void }) {
+  const reading = useWork(task);
   const details = {
     Assignee: task.assignee ?? <Nothing />,
     Candidates: candidates(task),
@@ -108,23 +139,7 @@ function Work({ task }: { task: UserTask }) {
   return (
     <div class="columns">
       <Card title="Form">
-        <Loaded reading={reading}>
-          {({ schema, variables }) =>
-            schema ? (
-              <DeployedForm schema={schema} variables={variables} complete={complete} />
-            ) : (
-              <Form verb="Complete" submit={(entries, id) => complete(entries.variables(), id)}>
-                <p>
-                  {task.externalFormReference
-                    ? `Its form is kept elsewhere, as ${task.externalFormReference}.`
-                    : "This task has no form."}{" "}
-                  You can give its result as variables.
-                </p>
-                <VariablesField />
-              </Form>
-            )
-          }
-        </Loaded>
+        <Loaded reading={reading}>{(work) => <TaskForm {...work} task={task} me={me} onAccepted={onAccepted} />}</Loaded>
       </Card>
       <div class="stack">
         <Card title="Details">
@@ -140,52 +155,6 @@ function Work({ task }: { task: UserTask }) {
         <Card title="Variables">
           <VariableList variables={Object.entries(reading.value?.variables ?? {})} />
         </Card>
-      </div>
-    </div>
-  );
-}
-
-interface DeployedFormProps {
-  schema: string;
-  variables: Variables;
-  complete: (variables: Variables, requestId: string) => Promise<unknown>;
-}
-
-function DeployedForm({ schema, variables, complete }: DeployedFormProps) {
-  const container = useRef<HTMLDivElement>(null);
-  const [filling, setFilling] = useState<Filling>();
-  const [error, setError] = useState<Error>();
-  const [invalid, setInvalid] = useState<Error>();
-  const writer = useWriter();
-  useEffect(() => {
-    const made = import("../filling").then(({ Filling }) => new Filling(container.current!));
-    made.then((filling) => filling.show(schema, variables).then(() => setFilling(filling))).catch(setError);
-    return () =>
-      void made.then(
-        (filling) => filling.destroy(),
-        () => {},
-      );
-  }, []);
-  async function send() {
-    try {
-      const entries = await filling!.entries();
-      setInvalid(undefined);
-      writer.send(JSON.stringify(entries), (requestId) => complete(entries, requestId));
-    } catch (error) {
-      setInvalid(error as Error);
-    }
-  }
-  if (error) return <Notice tone="bad">This form cannot be shown: {error.message}</Notice>;
-  return (
-    <div class="form">
-      <link rel="stylesheet" href="console/filling.css" />
-      <div class="filling" ref={container} />
-      {!filling && <Loading />}
-      <WriteFailure of={invalid ? { doubt: writer.failure.doubt, refusal: invalid } : writer.failure} />
-      <div class="row">
-        <button class="primary" disabled={!filling} aria-busy={writer.busy} onClick={(click) => isRepeatedClick(click) || send()}>
-          Complete
-        </button>
       </div>
     </div>
   );

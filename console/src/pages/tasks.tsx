@@ -3,9 +3,9 @@ import { useAssignee } from "../assignee";
 import { count, plural } from "../format";
 import { Choice, Field } from "../forms/form";
 import { onRefresh, refresh, useRead } from "../hooks";
-import { Filters, sharedFilter } from "../parts/filters";
+import { Filters, IgnoredFilters, readQuery, sharedFilter } from "../parts/filters";
 import { Card, Page, Table, type Column } from "../parts/layout";
-import { Empty, Loaded, MissingShards, Notice } from "../parts/states";
+import { Empty, isWhole, Loaded, MissingShards, NoneFound, Notice } from "../parts/states";
 import { InstanceLink, Nothing, ProcessLink, When } from "../parts/values";
 import { link, type Query } from "../place";
 import type { UserTask } from "../replies";
@@ -13,13 +13,16 @@ import type { UserTask } from "../replies";
 /** mostTasks bounds what is read and sorted. The shards give tasks in the order in which their instances started. */
 const mostTasks = 1000;
 
+/** A task stays open while its listeners are asked about a change, because they may deny that. */
+export const openStates = ["CREATED", "ASSIGNING", "UPDATING", "COMPLETING"];
+
 const dueAt = (task: UserTask) => (task.dueDate ? Date.parse(task.dueDate) : Number.MAX_SAFE_INTEGER);
 
 const byUrgency = (a: UserTask, b: UserTask) => b.priority - a.priority || dueAt(a) - dueAt(b);
 
 export const Due = ({ task }: { task: UserTask }) =>
   task.dueDate ? (
-    <span class={task.state === "CREATED" && dueAt(task) < Date.now() ? "alarm" : undefined}>
+    <span class={openStates.includes(task.state) && dueAt(task) < Date.now() ? "alarm" : undefined}>
       <When time={task.dueDate} />
     </span>
   ) : (
@@ -44,11 +47,12 @@ function assigneeFilter(assigned?: string, me?: string) {
   return assigned === "me" ? me : undefined;
 }
 
-export function TasksPage({ query }: { query: Query }) {
+export function TasksPage({ query: address }: { query: Query }) {
+  const query = readQuery(address, ["assigned", "group", "priority"]);
   const me = useAssignee().name;
   const filter = {
     ...sharedFilter(query),
-    state: "CREATED",
+    state: { $in: openStates },
     assignee: assigneeFilter(query.assigned, me),
     candidateGroup: query.group,
     priority: query.priority && { $gte: Number(query.priority) },
@@ -66,6 +70,7 @@ export function TasksPage({ query }: { query: Query }) {
   );
   return (
     <Page title="Tasks" lead="The highest priority comes first, and then the earliest due date.">
+      <IgnoredFilters address={address} query={query} />
       <Filters section="tasks" query={query}>
         <Choice
           key={me}
@@ -90,7 +95,7 @@ export function TasksPage({ query }: { query: Query }) {
           {(found) => (
             <>
               <MissingShards of={found} />
-              {found.more && (
+              {found.more && isWhole(found) && (
                 <Notice tone="warn">
                   These are only the {count(found.items.length)} tasks of the oldest instances, and others may be more urgent.
                   Narrow the filter, for example by priority.
@@ -99,7 +104,9 @@ export function TasksPage({ query }: { query: Query }) {
               {found.items.length > 0 ? (
                 <Table rows={found.items.toSorted(byUrgency)} id={(task) => task.userTaskKey} columns={columns} />
               ) : (
-                <Empty title="No open tasks">A task shows up here when an instance reaches a user task.</Empty>
+                <NoneFound of={found}>
+                  <Empty title="No open tasks">A task shows up here when an instance reaches a user task.</Empty>
+                </NoneFound>
               )}
             </>
           )}

@@ -7,7 +7,8 @@ import { Pill } from "../parts/values";
 import type { Timers } from "../replies";
 import { stormFactor, storms, stormTimers } from "../storms";
 
-const hoursAhead = 7 * 24;
+/** The present hour has partly gone, so the week reaches into one more. */
+const hoursAhead = 7 * 24 + 1;
 const busiestListed = 10;
 
 interface Hour {
@@ -35,17 +36,17 @@ export function TimersPage() {
   return (
     <Page
       title="Timers"
-      lead={`Timers that are already scheduled and due in the next seven days. Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`}
+      lead={`Timers that are already scheduled and due in the next seven days, each cycle with its next time. Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`}
     >
       <MissingShards of={timers.value} />
       <Loaded reading={timers}>
-        {(timers) => (isWhole(timers) || timers.hours.length > 0) && <Forecast hours={week(timers)} />}
+        {(timers) => (isWhole(timers) || timers.hours.length > 0) && <Forecast hours={week(timers)} whole={isWhole(timers)} />}
       </Loaded>
     </Page>
   );
 }
 
-function Forecast({ hours }: { hours: Hour[] }) {
+function Forecast({ hours, whole }: { hours: Hour[]; whole: boolean }) {
   const total = sum(hours, (h) => h.timers);
   if (total === 0) {
     return (
@@ -56,17 +57,17 @@ function Forecast({ hours }: { hours: Hour[] }) {
       </div>
     );
   }
-  const storm = hours.find((h) => h.storm);
   const busiest = hours.filter((h) => h.timers > 0).sort((a, b) => b.timers - a.timers);
+  const [storm, ...lesser] = busiest.filter((h) => h.storm);
   return (
     <>
       {storm ? (
         <Notice tone="warn">
           <strong>A storm is coming:</strong> {plural(storm.timers, "timer")} fall due in the hour from {dayAndHour(storm.begins)}{" "}
-          ({ahead(storm)}).
+          ({ahead(storm)}).{lesser.length > 0 && ` It is the largest of ${lesser.length + 1}.`}
         </Notice>
       ) : (
-        <Notice tone="good">No storm in sight.</Notice>
+        whole && <Notice tone="good">No storm in sight.</Notice>
       )}
       <Card title="Due by hour" aside={<span class="muted">{plural(total, "timer")}</span>}>
         <Chart hours={hours} most={busiest[0]!.timers} />

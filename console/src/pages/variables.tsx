@@ -1,17 +1,19 @@
 import type { ComponentChildren as Children } from "preact";
 import { useRef, useState } from "preact/hooks";
 import { parseJSON, Problem, searchUpTo, write } from "../api";
-import { count } from "../format";
 import { Form, type Entries } from "../forms/form";
 import { useRead } from "../hooks";
 import { nameOf, type Model } from "../model";
 import { Card } from "../parts/layout";
 import { Empty, Loaded } from "../parts/states";
-import { Json } from "../parts/values";
+import { Json, Pill } from "../parts/values";
 import type { ElementInstance, Instance, Key, Variable } from "../replies";
+import { overwritten, useWarnings } from "../warnings";
 
 /** mostLocal keeps the items of a wide multi-instance from filling the page. */
 const mostLocal = 200;
+/** mostNamed is the longest list that a search takes. */
+const mostNamed = 1000;
 
 /** VariableCards shows the variables of an instance and, unless it is shown as it was, those of its active elements. */
 export function VariableCards({ of, model, asOf }: { of: Instance; model?: Model; asOf: Children }) {
@@ -28,30 +30,42 @@ export function VariableCards({ of, model, asOf }: { of: Instance; model?: Model
   );
 }
 
-async function readLocalVariables(processInstanceKey: Key) {
-  const [variables, elements] = await Promise.all([
-    searchUpTo<Variable>(
-      "v2/variables/search?truncateValues=false",
-      { processInstanceKey, scopeKey: { $neq: processInstanceKey } },
-      mostLocal,
-    ),
-    searchUpTo<ElementInstance>("v2/element-instances/search", { processInstanceKey, state: "ACTIVE" }, 1000),
+async function readVariables(filter: object, most: number) {
+  const found = await searchUpTo<Variable>("v2/variables/search?truncateValues=false", filter, most);
+  if (found.missingShards.length > 0) throw new Problem(503, "the shard that has the variables did not answer");
+  return found;
+}
+
+/** readLocalVariables begins with the scopes that have incidents, since those are the ones to be mended. */
+async function readLocalVariables({ processInstanceKey, waits }: Instance, most: number) {
+  const stuck = [...new Set(waits.flatMap((wait) => (wait.kind === "INCIDENT" && wait.elementInstanceKey) || []))].slice(
+    0,
+    mostLocal,
+  );
+  const [first, others] = await Promise.all([
+    stuck.length > 0 ? readVariables({ processInstanceKey, scopeKey: { $in: stuck } }, most) : { items: [], more: false },
+    readVariables({ processInstanceKey, scopeKey: { $notIn: [processInstanceKey, ...stuck] } }, most),
   ]);
-  if (variables.missingShards.length > 0) throw new Problem(503, "the shard that has the local variables did not answer");
-  const elementIds = new Map(elements.items.map((element) => [element.elementInstanceKey, element.elementId]));
-  return { scopes: [...Map.groupBy(variables.items, (variable) => variable.scopeKey)], elementIds, more: variables.more };
+  const scopes = Map.groupBy([...first.items, ...others.items], (variable) => variable.scopeKey);
+  const keys = [...scopes.keys()].filter((key) => key !== "0").slice(0, mostNamed);
+  const filter = { processInstanceKey, elementInstanceKey: { $in: keys }, state: "ACTIVE" };
+  const elements =
+    keys.length > 0 ? (await searchUpTo<ElementInstance>("v2/element-instances/search", filter, mostNamed)).items : [];
+  const elementIds = new Map(elements.map((element) => [element.elementInstanceKey, element.elementId]));
+  return { scopes: [...scopes], stuck, elementIds, more: first.more || others.more };
 }
 
 /** LocalVariables come first, because they hide the instance's variables of the same names from their element. */
 function LocalVariables({ of, model }: { of: Instance; model?: Model }) {
-  const reading = useRead(() => readLocalVariables(of.processInstanceKey), [of.journalVersion]);
+  const [most, setMost] = useState(mostLocal);
+  const reading = useRead(() => readLocalVariables(of, most), [of.journalVersion, most]);
   // If a later version cannot be read, the earlier one stays, and with it what has been typed into its editor.
   const seen = useRef(reading.value);
   seen.current = reading.value ?? seen.current;
   if (!seen.current && !reading.error) return null;
   return (
     <Loaded reading={{ ...reading, value: seen.current }}>
-      {({ scopes, elementIds, more }) => (
+      {({ scopes, stuck, elementIds, more }) => (
         <>
           {scopes.map(([scopeKey, variables]) => {
             const hasKey = scopeKey !== "0";
@@ -60,7 +74,12 @@ function LocalVariables({ of, model }: { of: Instance; model?: Model }) {
               <Card
                 key={scopeKey}
                 title={elementId ? `Local to ${nameOf(model, elementId)}` : "Local to other elements"}
-                aside={<span class="muted">Read here before the instance's own</span>}
+                aside={
+                  <>
+                    {stuck.includes(scopeKey) && <Pill tone="bad">Incident</Pill>}
+                    <span class="muted">Read here before the instance's own</span>
+                  </>
+                }
               >
                 <VariableList
                   variables={variables.map(({ name, value }) => [name, parseJSON(value)])}
@@ -69,7 +88,11 @@ function LocalVariables({ of, model }: { of: Instance; model?: Model }) {
               </Card>
             );
           })}
-          {more && <p class="muted">Only the first {count(mostLocal)} local variables are shown.</p>}
+          {more && (
+            <p class="row spread muted">
+              Not all local variables are shown.<button onClick={() => setMost(2 * most)}>Show more</button>
+            </p>
+          )}
         </>
       )}
     </Loaded>
@@ -108,7 +131,13 @@ export function VariableList({ variables, scopeKey }: { variables: [string, unkn
 
 function Editor({ scopeKey, name, value, close }: { scopeKey: Key; name: string; value: unknown; close: () => void }) {
   // The value is read again every few seconds, which must not disturb what the user has typed.
-  const [text] = useState(() => JSON.stringify(value, null, 2));
+  const [before] = useState(() => value);
+  const text = JSON.stringify(before, null, 2);
+  const warn = useWarnings();
+  async function check() {
+    const { items } = await readVariables({ scopeKey, name }, 1);
+    warn(items.flatMap((now) => overwritten(name, before, parseJSON(now.value))));
+  }
   async function save(entries: Entries, requestId: string) {
     let changed: unknown;
     try {
@@ -120,7 +149,7 @@ function Editor({ scopeKey, name, value, close }: { scopeKey: Key; name: string;
     close();
   }
   return (
-    <Form verb="Save" overwrites submit={save} cancel={close}>
+    <Form verb="Save" overwrites check={check} submit={save} cancel={close}>
       <textarea
         name="value"
         aria-label={`Value of ${name}`}

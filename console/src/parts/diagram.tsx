@@ -1,20 +1,28 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import type { Drawing, Mark } from "../drawing";
-import { brief } from "../format";
-import type { Model } from "../model";
+import { brief, sum } from "../format";
+import { scopesOf, type Model } from "../model";
 import type { ElementCounts } from "../replies";
 import { Loading, Notice } from "./states";
 
-/** marksOf shows where instances are. Those that have an incident are among the active. */
-export const marksOf = (elements: ElementCounts[]): Mark[] =>
-  elements
+/** marksOf shows where instances are. Those that have an incident are among the active. A collapsed subprocess has the incidents inside it. */
+export function marksOf(model: Model, elements: ElementCounts[]): Mark[] {
+  const stuck = elements.filter(({ incidents }) => incidents > 0);
+  return elements
     .filter(({ active }) => active > 0)
-    .map(({ elementId, active, incidents }) => ({
-      id: elementId,
-      classes: [incidents > 0 ? "stuck" : "busy"],
-      active: brief(active),
-      incidents: incidents > 0 ? `⚠ ${brief(incidents)}` : undefined,
-    }));
+    .map(({ elementId: id, active, incidents: own }) => {
+      const hidden = model.elements.get(id)?.expanded
+        ? []
+        : stuck.filter(({ elementId }) => scopesOf(model, elementId).includes(id));
+      const incidents = own + sum(hidden, (element) => element.incidents);
+      return {
+        id,
+        classes: [incidents > 0 ? "stuck" : "busy"],
+        active: brief(active),
+        incidents: incidents > 0 ? `⚠ ${brief(incidents)}` : undefined,
+      };
+    });
+}
 
 const zoomStep = 1.3;
 

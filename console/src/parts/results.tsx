@@ -5,7 +5,7 @@ import { count, moment } from "../format";
 import { onRefresh, refresh, useRead } from "../hooks";
 import type { Found } from "../replies";
 import { Card } from "./layout";
-import { Empty, Loaded, MissingShards } from "./states";
+import { Empty, Loaded, MissingShards, NoneFound } from "./states";
 
 const pageSize = 25;
 
@@ -28,8 +28,13 @@ interface Props<Item> {
 export const Results = <Item,>(props: Props<Item>) => <Pages key={JSON.stringify(props.filter)} {...props} />;
 
 function Pages<Item>({ what, filter, newestBy, none, actions, children }: Props<Item>) {
-  // Cursors only lead onwards, so the way back is kept here.
-  const [cursors, setCursors] = useState<string[]>([]);
+  // Cursors only lead onwards, so the way back is kept. It is in the browser's history too, for the Back button.
+  const list = JSON.stringify(filter);
+  const [cursors, turnTo] = useState<string[]>(history.state?.list === list ? history.state.cursors : []);
+  function setCursors(cursors: string[]) {
+    history.replaceState({ list, cursors }, "");
+    turnTo(cursors);
+  }
   const query = { filter, sort: [{ field: newestBy, order: "DESC" }], page: { limit: pageSize, after: cursors.at(-1) } };
   const reading = useRead(
     async () => ({ found: await search<Item>(what, query), before: cursors, at: Date.now() }),
@@ -37,9 +42,7 @@ function Pages<Item>({ what, filter, newestBy, none, actions, children }: Props<
     onRefresh,
   );
 
-  function body({ items, page, missingShards }: Found<Item>, before: string[]) {
-    if (items.length > 0) return children(items);
-    if (missingShards.length > 0) return <Empty title="Nothing on the shards that answered" />;
+  function empty({ page }: Found<Item>, before: string[]) {
     if (page.hasMore)
       return (
         <Empty title="Nothing so far">
@@ -63,7 +66,7 @@ function Pages<Item>({ what, filter, newestBy, none, actions, children }: Props<
         {({ found, before }) => (
           <>
             <MissingShards of={found} />
-            {body(found, before)}
+            {found.items.length > 0 ? children(found.items) : <NoneFound of={found}>{empty(found, before)}</NoneFound>}
             {(before.length > 0 || found.page.hasMore) && (
               <footer>
                 <span class="muted">

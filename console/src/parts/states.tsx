@@ -3,6 +3,7 @@ import { Problem } from "../api";
 import { capital, count, plural } from "../format";
 import type { Reading } from "../hooks";
 import type { Gathered } from "../replies";
+import { Warning } from "../warnings";
 import type { Failure } from "../writer";
 import type { Tone } from "./layout";
 
@@ -48,6 +49,10 @@ export function Loaded<T>({ reading: { value, error }, children }: { reading: Re
 
 export const isWhole = (answer?: Gathered) => answer?.missingShards.length === 0;
 
+/** NoneFound shows its children, which say that a list is empty, only if all shards have said so. */
+export const NoneFound = ({ of, children }: { of: Gathered; children: Children }) =>
+  isWhole(of) ? children : <Empty title="Nothing on the shards that answered" />;
+
 /** atLeast shows a count that may lack some shards. */
 export const atLeast = (n: number, of?: Gathered) => (isWhole(of) ? "" : "≥ ") + count(n);
 
@@ -69,7 +74,12 @@ export function WriteFailure({ of: { doubt, resendable, refusal } }: { of: Failu
           {resendable && " Sending it again unchanged is safe: it counts once."}
         </Notice>
       )}
-      {refusal && (
+      {refusal instanceof Warning && (
+        <Notice tone="warn">
+          <strong>Nothing was sent.</strong> {refusal.message} Press the button again to go ahead.
+        </Notice>
+      )}
+      {refusal && !(refusal instanceof Warning) && (
         <Notice tone="bad">
           <strong>Refused:</strong> {refusal.message}
         </Notice>
