@@ -7,7 +7,7 @@ might lead to a signal wait. Each gap in that list lost a message, and each repa
 - A publication is answered when every process that was known to wait has taken it, and the takers' next waits are in place.
 - A broadcast is answered when it has been delivered, and the receivers' next waits are in place.
 - A request whose step throws a signal waits for that signal's deliveries.
-- A wait that a timer opens has no request to hold, and any other can be seen before its request is answered. So a publication that some process could yet take [asks every shard](2027-01-02-bug-timer-message-signal.md).
+- A wait that a timer opens has no request to hold, and any other can be seen before its request is answered. So a publication that some process could yet take [asks every shard](bugs/2027-01-02-timer-message-signal.md).
 
 `shard/barrier.go` and `shard/message_barrier.go` have the protocol. The marks `Followed` and `Reopens`, the flags and counts that carried them to the mailboxes, and
 the settling of earlier subscriptions at a deployment are deleted.
@@ -28,13 +28,13 @@ is not waited for. That is plain reachability, and it errs only towards waiting.
 
 ## Where the barrier still ends
 
-- A chain of thrown signals is followed for 64 links, a circle only while its thrower's outbox is nearly empty, and a loop with no exit for 64 steps that throw, because both can go on for ever. See [that bug](2027-01-02-bug-thrown-signal-chain.md).
+- A chain of thrown signals is followed for 64 links, a circle only while its thrower's outbox is nearly empty, and a loop with no exit for 64 steps that throw, because both can go on for ever. See [that bug](bugs/2027-01-02-thrown-signal-chain.md).
 
 That is listed among the README's known issues.
 
 ## Cost
 
 A publication that meets a wait on another shard takes three commits in a row instead of one, and so does a request that opens such a wait. Each is unknown while the other shard is down.
-With this rule alone, three nodes that ran 8,415 shipments a second took 255 µs of CPU time for each instead of 217, and the worst p99 rose from 58 to 95 ms (medians of three runs). [Performance](../docs/performance.md#what-the-fixes-since-5c48dae-cost) has the figures for all the fixes together.
+With this rule alone, three nodes that ran 8,415 shipments a second took 255 µs of CPU time for each instead of 217, and the worst p99 rose from 58 to 95 ms (medians of three runs). [Performance](runs/performance.md#what-the-fixes-since-5c48dae-cost) has the figures for all the fixes together.
 With all of them, the highest rate that kept a p99 of 100 ms in three runs of three on a disk was 3,500 a second. At 5,000 and at 6,500, one run of three did.
 Calls are now followed in any cluster in which a call can lead to a message wait. Subscriptions, mailboxes, signals and receipts have new fields, and lost others.

@@ -142,7 +142,6 @@ func (h *Host) Apply(at replica.Stamp, commands [][]byte, replies []replica.Repl
 	if len(replies) > len(commands) {
 		panic(fmt.Sprintf("shard %d: an entry has %d commands but %d replies", h.ID, len(commands), len(replies)))
 	}
-	h.shard.ClusterVersion = h.env.ClusterVersion()
 	h.shard.Begin(at.Earliest, at.Latest)
 	h.results = h.results[:0]
 	var cmd record.Command
@@ -197,8 +196,8 @@ func (h *Host) Costs() ([]flow.Work, []flow.Usage) {
 	usage := slices.Clone(h.usage)
 	for i := range usage {
 		usage[i].Process = h.processOf(usage[i].Process)
-		if h.leader != nil && !h.leader.timers.hadTimeToCatchUp() {
-			usage[i].CycleLag = 0
+		if h.leader != nil && usage[i].CycleLag > 0 {
+			usage[i].CycleLag = h.leader.timers.owedToLoad(usage[i].CycleLag)
 		}
 	}
 	return costs, usage
