@@ -143,7 +143,7 @@ export interface Subject {
 export interface Wait extends Subject {
   kind: string;
   elementId: string;
-  elementInstanceKey?: Key;
+  scopeKeys?: Key[];
   since?: Time;
   worker?: string;
   leasedUntil?: Time;

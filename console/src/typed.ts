@@ -10,7 +10,9 @@ export function readNumber(typed: string): Read<string> {
   const grouped = /^([1-9]\d{0,2}(?=([,.'’\s]))(?:(?:\2\d{3})+|(?:,\d\d)+,\d{3}))(?:(?!\2)[.,](\d*))?$/.exec(digits);
   const plain = /\d/.test(digits) ? /^0*(\d*)([.,]?)(\d*)$/.exec(digits) : null;
   if (grouped && plain && (plain[2] === "," || pointGroupsDigits))
-    return { problem: `This can be read in two ways: write ${plain[1]}${plain[3]} or ${digits}0.` };
+    return {
+      problem: `This can be read in two ways: write ${plain[1]}${plain[3]} or ${pointGroupsDigits ? digits + "0" : digits.replace(",", ".")}.`,
+    };
   const [, whole, , fraction] = plain ?? grouped ?? [];
   const value = `${sign && sign !== "+" ? "-" : ""}${whole?.replace(/\D/g, "") || 0}${fraction ? "." + fraction : ""}${exponent}`;
   return whole !== undefined && Number.isFinite(Number(value))

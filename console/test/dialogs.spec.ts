@@ -2,7 +2,7 @@
 import { expect } from "@playwright/test";
 import { writeFileSync } from "node:fs";
 import { button, card, heading, rows, submit, test, tile } from "./cluster";
-import { calls, job, manyJobs, model, timer } from "./models";
+import { calls, element, job, manyJobs, model, timer, times } from "./models";
 
 test("a batch operation takes the filter on the screen, and states it", async ({ page, programs }) => {
   await programs.deployText("ports.bpmn", model("ports", [job("check")]));
@@ -113,6 +113,15 @@ test("the variables of any item with an incident can be edited", async ({ page, 
   await expect(card(page, "Local to item").first()).toContainText(/Incident.*280.*Edit/);
   await button(page, "Show more").click();
   await expect(card(page, "Local to item")).toHaveCount(300);
+});
+
+test("so can those of the item around an element with an incident", async ({ page, programs }) => {
+  const inside = `<startEvent id="in"/>${job("inner")[1]}<sequenceFlow id="on" sourceRef="in" targetRef="inner"/>`;
+  const key = await programs.run("nested", [element("subProcess", "each", times(300) + inside)]);
+  const jobs = await programs.takeAll("inner", 300);
+  await programs.call(`/v2/jobs/${jobs.find((job) => job.variables.loopCounter === 280)!.jobKey}/failure`, { retries: 0 });
+  await page.goto(`/#/instances/${key}`);
+  await expect(card(page, "Local to each").first()).toContainText(/Incident.*280.*Edit/);
 });
 
 test("all of an instance's incidents are counted and retried", async ({ page, programs }) => {

@@ -7,12 +7,15 @@ const extensions = (xml: string) => `<extensionElements>${xml}</extensionElement
 
 export const job = (id: string, type = id) => element("serviceTask", id, extensions(`<zeebe:taskDefinition type="${type}"/>`));
 
-/** manyJobs has so many jobs at once. */
-export function manyJobs(id: string, count: number) {
+/** times makes the element that it is put in a parallel multi-instance. */
+export function times(count: number) {
   const items = extensions(`<zeebe:loopCharacteristics inputCollection="=for n in 1..${count} return n"/>`);
-  const loop = `<multiInstanceLoopCharacteristics>${items}</multiInstanceLoopCharacteristics>`;
-  return element("serviceTask", id, extensions(`<zeebe:taskDefinition type="${id}"/>`) + loop);
+  return `<multiInstanceLoopCharacteristics>${items}</multiInstanceLoopCharacteristics>`;
 }
+
+/** manyJobs has so many jobs at once. */
+export const manyJobs = (id: string, count: number) =>
+  element("serviceTask", id, extensions(`<zeebe:taskDefinition type="${id}"/>`) + times(count));
 
 /** userTask has a listener for each of some events, whose job type is the event's name. */
 export function userTask(id: string, formId?: string, events: string[] = []) {

@@ -152,7 +152,7 @@ func (inst *Instance) Describe(fetch ...string) *api.Instance {
 		if i := t.incident; i != nil {
 			described.Waits = append(described.Waits, &api.Wait{
 				Kind: "INCIDENT", ElementId: t.element.ID, ElementInstanceKey: t.shownKey(),
-				Since: i.raisedAt, Key: i.key, Name: i.kind, ErrorMessage: i.message, Retries: t.job.retries,
+				Since: i.raisedAt, Key: i.key, Name: i.kind, ErrorMessage: i.message, Retries: t.job.retries, ScopeKeys: t.scopeKeys(),
 			})
 		}
 	}
@@ -172,4 +172,12 @@ func (inst *Instance) countElements() (counts []*api.ElementCount) {
 		count.Incidents += bit(t.incident != nil)
 	}
 	return counts
+}
+
+// scopeKeys returns the keys of t and of the elements around it, from the inside out.
+func (t *token) scopeKeys() (all []uint64) {
+	for ; t.parent != nil; t = t.parent {
+		all = append(all, t.shownKey())
+	}
+	return all
 }

@@ -77,7 +77,7 @@ function History({ now, asked }: { now: Instance; asked: number }) {
           goes on from there once it is resumed.
         </Notice>
       )}
-      {now.hasIncident && <Incidents of={now} model={model.value} />}
+      {(now.hasIncident || now.waits.some((wait) => wait.kind === "CHILD")) && <Incidents of={now} model={model.value} />}
       <Loaded reading={model}>
         {(model) => <Diagram key={model.xml} model={model} marks={instanceMarks(model, shown, events, taken, isPast)} />}
       </Loaded>
@@ -125,11 +125,15 @@ function instanceMarks(model: Model, shown: Instance, events: JournalEvent[], ta
 const mostListed = 50;
 const mostIncidents = 3;
 
+/** Incidents includes those of the instances that this one has called. */
 function Incidents({ of, model }: { of: Instance; model?: Model }) {
-  const query = { filter: { processInstanceKey: of.processInstanceKey, state: "ACTIVE" }, page: { limit: mostListed } };
-  const incidents = useRead(() => search<Incident>("incidents", query), [of.journalVersion]).value?.items ?? [];
-  if (incidents.length === 0) return null;
-  const total = incidents.length < mostListed ? incidents.length : sum(of.elements, (element) => element.incidents);
+  const query = { filter: { state: "ACTIVE" }, page: { limit: mostListed } };
+  const read = () => search<Incident>(`process-instances/${of.processInstanceKey}/incidents`, query);
+  const found = useRead(read, [of.journalVersion], seldom).value;
+  if (!found?.items.length) return null;
+  const incidents = found.items;
+  const total = Math.max(incidents.length, found.page.hasMore ? sum(of.elements, (element) => element.incidents) : 0);
+  const more = found.page.hasMore && of.waits.some((wait) => wait.kind === "CHILD") ? "at least " : "";
   const label = total > 1 ? `Retry ${plural(total, "incident")}` : "Retry";
   return (
     <Notice tone="bad">
@@ -138,12 +142,22 @@ function Incidents({ of, model }: { of: Instance; model?: Model }) {
           {incidents.slice(0, mostIncidents).map((incident) => (
             <p>
               <strong>{`${words(incident.errorType)} at ${nameOf(model, incident.elementId)}:`}</strong> {incident.errorMessage}
+              {incident.processInstanceKey !== of.processInstanceKey && [
+                " (in the called instance ",
+                <InstanceLink to={incident} />,
+                ")",
+              ]}
             </p>
           ))}
-          {total > mostIncidents && <p>And {plural(total - mostIncidents, "other")}.</p>}
+          {total > mostIncidents && (
+            <p>
+              And {more}
+              {plural(total - mostIncidents, "other")}.
+            </p>
+          )}
         </div>
         {total > incidents.length ? (
-          <button onClick={() => openRetryAll(query.filter)}>{label}</button>
+          <button onClick={() => openRetryAll({ processInstanceKey: of.processInstanceKey, state: "ACTIVE" })}>{label}</button>
         ) : (
           <Retry label={label} incidents={incidents} />
         )}

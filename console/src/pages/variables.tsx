@@ -38,10 +38,7 @@ async function readVariables(filter: object, most: number) {
 
 /** readLocalVariables begins with the scopes that have incidents, since those are the ones to be mended. */
 async function readLocalVariables({ processInstanceKey, waits }: Instance, most: number) {
-  const stuck = [...new Set(waits.flatMap((wait) => (wait.kind === "INCIDENT" && wait.elementInstanceKey) || []))].slice(
-    0,
-    mostLocal,
-  );
+  const stuck = [...new Set(waits.flatMap((wait) => (wait.kind === "INCIDENT" && wait.scopeKeys) || []))].slice(0, mostLocal);
   const [first, others] = await Promise.all([
     stuck.length > 0 ? readVariables({ processInstanceKey, scopeKey: { $in: stuck } }, most) : { items: [], more: false },
     readVariables({ processInstanceKey, scopeKey: { $notIn: [processInstanceKey, ...stuck] } }, most),

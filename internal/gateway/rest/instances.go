@@ -164,6 +164,7 @@ type Wait struct {
 	Since              Time   `json:"since,omitempty"`
 	Worker             string `json:"worker,omitempty" doc:"The name that the holder of a job gave."`
 	LeasedUntil        Time   `json:"leasedUntil,omitempty" doc:"Set while a worker holds a job."`
+	ScopeKeys          []Key  `json:"scopeKeys,omitempty" doc:"For an incident: the keys of its element and of those around it, whose variables it sees."`
 	Subject
 }
 
@@ -182,6 +183,7 @@ func instanceOf(resp *api.Response) Instance {
 	return Instance{viewOf(i.GetSummary()), object(i.GetVariables()), list(i.GetWaits(), func(w *api.Wait) Wait {
 		return Wait{
 			w.Kind, w.ElementId, Key(w.ElementInstanceKey), optionalTime(w.Since), w.Worker, optionalTime(w.LeasedUntil),
+			list(w.ScopeKeys, func(key uint64) Key { return Key(key) }),
 			Subject{Key(w.Key), w.Name, w.CorrelationKey, optionalTime(w.DueAt), w.Retries, w.ErrorMessage},
 		}
 	}), list(i.GetElements(), elementCountOf)}

@@ -31,6 +31,7 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 	p := parser{definedIn: map[name]string{}}
 	var sources []*record.Source
 	for _, r := range resources {
+		r = inUTF8(r)
 		source := &record.Source{Xml: r.Content}
 		var err error
 		switch strings.ToLower(path.Ext(r.Name)) {
@@ -39,7 +40,7 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 		case ".form":
 			err = p.form(r, source)
 		default:
-			err = p.processes(r, source)
+			err = withKindOfFile(r, p.processes(r, source))
 		}
 		sources = append(sources, source)
 		p.problems = append(p.problems, err)
@@ -58,6 +59,7 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 // Warnings lists what a deployment of the files accepts and ignores, though it may be a mistake.
 func Warnings(resources []*api.Resource) (warnings []string) {
 	for _, r := range resources {
+		r = inUTF8(r)
 		warnings = append(warnings, bpmn.Warnings(r.Name, r.Content)...) // Each of these passes over other kinds of file.
 		warnings = append(warnings, formWarnings(r)...)
 	}

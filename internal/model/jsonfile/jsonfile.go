@@ -25,9 +25,15 @@ func (m *Mistake) Error() string {
 	return fmt.Sprintf("line %d, column %d: %s", m.Line, m.Column, m.Cause)
 }
 
-// Read returns one JSON value in UTF-8, without a byte order mark. Such a mark may also say that the content is UTF-16.
-func Read(content []byte) ([]byte, *Mistake) {
+// Decode drops a file's byte order mark, and converts the rest to UTF-8 if the mark says UTF-16.
+func Decode(content []byte) []byte {
 	text, _, _ := transform.Bytes(encodings.BOMOverride(transform.Nop), content) // These decoders do not fail.
+	return text
+}
+
+// Read returns a file's one JSON value, decoded.
+func Read(content []byte) ([]byte, *Mistake) {
+	text := Decode(content)
 	for at := 0; at < len(text); {
 		r, size := utf8.DecodeRune(text[at:])
 		if r == utf8.RuneError && size == 1 || r == 0 {
