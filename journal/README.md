@@ -121,6 +121,8 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [security](security.md) | Secure defaults, and what TLS costs |
 | [metrics](metrics.md) | Keeping metrics and traces cheap |
 | [console](console.md) | A web console without a database |
+| [migration-proposals](2027-01-08-migration-proposals.md) | A node proposes a migration's mappings from the two models alone |
+| [typed-values](2027-01-08-typed-values.md) | What people type into forms and files is read strictly, and never guessed at |
 
 ## Testing
 

@@ -99,7 +99,7 @@ test("erasing an instance erases those that it called, and says so first", async
   await programs.work("leaf", 1, "completion");
   await page.goto(`/#/instances/${key}`);
   await button(page, "Erase").click();
-  await expect(page.getByRole("dialog")).toContainText("1 instance that it called (middle)");
+  await expect(page.getByRole("dialog")).toContainText("2 instances that it called (middle, leaf)");
   await button(page, "Erase it").click();
   const filter = { processDefinitionId: { $in: ["top", "middle", "leaf"] } };
   await expect.poll(async () => (await programs.call("/v2/process-instances/search", { filter })).items).toEqual([]);

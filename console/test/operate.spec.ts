@@ -65,7 +65,7 @@ test("a timer is put off, and then fired now", async ({ page, programs }) => {
   await expect(page.getByRole("dialog")).toBeHidden();
   expect(await journal()).not.toContain("TIMER_FIRED");
   await button(page, "Move timer").click();
-  await page.getByLabel("Fire it").selectOption("Now");
+  await page.getByLabel("Fire it", { exact: true }).selectOption("Now");
   await button(page, "Move").click();
   await expect.poll(journal).toContain("TIMER_FIRED");
 });

@@ -20,10 +20,12 @@ class Network {
   losing = false;
   /** deaf makes reads fail, so that the page goes on showing what it last saw. */
   deaf = false;
+  deafFromNextWrite = false;
 
   async carry(route: Route) {
     const writes = isWrite(route.request());
     if (writes) this.writes.push(route.request());
+    if (writes && this.deafFromNextWrite) [this.deaf, this.deafFromNextWrite] = [true, false];
     if (writes && !this.losing) return route.continue();
     const response = await route.fetch();
     // A read that was under way when the page went deaf is lost too.
@@ -82,7 +84,8 @@ async function inDialog(
 /** onPage sends a write twice from a page that cannot read in between, and so keeps its button. */
 async function onPage(page: Page, name: string, meanwhile?: () => Promise<void>) {
   await expect(button(page, name)).toBeEnabled();
-  network.deaf = true;
+  // Some buttons read before they write, so the page goes deaf as the write leaves it.
+  network.deafFromNextWrite = true;
   await pressTwice(page, button(page, name), meanwhile);
   network.deaf = false;
 }

@@ -51,15 +51,15 @@ export const Erase = ({ of }: { of: Instance }) => (
   </Dialog>
 );
 
-function EraseForm({ of: { processInstanceKey: key } }: { of: Instance }) {
+function EraseForm({ of }: { of: Instance }) {
   return (
     <div class="form">
       <p tabindex={-1} autofocus>
         Its journal and variables are deleted. Backups and exports keep their copies. This cannot be undone.
       </p>
-      <Loaded reading={useRead(() => descendants(key), [])}>
+      <Loaded reading={useRead(() => descendants(of), [])}>
         {(called) => (
-          <Form verb="Erase it" dangerous submit={(_, id) => erase(key, called, id)}>
+          <Form verb="Erase it" dangerous submit={(_, id) => erase(of.processInstanceKey, called, id)}>
             {called.length > 0 && (
               <Notice tone="warn">
                 This also erases {plural(called.length, "instance")} that it called (
