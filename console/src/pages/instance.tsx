@@ -6,7 +6,7 @@ import { openRetryAll } from "../forms/batch";
 import { Erase } from "../forms/erase";
 import { InstanceActions } from "../forms/instance";
 import { Retry } from "../forms/retry";
-import { often, useRead, useSettled } from "../hooks";
+import { often, seldom, useRead, useSettled } from "../hooks";
 import { nameOf, useModel, type Model } from "../model";
 import { Diagram, marksOf } from "../parts/diagram";
 import { Card, Page } from "../parts/layout";

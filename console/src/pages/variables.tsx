@@ -1,6 +1,7 @@
 import type { ComponentChildren as Children } from "preact";
 import { useRef, useState } from "preact/hooks";
 import { parseJSON, Problem, searchUpTo, write } from "../api";
+import { isSame } from "../draft";
 import { Form, type Entries } from "../forms/form";
 import { useRead } from "../hooks";
 import { nameOf, type Model } from "../model";
@@ -131,9 +132,12 @@ function Editor({ scopeKey, name, value, close }: { scopeKey: Key; name: string;
   const [before] = useState(() => value);
   const text = JSON.stringify(before, null, 2);
   const warn = useWarnings();
+  // A value whose reply was lost may have been stored, and is not another client's change.
+  const [sent] = useState<unknown[]>([]);
   async function check() {
     const { items } = await readVariables({ scopeKey, name }, 1);
-    warn(items.flatMap((now) => overwritten(name, before, parseJSON(now.value))));
+    const now = items[0] && parseJSON(items[0].value);
+    if (!sent.some((own) => isSame(own, now))) warn(overwritten(name, before, now));
   }
   async function save(entries: Entries, requestId: string) {
     let changed: unknown;
@@ -142,6 +146,7 @@ function Editor({ scopeKey, name, value, close }: { scopeKey: Key; name: string;
     } catch {
       throw new Error('the value is not JSON: put a text in quotes, as in "Oslo"');
     }
+    sent.push(changed);
     await write("PUT", `v2/element-instances/${scopeKey}/variables`, { variables: { [name]: changed }, local: true }, requestId);
     close();
   }
