@@ -19,7 +19,7 @@ var remeasured = strings.NewReplacer(`id="weigh"`, `id="measure"`, `Ref="weigh"`
 
 // useRepairRoutes takes a parcel whose end is awaited to another element and another model.
 func useRepairRoutes(d endpoint) {
-	d.must(deployment(parcelModel))
+	first := answer[rest.Deployment](d, deployment(parcelModel)).Deployments[0].ProcessDefinition.ProcessDefinitionKey
 	start := post(object{"processDefinitionId": "parcel", "awaitCompletion": true, "requestTimeout": 1}, "/v2/process-instances")
 	unfinished := d.try(start)
 	require.Equal(d.t, 504, unfinished.status, unfinished.body)
@@ -27,6 +27,9 @@ func useRepairRoutes(d endpoint) {
 
 	second := answer[rest.Deployment](d, deployment(remeasured)).Deployments[0].ProcessDefinition.ProcessDefinitionKey
 	mappings := []object{{"sourceElementId": "weigh", "targetElementId": "measure"}, {"sourceElementId": "refused", "targetElementId": "refused"}}
+	question := object{"sourceProcessDefinitionKey": first, "targetProcessDefinitionKey": second, "mappingInstructions": mappings[:1]}
+	proposal := d.must(post(question, "/api/v1/migrations/proposal"))
+	require.Contains(d.t, proposal.body, `{"sourceElementId":"refused","targetElementId":"refused"}`)
 	d.must(post(object{"targetProcessDefinitionKey": second, "mappingInstructions": mappings}, "/v2/process-instances/%d/migration", key))
 	d.must(post(object{
 		"terminateInstructions": []object{{"elementId": "measure"}}, "activateInstructions": []object{{"elementId": "inspect"}},
