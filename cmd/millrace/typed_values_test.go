@@ -30,7 +30,7 @@ func TestAFilterMeansWhatWasTyped(t *testing.T) {
 		member string
 		want   any
 	}{
-		{instanceFilter{errorPattern: `*C:\data \* \\*`}, "errorMessage", map[string]any{"$like": `*C:\\data \* \\*`}},
+		{instanceFilter{errorPattern: `*C:\data \* \\*`}, "incidentErrorMessage", map[string]any{"$like": `*C:\\data \* \\*`}},
 		{instanceFilter{variables: []string{"port = Oslo "}}, "variables", []any{map[string]any{"name": "port", "value": `"Oslo"`}}},
 		{instanceFilter{variables: []string{`n="7"`}}, "variables", []any{map[string]any{"name": "n", "value": `"7"`}}},
 		{instanceFilter{variables: []string{"n=7"}}, "variables", []any{map[string]any{"name": "n", "value": map[string]any{"$in": []string{"7", `"7"`}}}}},
