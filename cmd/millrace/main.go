@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -22,9 +23,20 @@ var root = &cobra.Command{
 	PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return readEnvironment(cmd.Flags()) },
 }
 
+// A continuation is the error of a command that another build of Millrace is to go on with.
+type continuation interface{ Continue() error }
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := execute(ctx, os.Args[1:])
+	signal.Reset(os.Interrupt, syscall.SIGTERM) // From here on a signal ends the process, whichever binary it runs.
+	var other continuation
+	if errors.As(err, &other) {
+		err = nil
+		if ctx.Err() == nil {
+			err = other.Continue()
+		}
+	}
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "millrace:", err)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/millrace-io/millrace/internal/cluster/upgrade"
 	"github.com/millrace-io/millrace/internal/node"
-	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 const maxVariablesUsage = "how large the variables of one request may be, up to 1.5MiB (default: 1MiB)"
@@ -26,6 +26,8 @@ Give every node the same --join list of a few peer addresses, and the same --exp
 The same command line starts a founder, joins a cluster, and restarts a node, even a wiped one.
 Unless --peer-listen is on loopback, the founders wait until you have run millrace init once.`,
 		Args: cobra.NoArgs,
+		// A later build that runs this one has checked the flags, and may know more of them.
+		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: os.Getenv(upgrade.NextBinary) != ""},
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			node.ShareCores()
 			var log io.Writer = os.Stderr
@@ -63,7 +65,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.StringVar(&c.BackupDir, "backup-dir", "", "where this node writes its parts of backups: s3://BUCKET/PREFIX, or a folder that all nodes share")
 	f.DurationVar(&c.BackupEvery, "backup-every", 0, "how often the cluster backs itself up, the same on every node; 0 means never")
 	f.StringVar(&c.Restore, "restore", "", "the folder or the s3:// URL of a backup, from which a new cluster is to begin")
-	f.Uint32Var(&c.MaxClusterVersion, "max-cluster-version", record.ClusterVersion, "keep the cluster from switching to a cluster version above this, so that an upgrade can be undone")
+	f.Uint32Var(&c.MaxClusterVersion, "max-cluster-version", 0, "keep the cluster from switching to a cluster version above this, so that an upgrade can be undone; 0 means no limit")
 	f.StringVar(&c.Certs, "certs", "", "the node's folder from millrace certs: turns on TLS for clients and mutual TLS between nodes")
 	f.StringVar(&c.PublicCerts, "public-certs", "", "a folder with another tls.crt and tls.key to show to clients")
 	f.StringVar(&c.Auth.Tokens, "tokens", "", "the file from millrace token: callers then need a token")

@@ -12,6 +12,7 @@
 //   - The holdings open and close replicas as the catalog says (holdings.go).
 //   - The membership tells the catalog of nodes and moves (membership.go).
 //   - The losses are those that an operator accepts, and that the catalog must hear of (losses.go).
+//   - The upgrader hands the node over to the next build (upgrade.go).
 //   - The surveyor describes the cluster (survey.go), and backups begins and tracks backups (backups.go).
 //
 // Unless a comment says otherwise, all of this runs on the control loop.
@@ -32,6 +33,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/cluster/dispatch"
+	"github.com/millrace-io/millrace/internal/cluster/upgrade"
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/model/parsed"
 	"github.com/millrace-io/millrace/internal/platform/loop"
@@ -184,6 +186,8 @@ type Engine struct {
 	holdings   *holdings
 	membership *membership
 	losses     *losses
+	// upgrader is nil unless the next build is at hand.
+	upgrader *upgrader
 }
 
 // core is what the parts of an engine have in common: the loops, the node's cache of the catalog, and
@@ -296,6 +300,8 @@ func (e *Engine) Receive(frame []byte, done func()) {
 	e.loop.Post(func() {
 		if len(frame) > 0 && frame[0] == catalog.GreetingFrame {
 			e.bootstrap.Receive(frame)
+		} else if len(frame) > 0 && frame[0] == upgrade.Frame {
+			e.receiveUpgradeReport(frame)
 		} else if e.mesh != nil {
 			e.mesh.Receive(frame)
 			if len(e.catalog.Map().Members) == 1 {
@@ -407,6 +413,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	})
 	e.dispatcher = dispatch.New(dispatch.Config{Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Map: e.catalog.Map, FirstFetch: e.rand.Uint64()})
 	e.makeParts()
+	e.startUpgrader()
 	e.losses = &losses{membership: e.membership, rand: e.rand}
 	mesh.Handle(e.mesh, mesh.Report, e.surveyor.receiveReport)
 

@@ -39,6 +39,8 @@ type membership struct {
 	description  *record.Member
 	replaceAfter time.Duration
 	neighbours   func() []uint64
+	// withholdsVersion, if set, reports whether the node is not yet fit for the upgrade that its cluster version may set off.
+	withholdsVersion func() bool
 
 	// inFlight has the subjects of the calls that are under way, or have ended within resendAfter.
 	inFlight map[string]bool
@@ -66,7 +68,11 @@ func (s *membership) admit(node *record.Member) {
 // correctListing tells the catalog if this node was restarted with other flags, or was given up for dead.
 func (s *membership) correctListing() {
 	m := s.catalog.Map()
-	if listing := m.Listing(s.description); !proto.Equal(listing, m.Member(s.self)) {
+	listing := m.Listing(s.description)
+	if s.withholdsVersion != nil && s.withholdsVersion() {
+		listing.ClusterVersion = max(m.Member(s.self).GetClusterVersion(), m.ClusterVersion)
+	}
+	if !proto.Equal(listing, m.Member(s.self)) {
 		s.admit(listing)
 	}
 }

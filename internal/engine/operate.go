@@ -59,8 +59,12 @@ func (e *Engine) Health(done func(Health)) {
 			return
 		}
 		replicas := e.host.Status()
+		trouble := e.surveyor.whyNotReady(replicas)
+		if trouble == "" {
+			trouble = e.upgrader.whyNotReady()
+		}
 		done(Health{
-			Trouble: e.surveyor.whyNotReady(replicas), Replicas: replicas, LogBytes: e.log.Bytes(), LogWrites: e.host.LogWrites(),
+			Trouble: trouble, Replicas: replicas, LogBytes: e.log.Bytes(), LogWrites: e.host.LogWrites(),
 			Relayed: e.mesh.Relayed(), Timings: e.router.Timings(), Links: e.mesh.Links(), Scrubbed: e.host.Scrubbed(),
 			Pings: e.router.PingsReceived(), Reports: e.surveyor.reportsSent, JobHints: e.dispatcher.HintsReceived(),
 			Workers: e.dispatcher.Workers(dispatch.RememberedFor),

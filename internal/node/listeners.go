@@ -71,9 +71,12 @@ func (l *listeners) serve(backend api.Backend, batchInterval func() time.Duratio
 // drainTimeout outlasts any request but one that waits on purpose.
 const drainTimeout = router.Timeout + time.Second
 
+// handOverDrainTimeout is short, because the shards stall meanwhile, and the engine has given up on its requests.
+const handOverDrainTimeout = 250 * time.Millisecond
+
 // drain stops accepting requests, and waits until those in flight are answered.
-func (l *listeners) drain() {
-	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+func (l *listeners) drain(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	drained := make(chan struct{})
 	go func() {

@@ -239,6 +239,10 @@ func (a *applier) applyCommitted(e committedEntry) {
 		replyAll(e.replies, wire.Reply_MOVED)
 		return
 	}
+	if isSealedForUpgrade(a.controlState) {
+		replyAll(e.replies, wire.Reply_NOT_LEADER) // No build will run these commands.
+		return
+	}
 	if e.GetIndex() != a.applied.Index+1 {
 		panic(fmt.Sprintf("replica: group %d applies entry %d after entry %d", a.replica.ID, e.GetIndex(), a.applied.Index))
 	}
@@ -315,6 +319,8 @@ func (a *applier) query(queries []query) {
 			switch {
 			case a.decision.Sealed:
 				q.reply(&wire.Reply{Status: wire.Reply_MOVED})
+			case isSealedForUpgrade(a.controlState):
+				q.reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
 			case q.call == nil, q.staleAt != 0 && a.host.Runtime.Now() > q.staleAt && !releasesLeases(q.call):
 				q.reply(new(wire.Reply))
 			default:

@@ -36,6 +36,9 @@ func (rn *raftNode) proposeControlEntry(entry *record.ControlEntry) bool {
 func (rn *raftNode) tickControlEntries() {
 	proposed := &rn.leadership.control
 	wanted := rn.host.holdings.wanted.ClusterVersion
+	if rn.host.sealing {
+		wanted = nextClusterVersion
+	}
 	current := max(firstClusterVersion, rn.replica.controlState.GetClusterVersion(), proposed.clusterVersion)
 	if wanted > current && rn.proposeControlEntry(&record.ControlEntry{ClusterVersion: wanted}) {
 		proposed.clusterVersion = wanted
@@ -61,6 +64,9 @@ func (a *applier) applyControlEntry(data []byte) error {
 	state.ClusterVersion = max(a.controlState.ClusterVersion, entry.ClusterVersion)
 	row, _ := state.MarshalVT()
 	a.store.Put([]byte{tableControl}, row)
+	if isSealedForUpgrade(state) {
+		a.applySeal()
+	}
 	a.setControlState(state)
 	return nil
 }
@@ -68,7 +74,7 @@ func (a *applier) applyControlEntry(data []byte) error {
 func decodeControlEntry(data []byte) (*record.ControlEntry, error) {
 	entry := new(record.ControlEntry)
 	err := entry.UnmarshalVT(data)
-	if err == nil && entry.ClusterVersion > record.ClusterVersion {
+	if err == nil && entry.ClusterVersion > nextClusterVersion {
 		err = fmt.Errorf("a log has switched to cluster version %d and this build knows only %d: run a newer build", entry.ClusterVersion, record.ClusterVersion)
 	}
 	return entry, err

@@ -11,7 +11,7 @@ import (
 
 // The applier has no machine and no store, so applying any of an entry would panic.
 func TestEntriesOfANewerBuildAreRefused(t *testing.T) {
-	later, err := (&record.ControlEntry{ClusterVersion: record.ClusterVersion + 1}).MarshalVT()
+	later, err := (&record.ControlEntry{ClusterVersion: nextClusterVersion + 1}).MarshalVT()
 	require.NoError(t, err)
 	for _, data := range [][]byte{{entryFormat + 1, 0, 0}, append([]byte{controlFormat}, later...)} {
 		require.ErrorContains(t, new(applier).applyEntry(committedEntry{Entry: &raftpb.Entry{Data: data}}), "run a newer build")

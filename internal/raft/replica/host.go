@@ -113,6 +113,8 @@ type Host struct {
 	agreed          agreedClock
 	// resigned says that the node is about to stop.
 	resigned bool
+	// sealing says that its leaders are to seal their groups for an upgrade.
+	sealing bool
 	// logWasReplaced says, until the first Arrangement, that the log is not the one that this node last wrote.
 	logWasReplaced bool
 
@@ -215,6 +217,8 @@ func (h *Host) Serve(call *wire.Call, reply Reply) {
 	}
 	if r != nil && r.decision.Sealed {
 		reply(&wire.Reply{Status: wire.Reply_MOVED})
+	} else if r != nil && isSealedForUpgrade(r.controlState) {
+		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
 	} else if r != nil && r.serving() && (!ordered || call.Term == r.node.term) {
 		r.node.serve(call, reply)
 	} else if r != nil && r.node != nil && r.node.leading && r.breaker.stopped() && (call.Kind == wire.Call_PING || call.Kind == wire.Call_OVERRIDE) {
@@ -234,7 +238,7 @@ type callSequence struct {
 
 // Leader returns the node that this one takes for a group's leader, or zero.
 func (h *Host) Leader(id uint64) uint64 {
-	if r := h.byID[id]; r != nil && r.node != nil && !r.decision.Sealed {
+	if r := h.byID[id]; r != nil && r.node != nil && !r.decision.Sealed && !isSealedForUpgrade(r.controlState) {
 		return r.node.leader
 	}
 	return 0
@@ -311,7 +315,9 @@ func (h *Host) tick() {
 	for _, r := range h.replicas {
 		r.tick()
 		r.readiness.observe(h.Runtime.Now(), r.verified(), r.whyNotReady() == "")
-		r.comparer.tick()
+		if !isSealedForUpgrade(r.controlState) {
+			r.comparer.tick()
+		}
 	}
 	h.disk.recent.endTick()
 	h.limitSpareLog()

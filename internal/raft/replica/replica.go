@@ -85,6 +85,8 @@ type session struct {
 	decision handoff.Decision
 	// controlState is the combined effect of the control entries applied. It is replaced, never changed.
 	controlState *record.ControlEntry
+	// awaitedCheckpoint is the entry up to which a hand-over needs the store to be durable; see later_rules.go.
+	awaitedCheckpoint uint64
 	// classifier is the state machine, if that is one.
 	classifier Classifier
 	vitals     vitals

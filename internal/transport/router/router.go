@@ -126,6 +126,8 @@ type Router struct {
 	// pingID is the id of all pings, and of no attempt. It also identifies this run of the node to leaders.
 	pingID  uint64
 	ticking bool
+	// givingUp says that no call outlasts the next tick.
+	givingUp bool
 
 	timings       Timings
 	pingsReceived uint64
@@ -289,12 +291,32 @@ func (r *Router) keepTicking() {
 
 func (r *Router) tick() {
 	r.ticking = false
+	if r.givingUp {
+		r.expireAll()
+	}
 	r.reviewAttempts()
 	r.sendCopies()
 	r.reviewRoutes()
 	r.reviewHeldPings()
 	if len(r.attempts) > 0 || len(r.searching) > 0 || len(r.held) > 0 {
 		r.keepTicking()
+	}
+}
+
+// GiveUp has all calls end as if their time were up, from now on. It is for a node that is about to stop, and whose groups answer no more.
+func (r *Router) GiveUp() { r.givingUp = true }
+
+func (r *Router) expireAll() {
+	now := r.Runtime.Now()
+	for _, req := range r.attempts {
+		if req != nil {
+			req.Deadline = now
+		}
+	}
+	for _, route := range r.searching {
+		for _, req := range route.parked {
+			req.Deadline = now
+		}
 	}
 }
 

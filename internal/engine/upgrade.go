@@ -1,0 +1,127 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/millrace-io/millrace/internal/cluster/upgrade"
+	"github.com/millrace-io/millrace/internal/platform/loop"
+	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/storage/folder"
+)
+
+// ErrHandedOver is what Config.Fatal is given once the data folder belongs to the build of the next cluster version.
+var ErrHandedOver = errors.New("this node has handed its data over to the next build")
+
+const (
+	nextClusterVersion = record.ClusterVersion + 1
+	// A node reports at each upgradeTick during a hand-over, and once in idleReportEvery while it waits for one.
+	upgradeTick, idleReportEvery = 25 * time.Millisecond, 500 * time.Millisecond
+)
+
+// An upgrader connects a node to package upgrade. It runs only if the next build is at hand.
+type upgrader struct {
+	*Engine
+	handOver   upgrade.HandOver
+	reportedAt time.Duration
+	// acted is the last phase that the replicas have been told of.
+	acted upgrade.Phase
+	// caughtUp says that all the replicas have been ready in this run, and announced that the node has said so.
+	caughtUp, announced bool
+	leaving             bool
+}
+
+func (e *Engine) startUpgrader() {
+	if e.Self.ClusterVersion < nextClusterVersion {
+		return
+	}
+	u := &upgrader{Engine: e, handOver: upgrade.HandOver{Self: e.self}}
+	e.upgrader = u
+	e.membership.withholdsVersion = func() bool { return !u.caughtUp }
+	loop.Every(e.loop, upgradeTick, u.tick)
+}
+
+func (u *upgrader) tick() {
+	now := u.runtime.Now()
+	m := u.catalog.Map()
+	if !u.caughtUp && u.surveyor.whyNotReady(u.host.Status()) == "" {
+		u.caughtUp = true
+		u.membership.correctListing()
+	}
+	if m.ClusterVersion == nextClusterVersion && len(m.Moves) == 0 {
+		u.handOver.Begin(now)
+	}
+	if u.handOver.Phase() == upgrade.Preparing && u.acted == upgrade.Serving {
+		u.Logger.Info("every node has the next build; preparing to hand over")
+		u.host.PrepareUpgrade()
+	}
+	report, changeOver := u.handOver.Advance(now, u.host.UpgradeProgress())
+	u.acted = report.Phase
+	if report.Phase == upgrade.Sealing {
+		u.host.SealForUpgrade()
+	}
+	if report.Phase != upgrade.Serving || now-u.reportedAt >= idleReportEvery {
+		u.reportedAt = now
+		for _, node := range u.holdings.neighbours() {
+			u.sendUpgradeReport(node, report)
+		}
+	}
+	if changeOver && !u.leaving {
+		u.leave()
+	}
+}
+
+// leave marks the folder as the next build's, and stops the node.
+func (u *upgrader) leave() {
+	u.leaving = true
+	u.router.GiveUp()
+	marker := u.FS.PathJoin(u.Dir, folderName(u.catalog.Map(), u.self), upgrade.Marker(nextClusterVersion))
+	u.Logger.Info("handing over to the next build", "cluster version", nextClusterVersion)
+	u.background.Post(func() {
+		if err := folder.Make(u.FS, marker); err != nil {
+			u.Fatal(fmt.Errorf("hand over to the next build: %w", err))
+		} else {
+			u.Fatal(ErrHandedOver)
+		}
+	})
+}
+
+// whyNotReady keeps the last node of a rolling restart from being ready until the upgrade is over. It is asked
+// only about a node that is otherwise ready. u may be nil.
+func (u *upgrader) whyNotReady() string {
+	if u == nil {
+		return ""
+	}
+	m := u.catalog.Map()
+	awaited := func(other *record.Member) bool {
+		return other.Id != u.self && !other.Gone && other.ClusterVersion < nextClusterVersion
+	}
+	isLast := !u.announced && len(m.Moves) == 0 && !slices.ContainsFunc(m.Members, awaited)
+	if isLast || u.handOver.Phase() == upgrade.Sealing {
+		return fmt.Sprintf("changing over to cluster version %d", nextClusterVersion)
+	}
+	if !u.announced && m.Member(u.self).ClusterVersion < nextClusterVersion {
+		return fmt.Sprintf("telling the catalog that it knows cluster version %d", nextClusterVersion)
+	}
+	u.announced = true
+	return ""
+}
+
+func (e *Engine) sendUpgradeReport(to uint64, report upgrade.Report) {
+	m := e.catalog.Map()
+	report.Cluster = m.Cluster
+	report.Version = record.ClusterVersion
+	e.Network.Send(m.Member(to).PeerAddress, report.Encode())
+}
+
+func (e *Engine) receiveUpgradeReport(frame []byte) {
+	m := e.catalog.Map()
+	report, err := upgrade.Decode(frame)
+	switch {
+	case err != nil || !e.member.Load() || report.Cluster != m.Cluster || report.From == e.self || m.Member(report.From) == nil:
+	case report.Version >= record.ClusterVersion && e.upgrader != nil:
+		e.upgrader.handOver.Hear(e.runtime.Now(), report)
+	}
+}
