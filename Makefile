@@ -18,24 +18,29 @@ PLATFORMS   ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 
-.PHONY: build release demo test test-unit compile-nodes test-race test-cluster test-e2e test-disk test-clients test-openapi test-postgres test-s3 test-console
+.PHONY: build program release demo test test-unit compile-nodes test-race test-cluster test-e2e test-disk test-clients test-openapi test-postgres test-s3 test-console
 .PHONY: console lint lint-console generate soak test-feel test-alerts test-helm test-systemd test-image fuzz bench
 
-build:
+# An upgrade needs the earlier release's binary beside this one. It is left out where git's history is not at hand.
+build: program
+	scripts/build-earlier.sh bin || [ $$? = 3 ]
+
+program:
 	CGO_ENABLED=0 go build -trimpath -o bin/millrace ./cmd/millrace
 
-# Writes a binary for each platform, and their checksums, to bin/release.
+# Writes both binaries for each platform, and their checksums, to bin/release.
 release:
 	rm -rf bin/release
 	for platform in $(PLATFORMS); do \
 		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath \
 			-ldflags "-X $(MODULE)/internal/platform/version.release=$(VERSION)" -o bin/release/$(VERSION)-$$platform/ ./cmd/millrace || exit 1; \
+		GOOS=$${platform%-*} GOARCH=$${platform#*-} scripts/build-earlier.sh bin/release/$(VERSION)-$$platform || exit 1; \
 	done
 	cd bin/release && shasum -a 256 */* > SHA256SUMS
 
 include e2e/tools.mk
 
-demo: build
+demo: program
 	bin/millrace demo
 
 # First, all at once, what does not mind waiting for a core. Then the real nodes, with the machine to themselves.
@@ -51,6 +56,7 @@ test-unit:
 compile-nodes:
 	go build -o /dev/null ./cmd/millrace
 	go build -o /dev/null -tags forgetful ./cmd/millrace
+	go test -count 1 -run TheEarlierBuilds ./e2e >/dev/null
 	@if [ "$$(go env CGO_ENABLED)" = 1 ]; then set -x; go test -race -run '^$$' $(RACE_TESTS) ./e2e >/dev/null; fi
 
 test-race:
@@ -106,6 +112,7 @@ soak: build
 	bin/millrace verify --nodes 5 --duration 20m --schedule aimed
 	bin/millrace verify --nodes 3 --duration 20m --schedule aimed
 	bin/millrace verify --nodes 5 --duration 10m --schedule floods
+	go test ./e2e -count 1 -timeout 0 -v -run 'Upgrade.*MainJob|UpgradeSurvivesKills' -upgrade-rounds 20 -upgrade-residents 200000 -upgrade-rate 1500
 	go test ./internal/raft/recovery -timeout 0 -deep
 	go test ./internal/model/bpmn ./internal/shard -timeout 0 -run Statements -counted-seeds 200
 	go test ./internal/testing/sim -timeout 0 -seeds 5000 -nodes 1000 -flat-nodes 1000
@@ -141,5 +148,5 @@ fuzz:
 		(set -x; go test "$$package" -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 100x) || exit 1; \
 	done
 
-bench: build
+bench: program
 	bin/millrace bench shipments $(BENCH_FLAGS)

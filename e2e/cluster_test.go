@@ -6,6 +6,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -71,7 +72,7 @@ type cluster struct {
 
 // launch returns a ready cluster with nothing deployed.
 func launch(t *testing.T, config localcluster.Config) *cluster {
-	config.Binary = binary
+	config.Binary = cmp.Or(config.Binary, binary)
 	started, err := localcluster.Start(config)
 	require.NoError(t, err)
 	c := &cluster{started, t}

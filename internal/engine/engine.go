@@ -172,6 +172,9 @@ type Engine struct {
 	lastingNote lastingNote
 	// lastLoggedGroup is the highest group that the log had when it was opened.
 	lastLoggedGroup uint64
+	// marked says that the data folder is this build's. Until then, welcomedUnder is the latest cluster version under which a member has answered.
+	marked        bool
+	welcomedUnder uint32
 	// idPrefix begins the request ids that this run of the node makes up.
 	idPrefix string
 
@@ -219,7 +222,11 @@ func Start(config Config) (*Engine, error) {
 		membershipFile: newMembershipFile(&config),
 	}
 	e.idPrefix = "~" + strconv.FormatUint(e.rand.Uint64(), 36) + "-"
-	var err error
+	stored, err := folderVersion(e.FS, e.Dir)
+	if err != nil {
+		return nil, err
+	}
+	e.marked = stored == record.ClusterVersion
 	e.origin, err = e.openOrigin()
 	if err != nil {
 		return nil, err
@@ -299,7 +306,7 @@ func (e *Engine) Joined() bool { return e.member.Load() }
 func (e *Engine) Receive(frame []byte, done func()) {
 	e.loop.Post(func() {
 		if len(frame) > 0 && frame[0] == catalog.GreetingFrame {
-			e.bootstrap.Receive(frame)
+			e.receiveGreeting(frame)
 		} else if len(frame) > 0 && frame[0] == upgrade.Frame {
 			e.receiveUpgradeReport(frame)
 		} else if e.mesh != nil {
@@ -365,6 +372,9 @@ func clusterName(m *catalog.Map) string { return fmt.Sprintf("%016x", m.Cluster)
 func (e *Engine) join(m *catalog.Map) error {
 	name := folderName(m, e.self)
 	dir := e.FS.PathJoin(e.Dir, name)
+	if err := e.markFolder(dir, m); err != nil {
+		return err
+	}
 	err := folder.Make(e.FS, e.FS.PathJoin(dir, "groups"))
 	if err != nil {
 		return err

@@ -31,8 +31,7 @@ func (e *Engine) openOrigin() (*origin, error) {
 // checkClusterVersion refuses a catalog that has switched to rules which this build does not know.
 func (e *Engine) checkClusterVersion(what string, m *catalog.Map) error {
 	if m.ClusterVersion > e.Self.ClusterVersion {
-		return fmt.Errorf("%s has switched to cluster version %d, and this node goes only as far as %d: run a newer build, without --max-cluster-version",
-			what, m.ClusterVersion, e.Self.ClusterVersion)
+		return tooNew(what, m.ClusterVersion, e.Self.ClusterVersion)
 	}
 	return nil
 }

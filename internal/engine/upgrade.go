@@ -121,7 +121,9 @@ func (e *Engine) receiveUpgradeReport(frame []byte) {
 	report, err := upgrade.Decode(frame)
 	switch {
 	case err != nil || !e.member.Load() || report.Cluster != m.Cluster || report.From == e.self || m.Member(report.From) == nil:
-	case report.Version >= record.ClusterVersion && e.upgrader != nil:
+	case report.Version < record.ClusterVersion:
+		e.answerEarlierBuild(report)
+	case e.upgrader != nil:
 		e.upgrader.handOver.Hear(e.runtime.Now(), report)
 	}
 }

@@ -21,6 +21,14 @@ func (h *HandedOver) Continue() error {
 	return become(next)
 }
 
+// Continue replaces the process by the earlier build. It returns only if that fails.
+func (b *EarlierBuild) Continue() error {
+	if err := os.Setenv(upgrade.NextBinary, b.self); err != nil {
+		return err
+	}
+	return become(b.binary)
+}
+
 // become runs another binary in this process, with the same arguments. A supervisor and its signals notice no change.
 func become(binary string) error {
 	return fmt.Errorf("run %s: %w", binary, syscall.Exec(binary, append([]string{binary}, os.Args[1:]...), os.Environ()))
@@ -44,4 +52,22 @@ func duplicate(listener net.Listener) int {
 		_ = raw.Control(func(fd uintptr) { copied, _ = syscall.Dup(int(fd)) })
 	}
 	return copied
+}
+
+// inheritSockets returns the two sockets that an earlier build has bequeathed, or nil.
+func inheritSockets() (sockets []net.Listener) {
+	var descriptors [2]uintptr
+	_, err := fmt.Sscan(os.Getenv(upgrade.Sockets), &descriptors[0], &descriptors[1])
+	if errors.Join(err, os.Unsetenv(upgrade.Sockets)) != nil {
+		return nil
+	}
+	for _, descriptor := range descriptors {
+		file := os.NewFile(descriptor, "inherited socket")
+		socket, err := net.FileListener(file)
+		if errors.Join(err, file.Close()) != nil {
+			return nil
+		}
+		sockets = append(sockets, socket)
+	}
+	return sockets
 }

@@ -37,11 +37,16 @@ type listeners struct {
 func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 	l = new(listeners)
 	share := divide(cmp.Or(c.Memory, memory.Standard)).connections
-	l.httpListener, err = serve.Listen(c.Listen, rules.HTTPPlaces(c.MaxConnections, share))
+	httpPlaces := rules.HTTPPlaces(c.MaxConnections, share)
+	grpcPlaces := rules.GRPCPlaces(c.MaxConnections, share)
+	if sockets := inheritSockets(); sockets != nil {
+		return &listeners{httpListener: serve.Bounded(sockets[0], httpPlaces), grpcListener: serve.Bounded(sockets[1], grpcPlaces)}, nil
+	}
+	l.httpListener, err = serve.Listen(c.Listen, httpPlaces)
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
-	l.grpcListener, err = serve.Listen(c.GRPCListen, rules.GRPCPlaces(c.MaxConnections, share))
+	l.grpcListener, err = serve.Listen(c.GRPCListen, grpcPlaces)
 	if err != nil {
 		_ = l.httpListener.Close()
 		return nil, fmt.Errorf("--grpc-listen: %w", err)

@@ -142,6 +142,7 @@ func (b *Bootstrap) isMember() bool { return b.Cache.Map().Admitted(b.Self.PeerA
 func (b *Bootstrap) send(to string, kind wire.Greeting_Kind, dialed string, gossip *wire.Gossip) {
 	body, _ := (&wire.Greeting{
 		Kind: kind, From: b.Self, Dialed: dialed, Gossip: gossip, NeedsOrder: b.NeedsOrder, HasOrder: b.Runtime.Now() < b.orderedUntil,
+		ClusterVersion: record.ClusterVersion,
 	}).MarshalVT()
 	frame := append([]byte{GreetingFrame}, body...)
 	if to == b.Self.PeerAddress {

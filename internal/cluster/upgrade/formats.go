@@ -37,7 +37,20 @@ func Decode(frame []byte) (r Report, err error) {
 }
 
 // Marker names the empty folder that says, in a member's folder, which cluster version that has reached. The first has none.
-func Marker(version uint32) string { return fmt.Sprint("cluster-version-", version) }
+func Marker(version uint32) string { return fmt.Sprintf(markerFormat, version) }
+
+const markerFormat = "cluster-version-%d"
+
+// LatestMarked returns the latest cluster version whose Marker is among some names, or zero.
+func LatestMarked(names []string) (latest uint32) {
+	for _, name := range names {
+		var version uint32
+		if _, err := fmt.Sscanf(name, markerFormat, &version); err == nil {
+			latest = max(latest, version)
+		}
+	}
+	return latest
+}
 
 // These environment variables pass between the two builds' processes.
 const (

@@ -73,12 +73,17 @@ func Listen(address string, places Places) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	return Bounded(listener, places), nil
+}
+
+// Bounded is Listen for a TCP socket that is listening already.
+func Bounded(listener net.Listener, places Places) net.Listener {
 	closed := make(chan struct{})
 	return &boundedListener{
 		TCPListener: listener.(*net.TCPListener), places: places,
 		arrived: make(chan *net.TCPConn), failed: make(chan error), changed: make(chan struct{}, 1),
 		closed: closed, close: sync.OnceFunc(func() { close(closed) }),
-	}, nil
+	}
 }
 
 // A boundedListener differs from x/net's in that its connections keep CloseWrite.

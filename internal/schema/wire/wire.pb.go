@@ -1576,10 +1576,12 @@ type Greeting struct {
 	Dialed string  `protobuf:"bytes,3,opt,name=dialed,proto3" json:"dialed,omitempty"`
 	Gossip *Gossip `protobuf:"bytes,4,opt,name=gossip,proto3" json:"gossip,omitempty"`
 	// The sender is to be in a new cluster only by an operator's order, and has been given such an order.
-	NeedsOrder    bool `protobuf:"varint,5,opt,name=needs_order,json=needsOrder,proto3" json:"needs_order,omitempty"`
-	HasOrder      bool `protobuf:"varint,6,opt,name=has_order,json=hasOrder,proto3" json:"has_order,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsOrder bool `protobuf:"varint,5,opt,name=needs_order,json=needsOrder,proto3" json:"needs_order,omitempty"`
+	HasOrder   bool `protobuf:"varint,6,opt,name=has_order,json=hasOrder,proto3" json:"has_order,omitempty"`
+	// The cluster version whose rules the sender follows. The first does not say.
+	ClusterVersion uint32 `protobuf:"varint,80,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
@@ -1652,6 +1654,13 @@ func (x *Greeting) GetHasOrder() bool {
 		return x.HasOrder
 	}
 	return false
+}
+
+func (x *Greeting) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // Demand spreads where idle workers are.
@@ -2133,7 +2142,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\funrecognized\x18_ \x01(\bR\funrecognized\x12\x1d\n" +
 	"\n" +
 	"lost_after\x18` \x01(\x04R\tlostAfter\x12(\n" +
-	"\x10saved_lost_after\x18a \x01(\x04R\x0esavedLostAfter\"\xa2\x02\n" +
+	"\x10saved_lost_after\x18a \x01(\x04R\x0esavedLostAfter\"\xcb\x02\n" +
 	"\bGreeting\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.millrace.wire.v1.Greeting.KindR\x04kind\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.millrace.record.v1.MemberR\x04from\x12\x16\n" +
@@ -2141,7 +2150,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06gossip\x18\x04 \x01(\v2\x18.millrace.wire.v1.GossipR\x06gossip\x12\x1f\n" +
 	"\vneeds_order\x18\x05 \x01(\bR\n" +
 	"needsOrder\x12\x1b\n" +
-	"\thas_order\x18\x06 \x01(\bR\bhasOrder\")\n" +
+	"\thas_order\x18\x06 \x01(\bR\bhasOrder\x12'\n" +
+	"\x0fcluster_version\x18P \x01(\rR\x0eclusterVersion\")\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05HELLO\x10\x00\x12\t\n" +
 	"\x05BLANK\x10\x01\x12\v\n" +
