@@ -65,7 +65,10 @@ func (u *upgrader) tick() {
 	if report.Phase != upgrade.Serving || now-u.reportedAt >= idleReportEvery {
 		u.reportedAt = now
 		for _, node := range u.holdings.neighbours() {
-			u.sendUpgradeReport(node, report)
+			// A node that has changed over is silent on the mesh. One that lacks the next build has no use for a report.
+			if report.Phase != upgrade.Serving || m.Member(node).ClusterVersion >= nextClusterVersion || u.mesh.Suspect(node) {
+				u.sendUpgradeReport(node, report)
+			}
 		}
 	}
 	if changeOver && !u.leaving {

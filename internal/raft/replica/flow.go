@@ -152,7 +152,7 @@ type Metered interface {
 // reportCosts tells the leader's scheduler that one of its entries has been applied.
 func (a *applier) reportCosts(e committedEntry, took time.Duration) {
 	report := flow.Report{Took: took}
-	if metered, ok := a.machine.(Metered); ok && !a.decision.Sealed {
+	if metered, ok := a.machine.(Metered); ok && !a.decision.Sealed && !isSealedForUpgrade(a.controlState) {
 		report.Costs, report.Usage = metered.Costs()
 	} else {
 		report.Costs = slices.Repeat([]flow.Work{1}, len(e.replies))
