@@ -6,7 +6,7 @@
 #
 # Without that history this exits with 3. GOOS, GOARCH and GOFLAGS have their usual meaning.
 set -eu
-commit=${2:-5c6690fe0bd99f586fdd4b1b89da066c0392e10e}
+commit=${2:-b3bf8c92a583739d184d47985873a47dbdf56bf0}
 name=${3:-millrace-v1}
 
 mkdir -p "$1"
