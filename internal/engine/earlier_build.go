@@ -110,7 +110,7 @@ func needsEarlierBuild(version uint32) error {
 func (e *Engine) answerEarlierBuild(asking upgrade.Report) {
 	m := e.catalog.Map()
 	upgraded := e.host.Upgraded()
-	var answer upgrade.Report
+	answer := upgrade.Report{From: e.self}
 	if len(upgraded) > 0 || m.ClusterVersion >= record.ClusterVersion && len(m.Moves) == 0 {
 		answer.Phase = upgrade.Sealing
 	}

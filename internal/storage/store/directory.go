@@ -7,9 +7,12 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/millrace-io/millrace/internal/storage/folder"
 )
@@ -62,7 +65,16 @@ func checkFormat(files vfs.FS, dir string) (exists bool, err error) {
 	if version > formatVersion {
 		return false, fmt.Errorf("format %d is beyond %d: %w", version, formatVersion, ErrFormat)
 	}
-	return true, nil
+	return true, checkPebbleFormat(files, dir)
+}
+
+// checkPebbleFormat is needed because Pebble's own error for a later format cannot be told from damage.
+func checkPebbleFormat(files vfs.FS, dir string) error {
+	marker, _ := atomicfs.ReadMarker(files, dir, "format-version") // Pebble reports one that is unreadable.
+	if version, err := strconv.ParseUint(marker, 10, 64); err == nil && version > uint64(pebble.FormatNewest) {
+		return fmt.Errorf("format %d of Pebble is beyond %d: %w", version, pebble.FormatNewest, ErrFormat)
+	}
+	return nil
 }
 
 func clearHalfCreated(files vfs.FS, dir string) error {

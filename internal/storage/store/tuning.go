@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// Raising pebbleFormat locks older releases out, so raise formatVersion too.
+	// Pebble raises a store to pebbleFormat as it opens it, which locks older releases out. So raise this only
+	// together with the cluster version: a build opens no store until its cluster has switched.
 	pebbleFormat = pebble.FormatTableFormatV6
 
 	bytesPerSync = 1 << 20
