@@ -119,7 +119,7 @@ func upgradeUnderMainJob(t *testing.T, upgrade func(*cluster)) {
 	require.NoError(t, err)
 	require.Zero(t, report.Wrong, "%q", report.WrongExamples)
 	require.Zero(t, report.TimerEarlyCount)
-	require.True(t, report.TotalsChecked)
+	require.True(t, report.CensusTaken)
 	require.Positive(t, report.Completed)
 	require.Equal(t, report.Accepted, report.Completed)
 	c.digests()

@@ -9,8 +9,10 @@ import (
 	"time"
 )
 
-// zoneRules is release 2025c of the IANA time zone database (public domain), as Go ships it in
-// lib/time. time.LoadLocation would prefer the host's files even with time/tzdata imported, and
+// zoneRules is release 2026f of the IANA time zone database (public domain). scripts/update-zones.sh
+// renews it, which takes a new cluster version.
+//
+// time.LoadLocation would prefer the host's files even with time/tzdata imported, and
 // replicas on hosts with different rules would diverge.
 //
 //go:embed zoneinfo.zip

@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
@@ -408,6 +409,17 @@ func TestOpenRefusesANewerFormat(t *testing.T) {
 	require.NoError(t, err)
 	_, err = bytes.NewBufferString(formatText(formatVersion + 1)).WriteTo(file)
 	require.NoError(t, errors.Join(err, file.Close()))
+
+	_, err = Open(testDir, Options{FS: fs})
+	require.ErrorIs(t, err, ErrFormat)
+	require.NotErrorIs(t, err, ErrCorrupt)
+}
+
+func TestOpenRefusesANewerFormatOfPebble(t *testing.T) {
+	fs := storeWith(t, rows{})
+	marker, _, err := atomicfs.LocateMarker(fs, testDir, "format-version")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(marker.Move("099"), marker.Close()))
 
 	_, err = Open(testDir, Options{FS: fs})
 	require.ErrorIs(t, err, ErrFormat)
