@@ -63,14 +63,16 @@ func folderVersion(files vfs.FS, dir string) (version uint32, err error) {
 		if err != nil {
 			return 0, err
 		}
+		marked := upgrade.LatestMarked(names)
+		if marked != 0 || !slices.Contains(names, "log") {
+			version = max(version, marked)
+			continue
+		}
 		if format := wal.FormatOf(files, files.PathJoin(dir, member, "log")); format != 0 && format < firstLogFormatHandedOver {
 			return 0, fmt.Errorf("the log in %s is in format %d, which cannot be upgraded in place, and nothing was changed: "+
 				"run the release that wrote it, take a backup, and start this one on empty folders with --restore", dir, format)
 		}
-		if slices.Contains(names, "log") {
-			version = max(version, 1)
-		}
-		version = max(version, upgrade.LatestMarked(names))
+		version = max(version, 1)
 	}
 	return version, err
 }
