@@ -104,7 +104,11 @@ func open(place Place, name string) (r *Reader, label string, err error) {
 
 func (r *Reader) checkFormat() error {
 	head := make([]byte, len(magic)+1)
-	if _, err := io.ReadFull(r.file, head); err != nil || string(head[:len(magic)]) != magic {
+	_, err := io.ReadFull(r.file, head)
+	if err != nil && !endsEarly(err) {
+		return r.unread(err)
+	}
+	if err != nil || string(head[:len(magic)]) != magic {
 		return fmt.Errorf("%s is not a file of a Millrace backup", r.path)
 	}
 	if found := head[len(magic)]; found != format {
@@ -117,7 +121,7 @@ func (r *Reader) checkFormat() error {
 func (r *Reader) Next() ([]byte, error) {
 	var header [recordHeaderBytes]byte
 	if _, err := io.ReadFull(r.file, header[:]); err != nil {
-		return nil, r.damaged(err)
+		return nil, r.unread(err)
 	}
 	if string(header[:]) == trailer {
 		return nil, io.EOF
@@ -128,12 +132,23 @@ func (r *Reader) Next() ([]byte, error) {
 	}
 	packed := make([]byte, size)
 	if _, err := io.ReadFull(r.file, packed); err != nil {
-		return nil, r.damaged(err)
+		return nil, r.unread(err)
 	}
 	if crc32.Checksum(packed, castagnoli) != binary.BigEndian.Uint32(header[4:]) {
 		return nil, r.damaged(errors.New("wrong checksum"))
 	}
 	return s2.Decode(nil, packed)
+}
+
+// endsEarly reports whether io.ReadFull met the end of the file. Storage whose connection breaks only wraps these errors.
+func endsEarly(err error) bool { return err == io.EOF || err == io.ErrUnexpectedEOF }
+
+// unread returns the error for a read that failed. Like damaged, it does not wrap the cause.
+func (r *Reader) unread(cause error) error {
+	if endsEarly(cause) {
+		return r.damaged(cause)
+	}
+	return fmt.Errorf("cannot read %s (%v): check its storage, and try again", r.path, cause)
 }
 
 // damaged returns the error for a bad record. It does not wrap the cause, which may be io.EOF.

@@ -78,18 +78,14 @@ type diskUpload struct {
 func (u diskUpload) Commit() error {
 	fs := u.place.fs
 	err := errors.Join(u.Sync(), u.Close())
-	if _, unseen := fs.Stat(u.path); unseen == nil {
-		_ = fs.Remove(u.tempPath)
-		return folder.Sync(fs, u.place.dir) // The first writer may have died before it did this.
-	}
 	if err == nil {
-		err = fs.Rename(u.tempPath, u.path)
+		err = folder.RenameUnlessTaken(fs, u.tempPath, u.path)
 	}
-	if err != nil {
-		_ = fs.Remove(u.tempPath) // A temporary file that stays is never read.
+	_ = fs.Remove(u.tempPath) // A temporary file that stays is never read.
+	if err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	return folder.Sync(fs, u.place.dir)
+	return folder.Sync(fs, u.place.dir) // An earlier writer may have died before it did this.
 }
 
 func (u diskUpload) Abort() {

@@ -4,6 +4,7 @@ package folder
 
 import (
 	"errors"
+	"os"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +36,18 @@ func Make(fs vfs.FS, path string) error {
 		}
 	}
 	return nil
+}
+
+// RenameUnlessTaken gives a file another name, or returns os.ErrExist if that is taken. The file may keep its old name too.
+// On a file system without hard links, another writer can come between the check and the renaming.
+func RenameUnlessTaken(fs vfs.FS, from, to string) error {
+	if err := fs.Link(from, to); err == nil || errors.Is(err, os.ErrExist) {
+		return err
+	}
+	if _, err := fs.Stat(to); err == nil {
+		return os.ErrExist
+	}
+	return fs.Rename(from, to)
 }
 
 func isForeign(err error) bool {

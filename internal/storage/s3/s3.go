@@ -108,27 +108,42 @@ type download struct {
 
 func (d *download) Read(into []byte) (int, error) {
 	if d.buffer.Len() == 0 && d.fetched < d.object.Size {
-		if err := d.request(d.key, d.fetchRange); err != nil {
+		if err := d.request(d.key, d.fill); err != nil {
 			return 0, err
 		}
 	}
 	return d.buffer.Read(into)
 }
 
-func (d *download) fetchRange(ctx context.Context) error {
-	size := min(rangeBytes, d.object.Size-d.fetched)
+// fill puts some bytes in the buffer. The client repeats a request that fails, but not one whose body breaks off.
+func (d *download) fill(ctx context.Context) error {
+	const attempts, pause = 5, 100 * time.Millisecond
+	for attempt := 1; ; attempt++ {
+		body, size, err := d.nextRange(ctx)
+		if err != nil {
+			return err
+		}
+		n, err := io.CopyN(&d.buffer, body, size)
+		_ = body.Close()
+		d.fetched += n
+		if n > 0 {
+			return nil // The next range begins with whatever is missing.
+		}
+		if attempt == attempts {
+			return fmt.Errorf("the download broke off %d times at byte %d: %w", attempts, d.fetched, err)
+		}
+		time.Sleep(pause * time.Duration(attempt))
+	}
+}
+
+func (d *download) nextRange(ctx context.Context) (body io.ReadCloser, size int64, err error) {
+	size = min(rangeBytes, d.object.Size-d.fetched)
 	var options minio.GetObjectOptions
 	if err := cmp.Or(options.SetRange(d.fetched, d.fetched+size-1), options.SetMatchETag(d.object.ETag)); err != nil {
-		return err
+		return nil, 0, err
 	}
-	body, _, _, err := d.client.GetObject(ctx, d.bucket, d.key, options)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	n, err := io.CopyN(&d.buffer, body, size)
-	d.fetched += n
-	return err
+	body, _, _, err = d.client.GetObject(ctx, d.bucket, d.key, options)
+	return body, size, err
 }
 
 func (d *download) Close() error { return nil }

@@ -3,6 +3,9 @@ package s3
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"net/http"
 
 	"github.com/minio/minio-go/v7"
 
@@ -43,7 +46,7 @@ func (u *upload) sendPart(ctx context.Context) (err error) {
 		}
 	}
 	number := len(u.parts) + 1
-	part, err := u.client.PutObjectPart(ctx, u.bucket, u.key, u.id, number, bytes.NewReader(u.buffer), int64(len(u.buffer)), minio.PutObjectPartOptions{})
+	part, err := u.client.PutObjectPart(ctx, u.bucket, u.key, u.id, number, bytes.NewReader(u.buffer), int64(len(u.buffer)), minio.PutObjectPartOptions{Md5Base64: u.checksum()})
 	if err != nil {
 		return err
 	}
@@ -52,6 +55,13 @@ func (u *upload) sendPart(ctx context.Context) (err error) {
 	return nil
 }
 
+// checksum returns the buffer's Content-MD5, without which a bucket with Object Lock refuses it.
+func (u *upload) checksum() string {
+	sum := md5.Sum(u.buffer)
+	return base64.StdEncoding.EncodeToString(sum[:])
+}
+
+// Commit first looks for the object, because some storage ignores the condition on a write.
 func (u *upload) Commit() error {
 	if u.request(u.key, u.find) == nil { // Any error counts as absence, since a node may be allowed to write only.
 		u.Abort()
@@ -69,17 +79,34 @@ func (u *upload) find(ctx context.Context) error {
 	return err
 }
 
+// complete makes the object appear, unless another writer's has.
 func (u *upload) complete(ctx context.Context) error {
-	if u.id == "" {
-		_, err := u.client.PutObject(ctx, u.bucket, u.key, bytes.NewReader(u.buffer), int64(len(u.buffer)), "", "", minio.PutObjectOptions{})
-		return err
-	}
-	if len(u.buffer) > 0 {
+	if u.id != "" && len(u.buffer) > 0 {
 		if err := u.sendPart(ctx); err != nil {
 			return err
 		}
 	}
-	_, err := u.client.CompleteMultipartUpload(ctx, u.bucket, u.key, u.id, u.parts, minio.PutObjectOptions{})
+	var ifAbsent minio.PutObjectOptions
+	ifAbsent.SetMatchETagExcept("*")
+	switch err := u.put(ctx, ifAbsent); minio.ToErrorResponse(err).StatusCode {
+	case http.StatusPreconditionFailed:
+		u.Abort()
+		return nil
+	case http.StatusConflict: // Another write was under way.
+		return u.find(ctx)
+	case http.StatusNotImplemented:
+		return u.put(ctx, minio.PutObjectOptions{})
+	default:
+		return err
+	}
+}
+
+func (u *upload) put(ctx context.Context, options minio.PutObjectOptions) (err error) {
+	if u.id == "" {
+		_, err = u.client.PutObject(ctx, u.bucket, u.key, bytes.NewReader(u.buffer), int64(len(u.buffer)), u.checksum(), "", options)
+	} else {
+		_, err = u.client.CompleteMultipartUpload(ctx, u.bucket, u.key, u.id, u.parts, options)
+	}
 	return err
 }
 

@@ -1,0 +1,38 @@
+package backup
+
+import (
+	"fmt"
+	"io"
+)
+
+// Claim creates a file that names its owner, unless the place has one under that name. It reports whether the file is this owner's.
+func Claim(place Place, name string, owner uint64) (ours bool, err error) {
+	text := fmt.Sprintf("%016x\n", owner)
+	if found, err := readClaim(place, name); err == nil {
+		return found == text, nil
+	}
+	file, err := place.Create(name, owner)
+	if err != nil {
+		return false, err
+	}
+	if _, err := io.WriteString(file, text); err != nil {
+		file.Abort()
+		return false, err
+	}
+	if err := file.Commit(); err != nil {
+		return false, err
+	}
+	found, err := readClaim(place, name) // Another owner may have been quicker.
+	return found == text, err
+}
+
+func readClaim(place Place, name string) (string, error) {
+	const maxBytes = 64
+	file, err := place.Open(name)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxBytes))
+	return string(text), err
+}
