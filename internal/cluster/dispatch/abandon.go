@@ -21,7 +21,7 @@ type abandonment struct {
 	inFlight bool
 }
 
-func (d *Dispatcher) abandon(slots keys.Range, fetch uint64) {
+func (d *Dispatcher) abandon(slots keys.Range, fetch uint64) *abandonment {
 	at := slices.IndexFunc(d.abandoned, func(a *abandonment) bool { return a.slots == slots && !a.inFlight })
 	if at < 0 {
 		at = len(d.abandoned)
@@ -29,9 +29,13 @@ func (d *Dispatcher) abandon(slots keys.Range, fetch uint64) {
 	}
 	d.abandoned[at].fetches = append(d.abandoned[at].fetches, fetch)
 	d.keepTicking()
+	return d.abandoned[at]
 }
 
-// sendAbandoned runs in each tick, which so bounds how often a leader searches its leases for this node.
+// pending reports whether some shard may still hold leases of these fetches.
+func (a *abandonment) pending() bool { return a.slots.First <= a.slots.Last }
+
+// sendAbandoned runs for the first fetch in doubt, and otherwise once a tick. That bounds how often a leader searches its leases for this node.
 func (d *Dispatcher) sendAbandoned() {
 	for _, a := range d.abandoned {
 		if a.inFlight {
@@ -46,7 +50,7 @@ func (d *Dispatcher) sendAbandoned() {
 			}
 		})
 	}
-	d.abandoned = slices.DeleteFunc(d.abandoned, func(a *abandonment) bool { return a.slots.First > a.slots.Last })
+	d.abandoned = slices.DeleteFunc(d.abandoned, func(a *abandonment) bool { return !a.pending() })
 }
 
 func wasServed(reply *wire.Reply) bool { return reply.GetResponse().GetJobs() != nil }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/schema/api"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
@@ -102,9 +101,8 @@ func TestNoJobIsLeasedToNobody(t *testing.T) {
 
 // The poll hears of the job after one round trip, and gives its fetch up before a second one has ended.
 // The read begins after the poll's answer, and reaches the leader before the news that the fetch was given up.
-func TestNoJobReadsAsLeasedToAPollThatWasAnsweredWithoutIt(t *testing.T) {
+func TestAPollThatMayHoldALeaseIsNotToldThatItHasNone(t *testing.T) {
 	t.Parallel()
-	var worker string
 	w := simulate(t, reliablePlan(1, 3), logs(), func(w *world) {
 		w.awaitReady()
 		w.deploy(sketched("long", "work: serviceTask; job long\nstart -> work -> end"))
@@ -116,16 +114,14 @@ func TestNoJobReadsAsLeasedToAPollThatWasAnsweredWithoutIt(t *testing.T) {
 		_, polled := w.exchange(via, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: &api.ActivateJobs{
 			Type: "long", Worker: "distant", MaxJobs: 1, Timeout: time.Hour.Milliseconds(), RequestTimeout: 2000,
 		}}})
-		w.must(polled.GetJobs() != nil && len(polled.GetJobs().Jobs) == 0, "the poll was answered with %v", polled)
+		w.must(polled.GetCode() == api.Code_UNKNOWN, "the poll was answered with %v", polled)
 		_, read := w.exchange(leader, &api.Request{Op: &api.Request_GetInstance{GetInstance: &api.GetInstance{InstanceKey: key}}})
 		waits := read.GetInstance().GetWaits()
-		w.must(len(waits) == 1, "the read was answered with %v", read)
-		worker = waits[0].Worker
+		w.must(len(waits) == 1 && waits[0].Worker == "distant", "the read was answered with %v", read)
 		w.must(w.pollFor(leader, "long", 1, 2*time.Second) == 1, "the lease has not been ended")
 		heal()
 	})
 	require.Empty(t, w.failures)
-	knownissue.Expect(t, "lease-outlasts-poll", func(t testing.TB) { require.Empty(t, worker) })
 }
 
 func TestAWorkerGetsItsJobBesideVeryManyJobTypes(t *testing.T) {
