@@ -364,7 +364,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		return err
 	}
 	e.log, err = wal.Open(wal.Options{
-		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.markPath(name),
+		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.markPath(name), LastingFS: e.StateFS, LastingPath: e.lastingReceiptsPath(name),
 		OnlyCopy: len(m.Members) == 1, Nonce: e.rand.Uint64(), SegmentBytes: e.Sizes.LogSegment, SpareBytes: e.Sizes.LogSpare, Logger: e.Logger,
 	})
 	if err != nil {
@@ -385,6 +385,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		PollMembers:     e.pollMembers,
 		CatalogCutShort: e.catalogCutShort,
 		Outgrown:        e.outgrown,
+		CallRoll:        e.bootstrap.CallRoll,
 		Established:     func(move uint64) { e.membership.finishMove(move) },
 		Abandoned:       func(move uint64) { e.membership.abandonMove(move) },
 		CheckpointEvery: e.Sizes.CheckpointEvery, CheckpointLoops: 1 + int(e.Self.Cores)/coresPerCheckpointLoop, TrustDisks: e.TrustDisks,

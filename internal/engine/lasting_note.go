@@ -71,6 +71,14 @@ func (e *Engine) updateLastingNote() {
 	})
 }
 
+// lastingReceiptsPath returns where the log of a member keeps its lasting receipts, or "" if it needs none.
+func (e *Engine) lastingReceiptsPath(member string) string {
+	if e.StateDir == "" || e.TrustDisks {
+		return ""
+	}
+	return e.StateFS.PathJoin(e.StateDir, "receipts-"+member)
+}
+
 // outgrown reports whether the node's cache dates from before its cluster spread to other nodes.
 func (e *Engine) outgrown() bool {
 	m := e.catalog.Map()

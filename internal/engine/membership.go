@@ -141,10 +141,10 @@ func (s *membership) abandonMove(id uint64) {
 func moveName(id uint64) string { return fmt.Sprint("move ", id) }
 
 // resign transfers the leadership of the node's groups. It calls done once the node leads none that
-// another could lead, or at the deadline.
+// another could lead, and has left its fences behind, or at the deadline.
 func (s *membership) resign(deadline time.Duration, done func()) {
 	s.host.Resign()
-	if !s.leadsWithOthers(s.catalog.Map()) || s.runtime.Now() >= deadline {
+	if !s.leadsWithOthers(s.catalog.Map()) && s.host.HasParted() || s.runtime.Now() >= deadline {
 		done()
 		return
 	}

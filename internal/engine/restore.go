@@ -37,14 +37,19 @@ func (e *Engine) checkClusterVersion(what string, m *catalog.Map) error {
 	return nil
 }
 
-// foundCluster returns the first change of a new cluster's catalog.
-func (e *Engine) foundCluster(cluster uint64, founders []*record.Member) *record.Change {
+// foundCluster makes the first change of a new cluster's catalog.
+func (e *Engine) foundCluster(cluster uint64, founders []*record.Member, done func(*record.Change)) {
 	first := catalog.Found(cluster, founders)
-	if o := e.origin; o != nil {
-		catalog.Refound(first, o.Name, o.catalog, o.Parts)
-		first.ClusterVersion = max(first.ClusterVersion, o.catalog.ClusterVersion)
+	o := e.origin
+	if o == nil {
+		done(first)
+		return
 	}
-	return first
+	e.background.Post(func() {
+		catalog.Refound(first, o.Name, o.catalog, o.Parts, e.claimGeneration(cluster))
+		first.ClusterVersion = max(first.ClusterVersion, o.catalog.ClusterVersion)
+		e.loop.Post(func() { done(first) })
+	})
 }
 
 // checkCatalog returns an error if the node must not go on with its cluster. It also adds the backup's

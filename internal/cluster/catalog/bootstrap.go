@@ -57,8 +57,8 @@ type BootstrapConfig struct {
 	// DataOf has the clusters whose data the node holds. If there are any, it is not blank even if its
 	// cache is empty, and it joins no other.
 	DataOf []uint64
-	// Found returns the first change of a cluster.
-	Found func(cluster uint64, founders []*record.Member) *record.Change
+	// Found makes the first change of a cluster, and passes it to done on the loop.
+	Found func(cluster uint64, founders []*record.Member, done func(*record.Change))
 	// Admit asks the catalog to add a node. It is called only on a member.
 	Admit func(*record.Member)
 	// Verified reports whether the node has verified its replica of a group, and so may have served
@@ -103,6 +103,9 @@ type Bootstrap struct {
 	orderedUntil time.Duration
 	// latestCatalog is the latest group that a member has said holds the catalog.
 	latestCatalog uint64
+	// rollCalled says that an only member has heard from all the nodes that its flags name; see roll_call.go.
+	rollCalled   bool
+	nextRollCall time.Duration
 }
 
 type sighting struct {
@@ -231,7 +234,9 @@ func (b *Bootstrap) Receive(frame []byte) {
 	if !b.mayAccept(from.PeerAddress, gossip) {
 		return
 	}
-	switch seen := (sighting{from, b.Runtime.Now(), greeting.NeedsOrder, greeting.HasOrder}); {
+	seen := sighting{from, b.Runtime.Now(), greeting.NeedsOrder, greeting.HasOrder}
+	b.attendRollCall(&greeting, seen)
+	switch {
 	case greeting.Kind == wire.Greeting_HELLO && b.isMember():
 		b.welcome(from, gossip.GetVersion())
 	case greeting.Kind == wire.Greeting_WELCOME && b.isMember():
@@ -243,14 +248,24 @@ func (b *Bootstrap) Receive(frame []byte) {
 	case b.host != "" || ours != 0 || len(b.DataOf) > 0 || gossip.GetVersion() > 0:
 		// A cluster exists, so this node is not blank, but it cannot welcome others yet.
 	case greeting.Kind == wire.Greeting_HELLO:
-		if _, known := b.met[from.PeerAddress]; known || len(b.met) < b.Expect+maxUnexpected {
-			b.met[from.PeerAddress] = seen
-		}
+		b.meet(seen)
 		b.send(from.PeerAddress, wire.Greeting_BLANK, greeting.Dialed, nil)
 		b.maybeFound()
-	case slices.Contains(b.Join, greeting.Dialed):
-		b.answered[greeting.Dialed] = seen
+	default:
+		b.noteAnswer(greeting.Dialed, seen)
 		b.maybeFound()
+	}
+}
+
+func (b *Bootstrap) meet(seen sighting) {
+	if _, known := b.met[seen.member.PeerAddress]; known || len(b.met) < b.Expect+maxUnexpected {
+		b.met[seen.member.PeerAddress] = seen
+	}
+}
+
+func (b *Bootstrap) noteAnswer(dialed string, seen sighting) {
+	if slices.Contains(b.Join, dialed) {
+		b.answered[dialed] = seen
 	}
 }
 
@@ -309,8 +324,9 @@ func (b *Bootstrap) maybeFound() {
 	if founders := b.recentlyMet(); onList && len(founders) >= b.Expect {
 		b.founding = true
 		b.Logger.Info("founding a cluster", "nodes", len(founders))
-		first := b.Found(b.Rand.Uint64()|1, founders)
-		first.FoundedAt = b.Runtime.Wall().UnixMilli()
-		b.Cache.Add(0, []*record.Change{first})
+		b.Found(b.Rand.Uint64()|1, founders, func(first *record.Change) {
+			first.FoundedAt = b.Runtime.Wall().UnixMilli()
+			b.Cache.Add(0, []*record.Change{first})
+		})
 	}
 }

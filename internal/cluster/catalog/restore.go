@@ -14,9 +14,9 @@ import (
 
 // Refound turns the first change of a new cluster into that of a cluster restored from a backup.
 // old is the backup's catalog. Each part of the backup becomes a shard, and the shards are spread
-// over the replica sets that the new cluster would have had.
-func Refound(first *record.Change, name string, old *Map, parts []keys.Range) {
-	first.Restored = &record.Restoration{Backup: name, Salt: uint64(old.Salt), Version: old.Version(), Generation: old.Restored().GetGeneration() + 1}
+// over the replica sets that the new cluster would have had. The generation must be later than old's.
+func Refound(first *record.Change, name string, old *Map, parts []keys.Range, generation uint32) {
+	first.Restored = &record.Restoration{Backup: name, Salt: uint64(old.Salt), Version: old.Version(), Generation: generation}
 	places := first.Shards
 	first.Shards = nil
 	for i, slots := range parts {
@@ -59,7 +59,7 @@ func (m *Map) Restored() *record.Restoration {
 const keysPerGeneration = 1 << 23
 
 // skippedKeys returns how many keys of definitions, and of other resources, are not for this cluster to hand out. Lost
-// changes may have used them, or the cluster that it was restored from. The cluster's id keeps two restores of one backup apart.
+// changes may have used them, or the cluster that it was restored from. The cluster's id keeps apart two restores that could not claim a generation.
 func (m *Map) skippedKeys() uint64 {
 	if m.Restored() == nil {
 		return m.keyFloor

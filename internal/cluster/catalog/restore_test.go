@@ -38,13 +38,13 @@ func TestALegacyHasOnlyResources(t *testing.T) {
 	require.ElementsMatch(t, append(onlyInTheFirst, "sources", "deleted", "suspended", "resumed", "index", "logged_at", "actor", "id", "follows", "loss", "repaired", "catchers", "era", "era_reached"), kept)
 }
 
-// The two clusters know nothing of each other, and have drawn ids that differ only in their upper bits.
-func TestTwoRestoresOfOneBackupShareNoKey(t *testing.T) {
+// The two clusters could claim no generation, and have drawn ids that differ only in their upper bits.
+func TestOnlyChanceKeepsApartTwoRestoresThatCanWriteNowhere(t *testing.T) {
 	firstKey := func(cluster uint64) uint64 {
 		first := Found(cluster, founders(3, 1, layouts["no zones"]))
-		Refound(first, "backup", new(Map).With(founding()), []keys.Range{{Last: keys.Slots - 1}})
+		Refound(first, "backup", new(Map).With(founding()), []keys.Range{{Last: keys.Slots - 1}}, 1)
 		return new(Map).With(first).skippedKeys() + 1
 	}
 	require.NotEqual(t, firstKey(9), firstKey(11))
-	knownissue.Expect(t, "two-restores-share-keys", func(t testing.TB) { require.NotEqual(t, firstKey(9), firstKey(9+1<<60)) })
+	knownissue.Limit(t, "two-restores-share-keys", func(t testing.TB) { require.NotEqual(t, firstKey(9), firstKey(9+1<<60)) })
 }

@@ -11,7 +11,7 @@ import (
 // it.
 //
 // If that disk names other members, the node waits until they have answered; see
-// Gossip.PollMembers. If it names none, the node cannot tell this from its first start or from a
+// Gossip.PollMembers. So it does if its flags do; see roll_call.go. Otherwise it cannot tell this from its first start or from a
 // plain reboot, so it serves. That is a split brain: what it acknowledges is not in its cluster.
 // The invariant is that such a node never rejoins. It stops, and tells the operator.
 //

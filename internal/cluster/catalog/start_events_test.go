@@ -175,7 +175,7 @@ func TestShardsFollowTheCatalogThroughOlderCachesSplitsLossesAndRestores(t *test
 			case kind == 1:
 				first := founding()
 				first.Cluster += uint64(step) + 1
-				Refound(first, "backup", m, []keys.Range{{Last: keys.Slots - 1}})
+				Refound(first, "backup", m, []keys.Range{{Last: keys.Slots - 1}}, 1)
 				m = new(Map).With(append([]*record.Change{first}, m.ResourceChanges()...)...)
 				history = nil
 				oldest = 0

@@ -119,13 +119,14 @@ func TestEveryOrderOfFaultsKeepsWhatWasAcknowledged(t *testing.T) {
 		"late answers":  founded(budget{elections: 1, badDisks: 2, delays: 1}),
 		"fences":        founded(budget{elections: 1, badDisks: 1, copies: 1, delays: 1, fences: 1}),
 
-		"a restart while founding":     newWorld(budget{restarts: 1, badDisks: 1}),
-		"three blank disks":            founded(budget{elections: 1, badDisks: 3}),
-		"a damaged tail beside a wipe": founded(budget{elections: 1, badDisks: 1, tears: 1}),
-		"a former machine":             founded(budget{elections: 2, spares: 1}),
-		"a former machine and a wipe":  founded(budget{elections: 1, badDisks: 1, spares: 1}),
-		"a blackout":                   founded(budget{restarts: 3}),
-		"two older copies":             copiedLongAgo(t, budget{elections: 1, badDisks: 1, tears: 1}),
+		"a restart while founding":       newWorld(budget{restarts: 1, badDisks: 1}),
+		"three blank disks":              founded(budget{elections: 1, badDisks: 3}),
+		"a damaged tail beside a wipe":   founded(budget{elections: 1, badDisks: 1, tears: 1}),
+		"a former machine":               founded(budget{elections: 2, spares: 1}),
+		"a former machine and a wipe":    founded(budget{elections: 1, badDisks: 1, spares: 1}),
+		"a former machine and a restart": founded(budget{elections: 1, restarts: 1, spares: 1}),
+		"a blackout":                     founded(budget{restarts: 3}),
+		"two older copies":               copiedLongAgo(t, budget{elections: 1, badDisks: 1, tears: 1}),
 	}
 	if *deep {
 		searches = map[string]world{

@@ -20,6 +20,11 @@ package recovery
 // The price is that a long-absent C needs A to be up for a moment before it can form a quorum with B.
 // No protocol among the three can avoid that: A cannot tell a B that has only rebooted from one that
 // has meanwhile worked with C and then been restored from a copy.
+//
+// # A planned stop
+//
+// The mark may not outlive a stop, as when a pod is replaced. So if C does not answer when B is told to stop, B offers
+// the fence, and A asks for it. Once B is back and Verified, it asks for its release without waiting for C.
 
 // Contact says how lately a peer has been heard from.
 type Contact uint8
@@ -50,6 +55,10 @@ func (p *promise) drop() { *p = promise{challenge: p.challenge + 1} }
 // vouch tells a recovering peer of its promise.
 func (p *promise) vouch(report *Report) {
 	p.challenge++
+	p.describe(report)
+}
+
+func (p *promise) describe(report *Report) {
 	if !p.held {
 		return
 	}
@@ -76,11 +85,19 @@ func (m *Machine) FenceProbes(contacts Contacts) []Probe {
 		case m.Fences(third) && m.releasing:
 			probes = append(probes, Probe{To: p.id, Purpose: ReleaseFence, Nonce: m.nonce + m.releases, Own: m.durable.Own})
 		case m.phase == Verified && !p.promise.held && (m.Fences(third) || contacts(third) == Absent):
-			probes = append(probes, Probe{To: p.id, Purpose: RequestFence, Nonce: m.nonce + p.promise.challenge, Own: m.durable.Own})
+			probes = append(probes, m.FenceRequest(p.id))
 		}
 	}
 	return probes
 }
+
+// FenceRequest returns the question that asks a peer for its fence.
+func (m *Machine) FenceRequest(peer uint64) Probe {
+	return Probe{To: peer, Purpose: RequestFence, Nonce: m.nonce + m.peer(peer).promise.challenge, Own: m.durable.Own}
+}
+
+// SeekRelease has the replica ask to be freed of its fence, if it has one, although the third replica is still away.
+func (m *Machine) SeekRelease() { m.releasing = m.durable.Fenced != 0 }
 
 func (m *Machine) grantFence(to *peer, contacts Contacts) bool {
 	if m.peerCount != maxPeers || m.phase != Verified || m.releasing {

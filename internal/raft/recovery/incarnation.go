@@ -42,7 +42,7 @@ func (m *Machine) Admits(peer uint64, sender Incarnation) bool {
 // Superseded reports whether an answer shows that the replica has run on another disk since it was on this one.
 // If the replica is running, the caller must then call OnLogLoss.
 func (m *Machine) Superseded(report Report) bool {
-	return report.Yours > m.durable.Own && (m.durable.Disk != Lost || m.MayRun())
+	return report.Yours > m.durable.Own && (m.durable.Disk != Lost || m.MayRun() || m.hadFloor)
 }
 
 // claimIncarnation takes the incarnation that goes with the replica's mark, and reports whether its peers know it.

@@ -42,8 +42,8 @@
 //
 // # What cannot be done
 //
-// A copy that is restored during a reboot looks like a plain reboot, and replicas that have all lost
-// power must go on unaided. So two copies that are restored at once can lose a write, unless some
+// A whole machine that is restored, with the log's lasting receipts, looks like one that has rebooted, and replicas
+// that have all lost power must go on unaided. So two machines that are restored at once can lose a write, unless some
 // replica knows of a committed entry that both lack, or of one that either has had and now lacks.
 package recovery
 
@@ -59,6 +59,9 @@ type Config struct {
 	Durable Durable
 	// Trusted says that the disk is known not to be an older copy, by the mark or by the operator's word.
 	Trusted bool
+	// HasFloor says that the mark shows the replica to have been CatchingUp on this disk, towards Floor.
+	HasFloor bool
+	Floor    Position
 	// AwaitsProof says that OnProof is going to tell whether the group is new.
 	AwaitsProof bool
 	// Mark is the id of the high-water mark, which differs between machines and after a reboot. It is not zero.
@@ -78,6 +81,10 @@ type Machine struct {
 	mark    uint32
 	// proven says that the disk is known to hold all that the replica has ever acknowledged.
 	proven bool
+	// hadFloor says that the replica was CatchingUp towards formerFloor before it restarted, and has not run since.
+	// It asks its peers anew, but stays a witness meanwhile.
+	hadFloor    bool
+	formerFloor Position
 	// awaitsProof says that the replica has yet to be told whether its group is new.
 	awaitsProof bool
 
@@ -143,6 +150,10 @@ func New(config Config) Machine {
 	if m.proven && m.durable.Own != 0 {
 		m.phase = Verified
 	}
+	if config.HasFloor && !m.proven {
+		m.hadFloor = true
+		m.formerFloor = config.Floor
+	}
 	return m
 }
 
@@ -187,6 +198,14 @@ func (m *Machine) Floor() Position {
 	return floor
 }
 
+// KnownFloor returns the floor by which a replica whose disk is not proven is a witness. The high-water mark is to record it.
+func (m *Machine) KnownFloor() (floor Position, known bool) {
+	if m.phase == CatchingUp {
+		return m.Floor(), true
+	}
+	return m.formerFloor, m.hadFloor
+}
+
 // OnLogLoss starts the recovery again, for a log that has turned out to lack entries. The
 // caller must have stopped Raft, and must give a new nonce.
 func (m *Machine) OnLogLoss(nonce uint64) {
@@ -225,7 +244,8 @@ func (m *Machine) OnProbe(from uint64, probe Probe, log Log, contacts Contacts) 
 	current := m.Admits(from, probe.Own)
 	at := m.indexOf(from)
 	report := Report{
-		Purpose: probe.Purpose, Nonce: probe.Nonce, Log: log, Disk: m.durable.Disk, Witness: m.proven || m.MayRun(), Floor: m.Floor(),
+		Purpose: probe.Purpose, Nonce: probe.Nonce, Log: log, Disk: m.durable.Disk,
+		Witness: m.proven || m.MayRun() || m.hadFloor, Floor: later(m.Floor(), m.formerFloor),
 		Own: m.durable.Own, Yours: m.durable.Peers[at], Third: m.durable.Peers[1-at],
 	}
 	report.Log.Committed = later(log.Committed, m.committed)
@@ -237,6 +257,8 @@ func (m *Machine) OnProbe(from uint64, probe Probe, log Log, contacts Contacts) 
 		report.Fences = m.grantFence(p, contacts)
 	case probe.Purpose == ReleaseFence && current:
 		p.promise.drop()
+	case probe.Purpose == OfferFence:
+		p.promise.describe(&report)
 	}
 	return report
 }
@@ -257,7 +279,7 @@ func (m *Machine) OnReport(from uint64, report Report, log Log) {
 		return // The peer has yet to learn that it is on a disk which it had left behind.
 	}
 	switch report.Purpose {
-	case Observe:
+	case Observe, OfferFence:
 	case Recover:
 		if report.Nonce == m.nonce && m.phase != Verified {
 			if m.durable.Disk == Founded && !m.proven && !m.MayRun() && log.Last.Index < report.Log.Common {
@@ -399,6 +421,8 @@ func (m *Machine) conclude(log Log) {
 	if term := max(m.highestTerm, log.Term); term > 0 && !m.proven {
 		m.newTerm = term + 1
 	}
+	m.hadFloor = false
+	m.formerFloor = Position{}
 	m.settleFence()
 }
 

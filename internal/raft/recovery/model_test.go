@@ -88,11 +88,11 @@ type world struct {
 	// oldCopy is a backup of the disk of node copyOf.
 	oldCopy modelDisk
 	copyOf  int8
-	// formerMark, unless it is zero, says that oldCopy is on the node's former machine, and formerProven is what that mark says.
-	formerMark   uint32
-	formerProven bool
-	delayed      delayedReport
-	left         budget
+	// formerMark, unless it is zero, says that oldCopy is on the node's former machine, and formerState is what that mark says.
+	formerMark  uint32
+	formerState markedState
+	delayed     delayedReport
+	left        budget
 	// mayWait says that a disk has been bad while another was bad too, or had not been verified since
 	// a reboot. The group may then wait for an operator.
 	mayWait bool
@@ -111,7 +111,20 @@ func newWorld(left budget) world {
 	return w
 }
 
-func (w *world) start(i int, trusted bool) {
+func (w *world) start(i int, trusted bool) { w.startWith(i, markedState{proven: trusted}) }
+
+// markedState is what a high-water mark says of a replica.
+type markedState struct {
+	proven, hasFloor bool
+	floor            Position
+}
+
+func (n *modelNode) marked() markedState {
+	floor, known := n.machine.KnownFloor()
+	return markedState{n.machine.Proven(), known, floor}
+}
+
+func (w *world) startWith(i int, mark markedState) {
 	n := &w.nodes[i]
 	var peers []uint64
 	for j := range replicas {
@@ -120,7 +133,7 @@ func (w *world) start(i int, trusted bool) {
 		}
 	}
 	n.leading = false
-	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: trusted, Mark: n.mark})
+	n.machine = New(Config{Peers: peers, Durable: n.disk.durable, Trusted: mark.proven, HasFloor: mark.hasFloor, Floor: mark.floor, Mark: n.mark})
 	// This stands for the new nonce, which no answer to an earlier run matches.
 	if int(w.delayed.to) == i {
 		w.delayed = delayedReport{from: noNode}
@@ -288,7 +301,11 @@ func (w *world) spoil(i int, disk modelDisk, how harm) bool {
 	if how == exposed {
 		n.disk.durable = disk.durable.RolledBack()
 	}
-	w.start(i, how == leftBehind && w.formerProven)
+	if how == leftBehind {
+		w.startWith(i, w.formerState)
+	} else {
+		w.start(i, false)
+	}
 	return true
 }
 
@@ -342,10 +359,12 @@ func faultSteps(i int) []step {
 	}
 	restart := func(keepsMark bool) func(*world) bool {
 		return func(w *world) bool {
-			if !keepsMark {
+			if keepsMark {
+				w.startWith(i, w.nodes[i].marked())
+			} else {
 				w.loseMark(i)
+				w.start(i, false)
 			}
-			w.start(i, keepsMark && w.nodes[i].machine.Proven())
 			return spend(&w.left.restarts)
 		}
 	}
@@ -383,7 +402,7 @@ func faultSteps(i int) []step {
 			w.oldCopy = n.disk
 			w.copyOf = int8(i)
 			w.formerMark = n.mark
-			w.formerProven = n.machine.Proven()
+			w.formerState = n.marked()
 			w.loseMark(i)
 			return w.spoil(i, modelDisk{}, wiped)
 		}),

@@ -126,6 +126,8 @@ const (
 	RequestFence
 	// ReleaseFence asks the peer to stop relying on the sender's fence.
 	ReleaseFence
+	// OfferFence says that the sender is about to stop, and wants to be asked for a fence.
+	OfferFence
 )
 
 // A Probe is a question for a peer. The answer repeats its purpose and its nonce.

@@ -71,6 +71,8 @@ type Config struct {
 	CatalogCutShort func() bool
 	// Outgrown, if set, reports whether the node's disk is known to date from before its cluster spread to other nodes.
 	Outgrown func() bool
+	// CallRoll, if set, says which nodes that its flags name the only member of a cluster has yet to hear from.
+	CallRoll func() string
 	// Fatal stops the node.
 	Fatal func(error)
 }
@@ -111,8 +113,9 @@ type Host struct {
 	load            nodeLoad
 	ledWork         workMeter
 	agreed          agreedClock
-	// resigned says that the node is about to stop.
-	resigned bool
+	// resigned says that the node has been about to stop since resignedAt.
+	resigned   bool
+	resignedAt time.Duration
 	// logWasReplaced says, until the first Arrangement, that the log is not the one that this node last wrote.
 	logWasReplaced bool
 
@@ -242,9 +245,6 @@ func (h *Host) Leader(id uint64) uint64 {
 
 // Archive runs f on the loop that writes backups.
 func (h *Host) Archive(f func()) { h.archive.Post(f) }
-
-// Resign has the node pass on the lead of all its groups, and take none again.
-func (h *Host) Resign() { h.resigned = true }
 
 // Status describes one replica.
 type Status struct {

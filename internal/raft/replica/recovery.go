@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/millrace-io/millrace/internal/raft/recovery"
+	"github.com/millrace-io/millrace/internal/raft/wal"
 	"github.com/millrace-io/millrace/internal/schema/wire"
 	"github.com/millrace-io/millrace/internal/storage/store"
 	"github.com/millrace-io/millrace/internal/transport/mesh"
@@ -42,6 +43,9 @@ func (r *Replica) newRecovery() recovery.Machine {
 	}
 	trusted := r.log.Verified() || h.TrustDisks
 	config := recovery.Config{Durable: durable, Trusted: trusted, AwaitsProof: r.Origin.Pending, Mark: h.Log.MarkID(), Nonce: h.Rand.Uint64()}
+	floor := r.log.Floor()
+	config.HasFloor = floor.Known
+	config.Floor = recovery.Position{Index: floor.Index, Term: floor.Term}
 	if !r.isObserver() {
 		config.Peers = r.others()
 	}
@@ -82,7 +86,7 @@ func (r *Replica) advanceRecovery() {
 // soleReplicaMayDecide looks for signs that the disk is from before the group moved on to
 // more nodes. Any of those then has a later catalog, which ends the group here too.
 func (r *Replica) soleReplicaMayDecide() bool {
-	if r.mayHaveEnded() || r.outgrown() {
+	if r.mayHaveEnded() || r.absentees() != "" || r.outgrown() {
 		return false
 	}
 	awaited, mustWait := r.host.PollMembers()
@@ -93,6 +97,14 @@ func (r *Replica) soleReplicaMayDecide() bool {
 // outgrown reports whether an only replica that has yet to prove its disk is known to be from before its cluster grew.
 func (r *Replica) outgrown() bool {
 	return len(r.Replicas) == 1 && !r.recovery.MayRun() && r.host.Outgrown != nil && r.host.Outgrown()
+}
+
+// absentees names the nodes without whose word an only replica must not take its cluster for one of a single node.
+func (r *Replica) absentees() string {
+	if len(r.Replicas) > 1 || r.recovery.MayRun() || r.recovery.Durable().Disk != recovery.Founded || r.host.CallRoll == nil {
+		return ""
+	}
+	return r.host.CallRoll()
 }
 
 // mayHaveEnded reports whether an only replica may be empty because its group has ended, by a change
@@ -109,13 +121,15 @@ func (r *Replica) saveRecovery() {
 	before := recovery.Decode(r.log.Recovery())
 	after := m.Durable()
 	if before.Fenced != after.Fenced {
-		r.logger.Warn("changing the replica that is fenced off for its long absence", "from", before.Fenced, "to", after.Fenced)
+		r.logger.Warn("changing the replica that is fenced off for its absence", "from", before.Fenced, "to", after.Fenced)
 	}
 	r.log.SetRecovery(after.Encode())
 	if r.node != nil && before.Peers != after.Peers || after.Fenced != 0 && before.Fenced != after.Fenced {
 		r.log.Promise()
 	}
 	r.log.SetVerified(m.Proven())
+	floor, known := m.KnownFloor()
+	r.log.SetFloor(wal.Floor{Index: floor.Index, Term: floor.Term, Known: known})
 	r.log.SetAbstaining(!m.MayRun())
 	if term := m.TakeTerm(); term != 0 {
 		r.log.SkipToTerm(term, h.Self)
@@ -222,6 +236,7 @@ func (r *Replica) tickRecovery() {
 	r.advanceRecovery()
 	r.askWhoHasRows()
 	r.askForIncarnation()
+	r.tendPartingFence()
 	r.sendProbes(r.recovery.FenceProbes(r.contact))
 	// Two followers may have nothing to say to each other, which must not pass for absence.
 	for _, peer := range r.others() {
@@ -247,6 +262,8 @@ func (h *Host) fences() bool { return h.FenceAfter > 0 && !h.TrustDisks }
 func (r *Replica) contact(peer uint64) recovery.Contact {
 	h := r.host
 	switch silence := h.Mesh.Silence(peer); {
+	case h.missesFarewell(peer):
+		return recovery.Absent
 	case silence < inTouchFor && h.Mesh.EverHeard(peer):
 		return recovery.InTouch
 	case h.fences() && silence > h.FenceAfter:
@@ -272,6 +289,7 @@ func (r *Replica) receiveProbe(from uint64, probe *wire.Probe) {
 	}
 	if !probe.Answer {
 		r.answerProbe(from, probe)
+		r.takeOfferedFence(from, probe)
 		return
 	}
 	r.onPeerStored(from, probe.Stored)
@@ -280,6 +298,7 @@ func (r *Replica) receiveProbe(from uint64, probe *wire.Probe) {
 		r.peersHeard = append(r.peersHeard, from)
 	}
 	report := decodeReport(probe)
+	r.partingFenceHeld = r.partingFenceHeld || report.Purpose == recovery.OfferFence && report.Vouches
 	if r.recovery.MayRun() && r.recovery.Superseded(report) {
 		r.logger.Error("this replica has run on another disk since it was last on this one; asking the others")
 		r.open(nil)
@@ -389,6 +408,8 @@ func (r *Replica) wait() Wait {
 		w.Reason = "is empty, and this node's copy of the catalog is damaged; it waits for another member to tell it whether the shard has moved"
 	case r.outgrown():
 		w.Reason = "is on a disk from before its cluster grew, as --state-dir shows; it waits for another member, for its true disk or for millrace recover"
+	case r.absentees() != "":
+		w.Reason = fmt.Sprintf("may be on a disk from before its cluster grew; it waits to hear from %s, or for millrace recover", r.absentees())
 	case state.Cause == recovery.TooManyLost && len(w.Nodes) == 0:
 		w.Reason = "has lost its data and has no other replica; it waits for its disk or for millrace recover"
 	case state.Cause == recovery.TooManyLost:
@@ -411,7 +432,7 @@ func (r *Replica) wait() Wait {
 	case state.Cause == recovery.AwaitsAnswers:
 		w.Reason = fmt.Sprintf("cannot prove that its disk holds all that it acknowledged, and waits to hear from nodes %v", w.Nodes)
 	case state.Cause == recovery.AwaitsRelease:
-		w.Reason = fmt.Sprintf("fenced off node %d during its long absence, and waits to hear from nodes %v before it admits it again", r.recovery.Durable().Fenced, w.Nodes)
+		w.Reason = fmt.Sprintf("fenced off node %d during its absence, and waits to hear from nodes %v before it admits it again", r.recovery.Durable().Fenced, w.Nodes)
 	}
 	return w
 }

@@ -21,9 +21,10 @@ type Batch struct {
 	dropped []*segment
 
 	// verified lists the groups that are verified after the batch, and stillVerified those that are
-	// verified both before and after. Both are sorted. revokes says that some group stops being
-	// verified.
+	// verified both before and after. Both are sorted. floors and keptFloors are the like for the groups that
+	// have a floor. revokes says that some group stops being verified, or loses its floor.
 	verified, stillVerified []uint64
+	floors, keptFloors      []groupFloor
 	revokes                 bool
 
 	// These are set by Write.
@@ -39,7 +40,13 @@ func (b *Batch) addVerification(g *Group) {
 	if g.verified && g.staged.verified {
 		b.stillVerified = append(b.stillVerified, g.id)
 	}
-	b.revokes = b.revokes || g.verified && !g.staged.verified
+	if g.staged.floor.Known {
+		b.floors = append(b.floors, groupFloor{g.id, g.staged.floor})
+	}
+	if g.floor.Known && g.staged.floor.Known {
+		b.keptFloors = append(b.keptFloors, groupFloor{g.id, g.floor})
+	}
+	b.revokes = b.revokes || g.verified && !g.staged.verified || g.floor.Known && !g.staged.floor.Known && !g.staged.verified
 }
 
 // Write makes the batch durable, and may run on any goroutine.
@@ -50,7 +57,7 @@ func (b *Batch) Write() error {
 	// The old mark keeps matching the log until the new one is written. So a group whose entries
 	// this batch may erase must be taken out of it first.
 	if b.revokes {
-		if err := b.log.mark.write(b.previous, b.stillVerified); err != nil {
+		if err := b.log.mark.write(b.previous, b.stillVerified, b.keptFloors); err != nil {
 			return err
 		}
 	}
@@ -61,12 +68,14 @@ func (b *Batch) Write() error {
 	if err != nil {
 		return fmt.Errorf("write the Raft log in %s; check the disk and its free space: %w", b.log.options.Dir, err)
 	}
+	b.log.lasting.recordBatch(b)
+	b.log.lasting.save()
 	for _, c := range b.changes {
 		if c.promises {
 			b.log.mark.recordMovedOn(c.group)
 		}
 	}
-	if err := b.log.mark.write(b.chain, b.verified); err != nil {
+	if err := b.log.mark.write(b.chain, b.verified, b.floors); err != nil {
 		return err
 	}
 	for _, s := range b.dropped {

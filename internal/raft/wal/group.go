@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -29,6 +30,7 @@ type Group struct {
 	// released is the index up to which entries may be deleted.
 	released   uint64
 	verified   bool
+	floor      Floor
 	rolledBack bool
 	abstaining bool
 	err        error
@@ -42,6 +44,17 @@ type Recovery = [4]uint64
 type hardState struct{ term, vote, commit uint64 }
 
 type entryID struct{ index, term uint64 }
+
+// before reports whether a log that ends at id is less up to date than one that ends at other, by the rule that Raft uses for votes.
+func (id entryID) before(other entryID) bool {
+	return cmp.Or(cmp.Compare(id.term, other.term), cmp.Compare(id.index, other.index)) < 0
+}
+
+// A Floor is how far a log must reach to hold all that an unverified group has acknowledged, if that is Known.
+type Floor struct {
+	Index, Term uint64
+	Known       bool
+}
 
 // A slot locates an entry on disk. It has no pointers, because there can be millions of slots for
 // the garbage collector to scan.
@@ -59,6 +72,7 @@ type staged struct {
 	recovery  Recovery
 	common    uint64
 	verified  bool
+	floor     Floor
 
 	hardChanged bool
 	promises    bool
@@ -147,7 +161,7 @@ func (g *Group) HardState() *raftpb.HardState {
 // said so, and the mark has matched at every Open since.
 func (g *Group) Verified() bool { return g.verified }
 
-// RolledBack reports whether the mark or the receipt showed, at Open, that the group may have acknowledged entries
+// RolledBack reports whether the mark or a receipt showed, at Open, that the group may have acknowledged entries
 // or cast votes which this log does not hold.
 func (g *Group) RolledBack() bool { return g.rolledBack }
 
@@ -211,6 +225,7 @@ func (g *Group) Blank() {
 	g.SetHardState(0, 0, 0)
 	g.SetRecovery(Recovery{})
 	g.SetVerified(false)
+	g.SetFloor(Floor{})
 }
 
 // Recovery returns what SetRecovery last staged, durable or not, or zero in a blank log.
@@ -253,6 +268,17 @@ func (g *Group) Replacing() bool {
 func (g *Group) SetVerified(verified bool) {
 	if verified != g.staged.verified {
 		g.staged.verified = verified
+		g.log.pending = true
+	}
+}
+
+// Floor returns what SetFloor has said, if the mark has matched at every Open since.
+func (g *Group) Floor() Floor { return g.floor }
+
+// SetFloor stages what Floor will return.
+func (g *Group) SetFloor(floor Floor) {
+	if floor != g.staged.floor {
+		g.staged.floor = floor
 		g.log.pending = true
 	}
 }
@@ -332,7 +358,7 @@ func (g *Group) changed() bool {
 // follows directly on what the group holds.
 func (g *Group) takeChange() *change {
 	s := g.staged
-	g.staged = staged{hard: s.hard, recovery: s.recovery, common: s.common, verified: s.verified}
+	g.staged = staged{hard: s.hard, recovery: s.recovery, common: s.common, verified: s.verified, floor: s.floor}
 
 	c := &change{group: g.id, hard: s.hard, recovery: s.recovery, common: s.common, after: g.idAt(g.last()), entries: s.entries}
 	votes := (s.hard.term != g.hard.term || s.hard.vote != g.hard.vote) && (s.skippedTo == 0 || s.hard.term != s.skippedTo)
@@ -357,6 +383,17 @@ func (g *Group) takeChange() *change {
 	}
 	return c
 }
+
+// last returns the end of the group's log after a change that has been staged.
+func (c *change) last() entryID {
+	if n := len(c.entries); n > 0 {
+		return entryID{c.entries[n-1].GetIndex(), c.entries[n-1].GetTerm()}
+	}
+	return c.after
+}
+
+// blanks reports whether the change is that of Blank.
+func (c *change) blanks() bool { return c.reset && c.last() == entryID{} && c.recovery == Recovery{} }
 
 // apply makes a durable change visible. Finish and replay both use it, so they cannot disagree.
 func (g *Group) apply(c *change) {

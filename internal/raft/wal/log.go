@@ -3,7 +3,7 @@
 //
 //  1. Groups stage changes, with Group.Append and the like.
 //  2. Log.Take gathers everything staged into a Batch.
-//  3. Batch.Write makes the batch durable, and updates the receipt and the high-water mark (see receipt.go and mark.go).
+//  3. Batch.Write makes the batch durable, and updates the receipts and the high-water mark (see receipt.go, lasting.go and mark.go).
 //  4. Log.Finish makes it visible to the groups' readers.
 //
 // At most one batch is outstanding, and a crash keeps a batch wholly or not at all. Everything but
@@ -43,6 +43,10 @@ type Options struct {
 	// restored together with Dir.
 	MarkFS   vfs.FS
 	MarkPath string
+	// LastingFS and LastingPath, if set, place the lasting receipts, which outlive a reboot and
+	// should not be restored together with Dir either.
+	LastingFS   vfs.FS
+	LastingPath string
 	// OnlyCopy says that no other node has these groups. Open then fails if the disk cannot read the log,
 	// because that may pass.
 	OnlyCopy bool
@@ -85,9 +89,10 @@ type Log struct {
 
 	pending     bool
 	outstanding *Batch
-	// mark, receipt and buffer belong to the outstanding batch while there is one.
+	// mark, receipt, lasting and buffer belong to the outstanding batch while there is one.
 	mark    mark
 	receipt receiptFile
+	lasting lastingFile
 	buffer  []byte
 }
 
@@ -263,6 +268,7 @@ func (l *Log) Finish(b *Batch) {
 	}
 	for _, g := range l.groups {
 		_, g.verified = slices.BinarySearch(b.verified, g.id)
+		g.floor = floorOf(b.floors, g.id)
 		g.evictBefore(b.start - cachedSegments*l.options.SegmentBytes)
 	}
 }
@@ -273,7 +279,7 @@ func (l *Log) Close() error {
 	if b := l.outstanding; b != nil {
 		open = slices.Concat(open, b.dropped, []*segment{b.segment})
 	}
-	err := errors.Join(l.mark.close(), l.receipt.close())
+	err := errors.Join(l.mark.close(), l.receipt.close(), l.lasting.close())
 	for _, s := range open {
 		err = errors.Join(err, s.close())
 	}

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,9 +13,10 @@ import (
 )
 
 // The mark's file has the following layout, followed by whatever is left of a longer mark. The last
-// byte of the magic is the version.
+// byte of the magic is the version. Each sum covers all that is before it, and a mark may end after the first.
 //
-//	mark       magic:8 id:8 chain:8 groups count:8 displaced... sum:8
+//	mark       magic:8 id:8 chain:8 groups count:8 displaced... sum:8 count:8 floor... sum:8
+//	floor      group:8 index:8 term:8
 //	displaced  chain:8 groups groups count:8 progress...
 //	groups     count:8 group:8...
 //	progress   group:8 term:8 vote:8 lastIndex:8 lastTerm:8
@@ -63,6 +63,21 @@ type mark struct {
 	displaced []displacedLog
 }
 
+// A groupFloor is kept in the mark under the same rules as a verification.
+type groupFloor struct {
+	group uint64
+	Floor
+}
+
+func floorOf(floors []groupFloor, group uint64) Floor {
+	for _, f := range floors {
+		if f.group == group {
+			return f.Floor
+		}
+	}
+	return Floor{}
+}
+
 // A displacedLog is one that was in use here until its disk was emptied or replaced. If an
 // operator puts that disk back, it is an older copy only for the groups that have moved on since.
 type displacedLog struct {
@@ -92,7 +107,7 @@ func (g *Group) progress() progress {
 // for any log that is as up to date by the rule that Raft uses for votes.
 func (p progress) continues(earlier progress) bool {
 	keepsVote := p.term > earlier.term || p.term == earlier.term && (earlier.vote == 0 || p.vote == earlier.vote)
-	return keepsVote && cmp.Or(cmp.Compare(p.last.term, earlier.last.term), cmp.Compare(p.last.index, earlier.last.index)) >= 0
+	return keepsVote && !p.last.before(earlier.last)
 }
 
 // covers reports whether a log that is taken for d has all that is known to have been promised in one of its groups.
@@ -129,19 +144,19 @@ func (m *mark) recordMovedOn(group uint64) {
 }
 
 // read loads the mark. It returns a zero chain value if there is no valid one.
-func (m *mark) read() (chain uint64, verified []uint64) {
+func (m *mark) read() (chain uint64, verified []uint64, floors []groupFloor) {
 	file, err := m.fs.Open(m.path)
 	if err != nil {
-		return 0, nil
+		return 0, nil, nil
 	}
 	defer file.Close()
 	data, err := readWhole(file, nil)
 	if err != nil {
-		return 0, nil
+		return 0, nil, nil
 	}
-	m.id, chain, verified, m.displaced = decodeMark(data)
+	m.id, chain, verified, floors, m.displaced = decodeMark(data)
 	m.exists = chain != 0
-	return chain, verified
+	return chain, verified, floors
 }
 
 func appendGroups(data []byte, groups []uint64) []byte {
@@ -186,7 +201,7 @@ func (r *wordReader) progress() (all []progress) {
 	return all
 }
 
-func decodeMark(data []byte) (id uint32, chain uint64, verified []uint64, displaced []displacedLog) {
+func decodeMark(data []byte) (id uint32, chain uint64, verified []uint64, floors []groupFloor, displaced []displacedLog) {
 	body, ok := bytes.CutPrefix(data, []byte(markMagic))
 	r := wordReader{rest: body, short: !ok}
 	id = uint32(r.word())
@@ -195,16 +210,27 @@ func decodeMark(data []byte) (id uint32, chain uint64, verified []uint64, displa
 	for left := r.word(); left > 0 && !r.short; left-- {
 		displaced = append(displaced, displacedLog{r.word(), r.groups(), r.groups(), r.progress()})
 	}
-	sum := xxhash.Sum64(data[:len(data)-len(r.rest)])
-	if r.word() != sum || r.short {
-		return 0, 0, nil, nil
+	if !r.checkSum(data) {
+		return 0, 0, nil, nil, nil
 	}
-	return id, chain, verified, displaced
+	for left := r.word(); left > 0 && !r.short; left-- {
+		floors = append(floors, groupFloor{r.word(), Floor{r.word(), r.word(), true}})
+	}
+	if !r.checkSum(data) {
+		floors = nil
+	}
+	return id, chain, verified, floors, displaced
+}
+
+// checkSum reads a word, and reports whether it is the sum of all that has been read of data.
+func (r *wordReader) checkSum(data []byte) bool {
+	sum := xxhash.Sum64(data[:len(data)-len(r.rest)])
+	return r.word() == sum && !r.short
 }
 
 // write replaces the mark. If it cannot, it removes the mark and keeps none from then on. It fails
 // only if the old mark can be neither replaced nor removed.
-func (m *mark) write(chain uint64, verified []uint64) error {
+func (m *mark) write(chain uint64, verified []uint64, floors []groupFloor) error {
 	if m.abandoned {
 		return nil
 	}
@@ -214,6 +240,11 @@ func (m *mark) write(chain uint64, verified []uint64) error {
 	for _, d := range m.displaced {
 		m.buffer = appendGroups(appendGroups(appendWords(m.buffer, d.chain), d.verified), d.movedOn)
 		m.buffer = appendProgress(m.buffer, d.atLeast)
+	}
+	m.buffer = appendWords(m.buffer, xxhash.Sum64(m.buffer))
+	m.buffer = appendWords(m.buffer, uint64(len(floors)))
+	for _, f := range floors {
+		m.buffer = appendWords(m.buffer, f.group, f.Index, f.Term)
 	}
 	m.buffer = appendWords(m.buffer, xxhash.Sum64(m.buffer))
 	if err := m.overwrite(m.buffer); err != nil {

@@ -15,7 +15,7 @@ import (
 // discards a torn last batch. Other damage is not an error either: see Damaged.
 //
 // The loss of the newest batches or segments looks just like a torn write, or like the log at an
-// earlier moment. Only the mark or the receipt reveals it: see Group.Verified and Group.RolledBack.
+// earlier moment. Only the mark or a receipt reveals it: see Group.Verified and Group.RolledBack.
 func Open(o Options) (*Log, error) {
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, defaultSegmentBytes)
 	o.SpareBytes = cmp.Or(o.SpareBytes, defaultSpareBytes)
@@ -39,7 +39,8 @@ func open(o Options) (*Log, error) {
 	if err := folder.Make(o.FS, o.Dir); err != nil {
 		return nil, err
 	}
-	l := &Log{options: o, mark: mark{fs: o.MarkFS, path: o.MarkPath, logger: o.Logger}, receipt: receiptFile{options: o}}
+	l := &Log{options: o, mark: mark{fs: o.MarkFS, path: o.MarkPath, logger: o.Logger}, receipt: receiptFile{options: o}, lasting: lastingFile{options: o}}
+	l.lasting.read()
 	r := replay{Log: l}
 	err := r.run()
 	if err == nil {
@@ -51,8 +52,9 @@ func open(o Options) (*Log, error) {
 	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
+	l.checkLastingReceipts()
 	for _, g := range l.groups {
-		g.staged = staged{hard: g.hard, recovery: g.recovery, common: g.common, verified: g.verified}
+		g.staged = staged{hard: g.hard, recovery: g.recovery, common: g.common, verified: g.verified, floor: g.floor}
 	}
 	return l, nil
 }
@@ -80,7 +82,7 @@ func startOver(o Options, damage error) (*Log, error) {
 // last, because the process may have died between a batch's fsync and its mark. Nobody was told of
 // such a batch.
 func (l *Log) checkMark(previous uint64) error {
-	chain, verified := l.mark.read()
+	chain, verified, floors := l.mark.read()
 	if l.mark.id == 0 {
 		l.mark.id = max(1, uint32(hashWords(l.options.Nonce)))
 		l.mark.displace(displacedLog{chain: unknownLog, atLeast: l.progress()})
@@ -96,7 +98,10 @@ func (l *Log) checkMark(previous uint64) error {
 	for _, id := range verified {
 		l.Group(id).verified = true
 	}
-	return l.mark.write(l.chain, verified)
+	for _, f := range floors {
+		l.Group(f.group).floor = f.Floor
+	}
+	return l.mark.write(l.chain, verified, floors)
 }
 
 // progress describes the groups that have had an entry.
@@ -207,6 +212,8 @@ func (r *replay) addSegment(number uint64) error {
 		}
 		r.last = next
 		r.chain = next.chain
+		r.lasting.onReplay(next.previous)
+		r.lasting.onReplay(next.chain)
 		r.end = s.start + int64(next.end())
 	}
 	return nil

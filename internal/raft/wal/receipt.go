@@ -25,7 +25,7 @@ import (
 //     cannot share the batch's own fsync, or else a torn batch could have a receipt.
 //  2. Open compares the receipt with the end of the log.
 //
-// A receipt is copied together with its log, and so says nothing about older copies.
+// A receipt is copied together with its log, and so says nothing about older copies. For those, see lasting.go.
 
 // The receipt's file has the following layout. It fits into one sector, so a loss of power does not tear it.
 //
@@ -133,6 +133,7 @@ func (l *Log) checkReceipt() error {
 		l.rolledBack = true
 		for _, g := range l.groups {
 			g.rolledBack = g.rolledBack || !g.verified
+			g.floor = Floor{}
 		}
 		return nil
 	}

@@ -170,6 +170,7 @@ const (
 	Probe_RECOVER       Probe_Purpose = 1
 	Probe_REQUEST_FENCE Probe_Purpose = 2
 	Probe_RELEASE_FENCE Probe_Purpose = 3
+	Probe_OFFER_FENCE   Probe_Purpose = 4
 )
 
 // Enum value maps for Probe_Purpose.
@@ -179,12 +180,14 @@ var (
 		1: "RECOVER",
 		2: "REQUEST_FENCE",
 		3: "RELEASE_FENCE",
+		4: "OFFER_FENCE",
 	}
 	Probe_Purpose_value = map[string]int32{
 		"OBSERVE":       0,
 		"RECOVER":       1,
 		"REQUEST_FENCE": 2,
 		"RELEASE_FENCE": 3,
+		"OFFER_FENCE":   4,
 	}
 )
 
@@ -2035,7 +2038,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x14\n" +
 	"\x05fetch\x18\x02 \x01(\x06R\x05fetch\x12\x1c\n" +
 	"\tabandoned\x18\x03 \x03(\x06R\tabandoned\x12\x16\n" +
-	"\x06wanted\x18\x04 \x03(\tR\x06wanted\"\xff\x05\n" +
+	"\x06wanted\x18\x04 \x03(\tR\x06wanted\"\x90\x06\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
@@ -2063,12 +2066,13 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06waives\x18\x12 \x01(\bR\x06waives\x12 \n" +
 	"\vincarnation\x18\x13 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10your_incarnation\x18\x14 \x01(\x04R\x0fyourIncarnation\x12+\n" +
-	"\x11third_incarnation\x18\x15 \x01(\x04R\x10thirdIncarnation\"I\n" +
+	"\x11third_incarnation\x18\x15 \x01(\x04R\x10thirdIncarnation\"Z\n" +
 	"\aPurpose\x12\v\n" +
 	"\aOBSERVE\x10\x00\x12\v\n" +
 	"\aRECOVER\x10\x01\x12\x11\n" +
 	"\rREQUEST_FENCE\x10\x02\x12\x11\n" +
-	"\rRELEASE_FENCE\x10\x03\"\xbb\x01\n" +
+	"\rRELEASE_FENCE\x10\x03\x12\x0f\n" +
+	"\vOFFER_FENCE\x10\x04\"\xbb\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\x06R\btransfer\x12\x16\n" +

@@ -24,6 +24,15 @@ func Expect(t testing.TB, name string, check func(t testing.TB)) {
 	t.Skipf("Expected failure, known issue %q:\n%s", name, strings.Join(failures, "\n"))
 }
 
+// Limit is Expect for a case that lies outside the fault model, because it is proved that no design can handle it.
+// The test passes for as long as the limit shows, so that the documents claim no more limits than there are.
+func Limit(t testing.TB, name string, check func(t testing.TB)) {
+	t.Helper()
+	if len(run(t, check)) == 0 {
+		t.Fatalf("The limit %q no longer shows. Check its proof, and remove it from the documents.", name)
+	}
+}
+
 // run returns the failures of a check. The check gets a goroutine of its own, which FailNow can end.
 func run(t testing.TB, check func(t testing.TB)) []string {
 	r := &recorder{TB: t}

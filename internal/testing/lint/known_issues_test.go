@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	expectedFailure = regexp.MustCompile(`(?:knownissue\.Expect|expectDenial)\(t, "([^"]+)"`)
+	expectedFailure = regexp.MustCompile(`knownissue\.(?:Expect|Limit)\(t, "([^"]+)"`)
 	listedIssue     = regexp.MustCompile(`(?m)^\| \[([a-z0-9-]+)\]\(journal/`)
 )
 

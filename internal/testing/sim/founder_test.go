@@ -238,7 +238,7 @@ func TestAnOperatorCanLetAFounderGoOnFromBeforeItsClusterGrew(t *testing.T) {
 
 // The whole machine is set back, with its --state-dir. The founder's flags, its disks and the silence are then those of
 // a cluster of one after a loss of power.
-func TestAFounderWithAMachineFromBeforeItsClusterGrewGivesNoWrongAnswer(t *testing.T) {
+func TestAFounderWithAMachineFromBeforeItsClusterGrewLooksRebooted(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "rebooted", func(t *testing.T, seed uint64) {
 		var read *record.Read
@@ -253,8 +253,45 @@ func TestAFounderWithAMachineFromBeforeItsClusterGrewGivesNoWrongAnswer(t *testi
 			}
 		})
 		require.Empty(t, w.failures)
-		knownissue.Expect(t, "lone-founder-goes-on", func(t testing.TB) {
+		knownissue.Limit(t, "lone-founder-goes-on", func(t testing.TB) {
 			require.True(t, read.OK() || !read.Conclusive(), "an acknowledged instance answers %s", read.Exchange)
 		})
 	})
+}
+
+func TestAFounderWhoseFlagsNameOthersHearsFromThemFirst(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string]struct{ joinList, expect int }{"both": {3, 3}, "join": {3, 1}, "expect": {1, 3}} {
+		nameOthers := func(founder *node) {
+			founder.join = []string{address(0), address(1), address(2)}[:flags.joinList]
+			founder.expect = flags.expect
+		}
+		eachSeed(t, name+"-on-an-older-disk", func(t *testing.T, seed uint64) {
+			mustHold(t, movingPlan(seed, 1), func(w *world) {
+				founder := w.nodes[0]
+				nameOthers(founder)
+				starts, heal := w.returnOutOfReach(founder.backUp())
+				end := w.logFault(record.Partition, "", []*node{founder}, w.others(founder))
+				w.sleep(10 * time.Second)
+				w.mustNotForget(founder, starts)
+				w.mustSay(founder, "from before its cluster grew")
+				heal()
+				w.awaitReady()
+				end()
+				w.mustKeep(starts)
+			})
+		})
+		eachSeed(t, name+"-about-to-grow", func(t *testing.T, seed uint64) {
+			mustHold(t, movingPlan(seed, 1), func(w *world) {
+				starts := w.startWaiters()
+				nameOthers(w.nodes[0])
+				w.stop(record.Reboot, w.nodes[0])()
+				w.sleep(2 * time.Second)
+				w.join(2)
+				w.awaitReady()
+				w.settle(settleLimit)
+				w.mustKeep(starts)
+			})
+		})
+	}
 }

@@ -11,11 +11,12 @@ import (
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
-// expectDenial runs a script that returns some acknowledged starts, of which a known issue makes the second node deny some.
+// countDenials runs a script that returns some acknowledged starts, and counts those that the second node denies.
 // It tries a few timings, since some losses depend on what the last batch of a log holds.
-func expectDenial(t *testing.T, issue string, p plan, script func(*world) []*record.Call) {
-	denied := 0
-	for p.seed = 1; p.seed <= 5 && denied == 0; p.seed++ {
+func countDenials(t *testing.T, keepsNotes bool, script func(*world) []*record.Call) (denied int) {
+	for seed := uint64(1); seed <= 5 && denied == 0; seed++ {
+		p := plainPlan(seed, 3)
+		p.keepsNotes = keepsNotes
 		w := simulate(t, p, logs(), func(w *world) {
 			w.open()
 			w.awaitReady()
@@ -27,13 +28,13 @@ func expectDenial(t *testing.T, issue string, p plan, script func(*world) []*rec
 		})
 		require.Empty(t, w.failures)
 	}
-	knownissue.Expect(t, issue, func(t testing.TB) { require.Zero(t, denied, "acknowledged instances are said not to exist") })
+	return denied
 }
 
 // C is down from before the copies are made, so nothing that it holds shows them to be old.
 func TestTwoRebootsOnOlderCopiesLoseNothing(t *testing.T) {
 	t.Parallel()
-	expectDenial(t, "two-older-copies", plainPlan(1, 3), func(w *world) []*record.Call {
+	script := func(w *world) []*record.Call {
 		pair := w.nodes[:2]
 		restartC := w.stop(record.Kill, w.nodes[2])
 		w.startWaiters()
@@ -43,13 +44,47 @@ func TestTwoRebootsOnOlderCopiesLoseNothing(t *testing.T) {
 		restartC()
 		w.sleep(5 * time.Second)
 		return starts
+	}
+	require.Zero(t, countDenials(t, true, script), "only the data folders are set back")
+	t.Run("whole-machines", func(t *testing.T) {
+		denied := countDenials(t, false, script)
+		knownissue.Expect(t, "two-older-copies", func(t testing.TB) { require.Zero(t, denied) })
 	})
 }
 
-// B's machine is set back together with its memory, which holds the high-water mark.
-func TestAMachineThatIsSetBackWithItsMarkLosesNothing(t *testing.T) {
+func TestTrueDisksEndTheWaitOfTwoOlderDataFolders(t *testing.T) {
 	t.Parallel()
-	expectDenial(t, "machine-restored-with-mark", plainPlan(1, 3), func(w *world) []*record.Call {
+	for _, stop := range []record.Kind{record.Kill, record.Reboot} {
+		eachSeed(t, string(stop), func(t *testing.T, seed uint64) {
+			p := plainPlan(seed, 3)
+			p.keepsNotes = true
+			mustHold(t, p, func(w *world) {
+				pair := w.nodes[:2]
+				restartC := w.stop(record.Kill, w.nodes[2])
+				w.startWaiters()
+				older := copiesOf(pair)
+				starts := w.startWaiters()
+				endWait := w.logWait("two older copies", w.nodes)
+				sound := w.exchangeDisks(record.Reboot, pair, older)
+				restartC()
+				w.mustSay(pair[0], "has lost its data, and so have nodes")
+				// The catalog has lost nothing, and has gone on. For that, both true disks at once would be two older copies.
+				for i := range pair {
+					w.sleep(3 * time.Second)
+					w.exchangeDisks(stop, pair[i:i+1], sound[i:i+1])
+				}
+				w.awaitReady()
+				endWait()
+				w.mustKeep(starts)
+			})
+		})
+	}
+}
+
+// B's machine is set back together with its memory, which holds the high-water mark. It has no generation counter.
+func TestAMachineThatIsSetBackWithItsMarkGoesUnnoticed(t *testing.T) {
+	t.Parallel()
+	denied := countDenials(t, false, func(w *world) []*record.Call {
 		b := w.nodes[1]
 		restartB := w.stop(record.Kill, b)
 		machine := b.disk.clone()
@@ -65,10 +100,11 @@ func TestAMachineThatIsSetBackWithItsMarkLosesNothing(t *testing.T) {
 		w.sleep(5 * time.Second)
 		return starts
 	})
+	knownissue.Limit(t, "machine-restored-with-mark", func(t testing.TB) { require.Zero(t, denied) })
 }
 
 // Nodes on loopback need no order to found a cluster, and these have lost their --state-dir along with their data and their marks.
-func TestWipedSeedsOnLoopbackWithoutTheirNotesFoundNoSecondCluster(t *testing.T) {
+func TestWipedSeedsOnLoopbackWithoutTheirNotesLookNew(t *testing.T) {
 	t.Parallel()
 	p := movingPlan(1, 3)
 	p.joinList = 3
@@ -80,5 +116,5 @@ func TestWipedSeedsOnLoopbackWithoutTheirNotesFoundNoSecondCluster(t *testing.T)
 		ready = slices.ContainsFunc(w.nodes[:3], (*node).ready)
 	})
 	require.Empty(t, w.failures)
-	knownissue.Expect(t, "loopback-seeds-found-again", func(t testing.TB) { require.False(t, ready, "a second cluster serves") })
+	knownissue.Limit(t, "loopback-seeds-found-again", func(t testing.TB) { require.False(t, ready, "a second cluster serves") })
 }

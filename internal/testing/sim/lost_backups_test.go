@@ -202,7 +202,6 @@ func setBackAShardAfterABackup(t *testing.T, p plan, confirmed bool) (kept bool)
 }
 
 // blind is storage that does not tell whether it has a part, like a bucket that a node may only write to.
-// It shows whether a part would be written again, which other storage hides by keeping the first.
 type blind struct{ vfs.FS }
 
 func (b blind) Stat(name string) (vfs.FileInfo, error) {
@@ -211,6 +210,11 @@ func (b blind) Stat(name string) (vfs.FileInfo, error) {
 	}
 	return b.FS.Stat(name)
 }
+
+// overwriting is storage that cannot refuse a name that is taken. If it is blind too, it shows whether a part would be written again.
+type overwriting struct{ vfs.FS }
+
+func (overwriting) Link(_, _ string) error { return fs.ErrPermission }
 
 func blindPlan(seed uint64, nodes int) plan {
 	p := reliablePlan(seed, nodes)
@@ -221,7 +225,9 @@ func blindPlan(seed uint64, nodes int) plan {
 func TestAWholeBackupIsKeptAlthoughAllDisksOfAShardWereSetBack(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "", func(t *testing.T, seed uint64) {
-		require.True(t, setBackAShardAfterABackup(t, blindPlan(seed, 12), true))
+		p := blindPlan(seed, 12)
+		p.archive = overwriting{p.archive}
+		require.True(t, setBackAShardAfterABackup(t, p, true))
 	})
 }
 
@@ -234,8 +240,7 @@ func TestAnUnconfirmedBackupIsKeptAlthoughAllDisksOfAShardWereSetBack(t *testing
 
 func TestAnUnconfirmedBackupThatCannotBeReadIsKeptAlthoughAllDisksOfAShardWereSetBack(t *testing.T) {
 	t.Parallel()
-	kept := setBackAShardAfterABackup(t, blindPlan(1, 12), false)
-	knownissue.Expect(t, "two-older-copies", func(t testing.TB) { require.True(t, kept) })
+	require.True(t, setBackAShardAfterABackup(t, blindPlan(1, 12), false))
 }
 
 // setBackToTheBeginningOfABackup copies all disks when the catalog has begun a backup and no shard has heard of it.

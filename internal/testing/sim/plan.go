@@ -103,6 +103,7 @@ func drawPlan(seed uint64) plan {
 		ScrubEvery: p.sizes.ScrubEvery, CompareEvery: 2 * time.Second, AuditOneIn: 10,
 	}
 	p.trustDisks = r.IntN(6) == 0
+	p.keepsNotes = seed%3 == 0
 	p.roughStart = r.IntN(6) == 0
 	p.linkLatency = oneOf(r, ms/5, ms, 10*ms)
 	p.syncLatency = oneOf(r, ms/2, 4*ms, 20*ms)

@@ -50,6 +50,22 @@ func TestARestoredClusterUsesNoKeyThatWasHandedOutAfterTheBackup(t *testing.T) {
 	})
 }
 
+func TestEachRestoreOfAClustersBackupsGetsItsOwnRangeOfKeys(t *testing.T) {
+	t.Parallel()
+	p := reliablePlan(1, 3)
+	var backups []string
+	inLife(t, p, 0, "", func(w *world) {
+		for range 2 {
+			backups = append(backups, w.awaitBackup(w.beginBackup()).Name)
+		}
+	})
+	var generations []uint32
+	for life, from := range []int{1, 1, 0} {
+		inLife(t, p, uint64(life+1), backups[from], func(w *world) { generations = append(generations, w.catalog().Restored().Generation) })
+	}
+	require.Equal(t, []uint32{1, 2, 3}, generations)
+}
+
 func TestARestoredClusterRefusesTheOldCursorsOfTheFeed(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, "1-node", func(t *testing.T, seed uint64) {

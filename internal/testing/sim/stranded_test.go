@@ -6,12 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 	"github.com/millrace-io/millrace/internal/testing/verify/record"
 )
 
 // C has only the end of the log, B is wiped, and A has the only rows. A then runs on an older copy for long
-// enough to vote for C. Its true disk ends the wait, unless B has restarted meanwhile and so is no witness.
+// enough to vote for C. Its true disk ends the wait, because B is a witness even after a restart.
 func TestADiskThatIsPutBackAfterItsOlderCopyHasVotedEndsTheWait(t *testing.T) {
 	t.Parallel()
 	needsNoOperator := func(restartsB bool) (ready bool) {
@@ -56,8 +55,5 @@ func TestADiskThatIsPutBackAfterItsOlderCopyHasVotedEndsTheWait(t *testing.T) {
 		return ready
 	}
 	require.True(t, needsNoOperator(false))
-	ready := needsNoOperator(true)
-	knownissue.Expect(t, "true-disk-outdated-by-vote", func(t testing.TB) {
-		require.True(t, ready, "the shards wait, although the true disk is back and only one is lost")
-	})
+	require.True(t, needsNoOperator(true), "the shards wait, although the true disk is back and only one is lost")
 }

@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/millrace-io/millrace/internal/raft/recovery"
+	"github.com/millrace-io/millrace/internal/schema/wire"
+	"github.com/millrace-io/millrace/internal/transport/mesh"
+)
+
+// A node that is told to stop first finds out which of its peers answer. Where one of a group's does and the other
+// does not, it leaves a fence with the first, so that it can return without its mark. See fence.go in package recovery.
+
+// Resign has the node pass on the lead of all its groups, take none again, and offer its fences.
+func (h *Host) Resign() {
+	if h.resigned {
+		return
+	}
+	h.resigned = true
+	h.resignedAt = h.Runtime.Now()
+	for _, r := range h.replicas {
+		r.tendPartingFence()
+	}
+}
+
+// HasParted reports whether a node that has resigned has no fence left to offer.
+func (h *Host) HasParted() bool { return !slices.ContainsFunc(h.replicas, (*Replica).mayOweFence) }
+
+// mayOweFence reports whether exactly one peer is absent, or may yet turn out to be.
+func (r *Replica) mayOweFence() bool {
+	h := r.host
+	present := slices.DeleteFunc(r.others(), h.missesFarewell)
+	unheard := slices.ContainsFunc(present, func(peer uint64) bool { return !h.heardSinceResigning(peer) })
+	return r.mayOfferFence() && (len(present) == 1 || unheard)
+}
+
+func (h *Host) heardSinceResigning(peer uint64) bool {
+	return h.Mesh.Silence(peer) < h.Runtime.Now()-h.resignedAt
+}
+
+func (h *Host) missesFarewell(peer uint64) bool {
+	return h.resigned && h.Mesh.Suspect(peer)
+}
+
+func (r *Replica) mayOfferFence() bool {
+	return len(r.Replicas) == 3 && !r.host.TrustDisks && r.lifecycle.logReconciled() && !r.isObserver() && r.verified() && !r.partingFenceHeld
+}
+
+// tendPartingFence offers the fence before a stop, and takes it back afterwards.
+func (r *Replica) tendPartingFence() {
+	h := r.host
+	if !h.resigned && !h.fences() && r.verified() {
+		r.recovery.SeekRelease()
+	}
+	if !h.resigned || !r.mayOfferFence() {
+		return
+	}
+	purpose := recovery.Observe
+	if slices.ContainsFunc(r.others(), h.missesFarewell) {
+		purpose = recovery.OfferFence
+	}
+	for _, peer := range r.others() {
+		h.Mesh.Send(peer, mesh.Probe, mesh.Immediate, &wire.Probe{Group: r.ID, Purpose: wire.Probe_Purpose(purpose)})
+	}
+}
+
+// takeOfferedFence asks for the fence that a probe offers. A node that is stopping too would only be missed for its release.
+func (r *Replica) takeOfferedFence(from uint64, probe *wire.Probe) {
+	if probe.Purpose == wire.Probe_OFFER_FENCE && !r.host.resigned && r.verified() {
+		r.sendProbes([]recovery.Probe{r.recovery.FenceRequest(from)})
+	}
+}

@@ -1,0 +1,185 @@
+package wal
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/millrace-io/millrace/internal/storage/folder"
+)
+
+// Lasting receipts.
+//
+// The problem: a data folder that is restored during a reboot brings its own receipt, and the mark is gone.
+//
+// The invariant: a file apart from the data folder names the last entry of each group that anybody has been told of.
+//
+// The steps:
+//
+//  1. After a batch with new entries is durable, and before anybody is told of it, the file is overwritten and synced.
+//  2. Open takes a group for rolled back if the log has neither that batch nor an entry that is as late.
+//
+// The file only ever speaks against a log, because it may have been restored too. So one that is stale, torn or
+// missing does no more harm than having none. A replica that abstains leaves its receipt alone, so a true disk
+// that is put back is an older copy only for the groups that have gone on without it.
+
+// The file is an array of records. None crosses a sector, and each keeps its place, so a torn write leaves
+// each either old or new. A free place has a chain value of zero.
+//
+//	record  group:8 lastIndex:8 lastTerm:8 chain:8 sum:8 unused:24
+const lastingReceiptBytes = 64
+
+// A lastingReceipt says that a group's log reached an entry with the batch that has a chain value.
+type lastingReceipt struct {
+	group uint64
+	last  entryID
+	chain uint64
+}
+
+func (r lastingReceipt) isFree() bool { return r.chain == 0 }
+
+func (r lastingReceipt) sum() uint64 { return hashWords(r.group, r.last.index, r.last.term, r.chain) }
+
+type lastingFile struct {
+	options  Options
+	file     vfs.File
+	buffer   []byte
+	receipts []lastingReceipt
+	// replayed has the chain values that Open found in the file, and says whether the log has those batches.
+	replayed map[uint64]bool
+	// unsaved says that the receipts differ from the file, and failing that the last attempt to save them failed.
+	unsaved, failing bool
+}
+
+// read loads the records that are valid.
+func (f *lastingFile) read() {
+	if f.options.LastingPath == "" {
+		return
+	}
+	file, err := f.options.LastingFS.Open(f.options.LastingPath)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	data, _ := readWhole(file, nil)
+	f.replayed = map[uint64]bool{}
+	for record := range slices.Chunk(data, lastingReceiptBytes) {
+		words := wordReader{rest: record}
+		r := lastingReceipt{words.word(), entryID{words.word(), words.word()}, words.word()}
+		if words.word() != r.sum() {
+			r = lastingReceipt{}
+		}
+		f.receipts = append(f.receipts, r)
+		f.replayed[r.chain] = false
+	}
+}
+
+func (f *lastingFile) onReplay(chain uint64) {
+	if _, named := f.replayed[chain]; named {
+		f.replayed[chain] = true
+	}
+}
+
+// of returns a group's receipt, or nil.
+func (f *lastingFile) of(group uint64) *lastingReceipt {
+	for i, r := range f.receipts {
+		if r.group == group && !r.isFree() {
+			return &f.receipts[i]
+		}
+	}
+	return nil
+}
+
+// record notes how far a group has got. Only a verified group's receipt may go back, as when a leader replaces entries.
+func (f *lastingFile) record(next lastingReceipt, verified bool) {
+	place := f.of(next.group)
+	if place == nil {
+		if !slices.ContainsFunc(f.receipts, lastingReceipt.isFree) {
+			f.receipts = append(f.receipts, lastingReceipt{})
+		}
+		place = &f.receipts[slices.IndexFunc(f.receipts, lastingReceipt.isFree)]
+	}
+	if place.last.before(next.last) || verified && place.last != next.last {
+		*place = next
+		f.unsaved = true
+	}
+}
+
+// recordBatch notes what a durable batch has changed.
+func (f *lastingFile) recordBatch(b *Batch) {
+	for _, c := range b.changes {
+		if r := f.of(c.group); r != nil && c.blanks() {
+			*r = lastingReceipt{}
+			f.unsaved = true
+		} else if c.promises {
+			_, verified := slices.BinarySearch(b.verified, c.group)
+			f.record(lastingReceipt{c.group, c.last(), b.chain}, verified)
+		}
+	}
+}
+
+// save makes the receipts durable. The log goes on without them if it fails, since they are on another disk than the data.
+func (f *lastingFile) save() {
+	if !f.unsaved || f.options.LastingPath == "" {
+		return
+	}
+	err := f.overwrite()
+	if err != nil {
+		err = errors.Join(err, f.close())
+	}
+	if err != nil && !f.failing {
+		f.options.Logger.Warn("cannot write the lasting receipts; after a reboot this node may not notice an older copy of its data folder",
+			"path", f.options.LastingPath, "error", err)
+	}
+	f.failing = err != nil
+	f.unsaved = f.failing
+}
+
+func (f *lastingFile) overwrite() error {
+	if f.file == nil {
+		if err := f.open(); err != nil {
+			return err
+		}
+	}
+	f.buffer = f.buffer[:0]
+	for _, r := range f.receipts {
+		f.buffer = appendWords(f.buffer, r.group, r.last.index, r.last.term, r.chain, r.sum(), 0, 0, 0)
+	}
+	if _, err := f.file.WriteAt(f.buffer, 0); err != nil {
+		return err
+	}
+	return f.file.SyncData()
+}
+
+func (f *lastingFile) open() error {
+	fs := f.options.LastingFS
+	dir := fs.PathDir(f.options.LastingPath)
+	if err := folder.Make(fs, dir); err != nil {
+		return err
+	}
+	file, err := fs.OpenReadWrite(f.options.LastingPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	f.file = file
+	return folder.Sync(fs, dir)
+}
+
+func (f *lastingFile) close() error { return closeOnce(&f.file) }
+
+// checkLastingReceipts flags the groups that fall short of their receipts.
+func (l *Log) checkLastingReceipts() {
+	for _, g := range l.groups {
+		if r := l.lasting.of(g.id); r != nil && !l.lasting.replayed[r.chain] && g.idAt(g.last()).before(r.last) {
+			l.rolledBack = true
+			g.rolledBack = true
+			g.verified = false
+		}
+		if !g.rolledBack {
+			// Whatever Open has found may be acknowledged from now on.
+			l.lasting.record(lastingReceipt{g.id, g.idAt(g.last()), l.chain}, g.verified)
+		}
+	}
+	l.lasting.save()
+}

@@ -1,0 +1,148 @@
+package wal
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A lastingRig has a second disk, for the lasting receipts.
+type lastingRig struct {
+	*rig
+	state *vfs.MemFS
+}
+
+func newLastingRig(t *testing.T) *lastingRig {
+	r := &lastingRig{rig: newRig(t), state: vfs.NewCrashableMem()}
+	r.settings.LastingPath = "state/receipts"
+	r.rebootOn(r.disk)
+	r.grow(1, 3)
+	r.grow(2, 3)
+	return r
+}
+
+func (r *lastingRig) rebootOn(disk *vfs.MemFS) {
+	r.memory = vfs.NewMem()
+	r.state = r.state.CrashClone(vfs.CrashCloneCfg{})
+	r.settings.LastingFS = r.state
+	r.restore(disk.CrashClone(vfs.CrashCloneCfg{}))
+}
+
+func TestLastingReceiptsExposeAnOlderCopyAfterAReboot(t *testing.T) {
+	r := newLastingRig(t)
+	older := r.backup()
+	r.grow(1, 1)
+	sound := r.backup()
+	for range 2 {
+		r.rebootOn(older)
+		require.True(t, r.Group(1).RolledBack())
+		require.False(t, r.Group(2).RolledBack())
+		r.commit()
+	}
+	r.grow(2, 1)
+	r.rebootOn(sound)
+	require.False(t, r.Group(1).RolledBack(), "the true disk is back")
+	require.True(t, r.Group(2).RolledBack(), "this group has gone on without it")
+}
+
+func TestAReplicaThatIsCatchingUpKeepsItsLastingReceipt(t *testing.T) {
+	r := newLastingRig(t)
+	older := r.backup()
+	r.grow(1, 1)
+	r.rebootOn(vfs.NewCrashableMem())
+	r.grow(1, 1)
+	r.rebootOn(older)
+	require.True(t, r.Group(1).RolledBack())
+}
+
+func TestStaleOrDamagedLastingReceiptsAccuseNoSoundLog(t *testing.T) {
+	r := newLastingRig(t)
+	r.Group(1).Append([]*raftpb.Entry{testEntry(4, 3, 10)})
+	r.commit()
+	stale := r.state.CrashClone(vfs.CrashCloneCfg{})
+	r.Group(1).Append([]*raftpb.Entry{testEntry(4, 2, 10)}) // A new leader may have an earlier term there.
+	r.grow(2, 40)
+	for offset := range int64(2 * lastingReceiptBytes) {
+		r.state = stale.CrashClone(vfs.CrashCloneCfg{})
+		r.flip(r.state, r.settings.LastingPath, offset)
+		r.settings.LastingFS = r.state
+		r.memory = vfs.NewMem()
+		r.restart()
+		require.False(t, r.RolledBack(), "with byte %d flipped", offset)
+	}
+}
+
+func TestGroupsThatHaveEndedLeaveNoLastingReceipts(t *testing.T) {
+	r := newLastingRig(t)
+	for id := uint64(3); id < 20; id++ {
+		r.grow(id, 1)
+		r.Group(id).Blank()
+		r.commit()
+	}
+	r.rebootOn(r.disk)
+	require.False(t, r.RolledBack())
+	require.Len(t, r.lasting.receipts, 3)
+}
+
+func TestTheLogGoesOnWhileItsLastingReceiptsCannotBeWritten(t *testing.T) {
+	r := newLastingRig(t)
+	fault := failing(errorfs.OpFileWriteAt)
+	r.settings.LastingFS = hooked(r.state, &fault)
+	r.restart()
+	older := r.backup()
+	r.grow(1, 1)
+	fault = nil
+	r.commit()
+	r.rebootOn(older)
+	require.True(t, r.Group(1).RolledBack(), "the next batch makes up for it")
+}
+
+func TestAFloorLastsAsLongAsTheMarkMatches(t *testing.T) {
+	r := newLastingRig(t)
+	r.rebootOn(vfs.NewCrashableMem())
+	floor := Floor{Index: 3, Term: 1, Known: true}
+	r.Group(1).SetFloor(floor)
+	r.commit()
+	older := r.backup()
+	r.grow(1, 1)
+	for range 2 {
+		r.restart()
+		require.Equal(t, floor, r.Group(1).Floor())
+	}
+	r.restore(older)
+	require.Zero(t, r.Group(1).Floor())
+}
+
+func TestAFloorIsRevokedBeforeEntriesAreErased(t *testing.T) {
+	r := newRig(t)
+	r.Group(1).SetFloor(Floor{Index: 3, Term: 1, Known: true})
+	r.grow(1, 1)
+	r.Group(1).Blank()
+	r.killBeforeMark()
+	r.restart()
+	require.Zero(t, r.Group(1).Floor())
+}
+
+func TestAMarkThatEndsAfterItsFirstSumStillVerifies(t *testing.T) {
+	r := verifiedRig(t)
+	r.replace(r.memory, r.settings.MarkPath, r.mark.buffer[:len(r.mark.buffer)-16])
+	r.restart()
+	require.True(t, r.Group(1).Verified())
+}
+
+func BenchmarkBatch(b *testing.B) {
+	for name, lasting := range map[string]string{"receipt": "", "lasting-receipts": b.TempDir() + "/receipts"} {
+		b.Run(name, func(b *testing.B) {
+			l, err := Open(Options{FS: vfs.Default, Dir: b.TempDir(), MarkFS: vfs.NewMem(), MarkPath: "mark", LastingFS: vfs.Default, LastingPath: lasting})
+			require.NoError(b, err)
+			defer l.Close()
+			r := rig{Log: l, t: b}
+			for b.Loop() {
+				r.grow(1, 1)
+			}
+		})
+	}
+}

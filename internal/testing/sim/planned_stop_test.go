@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/testing/knownissue"
+	"github.com/millrace-io/millrace/internal/testing/verify/record"
+)
+
+// unfencedPlan has the default of --fence-after.
+func unfencedPlan(seed uint64) plan {
+	p := reliablePlan(seed, 3)
+	p.fenceAfter = 0
+	return p
+}
+
+// stopAsPlanned is stop after SIGTERM. A reboot stands for anything that takes the marks away.
+func (w *world) stopAsPlanned(kind record.Kind, n *node) (restart func()) {
+	await(&w.scheduler, 3*time.Second, func(give func(struct{})) {
+		n.process.engine.Resign(2*time.Second, func() { give(struct{}{}) })
+	})
+	return w.stop(kind, n)
+}
+
+func TestEitherSurvivorCanBeReplacedBesideADeadReplica(t *testing.T) {
+	t.Parallel()
+	for _, deadFor := range []time.Duration{0, 10 * time.Second} {
+		eachSeed(t, fmt.Sprint("after-", deadFor), func(t *testing.T, seed uint64) {
+			mustHold(t, unfencedPlan(seed), func(w *world) {
+				starts := w.startWaiters()
+				restartC := w.stop(record.Kill, w.nodes[2])
+				w.sleep(deadFor)
+				for _, n := range []*node{w.nodes[1], w.nodes[0], w.nodes[0]} {
+					w.stopAsPlanned(record.Reboot, n)()
+					w.must(w.eventually(10*time.Second, n.ready), "%s waits for the dead node", n)
+					starts = append(starts, w.startWaiters()...)
+				}
+				w.mustKeep(starts)
+				restartC()
+			})
+		})
+	}
+}
+
+func TestAPlannedStopLeavesNoFenceBehind(t *testing.T) {
+	t.Parallel()
+	// B stops, and A dies either before B is back or afterwards. B and C are then a sound majority.
+	serves := func(t *testing.T, seed uint64, cIsDown, aDiesFirst bool) (ready bool) {
+		w := simulate(t, unfencedPlan(seed), logs(), func(w *world) {
+			w.open()
+			w.awaitReady()
+			restartC := func() {}
+			if cIsDown {
+				restartC = w.stop(record.Kill, w.nodes[2])
+			}
+			restartB := w.stopAsPlanned(record.Kill, w.nodes[1])
+			if aDiesFirst {
+				w.stop(record.Kill, w.nodes[0])
+			}
+			restartB()
+			w.sleep(time.Second)
+			w.stop(record.Kill, w.nodes[0])
+			restartC()
+			w.sleep(10 * time.Second)
+			ready = w.nodes[1].ready() && w.call(w.nodes[1], w.waiter()).OK()
+		})
+		require.Empty(t, w.failures)
+		return ready
+	}
+	eachSeed(t, "released", func(t *testing.T, seed uint64) {
+		require.True(t, serves(t, seed, false, true), "B has fenced off a replica that answered")
+		require.True(t, serves(t, seed, true, false), "B has kept its fence")
+	})
+	t.Run("holder-dies-first", func(t *testing.T) {
+		ready := serves(t, 1, true, true)
+		knownissue.Expect(t, "fence-blocks-majority", func(t testing.TB) { require.True(t, ready, "a sound majority waits") })
+	})
+}
