@@ -79,6 +79,7 @@ func TestOIDCTokens(t *testing.T) {
 	unsigned := base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + strings.Split(provider.Sign(claims{"realm": admin}), ".")[1] + "."
 	for name, c := range map[string]struct{ token, want string }{
 		"a list":             {provider.Sign(claims{"realm": admin}), "admin"},
+		"another algorithm":  {provider.SignWith("PS256", claims{"realm": admin}), "admin"},
 		"a scope":            {provider.Sign(claims{"realm.roles": "openid millrace:write"}), "write"},
 		"others' roles":      {provider.Sign(claims{"realm.roles": "admin millrace:root", "roles": "millrace:admin"}), "anyone"},
 		"expired":            {provider.Sign(claims{"realm": admin, "exp": time.Now().Unix() - 1}), "UNAUTHENTICATED"},

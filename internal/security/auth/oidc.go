@@ -8,13 +8,11 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
-	"github.com/go-jose/go-jose/v4"
 	"golang.org/x/oauth2"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
@@ -135,8 +133,7 @@ func (p *provider) discover() (*discovered, error) {
 	_, err, _ := p.discovery.Do("", func() (any, error) {
 		found, err := oidc.NewProvider(oidc.ClientContext(context.Background(), p.web), p.Issuer)
 		var published struct {
-			KeysURL    string   `json:"jwks_uri"`
-			Algorithms []string `json:"id_token_signing_alg_values_supported"`
+			KeysURL string `json:"jwks_uri"`
 		}
 		if err == nil {
 			err = found.Claims(&published)
@@ -145,7 +142,11 @@ func (p *provider) discover() (*discovered, error) {
 			p.logger.Error("cannot reach the OIDC provider; check --oidc-issuer", "error", err)
 			return nil, err
 		}
-		algorithms := slices.DeleteFunc(published.Algorithms, func(name string) bool { return !slices.Contains(publicKeyAlgorithms, jose.SignatureAlgorithm(name)) })
+		// The provider lists its algorithms for ID tokens only, and may sign access tokens with another.
+		var algorithms []string
+		for _, algorithm := range publicKeyAlgorithms {
+			algorithms = append(algorithms, string(algorithm))
+		}
 		verifier := oidc.NewVerifier(p.Issuer, p, &oidc.Config{ClientID: p.Audience, SupportedSigningAlgs: algorithms})
 		p.discovered.Store(&discovered{verifier, found.Endpoint(), published.KeysURL})
 		return nil, nil

@@ -97,9 +97,12 @@ func (p *Provider) grant(w http.ResponseWriter, r *http.Request, life time.Durat
 }
 
 // Sign returns a token for Audience and the next hour, except where claims differ.
-func (p *Provider) Sign(claims map[string]any) string {
+func (p *Provider) Sign(claims map[string]any) string { return p.SignWith(oidc.RS256, claims) }
+
+// SignWith is Sign with any algorithm for RSA keys. The provider lists only RS256.
+func (p *Provider) SignWith(algorithm string, claims map[string]any) string {
 	all := map[string]any{"iss": p.URL, "aud": Audience, "sub": "test", "exp": time.Now().Add(time.Hour).Unix()}
 	maps.Copy(all, claims)
 	text, _ := json.Marshal(all)
-	return oidctest.SignIDToken(p.key.Load(), "1", oidc.RS256, string(text))
+	return oidctest.SignIDToken(p.key.Load(), "1", algorithm, string(text))
 }
