@@ -168,11 +168,14 @@ func TestPostgresGetsEachEventOnceWhateverFails(t *testing.T) {
 	db.start()
 	progress()
 	l.audit()
+	c.requireExported(db)
 
 	// PostgreSQL's text and jsonb cannot hold these.
 	odd := object{"processDefinitionId": "order", "businessId": "a\x00b", "variables": object{"ref": "\x00", "queue": "none"}}
 	c.endpoint(0).must(post(odd, "/v2/process-instances"))
-	c.requireExported(db)
+	await(t, "the odd start can be queried", func() bool {
+		return db.number("SELECT count(*) FROM millrace_events WHERE version = 1 AND event->>'businessId' = 'a\uFFFDb' AND event->'variables'->>'ref' = '\uFFFD'") == 1
+	})
 	for _, e := range copies {
 		e.stop(syscall.SIGINT)
 	}
@@ -180,6 +183,12 @@ func TestPostgresGetsEachEventOnceWhateverFails(t *testing.T) {
 	other := found(t, 1).export(db)
 	require.Error(t, other.Wait())
 	require.Contains(t, other.log.String(), "use another database")
+
+	_, err := query[int](db, "CREATE DATABASE latin ENCODING 'LATIN1' TEMPLATE template0")
+	require.NoError(t, err)
+	latin := c.export(db, "--database", db.url()+"&dbname=latin")
+	require.Error(t, latin.Wait())
+	require.Contains(t, latin.log.String(), "its encoding is LATIN1")
 }
 
 func TestPostgresIsToldWhenRetentionHasPassedIt(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -65,6 +64,7 @@ func Postgres(ctx context.Context, config Config) error {
 		return err
 	}
 	settings.MaxConns = int32(config.Workers)
+	settings.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
 	pool, err := pgxpool.NewWithConfig(ctx, settings)
 	if err != nil {
 		return err
@@ -84,6 +84,9 @@ func Postgres(ctx context.Context, config Config) error {
 
 // prepare makes the tables and the first cursor, unless another copy has.
 func (e *exporter) prepare(ctx context.Context, tx pgx.Tx) error {
+	if err := checkEncoding(ctx, tx); err != nil {
+		return err
+	}
 	if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtext('millrace_cursors'));"+schema); err != nil {
 		return err
 	}
@@ -199,16 +202,8 @@ func store(ctx context.Context, tx pgx.Tx, events []rest.FeedEvent) error {
 		whole, badEvent := json.Marshal(e)
 		return []any{
 			int64(e.ProcessInstanceKey), int64(e.Version), e.Type, at, text(e.ProcessDefinitionID), e.ProcessDefinitionVersion,
-			text(e.BusinessID), text(e.ElementID), text(e.Actor), whole,
+			text(e.BusinessID), text(e.ElementID), text(e.Actor), queryable(whole),
 		}, errors.Join(badTime, badEvent)
 	}))
 	return err
-}
-
-// text returns NULL for nothing, and replaces the one character that PostgreSQL cannot hold.
-func text(s string) any {
-	if s == "" {
-		return nil
-	}
-	return strings.ReplaceAll(s, "\x00", "\uFFFD")
 }
