@@ -2,9 +2,12 @@ package zeebe
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/millrace-io/millrace/internal/gateway/camunda"
 	"github.com/millrace-io/millrace/internal/gateway/zeebepb"
@@ -14,13 +17,35 @@ import (
 // maxJobsMessage keeps a message with several jobs under the 4 MiB that clients accept by default.
 const maxJobsMessage = 3 << 20
 
+// errPollInDoubt stands for ABORTED, which would end a pyzeebe worker. A lease is not stored, so a poll is safe to repeat.
+var errPollInDoubt = status.Error(codes.DeadlineExceeded, "a shard has not answered in time: poll again")
+
 // activate waits for the engine even past the caller's deadline. The engine ends
 // a poll whose caller has left, and gives back the jobs that it had leased for it.
 func (s *server) activate(ctx context.Context, poll *api.ActivateJobs) ([]*zeebepb.Job, error) {
 	answered := make(chan *api.Response, 1)
 	s.backend.Submit(ctx, &api.Request{Op: &api.Request_ActivateJobs{ActivateJobs: poll}}, func(resp *api.Response) { answered <- resp })
 	resp := <-answered
+	if resp.Code == api.Code_UNKNOWN {
+		return nil, errPollInDoubt
+	}
 	return camunda.List(resp.GetJobs().GetJobs(), jobOf), statusOf(resp)
+}
+
+// failOversized raises an incident for each job that clients would refuse to receive, and returns the others.
+// Such a job would otherwise be offered for ever, and break the call for the jobs behind it each time.
+func (s *server) failOversized(ctx context.Context, jobs []*zeebepb.Job) []*zeebepb.Job {
+	const framing = 5
+	return slices.DeleteFunc(jobs, func(job *zeebepb.Job) bool {
+		size := job.SizeVT() + framing
+		if size <= stockReplyLimit {
+			return false
+		}
+		reason := fmt.Sprintf("with its variables this job has %d bytes, and gRPC clients accept only %d: "+
+			"have the worker fetch fewer variables, or make them smaller, then give the job retries and resolve this", size, stockReplyLimit)
+		_, _ = s.FailJob(ctx, &zeebepb.Failure{JobKey: job.Key, Message: reason}) // If this fails, the job comes again after its lease.
+		return true
+	})
 }
 
 func (s *server) ActivateJobs(in *zeebepb.Poll, rpc grpc.ServerStreamingServer[zeebepb.Jobs]) error {
@@ -33,7 +58,7 @@ func (s *server) ActivateJobs(in *zeebepb.Poll, rpc grpc.ServerStreamingServer[z
 	})
 	for err == nil && len(jobs) > 0 {
 		n := fitInMessage(jobs)
-		err = rpc.Send(&zeebepb.Jobs{Jobs: jobs[:n]})
+		err = rpc.Send(&zeebepb.Jobs{Jobs: s.failOversized(rpc.Context(), jobs[:n])})
 		jobs = jobs[n:]
 	}
 	return err

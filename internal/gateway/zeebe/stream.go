@@ -35,10 +35,10 @@ func (s *server) StreamActivatedJobs(in *zeebepb.Subscription, rpc grpc.ServerSt
 			Type: in.Type, Worker: in.Worker, Holder: w.holder, Timeout: in.Timeout, MaxJobs: streamBatch,
 			FetchVariables: in.FetchVariables, RequestTimeout: gateway.MaxPollWait,
 		})
-		if err != nil {
+		if err != nil && err != errPollInDoubt {
 			return err
 		}
-		for _, job := range jobs {
+		for _, job := range s.failOversized(ctx, jobs) {
 			w.add(job)
 			if err := rpc.Send(job); err != nil {
 				return err
