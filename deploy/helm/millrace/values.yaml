@@ -40,6 +40,18 @@ storage:
   size: 100Gi
   # Empty means the default class.
   className: ""
+  # Such as 10Gi. This gives each pod a second volume, for --state-dir, by which it notices a data volume that has been
+  # restored from a snapshot. Set it if you ever restore data volumes. It is off because each write is synced there
+  # too, small volumes are often slow, and Kubernetes cannot add one to a StatefulSet that exists.
+  # See journal/2027-01-08-evidence-outside-the-data-folder.md.
+  stateSize: ""
+
+zones:
+  # Pods run only on machines with a zone label, and evenly across zones. With false, one zone may hold a quorum of a shard.
+  required: true
+  # More than three nodes must also know their zones. Kubernetes copies the label topology.kubernetes.io/zone
+  # to pods from 1.35 on. Set this if something else does that in an older cluster.
+  podsAreLabelled: false
 
 # There is no CPU limit, because a throttled node looks paused to its peers.
 resources:

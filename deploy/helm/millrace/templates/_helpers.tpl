@@ -23,6 +23,9 @@ app.kubernetes.io/instance: {{ .Release.Name }}
 
 {{- define "millrace.check" -}}
 {{- if lt (int .Values.nodes) 1 }}{{ fail "nodes must be at least 1" }}{{ end }}
+{{- if and .Values.zones.required (gt (int .Values.nodes) 3) (not .Values.zones.podsAreLabelled) (semverCompare "<1.35.0-0" .Capabilities.KubeVersion.Version) }}
+{{- fail "before Kubernetes 1.35 pods do not learn their zones, so one zone could hold a quorum: copy the label topology.kubernetes.io/zone to the pods and set zones.podsAreLabelled, or set zones.required=false" }}
+{{- end }}
 {{- if and .Values.backups.s3 .Values.backups.claim }}{{ fail "give backups.s3 or backups.claim, and not both" }}{{ end }}
 {{- if and .Values.backups.every (not (or .Values.backups.s3 .Values.backups.claim)) }}{{ fail "backups.every needs backups.s3 or backups.claim" }}{{ end }}
 {{- if not (or .Values.insecure (and .Values.certsSecret (or .Values.tokensSecret .Values.oidc.issuer))) }}

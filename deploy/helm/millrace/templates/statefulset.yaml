@@ -43,7 +43,7 @@ spec:
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
-          whenUnsatisfiable: ScheduleAnyway
+          whenUnsatisfiable: {{ ternary "DoNotSchedule" "ScheduleAnyway" .Values.zones.required }}
           labelSelector:
             matchLabels: {{- include "millrace.labels" . | nindent 14 }}
       containers:
@@ -53,7 +53,7 @@ spec:
             - node
             - --data=/data/node
             - --mark-dir=/marks
-            - --state-dir=
+            - --state-dir={{ if .Values.storage.stateSize }}/state/node{{ end }}
             - --log-format=json
             - --listen=:8080
             - --grpc-listen=:26500
@@ -130,6 +130,9 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: marks, mountPath: /marks}
+            {{- if .Values.storage.stateSize }}
+            - {name: state, mountPath: /state}
+            {{- end }}
             {{- if .Values.backups.claim }}
             - {name: backups, mountPath: /backups}
             {{- end }}
@@ -156,11 +159,15 @@ spec:
           secret: {secretName: {{ . }}, defaultMode: 0440}
         {{- end }}
   volumeClaimTemplates:
-    - metadata: {name: data}
+    {{- range $name, $size := dict "data" .Values.storage.size "state" .Values.storage.stateSize }}
+    {{- if $size }}
+    - metadata: {name: {{ $name }}}
       spec:
         accessModes: [ReadWriteOnce]
-        {{- with .Values.storage.className }}
+        {{- with $.Values.storage.className }}
         storageClassName: {{ . }}
         {{- end }}
         resources:
-          requests: {storage: {{ .Values.storage.size }}}
+          requests: {storage: {{ $size }}}
+    {{- end }}
+    {{- end }}
