@@ -100,6 +100,7 @@ func (b *Batch) store() error {
 	if b.opensSegment {
 		return b.segment.create(b.log.options, data)
 	}
+	b.segment.fillAhead(b.log.options, b.start-b.segment.start, int64(len(data)))
 	return b.segment.writeSynced(data, b.start-b.segment.start)
 }
 

@@ -29,6 +29,8 @@ type segment struct {
 	// start is the position of the file's first byte.
 	start int64
 	file  vfs.File
+	// size is how long the file is known to be, at least.
+	size int64
 }
 
 func newSegment(number uint64, start int64, nonce uint64) *segment {
@@ -96,6 +98,25 @@ func (s *segment) writeSynced(data []byte, offset int64) error {
 		return err
 	}
 	return s.file.SyncData()
+}
+
+// fillAhead writes zeros after a small batch that makes the file longer. The next batches then overwrite those, and their
+// syncs have no new size to commit. Errors are ignored, because the batch itself may still fit.
+func (s *segment) fillAhead(o Options, offset, length int64) {
+	const fillsPerSegment, leastBatchesPerFill = 64, 8
+	fill := o.SegmentBytes / fillsPerSegment
+	end := offset + length
+	if end <= s.size || length*leastBatchesPerFill > fill || end+fill > o.SegmentBytes {
+		return
+	}
+	info, err := s.file.Stat()
+	if err != nil {
+		return
+	}
+	s.size = info.Size()
+	if end > s.size {
+		_, _ = s.file.WriteAt(make([]byte, fill), end)
+	}
 }
 
 func (s *segment) readEntry(at slot, index uint64) (*raftpb.Entry, error) {
