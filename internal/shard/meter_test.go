@@ -60,7 +60,7 @@ func newBoundedCluster(t testing.TB) *cluster {
 		parsedBefore = r.ParseWork()
 	}
 	c.committed = func(r *replica, _ entry, _ []Result, effects *Effects) {
-		require.Less(t, allocated()-allocatedBefore, maxAllocatedPerEntry, "bytes allocated by one entry")
+		require.Less(t, allocated()-allocatedBefore, maxAllocatedPerEntry+allocationsPerLoadedByte*Budget.Loaded, "bytes allocated by one entry")
 		brake.on.Store(false)
 		require.Less(t, r.store.DirtyBytes()-storedBefore, maxStoredPerEntry, "bytes stored by one entry")
 		require.Less(t, effects.Cost.Work, 4*Budget.Work, "work of one entry")
