@@ -4,8 +4,10 @@
 
 **Cause.** The two clusters know nothing of each other.
 
-**Still open.** No fix exists. A restore has only the backup, its flags, its clocks and random numbers, and a backup may be copied or read-only, so nothing can count the restores. The first two are the same for both restores, and the clocks may be. Whatever range of keys one of them can choose, the other can then choose too. A range for each moment of time does not fit either: a key has 42 bits for its block, and at 100,000 blocks a second those last for 17 months. A catalog that is [recovered](2027-01-02-recover-reuses-definition-keys.md) twice from the same state is in the same position, with odds of one in 16,000.
+**Fix.** The founder claims the next free generation, and so a range of keys, with a file that only one can create. It does so in the backup and in `--backup-dir`, where restores of the cluster's other backups see it too. Keys have room for 256 generations, so claims end at 128. `TestEachRestoreOfAClustersBackupsGetsItsOwnRangeOfKeys` shows it.
 
-**Test.** `TestTwoRestoresOfOneBackupShareNoKey` in `internal/cluster/catalog/restore_test.go` is expected to fail.
+**The limit.** The restores share no place that they can write. A restore then has only the backup, its flags, its clocks and random numbers, and a backup may be copied or read-only, so nothing can count the restores. The first two are the same for both restores, and the clocks may be. Whatever range of keys one of them can choose, the other can then choose too. A range for each moment of time does not fit either: a key has 42 bits for its block, and at 100,000 blocks a second those last for 17 months. A catalog that is [recovered](2027-01-02-recover-reuses-definition-keys.md) twice from the same state is in the same position, with odds of one in 16,000.
 
-**Cost.** None.
+**Test.** `TestOnlyChanceKeepsApartTwoRestoresThatCanWriteNowhere` in `internal/cluster/catalog/restore_test.go` shows the limit.
+
+**Cost.** Two small files for each restore.

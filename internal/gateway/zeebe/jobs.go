@@ -32,7 +32,7 @@ func (s *server) activate(ctx context.Context, poll *api.ActivateJobs) ([]*zeebe
 	return camunda.List(resp.GetJobs().GetJobs(), jobOf), statusOf(resp)
 }
 
-// failOversized raises an incident for each job that clients would refuse to receive, and returns the others.
+// failOversized uses up a retry of each job that clients would refuse to receive, as a worker would, and returns the others.
 // Such a job would otherwise be offered for ever, and break the call for the jobs behind it each time.
 func (s *server) failOversized(ctx context.Context, jobs []*zeebepb.Job) []*zeebepb.Job {
 	const framing = 5
@@ -43,7 +43,7 @@ func (s *server) failOversized(ctx context.Context, jobs []*zeebepb.Job) []*zeeb
 		}
 		reason := fmt.Sprintf("with its variables this job has %d bytes, and gRPC clients accept only %d: "+
 			"have the worker fetch fewer variables, or make them smaller, then give the job retries and resolve this", size, stockReplyLimit)
-		_, _ = s.FailJob(ctx, &zeebepb.Failure{JobKey: job.Key, Message: reason}) // If this fails, the job comes again after its lease.
+		_, _ = s.FailJob(ctx, &zeebepb.Failure{JobKey: job.Key, Retries: max(0, job.Retries-1), Message: reason}) // If this fails, the job comes again after its lease.
 		return true
 	})
 }

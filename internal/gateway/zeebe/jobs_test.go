@@ -21,7 +21,7 @@ type awkwardJobs struct {
 func newAwkwardJobs() awkwardJobs {
 	b := awkwardJobs{make(chan *api.Response, 2), make(chan *api.FailJob, 1)}
 	b.polls <- api.Failure(api.Code_UNKNOWN, "in doubt")
-	b.polls <- &api.Response{Result: &api.Response_Jobs{Jobs: &api.Jobs{Jobs: []*api.Job{{Key: 1, Variables: make([]byte, api.MaxInstanceVariables)}, {Key: 2}}}}}
+	b.polls <- &api.Response{Result: &api.Response_Jobs{Jobs: &api.Jobs{Jobs: []*api.Job{{Key: 1, Retries: 3, Variables: make([]byte, api.MaxInstanceVariables)}, {Key: 2}}}}}
 	return b
 }
 
@@ -39,7 +39,7 @@ func (b awkwardJobs) Submit(ctx context.Context, req *api.Request, done func(*ap
 	}
 }
 
-func TestAJobThatClientsCannotReceiveGetsAnIncident(t *testing.T) {
+func TestAJobThatClientsCannotReceiveFails(t *testing.T) {
 	backend := newAwkwardJobs()
 	gateway := zeebepb.NewGatewayClient(connect(t, backend))
 	poll := &zeebepb.Poll{Type: "book", Timeout: 1, MaxJobs: 2}
@@ -57,7 +57,7 @@ func TestAJobThatClientsCannotReceiveGetsAnIncident(t *testing.T) {
 	}
 	failure := <-backend.failed
 	require.EqualValues(t, 1, failure.JobKey)
-	require.Zero(t, failure.Retries)
+	require.EqualValues(t, 2, failure.Retries)
 }
 
 func TestAStreamOutlivesAPollInDoubtAndAJobThatIsTooLarge(t *testing.T) {
