@@ -178,7 +178,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "A write to the log of {{ $labels.instance }}, with its two fsyncs, takes over 50 ms on average."
+          summary: "A write to the log of {{ $labels.instance }}, with its fsyncs, takes over 50 ms on average."
 
       - alert: MillraceReplicaBehind
         expr: millrace_replica_delay_seconds > 1

@@ -48,7 +48,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("backup_timestamp_seconds", "When the latest whole backup began, or 0 if there is none.", float64(m.BackupTime(m.LastWholeBackup))/1000)
 	s.gauge("backup_interval_seconds", "This node's --backup-every, or 0 if it has no schedule.", c.backupEvery.Seconds())
 	s.gauge("log_bytes", "Size of the Raft log on disk.", float64(h.LogBytes))
-	s.counter("log_syncs_total", "Writes to the Raft log, each with its two fsyncs.", float64(h.Syncs))
+	s.counter("log_syncs_total", "Writes to the Raft log, each with its fsyncs.", float64(h.Syncs))
 	s.counter("log_sync_seconds_total", "Time spent writing and syncing the Raft log.", h.SyncTime.Seconds())
 	s.counter("scrubbed_bytes_total", "Bytes of stores and of the Raft log whose checksums were verified in the background.", float64(h.ScrubbedBytes))
 	s.counter("damaged_files_total", "Damaged files that were found, by a scrub, by a read or at start-up.", float64(h.DamagedFiles))

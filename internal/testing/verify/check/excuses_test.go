@@ -100,7 +100,7 @@ func TestTheGraceAfterARebootDoesNotRunOnAFullDisk(t *testing.T) {
 }
 
 func TestAStuckFenceExcusesOnlyWhatTheEvidenceShows(t *testing.T) {
-	const reason = "its replica of shard 1: fenced off node 3 during its long absence, and waits to hear from nodes [1] before it admits it again"
+	const reason = "its replica of shard 1: fenced off node 3 during its absence, and waits to hear from nodes [1] before it admits it again"
 	for name, c := range map[string]struct {
 		cutUntil, probeAt int
 		reason            string

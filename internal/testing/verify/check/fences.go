@@ -9,7 +9,7 @@ import (
 )
 
 // awaitsRelease matches the reason of a node that cannot lift a fence, and captures the fenced node and the fence's holder.
-var awaitsRelease = regexp.MustCompile(`fenced off node (\d+) during its long absence, and waits to hear from nodes \[(\d+)\]`)
+var awaitsRelease = regexp.MustCompile(`fenced off node (\d+) during its absence, and waits to hear from nodes \[(\d+)\]`)
 
 // A stuckFence is a case of the known issue fenceBlocksMajority. It lasts for as long as the holder of the fence is stopped.
 type stuckFence struct {
