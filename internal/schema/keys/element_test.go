@@ -11,7 +11,7 @@ func TestComputedElementKeyLeadsBackToItsInstanceAndVersion(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 10_000 {
 		restores := random.Uint64N(8)
-		count := random.Uint64N(1<<random.IntN(31))
+		count := random.Uint64N(1 << random.IntN(31))
 		instance := New(random.Uint32N(Slots), restores<<34|count)
 		version := 1 + random.Uint64N(1<<random.IntN(26))
 		_, _, ok := SplitElement(instance + random.Uint64N(8))
