@@ -7,15 +7,29 @@ const extensions = (xml: string) => `<extensionElements>${xml}</extensionElement
 
 export const job = (id: string, type = id) => element("serviceTask", id, extensions(`<zeebe:taskDefinition type="${type}"/>`));
 
-/** manyJobs has so many jobs at once. */
-export function manyJobs(id: string, count: number) {
+/** times makes the element that it is put in a parallel multi-instance. */
+export function times(count: number) {
   const items = extensions(`<zeebe:loopCharacteristics inputCollection="=for n in 1..${count} return n"/>`);
-  const loop = `<multiInstanceLoopCharacteristics>${items}</multiInstanceLoopCharacteristics>`;
-  return element("serviceTask", id, extensions(`<zeebe:taskDefinition type="${id}"/>`) + loop);
+  return `<multiInstanceLoopCharacteristics>${items}</multiInstanceLoopCharacteristics>`;
 }
 
-export const userTask = (id: string, formId?: string) =>
-  element("userTask", id, extensions(`<zeebe:userTask/>${formId ? `<zeebe:formDefinition formId="${formId}"/>` : ""}`));
+/** manyJobs has so many jobs at once. */
+export const manyJobs = (id: string, count: number) =>
+  element("serviceTask", id, extensions(`<zeebe:taskDefinition type="${id}"/>`) + times(count));
+
+/** userTask has a listener for each of some events, whose job type is the event's name. */
+export function userTask(id: string, formId?: string, events: string[] = []) {
+  const form = formId ? `<zeebe:formDefinition formId="${formId}"/>` : "";
+  const listeners = events.map((event) => `<zeebe:taskListener eventType="${event}" type="${event}"/>`).join("");
+  return element(
+    "userTask",
+    id,
+    extensions(`<zeebe:userTask/>${form}${listeners && `<zeebe:taskListeners>${listeners}</zeebe:taskListeners>`}`),
+  );
+}
+
+export const calls = (process: string) =>
+  element("callActivity", `call-${process}`, extensions(`<zeebe:calledElement processId="${process}"/>`));
 
 export const timer = (id: string, duration: string) =>
   element("intermediateCatchEvent", id, `<timerEventDefinition><timeDuration>${duration}</timeDuration></timerEventDefinition>`);

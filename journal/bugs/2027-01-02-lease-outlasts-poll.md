@@ -7,9 +7,9 @@ In the four cases that were traced, another poll had the job within 6 s, althoug
 It tells the shard only at its next tick, up to 100 ms later, and the lease stands until that call has been served (`internal/cluster/dispatch/abandon.go`).
 If the node dies or is cut off first, the lease lasts until it runs out, the shard changes leader, or the node is in touch again.
 
-**Still open.** A fix is possible, and none was tried. A node could answer 504 to a poll whose fetch is in doubt, so that it would not claim that the poll has no lease. The job would wait just as long.
-Or a lease could stay provisional, and hidden from reads, until the node has confirmed it, at the price of another call for each fetch.
+**Fix.** A poll that ends without jobs gets 504 while a fetch of its own is in doubt, and the shard is told at once. Zeebe's gRPC protocol says DEADLINE_EXCEEDED, because pyzeebe's worker does not survive ABORTED, and a job stream just polls again.
+A lease still runs its course if the poll's node dies. A leader cannot tell whether that node died before or after it handed the job over, and must keep the lease in the second case.
 
-**Test.** `TestNoJobReadsAsLeasedToAPollThatWasAnsweredWithoutIt` in `internal/testing/sim/demand_test.go` is expected to fail. Its read begins after the poll's answer. It also demands that another poll then gets the job within about 2 s.
+**Test.** `TestAPollThatMayHoldALeaseIsNotToldThatItHasNone` in `internal/testing/sim/demand_test.go`. It also demands that another poll then gets the job within about 2 s.
 
 **Cost.** None.

@@ -8,12 +8,14 @@
 Now the answer to a probe also says [how far all three logs once reached](2027-01-02-machine-restored-with-mark.md). A replica whose log is shorter counts as lost, and the others take no testimony from it.
 Testimony that such evidence discredits is dropped. It used to be kept, so once A's true disk was back, B could still go by the end of A's older copy.
 
-**Still open.** Both copies have all that C knows them to have had. Take one run in which all three machines lose power at the moment of the copies, and another in which A and B go on without C and are then rebooted on those copies.
+A node also keeps [each group's last entry in `--state-dir`](../2027-01-08-evidence-outside-the-data-folder.md), which exposes any data folder that is restored without it.
+
+**Still open.** That folder is restored too, or there is none. Both copies have all that C knows them to have had. Take one run in which all three machines lose power at the moment of the copies, and another in which A and B go on without C and are then rebooted on those copies.
 The three disks can be the same in both, and no mark is left. The contract has the first cluster go on by itself, so the second does too. It names this as its one exception to safety.
 A shard that has forgotten a backup barrier in this way can also [write a part of that backup from its older rows](2027-01-02-setback-overwrites-backup.md), if its node sees none and the catalog has not noted the backup as whole.
 
 **Test.** `TestTwoOlderCopiesWaitIfTheThirdReplicaKnowsOneToBeOld` in `internal/testing/sim/witness_test.go` and `TestTheTestimonyOfAnOlderCopyDoesNotOutliveIt` in `internal/raft/recovery` fail without the fix. The exhaustive search tries
-every order of two such disks. `TestTwoRebootsOnOlderCopiesLoseNothing` in `known_losses_test.go` is expected to fail.
+every order of two such disks. `TestTwoRebootsOnOlderCopiesLoseNothing` in `known_losses_test.go` passes with `--state-dir`, and is expected to fail without.
 
 **Cost.** A field in a probe. One older copy that comes with a reboot now makes its shard [wait](2027-01-02-two-bad-disks-forget.md), as a wiped disk does, if another replica has rebooted too and has not yet proved its disk.
 Putting the true disk back ends that wait, and so does `millrace recover`. One older copy alone, or a loss of power alone, needs no operator.

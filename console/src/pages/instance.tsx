@@ -1,10 +1,12 @@
 import { useEffect, useState } from "preact/hooks";
 import { get, search } from "../api";
 import type { Mark } from "../drawing";
-import { moment, plural, words } from "../format";
-import { Erase, InstanceActions } from "../forms/instance";
+import { moment, plural, sum, words } from "../format";
+import { openRetryAll } from "../forms/batch";
+import { Erase } from "../forms/erase";
+import { InstanceActions } from "../forms/instance";
 import { Retry } from "../forms/retry";
-import { often, useRead, useSettled } from "../hooks";
+import { often, seldom, useRead, useSettled } from "../hooks";
 import { nameOf, useModel, type Model } from "../model";
 import { Diagram, marksOf } from "../parts/diagram";
 import { Card, Page } from "../parts/layout";
@@ -75,9 +77,9 @@ function History({ now, asked }: { now: Instance; asked: number }) {
           goes on from there once it is resumed.
         </Notice>
       )}
-      {now.hasIncident && <Incidents of={now} model={model.value} />}
+      {(now.hasIncident || now.waits.some((wait) => wait.kind === "CHILD")) && <Incidents of={now} model={model.value} />}
       <Loaded reading={model}>
-        {(model) => <Diagram key={model.xml} model={model} marks={instanceMarks(shown, events, taken, isPast)} />}
+        {(model) => <Diagram key={model.xml} model={model} marks={instanceMarks(model, shown, events, taken, isPast)} />}
       </Loaded>
       <Stepper
         version={version}
@@ -107,14 +109,14 @@ function History({ now, asked }: { now: Instance; asked: number }) {
 }
 
 /** instanceMarks shows where an instance is, and by the events at hand where it has been. */
-function instanceMarks(shown: Instance, events: JournalEvent[], taken: SequenceFlow[], isPast: boolean): Mark[] {
+function instanceMarks(model: Model, shown: Instance, events: JournalEvent[], taken: SequenceFlow[], isPast: boolean): Mark[] {
   const left = events.filter((e) => e.version <= shown.journalVersion && /^ELEMENT_(COMPLETED|TERMINATED)$/.test(e.type));
   const lastLeaving = new Map(left.map((e) => [e.elementId ?? "", e.type === "ELEMENT_COMPLETED" ? "passed" : "cut"]));
   const concerned = isPast && events.find((e) => e.version === shown.journalVersion)?.elementId;
   return [
     ...[...lastLeaving].map(([id, how]) => ({ id, classes: [how] })),
     ...taken.map(({ elementId }) => ({ id: elementId, classes: ["taken"] })),
-    ...marksOf(shown.elements),
+    ...marksOf(model, shown.elements),
     ...(concerned ? [{ id: concerned, classes: ["concerned"] }] : []),
   ];
 }
@@ -123,10 +125,16 @@ function instanceMarks(shown: Instance, events: JournalEvent[], taken: SequenceF
 const mostListed = 50;
 const mostIncidents = 3;
 
+/** Incidents includes those of the instances that this one has called. */
 function Incidents({ of, model }: { of: Instance; model?: Model }) {
-  const query = { filter: { processInstanceKey: of.processInstanceKey, state: "ACTIVE" }, page: { limit: mostListed } };
-  const incidents = useRead(() => search<Incident>("incidents", query), [of.journalVersion]).value?.items ?? [];
-  if (incidents.length === 0) return null;
+  const query = { filter: { state: "ACTIVE" }, page: { limit: mostListed } };
+  const read = () => search<Incident>(`process-instances/${of.processInstanceKey}/incidents`, query);
+  const found = useRead(read, [of.journalVersion], seldom).value;
+  if (!found?.items.length) return null;
+  const incidents = found.items;
+  const total = Math.max(incidents.length, found.page.hasMore ? sum(of.elements, (element) => element.incidents) : 0);
+  const more = found.page.hasMore && of.waits.some((wait) => wait.kind === "CHILD") ? "at least " : "";
+  const label = total > 1 ? `Retry ${plural(total, "incident")}` : "Retry";
   return (
     <Notice tone="bad">
       <div class="row spread">
@@ -134,10 +142,25 @@ function Incidents({ of, model }: { of: Instance; model?: Model }) {
           {incidents.slice(0, mostIncidents).map((incident) => (
             <p>
               <strong>{`${words(incident.errorType)} at ${nameOf(model, incident.elementId)}:`}</strong> {incident.errorMessage}
+              {incident.processInstanceKey !== of.processInstanceKey && [
+                " (in the called instance ",
+                <InstanceLink to={incident} />,
+                ")",
+              ]}
             </p>
           ))}
+          {total > mostIncidents && (
+            <p>
+              And {more}
+              {plural(total - mostIncidents, "other")}.
+            </p>
+          )}
         </div>
-        <Retry label={incidents.length > 1 ? `Retry ${incidents.length} incidents` : "Retry"} incidents={incidents} />
+        {total > incidents.length ? (
+          <button onClick={() => openRetryAll({ processInstanceKey: of.processInstanceKey, state: "ACTIVE" })}>{label}</button>
+        ) : (
+          <Retry label={label} incidents={incidents} />
+        )}
       </div>
     </Notice>
   );
