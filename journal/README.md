@@ -82,6 +82,8 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [placement](placement.md) | Placing replicas in cells, on machines and in zones |
 | [splits](splits.md), [rebalancing](rebalancing.md) | Splitting and moving shards while they serve, and deciding which to move |
 | [join-beside-a-dead-node](2027-01-01-join-beside-a-dead-node.md) | Replacing a dead node quickly, and keeping readiness steady |
+| [evidence-outside-the-data-folder](2027-01-08-evidence-outside-the-data-folder.md) | Noticing a restored folder or machine by what was not restored with it |
+| [planned-stop](2027-01-08-planned-stop.md) | Replacing a node while another is dead |
 | [lone-founder](2027-01-01-lone-founder.md) | Detecting a founding node that has served from an older disk |
 | [work-per-node](2027-01-01-work-per-node.md) | Keeping deployments, surveys, pings and job hints from growing with the cluster |
 | [whole-machine](2027-01-01-whole-machine.md) | Sizing a node by its cores, shares for unequal machines, and the cost of Zeebe's calls |

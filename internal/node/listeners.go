@@ -37,11 +37,16 @@ type listeners struct {
 func (c *Config) listen(rules serve.Rules) (l *listeners, err error) {
 	l = new(listeners)
 	share := divide(cmp.Or(c.Memory, memory.Standard)).connections
-	l.httpListener, err = serve.Listen(c.Listen, rules.HTTPPlaces(c.MaxConnections, share))
+	httpPlaces := rules.HTTPPlaces(c.MaxConnections, share)
+	grpcPlaces := rules.GRPCPlaces(c.MaxConnections, share)
+	if sockets := inheritSockets(); sockets != nil {
+		return &listeners{httpListener: serve.Bounded(sockets[0], httpPlaces), grpcListener: serve.Bounded(sockets[1], grpcPlaces)}, nil
+	}
+	l.httpListener, err = serve.Listen(c.Listen, httpPlaces)
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
-	l.grpcListener, err = serve.Listen(c.GRPCListen, rules.GRPCPlaces(c.MaxConnections, share))
+	l.grpcListener, err = serve.Listen(c.GRPCListen, grpcPlaces)
 	if err != nil {
 		_ = l.httpListener.Close()
 		return nil, fmt.Errorf("--grpc-listen: %w", err)
@@ -71,9 +76,12 @@ func (l *listeners) serve(backend api.Backend, batchInterval func() time.Duratio
 // drainTimeout outlasts any request but one that waits on purpose.
 const drainTimeout = router.Timeout + time.Second
 
+// handOverDrainTimeout is short, because the shards stall meanwhile, and the engine has given up on its requests.
+const handOverDrainTimeout = 250 * time.Millisecond
+
 // drain stops accepting requests, and waits until those in flight are answered.
-func (l *listeners) drain() {
-	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+func (l *listeners) drain(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	drained := make(chan struct{})
 	go func() {

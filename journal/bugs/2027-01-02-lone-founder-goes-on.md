@@ -6,9 +6,11 @@
 
 **Fix.** With an empty disk it waits for a member or for `millrace init`; see [the seeds](2027-01-02-seeds-found-second-cluster.md), also [on loopback](2027-01-02-loopback-seeds-found-again.md). For the older copy, it notes in `--state-dir` how far its cluster has grown, before it hears of the first move. An only replica whose disk knows less waits for a member, for the true disk or for `millrace recover`.
 
-**Still open.** The whole machine is set back, or `--state-dir` is lost. Take one run in which the node stays alone and loses power at some moment, and another in which its disks are copied at that moment, the cluster grows, and the node is rebooted on the copies out of reach. It sees the same in both. The contract has a cluster come back from a loss of power by itself, so it serves in the first run, and therefore in the second. Only other flags could tell them apart, but the contract has the same command line found, join and restart a node.
+An only member whose `--join` or `--expect` names others also hears from them first (`catalog/roll_call.go`), as when the Helm chart has grown from one node. `TestAFounderWhoseFlagsNameOthersHearsFromThemFirst` shows that.
 
-**Test.** `TestAWipedClusterOfOneFoundsAnotherOnlyByOrder` in `internal/testing/sim/earlier_life_test.go` and `TestAFounderWithADiskFromBeforeItsClusterGrewWaitsForItsCluster` in `founder_test.go` fail without the fix. `TestAFounderWithAMachineFromBeforeItsClusterGrewGivesNoWrongAnswer` is expected to fail.
+**The limit.** The flags name no other node. The whole machine is set back, or `--state-dir` is lost. Take one run in which the node stays alone and loses power at some moment, and another in which its disks are copied at that moment, the cluster grows, and the node is rebooted on the copies out of reach. It sees the same in both. The contract has a cluster come back from a loss of power by itself, so it serves in the first run, and therefore in the second. Only other flags could tell them apart, but the contract has the same command line found, join and restart a node.
+
+**Test.** `TestAWipedClusterOfOneFoundsAnotherOnlyByOrder` in `internal/testing/sim/earlier_life_test.go` and `TestAFounderWithADiskFromBeforeItsClusterGrewWaitsForItsCluster` in `founder_test.go` fail without the fix. `TestAFounderWithAMachineFromBeforeItsClusterGrewLooksRebooted` shows the limit.
 
 **Cost.** That of `millrace init` and of `--state-dir`.
 

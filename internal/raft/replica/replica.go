@@ -44,6 +44,8 @@ type Replica struct {
 	recovery recovery.Machine
 	// peersHeard has the peers that have answered a probe since the node started.
 	peersHeard []uint64
+	// partingFenceHeld says that a peer will vouch for this replica when its node is back from a planned stop.
+	partingFenceHeld bool
 	// deferredOrder, if set, says when an operator's order to accept a loss takes effect.
 	deferredOrder *deferredOrder
 
@@ -87,6 +89,8 @@ type session struct {
 	decision handoff.Decision
 	// controlState is the combined effect of the control entries applied. It is replaced, never changed.
 	controlState *record.ControlEntry
+	// awaitedCheckpoint is the entry up to which a hand-over needs the store to be durable; see later_rules.go.
+	awaitedCheckpoint uint64
 	// classifier is the state machine, if that is one.
 	classifier Classifier
 	vitals     vitals
