@@ -18,24 +18,29 @@ PLATFORMS   ?= linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
 FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 
-.PHONY: build release demo test test-unit compile-nodes test-race test-cluster test-e2e test-disk test-clients test-openapi test-postgres test-s3 test-console
-.PHONY: console lint lint-console generate soak test-feel test-alerts test-helm test-systemd test-image fuzz bench
+.PHONY: build program release demo test test-unit compile-nodes test-race test-cluster test-e2e test-disk test-clients test-openapi test-postgres test-s3 test-console
+.PHONY: console lint lint-console generate soak test-feel test-mappings test-alerts test-helm test-systemd test-image fuzz bench
 
-build:
+# An upgrade needs the earlier release's binary beside this one. It is left out where git's history is not at hand.
+build: program
+	scripts/build-earlier.sh bin || [ $$? = 3 ]
+
+program:
 	CGO_ENABLED=0 go build -trimpath -o bin/millrace ./cmd/millrace
 
-# Writes a binary for each platform, and their checksums, to bin/release.
+# Writes both binaries for each platform, and their checksums, to bin/release.
 release:
 	rm -rf bin/release
 	for platform in $(PLATFORMS); do \
 		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath \
 			-ldflags "-X $(MODULE)/internal/platform/version.release=$(VERSION)" -o bin/release/$(VERSION)-$$platform/ ./cmd/millrace || exit 1; \
+		GOOS=$${platform%-*} GOARCH=$${platform#*-} scripts/build-earlier.sh bin/release/$(VERSION)-$$platform || exit 1; \
 	done
 	cd bin/release && shasum -a 256 */* > SHA256SUMS
 
 include e2e/tools.mk
 
-demo: build
+demo: program
 	bin/millrace demo
 
 # First, all at once, what does not mind waiting for a core. Then the real nodes, with the machine to themselves.
@@ -44,13 +49,16 @@ test:
 	$(MAKE) -j1 test-race test-cluster test-e2e test-disk
 
 # On two cores the simulation outlasts the ten minutes that Go allows by default.
+# The bounds on memory are also tested as releases are built, since Pebble then allocates on Go's heap.
 test-unit:
 	go test -timeout 40m $(UNIT_TESTS)
+	CGO_ENABLED=0 go test -run 'SweepsOfLargeRows|EntryIsBounded' ./internal/shard
 
 # Fills Go's cache with the builds that the second stage needs. That stage would make them one by one, with most cores idle.
 compile-nodes:
 	go build -o /dev/null ./cmd/millrace
 	go build -o /dev/null -tags forgetful ./cmd/millrace
+	go test -count 1 -run TheEarlierBuilds ./e2e >/dev/null
 	@if [ "$$(go env CGO_ENABLED)" = 1 ]; then set -x; go test -race -run '^$$' $(RACE_TESTS) ./e2e >/dev/null; fi
 
 test-race:
@@ -106,17 +114,22 @@ soak: build
 	bin/millrace verify --nodes 5 --duration 20m --schedule aimed
 	bin/millrace verify --nodes 3 --duration 20m --schedule aimed
 	bin/millrace verify --nodes 5 --duration 10m --schedule floods
+	go test ./e2e -count 1 -timeout 0 -v -run 'Upgrade.*MainJob|UpgradeSurvivesKills' -upgrade-rounds 20 -upgrade-residents 200000 -upgrade-rate 1500
 	go test ./internal/raft/recovery -timeout 0 -deep
 	go test ./internal/model/bpmn ./internal/shard -timeout 0 -run Statements -counted-seeds 200
 	go test ./internal/testing/sim -timeout 0 -seeds 5000 -nodes 1000 -flat-nodes 1000
 	go test ./internal/testing/sim -timeout 0 -run Backup -backup-seeds 2000
 	go test ./internal/testing/sim -timeout 0 -seeds 1 -script-seeds 50
 	$(MAKE) test-openapi OPENAPI_FLAGS="-timeout 0 -schemathesis-seconds 900"
-	$(MAKE) test-feel test-alerts test-helm test-systemd test-image fuzz
+	$(MAKE) test-feel test-mappings test-alerts test-helm test-systemd test-image fuzz
 
 # Compares FEEL with Camunda's library, which Maven fetches. Needs Java 17.
 test-feel:
 	go test -count 1 -tags oracle -run Oracle -v ./internal/model/feel
+
+# Compares generated input and output mappings with one context of that library.
+test-mappings:
+	go test -count 1 -tags oracle -run Oracle ./internal/process
 
 test-alerts: build
 	@command -v promtool >/dev/null || $(call apt-install,prometheus)
@@ -141,5 +154,5 @@ fuzz:
 		(set -x; go test "$$package" -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 100x) || exit 1; \
 	done
 
-bench: build
+bench: program
 	bin/millrace bench shipments $(BENCH_FLAGS)

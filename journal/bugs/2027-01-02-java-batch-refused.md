@@ -9,7 +9,7 @@
 **Test.** `TestStockClientsBeginABatchOperation` in `e2e` uses the real client, and `TestOnlyTheJavaClientMaySendPlaceholders` in `internal/gateway/rest` has its bytes. Both fail without the fix.
 
 **Still open.** A Java caller who passes an empty list to `variables`, `tags` or `orFilters`, or to `in` or `notIn` beside another operator on the same field, cannot be told from one who passes none: the client sends the same bytes.
-The operation then takes all the instances that meet the rest of the filter. No server can refuse the one and serve the other. `TestAnEmptyListOfAJavaCallerDoesNotWidenABatchOperation` is expected to fail, as `java-empty-list-ignored`.
+The operation then takes all the instances that meet the rest of the filter. No server can refuse the one and serve the other. `TestAnEmptyListOfAJavaCallerDoesNotWidenABatchOperation` shows this limit, `java-empty-list-ignored`.
 
 **Cost.** That remainder, and one rule that depends on a client's name.
 

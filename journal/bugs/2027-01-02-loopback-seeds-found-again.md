@@ -6,9 +6,9 @@
 
 **Fix.** Each node notes its cluster and its data folder in `--state-dir`, which outlives both. On loopback all members share a machine, so a blank node looks at the folders of its former cluster, and needs `millrace init` if any still holds that cluster's data (`engine/lasting_note.go`). A user who has deleted all the folders, or who names new ones, begins afresh as before.
 
-**Still open.** The notes may be lost too, or each node may have its own, as under different users. Then take one run in which the seeds start for the first time, and another in which they were wiped and their cluster is out of reach. Their flags, their files and the answers that they get are the same in both. The contract has that command line found a cluster in the first run, so it does in the second. Off loopback the project [asks for an order](2027-01-02-seeds-found-second-cluster.md) instead.
+**The limit.** The notes may be lost too, or each node may have its own, as under different users. Then take one run in which the seeds start for the first time, and another in which they were wiped and their cluster is out of reach. Their flags, their files and the answers that they get are the same in both. The contract has that command line found a cluster in the first run, so it does in the second. Off loopback the project [asks for an order](2027-01-02-seeds-found-second-cluster.md) instead.
 
-**Test.** `TestWipedSeedsOnLoopbackFoundNoSecondClusterAfterAReboot` in `internal/testing/sim/earlier_life_test.go` fails without the fix, and `TestNodesOnLoopbackBeginAfreshOnceAllTheirFoldersAreDeleted` guards the fresh start. `TestWipedSeedsOnLoopbackWithoutTheirNotesFoundNoSecondCluster` in `known_losses_test.go` is expected to fail.
+**Test.** `TestWipedSeedsOnLoopbackFoundNoSecondClusterAfterAReboot` in `internal/testing/sim/earlier_life_test.go` fails without the fix, and `TestNodesOnLoopbackBeginAfreshOnceAllTheirFoldersAreDeleted` guards the fresh start. `TestWipedSeedsOnLoopbackWithoutTheirNotesLookNew` in `known_losses_test.go` shows the limit.
 
 **Cost.** A new flag, and one small file for each address and data folder that a node has used, which nothing deletes. It is written again when a node joins or a move begins. `up` and the other tools keep theirs in the cluster's folder.
 

@@ -6,8 +6,6 @@
 A and B each found a floor, and elected C, which had no rows to give them. By that vote A promised something that its true disk does not hold, so the high-water mark rightly took that disk for an older copy when it came back.
 A replica that knows of a loss needs [a witness's testimony](2027-01-02-two-bad-disks-forget.md) from each peer. B was a witness while it knew its floor, but that is kept only in memory, and B had restarted. So A and B wait for each other.
 
-**Still open.** No fix was tried. The shard waits until an operator steps in, but no data is lost: with the true disk back, `millrace recover` kept every acknowledged write, both in that seed and in the test.
-Put the disk back first, because no other has the rows.
+**Fix.** The high-water mark keeps the floor of a replica that is catching up, so it is still a witness after a restart. The floors follow the mark's first checksum, so marks without them stay valid. The exhaustive search restarts replicas with their floors.
 
-**Test.** `TestADiskThatIsPutBackAfterItsOlderCopyHasVotedEndsTheWait` in `internal/testing/sim/stranded_test.go` is expected to fail, as `true-disk-outdated-by-vote`.
-It also shows that the wait ends unaided if B does not restart first, and that the acknowledged writes are kept either way.
+**Test.** `TestADiskThatIsPutBackAfterItsOlderCopyHasVotedEndsTheWait` in `internal/testing/sim/stranded_test.go` fails without the fix.

@@ -1,0 +1,83 @@
+package s3
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/millrace-io/millrace/internal/storage/backup"
+)
+
+func servedBy(t *testing.T, handler http.HandlerFunc) backup.Place {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	for name, value := range map[string]string{"AWS_ENDPOINT_URL_S3": server.URL, "AWS_REGION": "nowhere", "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"} {
+		t.Setenv(name, value)
+	}
+	place, err := At("s3://backups/prefix")
+	require.NoError(t, err)
+	return place
+}
+
+func TestUploadsHaveChecksumsAndYieldToAnEarlierWriter(t *testing.T) {
+	for _, size := range []int{10, firstPartBytes + 10} {
+		var refused atomic.Int32
+		place := servedBy(t, func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			if r.Method == http.MethodPut {
+				assert.NotEmpty(t, r.Header.Get("Content-MD5"))
+			}
+			switch {
+			case r.Method == http.MethodHead:
+				w.WriteHeader(http.StatusForbidden)
+			case r.URL.Query().Has("uploads"):
+				fmt.Fprint(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+			case r.Header.Get("If-None-Match") == "*":
+				refused.Add(1)
+				w.WriteHeader(http.StatusPreconditionFailed)
+			}
+		})
+		upload, err := place.Create("part", 1)
+		require.NoError(t, err)
+		_, err = upload.Write(make([]byte, size))
+		require.NoError(t, err)
+		require.NoError(t, upload.Commit())
+		require.EqualValues(t, 1, refused.Load(), "with %d bytes", size)
+	}
+}
+
+// A breakingWriter sends only the first bytes of a body.
+type breakingWriter struct {
+	http.ResponseWriter
+	bytes int
+}
+
+func (w breakingWriter) Write(data []byte) (int, error) {
+	return w.ResponseWriter.Write(data[:min(len(data), w.bytes)])
+}
+
+func TestADownloadThatBreaksOffGoesOnOrNamesTheCause(t *testing.T) {
+	const object = "the rows of a shard"
+	breakingAfter := func(bytes int) backup.Place {
+		return servedBy(t, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("ETag", `"1"`)
+			http.ServeContent(breakingWriter{w, bytes}, r, "", time.Unix(1e9, 0), strings.NewReader(object))
+		})
+	}
+	file, err := breakingAfter(3).Open("part")
+	require.NoError(t, err)
+	whole, err := io.ReadAll(file)
+	require.NoError(t, err)
+	require.Equal(t, object, string(whole))
+
+	_, err = backup.Open(breakingAfter(0))
+	require.ErrorContains(t, err, "broke off")
+}
