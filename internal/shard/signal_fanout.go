@@ -234,7 +234,8 @@ func (sf *signalFanouts) run(f *fanout, limit, since int) int {
 
 // serveSubscriber reports whether the fan-out is done with an instance.
 func (sf *signalFanouts) serveSubscriber(f *fanout, key uint64) bool {
-	if f.Signal != nil && !f.follows(sf.signalMark(key, f.Name)) {
+	// In a flood, an earlier fan-out has mostly brought this signal too, and the instance need not be loaded.
+	if f.Signal != nil && len(sf.open().ofName(f.Name)) > 1 && !f.follows(sf.signalMark(key, f.Name)) {
 		return true
 	}
 	before := sf.meter.Reading()
