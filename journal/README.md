@@ -50,6 +50,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [message-lag](2027-01-01-message-lag.md) | Why dating message waits back by the lag between shards was removed, and four smaller fixes to deadlines and waits |
 | [acknowledgements](2027-01-02-acknowledgements.md) | One rule for when a request is acknowledged, which replaces the special cases of the entries around it |
 | [signal-detour](signal-detour.md) | The fallback broadcast, and the acknowledgement barrier |
+| [retained-signals](2027-01-08-retained-signals.md) | Signals as inputs, late waits that collect them, and the end of the fallback broadcast |
 | [two-commit-signals](2027-01-01-two-commit-signals.md) | Acknowledging a signal before its confirmations are logged |
 | [message-takers](2027-01-01-message-takers.md) | Messages for a child under a deadline, for a wait that is reopened, and for a loop that works between its waits |
 | [message-extensions](2027-01-01-message-extensions.md) | Keeping messages alive in line for an instance that comes back, indirect deadlines, and withdrawing a correlation |

@@ -113,14 +113,11 @@ func heldOnlyKey(inst *process.Instance, w *process.Wait) rows.Key {
 
 // awaitAnswer makes a pending signal wait a part of the present holds. If it blocks, it is unconfirmed too.
 func (ft *familyTable) awaitAnswer(inst *process.Instance, w *process.Wait, blocks bool) {
-	if inst.Suspended() {
-		return
-	}
 	if len(ft.cause.holds) > 0 {
 		ft.holds.add(ft.cause.holds)
 		ft.rows.Insert(heldOnlyKey(inst, w), ft.encode(ft.cause.record()))
 	}
-	if blocks {
+	if blocks && !inst.Suspended() {
 		ft.ask(inst, []byte(inst.Caller.Path), w.ID, ft.cause)
 	}
 }

@@ -92,3 +92,14 @@ func TestAnEndlessLoopOfThrowsFillsNoOutboxAndEndsInAnIncident(t *testing.T) {
 	}
 	require.False(t, home.HoldStands(started.Hold))
 }
+
+func TestASuspensionDoesNotAcknowledgeTheStartBeforeItsSignalWaitIsOpen(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", listensInALoop)
+	started := c.submit(c.command("r", "k1", start("p", "", nil)))
+	c.must("suspend", "", suspension(started.Key, false))
+	require.True(t, c.shards[0].HoldStands(started.Hold))
+	c.settle()
+	require.False(t, c.shards[0].HoldStands(started.Hold))
+	c.mustLeaveNothing()
+}

@@ -37,8 +37,8 @@ func (su *suspensions) suspend(i *instance) {
 			su.timers.remove(i.Instance, w)
 		case w.Kind == process.MessageWait:
 			su.messageWaits.suspend(i.Instance, w)
-		case w.Pending:
-			su.families.answered(i.Instance, w)
+		case w.Pending: // It opens all the same, so its holds go on waiting.
+			su.families.answer(i.Family(), []byte(i.Caller.Path), i.Key, w.ID, nil)
 		}
 	}
 }
@@ -53,7 +53,7 @@ func (su *suspensions) resume(i *instance) {
 		case w.Kind == process.MessageWait:
 			su.messageWaits.resume(i.Instance, w)
 		case w.Pending:
-			su.families.awaitAnswer(i.Instance, w, true)
+			su.families.ask(i.Instance, []byte(i.Caller.Path), w.ID, su.cause)
 		}
 	}
 	su.families.resume(i)

@@ -18,3 +18,9 @@ An operator can delete the process's definition. All instances then ended within
 **Cost.** None.
 
 **Review.** None yet.
+
+**Fixed on 8 January.** A cause now carries a small Bloom filter of the names in its chain, and an instance keeps the one with which a signal started it. A throw that closes a circle no longer gets its process's starts refused. Nor does any throw that a signal led to, once its outbox has taken nothing for two seconds, because two bursts can each wait for the other's starts before either has closed a circle.
+
+That gives up the old bound, so there is a new one: after 8,192 throws that close a circle while the name stays throttled, such runs end in `RUN_TOO_LONG`. A count was chosen over a time, so that an outage of the name's shard raises no incident. A limit on the depth was rejected, because a circle that branches widely never gets deep. A finite burst that is large enough gets the incidents too, and they can be resolved.
+
+The simulation test now passes with 1,000 circles, also through a timer and through two names, which the earlier fix did not mend. `TestACircleThatBranchesIsAcknowledgedAndEndsInIncidents` covers the bound.

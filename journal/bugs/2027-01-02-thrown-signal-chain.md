@@ -70,3 +70,5 @@ They also checked the bound on the outbox. It reads at most 256 rows, through th
 For a given chain it never gives up earlier than the rule about names did. But a circle now reaches a depth of 64, and can lend that depth to a short chain that it meets in a busy instance, which is then given up.
 Beside one to six endless circles, 14 of 14,400 such requests were acknowledged too soon with the rule for circles alone, and none with both rules or with neither. That does not prove that it cannot happen with both.
 Someone who wrote neither rule then checked the changed tests. They are looser only where following 64 links requires it: one circle may hold 384 envelopes instead of 100, and two circles may take ten times as many steps. All 400 seeds of `TestARequestFollowsChainsThatMeet` passed once.
+
+**Fixed on 8 January.** A reply still follows only 64 links, but the waits beyond them count from their cause and collect what they have missed. The two expected failures that asked for a reply to wait beyond link 64 were replaced by `TestAChainOfAnyLengthLosesNeitherAMessageNorASignal`, which has 150 links and wrong clocks. The third, about chains that meet, passes unchanged. See [retained signals](../2027-01-08-retained-signals.md).
