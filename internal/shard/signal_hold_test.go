@@ -101,5 +101,6 @@ func TestASuspensionDoesNotAcknowledgeTheStartBeforeItsSignalWaitIsOpen(t *testi
 	require.True(t, c.shards[0].HoldStands(started.Hold))
 	c.settle()
 	require.False(t, c.shards[0].HoldStands(started.Hold))
+	c.must("cancel", "", cancel(started.Key))
 	c.mustLeaveNothing()
 }
