@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/millrace-io/millrace/internal/engine"
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/node"
 	"github.com/millrace-io/millrace/internal/storage/backup"
@@ -28,7 +29,7 @@ To restore, start new nodes with empty data folders and --restore FOLDER.`,
 	}, takeBackup)
 	cmd.AddCommand(&cobra.Command{
 		Use:   "verify (FOLDER | s3://BUCKET/FOLDER)",
-		Short: "Check that a backup is whole and undamaged",
+		Short: "Check that a backup is whole, and that this build can restore it",
 		Args:  cobra.ExactArgs(1),
 		RunE:  verifyBackup,
 	})
@@ -67,7 +68,7 @@ func verifyBackup(cmd *cobra.Command, args []string) error {
 	}
 	b, err := backup.Open(place)
 	if err == nil {
-		err = b.Verify()
+		err = engine.VerifyBackup(b)
 	}
 	if err == nil {
 		fmt.Fprintf(cmd.OutOrStdout(), "Backup %s is whole: the catalog and %d shards.\n", b.Name, len(b.Parts))

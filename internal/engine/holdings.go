@@ -60,7 +60,7 @@ func (h *holdings) arrange() {
 	h.announceDeletions(m)
 	// The caches are divided among the shards. A node that has just joined will soon have as many as any other.
 	shards = max(shards, len(m.Catalog.Replicas))
-	wanted := replica.Arrangement{LastGroup: m.LastGroup, ClusterVersion: min(m.ClusterVersion, record.ClusterVersion), CheckpointBytes: h.config.Sizes.CheckpointBytes / shards}
+	wanted := replica.Arrangement{LastGroup: m.LastGroup, CheckpointBytes: h.config.Sizes.CheckpointBytes / shards}
 	for _, p := range h.held {
 		wanted.Groups = append(wanted.Groups, h.describeGroup(m, p, h.config.Sizes.InstanceCache/shards))
 	}

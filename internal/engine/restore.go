@@ -13,6 +13,8 @@ import (
 type origin struct {
 	*backup.Backup
 	catalog *catalog.Map
+	// refuse stops the node, because it cannot read the backup.
+	refuse func(error)
 }
 
 // openOrigin returns nil without Config.Restore.
@@ -21,19 +23,13 @@ func (e *Engine) openOrigin() (*origin, error) {
 		return nil, nil
 	}
 	b, err := backup.Open(e.Restore)
+	if err == nil {
+		err = readCatalog(b, e.Self.ClusterVersion)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("--restore: %w", err)
 	}
-	o := &origin{b, new(catalog.Map).With(b.Changes...)}
-	return o, e.checkClusterVersion("the backup", o.catalog)
-}
-
-// checkClusterVersion refuses a catalog that has switched to rules which this build does not know.
-func (e *Engine) checkClusterVersion(what string, m *catalog.Map) error {
-	if m.ClusterVersion > e.Self.ClusterVersion {
-		return tooNew(what, m.ClusterVersion, e.Self.ClusterVersion)
-	}
-	return nil
+	return &origin{b, new(catalog.Map).With(b.Changes...), e.Fatal}, nil
 }
 
 // foundCluster makes the first change of a new cluster's catalog.
@@ -62,14 +58,17 @@ func (e *Engine) checkCatalog(m *catalog.Map) error {
 			e.catalog.Add(1, o.catalog.ResourceChanges())
 		}
 	}
-	return e.checkClusterVersion("the cluster", m)
+	if m.ClusterVersion > e.Self.ClusterVersion {
+		return tooNew("the cluster", m.ClusterVersion, e.Self.ClusterVersion)
+	}
+	return nil
 }
 
 // describe says where the rows of a group that the cluster began with come from. o may be nil.
 func (o *origin) describe(m *catalog.Map, p *record.Placement) replica.Origin {
 	from := replica.Origin{Restored: m.Restored() != nil && !m.HoldsCatalog(p.Id)}
 	if from.Restored && o != nil {
-		from.OpenPart = func() (*backup.Reader, error) { return o.OpenPart(catalog.Slots(p)) }
+		from.OpenPart = func() (*backup.Reader, error) { return openCheckedPart(o.Backup, catalog.Slots(p), o.refuse) }
 	}
 	return from
 }

@@ -45,6 +45,9 @@ var extensionAttributes = map[string][]string{
 
 // checkAttributes checks a node and all that is inside it, apart from what belongs to other tools.
 func (p *parser) checkAttributes(n *node) {
+	if p.stored {
+		return
+	}
 	for _, a := range n.Attr {
 		if value := strings.TrimSpace(a.Value); a.Name.Space == "" && value != "" {
 			p.checkAttribute(n, a.Name.Local, value)

@@ -49,7 +49,7 @@ func (p *parser) event(e *Element, n *node) {
 		}
 	}
 	p.mappings(e, n)
-	if e.Kind == Throw && e.Trigger.Kind == Error && len(e.Outputs) > 0 {
+	if e.Kind == Throw && e.Trigger.Kind == Error && len(e.Outputs) > 0 && !p.stored {
 		p.refuse(n, "an error end event never completes, so its output mappings would never run: put them on the event that catches the error")
 	}
 }

@@ -72,7 +72,7 @@ func Cut(file []byte, offsets []uint32) (excerpt []byte) {
 // ParseProcess returns one process of a file that Parse has accepted, or of that process's excerpt. It is the same
 // process either way, apart from its Excerpt.
 func ParseProcess(resourceName, id string, xml []byte) (*Process, error) {
-	processes, _, err := new(Usage).parse(resourceName, xml, func(n *node) bool { return n.attr("id") == id })
+	processes, _, err := (&Usage{stored: true}).parse(resourceName, xml, func(n *node) bool { return n.attr("id") == id })
 	if err != nil {
 		return nil, fmt.Errorf("process %q: %w", id, err)
 	}

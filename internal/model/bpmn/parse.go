@@ -30,6 +30,8 @@ func Parse(resourceName string, xml []byte) ([]*Process, error) {
 type Usage struct {
 	// constantSteps is bounded by maxConstantSteps, and parameterBytes by maxParameterBytes.
 	constantSteps, parameterBytes int
+	// stored says that the file was deployed earlier, so that what has only since become a reason to refuse it must pass.
+	stored bool
 }
 
 // Parse is the function Parse for one of several files.

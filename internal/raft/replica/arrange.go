@@ -15,8 +15,6 @@ type Arrangement struct {
 	// LastGroup is the highest id that the catalog has given out. A later group that is
 	// found on the disk is left alone, since this node's copy of the catalog is behind.
 	LastGroup uint64
-	// ClusterVersion is what the leaders are to switch their groups to.
-	ClusterVersion uint32
 	// A store is checkpointed when it holds this much in memory.
 	CheckpointBytes int
 }

@@ -6,20 +6,17 @@ import (
 	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
-// A control entry is a log entry for the replica itself, and not for its state machine. It raises the
-// cluster version, or begins or ends the group's part in a backup (backup.go). One row has the combined
+// A control entry is a log entry for the replica itself, and not for its state machine. It seals the log
+// for an upgrade (later_rules.go), or begins or ends the group's part in a backup (backup.go). One row has the combined
 // effect of all control entries so far, the control state. A successor inherits that row.
 const (
 	tableControl  = 0x3E
 	controlFormat = 0x71
 )
 
-// firstClusterVersion is that of a log with no control entry that raises it.
-const firstClusterVersion = 1
-
 // proposedControl keeps a leader from repeating, within its term, what it has proposed or asked for.
 type proposedControl struct {
-	clusterVersion uint32
+	seal bool
 	// These are the latest backups whose barrier was proposed, whose part was asked for, and whose end was proposed.
 	barrier, asked, ended uint64
 }
@@ -35,13 +32,8 @@ func (rn *raftNode) proposeControlEntry(entry *record.ControlEntry) bool {
 
 func (rn *raftNode) tickControlEntries() {
 	proposed := &rn.leadership.control
-	wanted := rn.host.holdings.wanted.ClusterVersion
-	if rn.host.sealing {
-		wanted = nextClusterVersion
-	}
-	current := max(firstClusterVersion, rn.replica.controlState.GetClusterVersion(), proposed.clusterVersion)
-	if wanted > current && rn.proposeControlEntry(&record.ControlEntry{ClusterVersion: wanted}) {
-		proposed.clusterVersion = wanted
+	if rn.host.sealing && !proposed.seal && !isSealedForUpgrade(rn.replica.controlState) {
+		proposed.seal = rn.proposeControlEntry(&record.ControlEntry{ClusterVersion: nextClusterVersion})
 	}
 	rn.proposeBackupBarrier()
 	rn.tickBackup()

@@ -123,12 +123,15 @@ func (b *Backup) Verify() error {
 	for _, slots := range b.Parts {
 		r, err := b.OpenPart(slots)
 		if err == nil {
-			err = r.each(func([]byte) error { return nil })
+			err = r.Drain()
 		}
 		all = errors.Join(all, err)
 	}
 	return all
 }
+
+// Drain reads the remaining records, and closes the file.
+func (r *Reader) Drain() error { return r.each(func([]byte) error { return nil }) }
 
 // each visits the remaining records, and closes the file.
 func (r *Reader) each(visit func(data []byte) error) error {

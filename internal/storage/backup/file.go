@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -80,6 +81,9 @@ func (w *Writer) Abort() { w.file.Abort() }
 
 // A Reader gives back the records of a file.
 type Reader struct {
+	// Check, if set, is shown each record, and nil after the last. Next returns its errors.
+	Check func(data []byte) error
+
 	file io.ReadCloser
 	path string
 }
@@ -119,6 +123,14 @@ func (r *Reader) checkFormat() error {
 
 // Next returns the next record, or io.EOF after the last.
 func (r *Reader) Next() ([]byte, error) {
+	data, err := r.read()
+	if r.Check != nil && (err == nil || err == io.EOF) {
+		err = cmp.Or(r.Check(data), err)
+	}
+	return data, err
+}
+
+func (r *Reader) read() ([]byte, error) {
 	var header [recordHeaderBytes]byte
 	if _, err := io.ReadFull(r.file, header[:]); err != nil {
 		return nil, r.unread(err)

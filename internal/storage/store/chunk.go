@@ -81,3 +81,14 @@ func cutField(b []byte) (field, rest []byte) {
 	}
 	return b[n : n+int(size)], b[n+int(size):]
 }
+
+// VisitChunk passes the rows of an export's chunk to visit, until that returns an error.
+func VisitChunk(chunk []byte, visit func(key, value []byte) error) error {
+	_, rows, err := openChunk(chunk)
+	_, malformed := eachRow(rows, nil, func(key, value []byte) {
+		if err == nil {
+			err = visit(key, value)
+		}
+	})
+	return errors.Join(err, malformed)
+}

@@ -29,6 +29,7 @@ var layers = [][]string{
 	{"security/auth", "model/bpmn", "model/dmn", "view/index", "view/search", "transport/mesh", "platform/loop/looptest", "platform/fair", "gateway", "gateway/camunda", "gateway/zeebepb", "gateway/exchange", "gateway/gatewaytest"},
 	{"schema/wire", "gateway/serve", "storage/backup", "model/deployment", "model/parsed", "process", "gateway/rest", "gateway/stream", "gateway/zeebe", "client"},
 	{"shard/rows", "storage/s3"},
+	{"shard/early"},
 	{"shard", "raft/replica", "security/login"},
 	{"view", "view/export", "transport/router"},
 	{"shardhost", "cluster/catalog"},
@@ -45,7 +46,7 @@ var layers = [][]string{
 
 var (
 	// Every replica must get the same result from these, so they have no way out.
-	pure        = []string{"model/variables", "model/feel", "model/cycle", "model/bpmn", "model/dmn", "process", "shard/rows", "shard", "view/index", "view/search", "view", "raft/recovery", "raft/handoff"}
+	pure        = []string{"model/variables", "model/feel", "model/cycle", "model/bpmn", "model/dmn", "process", "shard/rows", "shard/early", "shard", "view/index", "view/search", "view", "raft/recovery", "raft/handoff"}
 	impureRoots = []string{"os", "net", "syscall", "math/rand", "crypto/rand", "sync"}
 	// FEEL reuses machines and loads zones lazily, neither of which can change a result.
 	harmless = map[string][]string{"model/feel": {"sync.Pool", "sync.OnceValue", "sync.OnceValues"}}
