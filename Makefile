@@ -19,7 +19,7 @@ FUZZ_TIME   ?= 2m
 BENCH_FLAGS ?= --nodes 3
 
 .PHONY: build program release demo test test-unit compile-nodes test-race test-cluster test-e2e test-disk test-clients test-openapi test-postgres test-s3 test-console
-.PHONY: console lint lint-console generate soak test-feel test-alerts test-helm test-systemd test-image fuzz bench
+.PHONY: console lint lint-console generate renew-fixed-log soak test-feel test-alerts test-helm test-systemd test-image fuzz bench
 
 # An upgrade needs the earlier release's binary beside this one. It is left out where git's history is not at hand.
 build: program
@@ -104,6 +104,10 @@ lint:
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l client cmd e2e examples internal millracetest) && [ -z "$$unformatted" ] || { echo "Run gofmt -w on:" $$unformatted; exit 1; }
 	go vet -tags mount,clients,postgres,console,s3,oracle ./...
 	$(STATICCHECK) -tags mount,clients,postgres,console,s3,oracle ./...
+
+# Only for a cluster version that has not been released; see docs/upgrades.md.
+renew-fixed-log:
+	go test -count 1 -run FixedLog ./e2e -renew-fixed-log
 
 generate:
 	$(BUF) generate

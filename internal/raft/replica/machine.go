@@ -97,3 +97,11 @@ func decodeEntry(data []byte, commands [][]byte) (Stamp, [][]byte) {
 	}
 	return Stamp{earliest, earliest + uncertainty}, commands
 }
+
+// CommandsOf returns the commands in the data of a log entry, or none if it has none that this build would run.
+func CommandsOf(data []byte) (Stamp, [][]byte) {
+	if len(data) == 0 || data[0] != entryFormat {
+		return Stamp{}, nil
+	}
+	return decodeEntry(data, nil)
+}
