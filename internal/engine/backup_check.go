@@ -80,7 +80,7 @@ func readSource(source *record.Source) error {
 			return err
 		}
 		if p.MessageCatches == nil {
-			p.MessageCatches = parsed.MessageCatches()
+			p.MessageCatches, p.MessagePrefixes = parsed.MessageCatches()
 		}
 	}
 	return nil

@@ -188,7 +188,8 @@ func (ft *familyTable) takeTask(f *family) bool {
 			return true
 		}
 		var known bool
-		if task.Resource, known = ft.bindings.resolve(f.key, binding); !known && !ft.endsStall(f) {
+		task.Resource, known = ft.bindings.resolve(f.key, binding)
+		if !known && !ft.endsStall(f) {
 			return false
 		}
 		if f.mustStop() {

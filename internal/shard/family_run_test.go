@@ -60,7 +60,8 @@ func TestAllTheWorkAheadOfATimerSharesOneBound(t *testing.T) {
 		c.must(fmt.Sprint(n), "", send(key, "go", nil))
 	}
 	c.now += second
-	commits, cost := 0, 0
+	commits := 0
+	cost := 0
 	for ; c.describe(key).Summary.State == api.State_ACTIVE && c.latestJobIsOpen(key); commits++ {
 		cost += c.commit(c.home(key), work(512, 0, 0))[0].Cost.Work
 	}

@@ -265,7 +265,7 @@ func (mw *messageWaits) isRepeat(w *messageWait, o *record.Offer) bool {
 	case o.Serial < w.DeclinedBefore:
 		return true
 	case w.Took == 0 || o.AfterLoss == w.AfterLoss:
-		return o.Position <= w.TookThrough
+		return o.Position <= w.TookThrough || o.Message == w.Took
 	case o.AfterLoss < w.AfterLoss:
 		return true
 	case o.Message == w.Took:

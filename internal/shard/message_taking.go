@@ -72,7 +72,8 @@ func (mw *messageWaits) take(i *instance, m *record.Envelope) Result {
 	w.cause = cause{from: w.OpenedAt - w.Lateness}
 	unconfirmed := mw.families.causeOfWait(i.Instance, w.Path, w.ID)
 	if unconfirmed != nil {
-		w.cause.holds, w.cause.links = unconfirmed.Holds, unconfirmed.Links
+		w.cause.holds = unconfirmed.Holds
+		w.cause.links = unconfirmed.Links
 	}
 	mw.answering = a
 	a.takeRun()
@@ -136,7 +137,8 @@ func (a *offerTaking) causeOf(w *messageWait, msg *record.FollowingMessage) caus
 	}
 	onward := w.cause.onward()
 	onward.from = max(onward.from, a.waits.localTime(a.envelope, msg.StoredAt))
-	onward.late, onward.hurried = true, c.hurried
+	onward.late = true
+	onward.hurried = c.hurried
 	return onward
 }
 

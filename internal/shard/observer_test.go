@@ -166,7 +166,8 @@ func (o *observer) observe(r *replica, e entry, results []Result, effects *Effec
 	}
 	for _, g := range o.signals {
 		if g.key != 0 && g.ackedAt == 0 && !o.held[holdOn{o.home(g.key), g.key}] {
-			g.ackedAt, g.ackedTime = o.tick, o.now
+			g.ackedAt = o.tick
+			g.ackedTime = o.now
 			g.owed = slices.DeleteFunc(g.owed, func(w waitOf) bool { return !o.isOpen(w) })
 		}
 	}

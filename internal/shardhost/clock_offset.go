@@ -21,7 +21,8 @@ type clockOffset struct {
 // measure adds the bounds of one round trip. If they contradict those so far, a clock has drifted or jumped, and they replace them.
 func (c *clockOffset) measure(low, high int64) {
 	if c.known && low <= c.high && c.low <= high {
-		low, high = max(low, c.low), min(high, c.high)
+		low = max(low, c.low)
+		high = min(high, c.high)
 	}
 	*c = clockOffset{low, high, true}
 }

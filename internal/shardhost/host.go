@@ -176,7 +176,8 @@ func (h *Host) apply(cmd *record.Command) shard.Result {
 	case h.leader == nil:
 	case cmd.SentAt != 0:
 		result.Receipt = cmp.Or(result.Receipt, new(record.Receipt))
-		result.Receipt.Earliest, result.Receipt.Latest = h.shard.Passed(), h.shard.Now()
+		result.Receipt.Earliest = h.shard.Passed()
+		result.Receipt.Latest = h.shard.Now()
 	case cmd.Work != nil:
 		h.leader.timers.applied(cmd.Work, result.Cost)
 		if result.Unparsed != 0 {

@@ -31,7 +31,8 @@ func (s *outboxSender) measureClock(sent inFlightEnvelope, receipt *record.Recei
 		clock.measure(receipt.Earliest-now-1, receipt.Latest-sent.at)
 		sent.destination.clockCheckedUntil = s.Runtime.Now() + clockCheckLasts
 	}
-	receipt.Earliest, receipt.Latest = 0, 0
+	receipt.Earliest = 0
+	receipt.Latest = 0
 	if receipt.SizeVT() == 0 {
 		return nil
 	}

@@ -242,7 +242,8 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 	}
 	s.Node.Deliver(envelope.Slot, envelope.Binding, command, func(receipt *record.Receipt, outcome Outcome) {
 		s.after(0, func() {
-			switch receipt = s.measureClock(sent, receipt); {
+			receipt = s.measureClock(sent, receipt)
+			switch {
 			case receipt.GetAskAgain() && (cmd.ClockUnchecked || *cmd.ClockOffset != *dest.clock.outward()) && sent.at != 0:
 				s.retryLater(sent, askAgainSoon)
 			case receipt.GetAskAgain():
@@ -280,7 +281,8 @@ func (s *outboxSender) postpone(sent inFlightEnvelope) {
 func (s *outboxSender) retryLater(sent inFlightEnvelope, pause time.Duration) {
 	sent.destination.addLoad(sent.topic, -sent.weight)
 	sent.destination.waiting -= sent.waiting
-	sent.weight, sent.waiting = 0, 0
+	sent.weight = 0
+	sent.waiting = 0
 	key := shard.OutboxKey(sent.envelope)
 	isSettle := sent.envelope.Settle != nil
 	sent.envelope = nil
@@ -293,7 +295,8 @@ func (s *outboxSender) retryLater(sent inFlightEnvelope, pause time.Duration) {
 		}
 	})
 	s.after(pause*time.Duration(1+sent.destination.resting/window), func() {
-		if retry(); sent.destination.resting == 0 {
+		retry()
+		if sent.destination.resting == 0 {
 			sent.destination.nextToWait = nil
 		}
 	})
