@@ -1,7 +1,7 @@
 // What a page says is so.
 import { expect, type Page } from "@playwright/test";
 import { badge, button, card, rows, shape, test } from "./cluster";
-import { awaits, job, model, timer } from "./models";
+import { awaits, calls, job, model, timer } from "./models";
 
 const hour = 3_600_000;
 
@@ -77,6 +77,16 @@ test("a collapsed subprocess shows the incidents inside it", async ({ page, prog
   await page.getByRole("link", { name: "collapsed v1" }).click();
   await expect(card(page, "Elements")).toBeVisible();
   await expect(shape(page, "sub")).toHaveClass(/stuck/);
+});
+
+test("a parent shows the incident of its child, and can retry it", async ({ page, programs }) => {
+  await programs.deployText("child.bpmn", model("child", [job("fragile")]));
+  const key = await programs.run("parent", [calls("child")]);
+  await programs.work("fragile", 1, "failure", { retries: 0, errorMessage: "it broke" });
+  await page.goto(`/#/instances/${key}`);
+  await expect(page.getByRole("alert")).toContainText("it broke (in the called instance");
+  await button(page, "Retry").click();
+  await expect(page.getByRole("alert")).toBeHidden();
 });
 
 test("a list that lacks shards does not claim to be empty", async ({ page }) => {
