@@ -31,7 +31,7 @@ func (h *Host) Probe(done func(Pending)) {
 		for _, q := range h.shard.TimerQueues() {
 			nextTimer = min(nextTimer, q.Next)
 		}
-		busy := !applied || h.shard.Backlog().Delivering || nextTimer <= h.shard.Time() || h.hasEnvelopes() || h.leader.schedules.behind()
+		busy := !applied || h.shard.Backlog().Delivering || nextTimer <= h.shard.Time() || h.hasEnvelopes() || h.wantsBindings() || h.leader.schedules.behind()
 		done(Pending{Busy: busy, NextTimer: nextTimer, JobTypes: h.shard.JobTypes(math.MaxInt)})
 	})
 }
@@ -45,4 +45,11 @@ func (h *Host) hasEnvelopes() (found bool) {
 		return false
 	})
 	return found
+}
+
+func (h *Host) wantsBindings() bool {
+	for range h.shard.WantedBindings {
+		return true
+	}
+	return false
 }
