@@ -143,11 +143,31 @@ func (p *randomClients) improvise() {
 		start.StartBefore = []string{oneOf(p.rand, family[0].model.Elements...).ID}
 	}
 	if key := p.tell(0, &api.Request{Op: &api.Request_Start{Start: start}}).Key; key != 0 {
+		if p.seed%2 == 0 {
+			p.meanwhile(2*time.Second, func() { p.interfere(key, family) })
+		}
 		p.drive(key, family)
 	}
 	if p.chance(0.2) {
 		p.startByConditions(family)
 	}
+}
+
+// interfere is a second client of an instance, which may suspend that or a child for a while, or for good.
+func (p *randomClients) interfere(key uint64, family []version) {
+	member := key
+	for _, wait := range p.instance(key).Waits {
+		if wait.Kind == "CHILD" && wait.Key != 0 && p.chance(0.5) {
+			member = wait.Key
+		}
+	}
+	if p.chance(0.7) {
+		p.tell(member, suspension(member, false))
+	}
+	if p.chance(0.8) {
+		p.meanwhile(3*time.Second, func() { p.tell(member, suspension(member, true)) })
+	}
+	p.drive(key, family)
 }
 
 // startByConditions starts instances by the conditional start events of one definition or of all, and repeats the request.
@@ -275,12 +295,16 @@ func (p *randomClients) endAll() {
 		if p.waitsOnlyForCancelingListeners(key) && p.isTerminating(key) {
 			p.tell(key, &api.Request{Op: &api.Request_Cancel{Cancel: &api.Cancel{InstanceKey: key}}})
 		}
-		p.must(p.instance(key).Summary.State != api.State_ACTIVE, "instance %d has outlived its parent", key)
+		p.must(p.instance(key).Summary.EndedAt != 0, "an instance has outlived its parent: %v", p.instance(key))
 	})
 }
 
 func (p *randomClients) waitsOnlyForCancelingListeners(key uint64) bool {
-	waits := p.instance(key).Waits
+	instance := p.instance(key)
+	// The unfinished work of a suspended instance shows as a timer without an element.
+	waits := without(instance.Waits, func(w *api.Wait) bool {
+		return instance.Summary.State == api.State_SUSPENDED && w.Kind == "TIMER" && w.ElementId == ""
+	})
 	return len(waits) > 0 && !slices.ContainsFunc(waits, func(w *api.Wait) bool {
 		if w.ElementInstanceKey == 0 || !slices.Contains([]string{"USER_TASK", "JOB", "INCIDENT"}, w.Kind) {
 			return true
@@ -330,7 +354,7 @@ func (p *randomClients) judgeJournals() {
 	p.everyInstance(func(key uint64) {
 		listed += min(1, len(p.acknowledged[key]))
 		instance := p.instance(key)
-		f := fold{variables: map[string]json.RawMessage{}, inbox: map[string][][]byte{}, active: map[string]int{}, requests: map[string]int{}}
+		f := fold{variables: map[string]json.RawMessage{}, inbox: map[string][][]byte{}, active: map[string]int{}, requests: map[string]int{}, queued: map[string]int{}}
 		for f.version < instance.Summary.JournalVersion {
 			_, response := p.ask(&api.Request{Op: &api.Request_GetJournal{GetJournal: &api.GetJournal{
 				InstanceKey: key, From: f.version + 1, Limit: uint32(instance.Summary.JournalVersion - f.version),
@@ -346,7 +370,8 @@ func (p *randomClients) judgeJournals() {
 			journalsWith[id]++
 		}
 		for _, id := range p.acknowledged[key] {
-			p.must(f.requests[id] == 1, "the journal of %d has %s %d times", key, id, f.requests[id])
+			isQueued := f.requests[id] == 0 && f.queued[id] == 1 && instance.Summary.State == api.State_SUSPENDED
+			p.must(f.requests[id] == 1 || isQueued, "the journal of %d has %s %d times", key, id, f.requests[id])
 		}
 	})
 	for _, id := range slices.Sorted(maps.Keys(p.startedByConditions)) {
@@ -361,6 +386,8 @@ type fold struct {
 	variables        map[string]json.RawMessage
 	inbox            map[string][][]byte
 	active, requests map[string]int
+	// queued counts the requests that came during a suspension. Each must later be taken, or lapse.
+	queued map[string]int
 }
 
 // triggered knows by its id an element of a random model that only its trigger activates.
@@ -370,6 +397,10 @@ func triggered(id string) bool {
 
 func (f *fold) read(e *api.Event) (ok bool) {
 	f.version++
+	if e.Type == "INPUT_QUEUED" {
+		f.queued[e.RequestId]++
+		return e.Version == f.version
+	}
 	f.requests[e.RequestId]++
 	doc := e.Variables
 	switch e.Type {
@@ -377,6 +408,8 @@ func (f *fold) read(e *api.Event) (ok bool) {
 		if e.ElementId == "" {
 			f.inbox[e.Name] = append(f.inbox[e.Name], doc)
 		}
+	case "INPUT_LAPSED":
+		doc = nil
 	case "MESSAGE_CONSUMED":
 		doc = f.inbox[e.Name][0]
 		f.inbox[e.Name] = f.inbox[e.Name][1:]
@@ -400,7 +433,7 @@ func (f *fold) gives(instance *api.Instance) bool {
 	variables := map[string]json.RawMessage{}
 	_ = json.Unmarshal(instance.Variables, &variables) // Whatever is not JSON will not match.
 	return maps.EqualFunc(variables, f.variables, func(a, b json.RawMessage) bool { return bytes.Equal(a, b) }) &&
-		(instance.Summary.State == api.State_ACTIVE || len(f.active)+len(instance.Waits) == 0) &&
+		(instance.Summary.EndedAt == 0 || len(f.active)+len(instance.Waits) == 0) &&
 		!slices.ContainsFunc(instance.Waits, func(w *api.Wait) bool {
 			return w.ElementId != "" && !triggered(w.ElementId) && f.active[w.ElementId] == 0
 		})
