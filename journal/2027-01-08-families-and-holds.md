@@ -72,7 +72,7 @@ to be acknowledged meanwhile. It now expects a tenth. This follows from rule 2, 
 The items of a parallel multi-instance are exempt.
 
 Two known issues end only by the contract's new wording, and behave as before: `taken-after-time-to-live` and
-`loop-falls-behind`. Their tests now require that behaviour.
+`loop-falls-behind`. Their tests now require that behaviour. `endless-work-holds-reply` is fixed, because a run is bounded.
 
 ## Wrong guesses that tests caught
 
@@ -81,6 +81,8 @@ Two known issues end only by the contract's new wording, and behave as before: `
 - A resumption began the rest of the interrupted run with its own time, so the wait behind it missed messages.
 - A timer was ordered against an owed message by its due time. A late timer then beat a message that had been acknowledged
   before it fired, which it never does on a confirmed wait. It now counts from when it joined the queue.
+- Each timer waited a second of its own. A cycle of 0.2 s whose path waits on a dead shard then fell 14 s behind, on real
+  processes. The second now includes the time spent behind other timers.
 - Every wait that closed unconfirmed counted as passed, even if the input had come before its message. The next wait then took an expired message.
 
 ## Tests that changed

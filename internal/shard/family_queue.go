@@ -67,9 +67,17 @@ func (ft *familyTable) enqueue(inst *process.Instance, in *record.Input) {
 		in.Serial = ft.nextSerial()
 		in.QueuedAt = ft.meta.Now
 	}
+	if isImpatient(in) && f.Impatient == 0 && in.At > f.ImpatientUntil {
+		f.ImpatientSince = ft.meta.Now
+	}
 	in.Cause = ft.cause.record()
 	ft.holds.add(in.Cause.Holds)
 	ft.put(f, queued{in, placeOf(f, in)})
+}
+
+// endOfPatience counts the time that an impatient input has spent behind others, so that their waits do not add up.
+func (f *family) endOfPatience(in queued) int64 {
+	return max(in.At-in.Overdue, f.ImpatientSince) + patience
 }
 
 func placeOf(f *family, in *record.Input) rows.Key {
@@ -151,7 +159,7 @@ func (ft *familyTable) serveQueue(f *family) bool {
 		ft.take(f, head, false)
 	case head.key[laneAt] == lanePatient && blocker.sparesOtherItems(head.Input):
 		ft.stepAside(f, head, blocker)
-	case impatient.Input == nil || !ft.giveUpAt(f, impatient.QueuedAt+patience):
+	case impatient.Input == nil || !ft.giveUpAt(f, f.endOfPatience(impatient)):
 		return false
 	case offer.Input != nil && !offer.Envelope.Offer.NothingOwed && ft.offeredBefore(offer, urgent):
 		ft.hurry(f, offer)
@@ -191,6 +199,9 @@ func (ft *familyTable) hurry(f *family, q queued) {
 func (ft *familyTable) take(f *family, q queued, hurried bool) {
 	c := causeOf(q.Cause)
 	c.hurried = hurried
+	if q.key[laneAt] == laneImpatient {
+		f.ImpatientUntil = ft.meta.Now
+	}
 	if q.key[laneAt] == laneBacklog {
 		c.holds = ft.leaveBacklog(f, q)
 		ft.holds.add(c.holds)

@@ -55,3 +55,15 @@ func TestAFullQueueRefusesRequestsButNotACancellation(t *testing.T) {
 	require.Equal(t, api.Code_NOT_FOUND, c.submit(c.command("0", "", set(key, numbered(0)))).Code)
 	c.mustLeaveNothing()
 }
+
+func TestTimersThatEachOpenAnUnansweredWaitDoNotFallBehind(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "work: serviceTask; job work\ntick: boundaryEvent; on work; non-interrupting; cycle R50/PT0.2S\n"+
+		"take: receiveTask; message paid k2\nstart -> work\ntick -> take")
+	key := c.must("r", "k1", start("p", "", nil))
+	for due := 1; due <= 50; due++ {
+		c.now += second / 5
+		c.settleWithoutMessages()
+		require.InDelta(t, max(due-5, 1), c.countEvents(key, "TIMER_FIRED"), 1, "each waits a second")
+	}
+}

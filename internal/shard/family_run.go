@@ -211,7 +211,7 @@ func (ft *familyTable) takeTask(f *family) bool {
 func (ft *familyTable) endsStall(f *family) bool {
 	if f.Impatient > 0 {
 		first := ft.firstIn(lane(f.key, laneImpatient))
-		if ft.giveUpAt(f, max(first.At+maxStall, first.QueuedAt+patience)) {
+		if ft.giveUpAt(f, max(first.At+maxStall, f.endOfPatience(first))) {
 			f.Work = max(f.Work, process.MaxRunWork)
 		}
 	}

@@ -89,3 +89,18 @@ func TestARunThatIsSuspendedKeepsTheTimeOfItsCause(t *testing.T) {
 	require.Equal(t, api.State_COMPLETED, c.describe(key).Summary.State)
 	c.mustLeaveNothing()
 }
+
+func TestAStartIsAcknowledgedAlthoughItsScriptsNeverReachTheirThrow(t *testing.T) {
+	isAcknowledged := func(exit string) bool {
+		c := newDayLongCluster(t)
+		c.deploy("p", "add: scriptTask; script n =1\nchoice: exclusiveGateway\nexit: "+exit+"\nstart -> add -> choice\nchoice -> exit if =n > 1\nchoice -> add by default")
+		key := c.must("r", "k1", start("p", "", nil))
+		for range 1000 {
+			c.now++
+			c.commit(c.home(key), work(512, 512, 256))
+		}
+		return !c.home(key).HoldStands(holdOfStart(key))
+	}
+	require.True(t, isAcknowledged("endEvent"))
+	require.True(t, isAcknowledged("endEvent; signal s1"))
+}

@@ -70,20 +70,3 @@ func (n *holdingNetwork) acknowledgedWithin(ticks int, id string, req *api.Reque
 	}
 	return acknowledged
 }
-
-// This loop is held up by pauses, and not by decisions.
-func TestAStartIsAcknowledgedAlthoughItsScriptsNeverReachTheirThrow(t *testing.T) {
-	isAcknowledged := func(exit string) bool {
-		c := newDayLongCluster(t)
-		c.deploy("p", "add: scriptTask; script n =1\nchoice: exclusiveGateway\nexit: "+exit+"\nstart -> add -> choice\nchoice -> exit if =n > 1\nchoice -> add by default")
-		key := c.must("r", "k1", start("p", "", nil))
-		for range 1000 {
-			c.now++
-			c.commit(c.home(key), work(512, 512, 256))
-		}
-		return !c.home(key).HoldStands(holdOfStart(key))
-	}
-	require.True(t, isAcknowledged("endEvent"))
-	acknowledged := isAcknowledged("endEvent; signal s1")
-	knownissue.Expect(t, "endless-work-holds-reply", func(t testing.TB) { require.True(t, acknowledged) })
-}

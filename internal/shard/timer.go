@@ -241,7 +241,7 @@ func (tq *timerQueue) fire(row rows.Key, since int, postponeStarts bool) bool {
 	if w == nil || !caughtUp {
 		return w == nil // An earlier timer or a signal has cancelled it.
 	}
-	in := record.Input{Timer: waitID, At: timerDue(row), Path: []byte(i.PathOf(w))}
+	in := record.Input{Timer: waitID, At: timerDue(row), Overdue: timerDue(row) - w.DueAt, Path: []byte(i.PathOf(w))}
 	if tq.families.admits(i, &in) {
 		return tq.fireInOrder(i, &in, since)
 	}
