@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/millrace-io/millrace/internal/cluster/upgrade"
 	"github.com/millrace-io/millrace/internal/node"
-	"github.com/millrace-io/millrace/internal/schema/record"
 )
 
 const maxVariablesUsage = "how large the variables of one request may be, up to 1.5MiB (default: 1MiB)"
@@ -26,6 +26,8 @@ Give every node the same --join list of a few peer addresses, and the same --exp
 The same command line starts a founder, joins a cluster, and restarts a node, even a wiped one.
 Unless --peer-listen is on loopback, the founders wait until you have run millrace init once.`,
 		Args: cobra.NoArgs,
+		// A later build that runs this one has checked the flags, and may know more of them.
+		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: os.Getenv(upgrade.NextBinary) != ""},
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			node.ShareCores()
 			var log io.Writer = os.Stderr
@@ -63,7 +65,7 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.StringVar(&c.BackupDir, "backup-dir", "", "where this node writes its parts of backups: s3://BUCKET/PREFIX, or a folder that all nodes share")
 	f.DurationVar(&c.BackupEvery, "backup-every", 0, "how often the cluster backs itself up, the same on every node; 0 means never")
 	f.StringVar(&c.Restore, "restore", "", "the folder or the s3:// URL of a backup, from which a new cluster is to begin")
-	f.Uint32Var(&c.MaxClusterVersion, "max-cluster-version", record.ClusterVersion, "keep the cluster from switching to a cluster version above this, so that an upgrade can be undone")
+	f.Uint32Var(&c.MaxClusterVersion, "max-cluster-version", 0, "keep the cluster from switching to a cluster version above this, so that an upgrade can be undone; 0 means no limit")
 	f.StringVar(&c.Certs, "certs", "", "the node's folder from millrace certs: turns on TLS for clients and mutual TLS between nodes")
 	f.StringVar(&c.PublicCerts, "public-certs", "", "a folder with another tls.crt and tls.key to show to clients")
 	f.StringVar(&c.Auth.Tokens, "tokens", "", "the file from millrace token: callers then need a token")
@@ -81,9 +83,10 @@ Unless --peer-listen is on loopback, the founders wait until you have run millra
 	f.StringVar(&logFormat, "log-format", "text", "text, or json for one object a line")
 	f.BoolVar(&c.Insecure, "insecure", false, "allow listening on addresses other than loopback without credentials")
 	f.StringSliceVar(&c.AllowedHosts, "allowed-hosts", nil, "answer HTTP only under these host names, besides IP addresses, localhost and the node's own name (default: any name, if the node has credentials or --insecure)")
-	f.BoolVar(&c.TrustDisks, "trust-disks", false, "declare that disks are never restored from older copies, so that a rebooted node need not hear from all the others; each write to the log then takes two fsyncs")
+	f.BoolVar(&c.TrustDisks, "trust-disks", false, "declare that disks are never restored from older copies, so that a rebooted node need not hear from all the others")
 	f.StringVar(&c.MarkDir, "mark-dir", "/dev/shm/millrace", "the folder for high-water marks; it must outlive the process but not a reboot, and must never be restored with --data")
-	f.StringVar(&c.StateDir, "state-dir", defaultStateDir(), "the folder in which this machine's nodes note their clusters; it should outlive a reboot, and must never be restored with --data; empty means none")
+	f.StringVar(&c.StateDir, "state-dir", defaultStateDir(), "the folder in which this machine's nodes note their clusters and how far their logs have got; it is synced with each write, should outlive a reboot, and must never be restored with --data; empty means none")
+	f.StringVar(&c.VMClock, "vmclock", "/dev/vmclock0", "the device by which a hypervisor tells that this machine has been restored with its memory; it need not exist")
 	f.Int64Var(&c.LogSpare, "test-log-spare", 0, "for tests: bytes of log kept for replicas that lag")
 	f.StringVar(&c.TestClockFile, "test-clock-file", "", "for tests: a file with a duration to add to the clock")
 	f.StringVar(&freezeFile, "test-freeze-file", "", "for tests: while this file exists, every use of the disk waits")

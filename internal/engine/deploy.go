@@ -18,7 +18,13 @@ func (f *frontend) deploy(cmd *record.Command, op *api.Deploy, deadline time.Dur
 		done(api.Failure(api.Code_INVALID_ARGUMENT, "%v", err))
 		return
 	}
-	f.changeResources(cmd, &record.CatalogCommand{Deploy: sources}, deadline, done)
+	warnings := deployment.Warnings(op.Resources)
+	f.changeResources(cmd, &record.CatalogCommand{Deploy: sources}, deadline, func(response *api.Response) {
+		if deployed := response.GetDeployment(); deployed != nil {
+			deployed.Warnings = warnings
+		}
+		done(response)
+	})
 }
 
 // changeResources has the catalog log a change. Before it answers, it announces the change to every node

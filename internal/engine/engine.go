@@ -10,6 +10,7 @@
 //   - The holdings open and close replicas as the catalog says (holdings.go).
 //   - The membership tells the catalog of nodes and moves (membership.go).
 //   - The losses are those that an operator accepts, and that the catalog must hear of (losses.go).
+//   - The upgrader hands the node over to the next build (upgrade.go).
 //   - The surveyor describes the cluster (survey.go), and backups begins and tracks backups (backups.go).
 //
 // Unless a comment says otherwise, all of this runs on the control loop.
@@ -30,6 +31,7 @@ import (
 
 	"github.com/millrace-io/millrace/internal/cluster/catalog"
 	"github.com/millrace-io/millrace/internal/cluster/dispatch"
+	"github.com/millrace-io/millrace/internal/cluster/upgrade"
 	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/model/parsed"
 	"github.com/millrace-io/millrace/internal/platform/loop"
@@ -168,6 +170,9 @@ type Engine struct {
 	lastingNote lastingNote
 	// lastLoggedGroup is the highest group that the log had when it was opened.
 	lastLoggedGroup uint64
+	// marked says that the data folder is this build's. Until then, welcomedUnder is the latest cluster version under which a member has answered.
+	marked        bool
+	welcomedUnder uint32
 	// idPrefix begins the request ids that this run of the node makes up.
 	idPrefix string
 
@@ -182,6 +187,8 @@ type Engine struct {
 	holdings   *holdings
 	membership *membership
 	losses     *losses
+	// upgrader is nil unless the next build is at hand.
+	upgrader *upgrader
 }
 
 // core is what the parts of an engine have in common: the loops, the node's cache of the catalog, and
@@ -213,7 +220,11 @@ func Start(config Config) (*Engine, error) {
 		membershipFile: newMembershipFile(&config),
 	}
 	e.idPrefix = "~" + strconv.FormatUint(e.rand.Uint64(), 36) + "-"
-	var err error
+	stored, err := folderVersion(e.FS, e.Dir)
+	if err != nil {
+		return nil, err
+	}
+	e.marked = stored == record.ClusterVersion
 	e.origin, err = e.openOrigin()
 	if err != nil {
 		return nil, err
@@ -293,7 +304,9 @@ func (e *Engine) Joined() bool { return e.member.Load() }
 func (e *Engine) Receive(frame []byte, done func()) {
 	e.loop.Post(func() {
 		if len(frame) > 0 && frame[0] == catalog.GreetingFrame {
-			e.bootstrap.Receive(frame)
+			e.receiveGreeting(frame)
+		} else if len(frame) > 0 && frame[0] == upgrade.Frame {
+			e.receiveUpgradeReport(frame)
 		} else if e.mesh != nil {
 			e.mesh.Receive(frame)
 			if len(e.catalog.Map().Members) == 1 {
@@ -357,12 +370,15 @@ func clusterName(m *catalog.Map) string { return fmt.Sprintf("%016x", m.Cluster)
 func (e *Engine) join(m *catalog.Map) error {
 	name := folderName(m, e.self)
 	dir := e.FS.PathJoin(e.Dir, name)
+	if err := e.markFolder(dir, m); err != nil {
+		return err
+	}
 	err := folder.Make(e.FS, e.FS.PathJoin(dir, "groups"))
 	if err != nil {
 		return err
 	}
 	e.log, err = wal.Open(wal.Options{
-		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.markPath(name),
+		FS: e.FS, Dir: e.FS.PathJoin(dir, "log"), MarkFS: e.MarkFS, MarkPath: e.markPath(name), LastingFS: e.StateFS, LastingPath: e.lastingReceiptsPath(name),
 		OnlyCopy: len(m.Members) == 1, Nonce: e.rand.Uint64(), SegmentBytes: e.Sizes.LogSegment, SpareBytes: e.Sizes.LogSpare, Logger: e.Logger,
 	})
 	if err != nil {
@@ -383,6 +399,7 @@ func (e *Engine) join(m *catalog.Map) error {
 		PollMembers:     e.pollMembers,
 		CatalogCutShort: e.catalogCutShort,
 		Outgrown:        e.outgrown,
+		CallRoll:        e.bootstrap.CallRoll,
 		Established:     func(move uint64) { e.membership.finishMove(move) },
 		Abandoned:       func(move uint64) { e.membership.abandonMove(move) },
 		CheckpointEvery: e.Sizes.CheckpointEvery, CheckpointLoops: 1 + int(e.Self.Cores)/coresPerCheckpointLoop, TrustDisks: e.TrustDisks,
@@ -405,6 +422,7 @@ func (e *Engine) join(m *catalog.Map) error {
 	})
 	e.dispatcher = dispatch.New(dispatch.Config{Self: e.self, Runtime: e.Runtime, Loop: e.loop, Mesh: e.mesh, Router: e.router, Map: e.catalog.Map, FirstFetch: e.rand.Uint64()})
 	e.makeParts()
+	e.startUpgrader()
 	e.losses = &losses{membership: e.membership, rand: e.rand}
 	mesh.Handle(e.mesh, mesh.Report, e.surveyor.receiveReport)
 

@@ -134,7 +134,7 @@ func searchTaskVariables(kind api.Search_Kind) func(*call, *taskVariableSearch) 
 		op.Truncate = c.flag("truncateValues", true)
 		resp := c.ask(req)
 		// The task is read second. If it is still open now, the search has seen its scopes.
-		if task := c.ask(getUserTask(c)).GetUserTask(); task.GetState() != api.UserTask_CREATED {
+		if task := c.ask(getUserTask(c)).GetUserTask(); task.GetState() == api.UserTask_COMPLETED || task.GetState() == api.UserTask_CANCELED {
 			c.fail(api.Code_INVALID_STATE, "the user task is %s, and its scopes have ended: search the variables of its instance", task.State)
 		}
 		return new(variablePageOf(resp))
@@ -175,7 +175,7 @@ func readSequenceFlows(c *call, _ *noBody) *SequenceFlows {
 type Caller struct {
 	ProcessInstanceKey    Key    `json:"processInstanceKey"`
 	ProcessDefinitionKey  Key    `json:"processDefinitionKey"`
-	ProcessDefinitionName string `json:"processDefinitionName" doc:"The process's id."`
+	ProcessDefinitionName string `json:"processDefinitionName" doc:"The process's id, if it has no name."`
 	JournalVersion        uint64 `json:"journalVersion" doc:"The last event of this instance that the entry reflects."`
 }
 
@@ -186,7 +186,7 @@ const maxCallers = 1000
 func readCallHierarchy(c *call, _ *noBody) *[]Caller {
 	var chain []Caller
 	for view := c.ask(getView(c)).GetView(); view != nil; {
-		chain = append(chain, Caller{Key(view.InstanceKey), Key(view.Definition.GetKey()), view.Definition.GetProcessId(), view.JournalVersion})
+		chain = append(chain, Caller{Key(view.InstanceKey), Key(view.Definition.GetKey()), view.ProcessName, view.JournalVersion})
 		if view.ParentInstanceKey == 0 {
 			break
 		}

@@ -31,6 +31,7 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 	p := parser{definedIn: map[name]string{}}
 	var sources []*record.Source
 	for _, r := range resources {
+		r = inUTF8(r)
 		source := &record.Source{Xml: r.Content}
 		var err error
 		switch strings.ToLower(path.Ext(r.Name)) {
@@ -39,7 +40,7 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 		case ".form":
 			err = p.form(r, source)
 		default:
-			err = p.processes(r, source)
+			err = withKindOfFile(r, p.processes(r, source))
 		}
 		sources = append(sources, source)
 		p.problems = append(p.problems, err)
@@ -58,7 +59,10 @@ func Parse(resources []*api.Resource) ([]*record.Source, error) {
 // Warnings lists what a deployment of the files accepts and ignores, though it may be a mistake.
 func Warnings(resources []*api.Resource) (warnings []string) {
 	for _, r := range resources {
-		warnings = append(warnings, bpmn.Warnings(r.Name, r.Content)...) // Other kinds of file have none.
+		r = inUTF8(r)
+		warnings = append(warnings, bpmn.Warnings(r.Name, r.Content)...) // Each of these passes over other kinds of file.
+		warnings = append(warnings, dmn.Warnings(r.Name, r.Content)...)
+		warnings = append(warnings, formWarnings(r)...)
 	}
 	return warnings
 }
@@ -121,6 +125,7 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			Definition: &api.Definition{ProcessId: process.ID, ResourceName: r.Name}, VersionTag: process.VersionTag,
 			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
 			HasConditionalStarts: len(process.ConditionalStarts) > 0,
+			ProcessName:          process.Name,
 			Excerpt:              process.Excerpt.Offsets,
 			ParseWork:            int64(process.Excerpt.Work),
 			IndexedVariables:     process.IndexedVariables,

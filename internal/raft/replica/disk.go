@@ -23,7 +23,7 @@ const (
 	stuckAfter = 5 * time.Second
 )
 
-// LogWrites counts the batches written to the log, each with its two fsyncs.
+// LogWrites counts the batches written to the log, each with its fsyncs.
 type LogWrites struct {
 	Syncs    uint64
 	SyncTime time.Duration
@@ -179,7 +179,7 @@ func (h *Host) limitSpareLog() {
 	}
 }
 
-// SyncTime returns how long a write to the log usually takes now: the median of the last few, each with its two fsyncs.
+// SyncTime returns how long a write to the log usually takes now: the median of the last few, each with its fsyncs.
 func (h *Host) SyncTime() time.Duration { return h.disk.recent.median }
 
 // reportedSyncTime is what the node says of its disk.

@@ -71,6 +71,8 @@ type Config struct {
 	CatalogCutShort func() bool
 	// Outgrown, if set, reports whether the node's disk is known to date from before its cluster spread to other nodes.
 	Outgrown func() bool
+	// CallRoll, if set, says which nodes that its flags name the only member of a cluster has yet to hear from.
+	CallRoll func() string
 	// Fatal stops the node.
 	Fatal func(error)
 }
@@ -111,8 +113,11 @@ type Host struct {
 	load            nodeLoad
 	ledWork         workMeter
 	agreed          agreedClock
-	// resigned says that the node is about to stop.
-	resigned bool
+	// resigned says that the node has been about to stop since resignedAt.
+	resigned   bool
+	resignedAt time.Duration
+	// sealing says that its leaders are to seal their groups for an upgrade.
+	sealing bool
 	// logWasReplaced says, until the first Arrangement, that the log is not the one that this node last wrote.
 	logWasReplaced bool
 
@@ -215,6 +220,8 @@ func (h *Host) Serve(call *wire.Call, reply Reply) {
 	}
 	if r != nil && r.decision.Sealed {
 		reply(&wire.Reply{Status: wire.Reply_MOVED})
+	} else if r != nil && isSealedForUpgrade(r.controlState) {
+		reply(&wire.Reply{Status: wire.Reply_NOT_LEADER})
 	} else if r != nil && r.serving() && (!ordered || call.Term == r.node.term) {
 		r.calls++
 		r.node.serve(call, reply)
@@ -235,7 +242,7 @@ type callSequence struct {
 
 // Leader returns the node that this one takes for a group's leader, or zero.
 func (h *Host) Leader(id uint64) uint64 {
-	if r := h.byID[id]; r != nil && r.node != nil && !r.decision.Sealed {
+	if r := h.byID[id]; r != nil && r.node != nil && !r.decision.Sealed && !isSealedForUpgrade(r.controlState) {
 		return r.node.leader
 	}
 	return 0
@@ -243,9 +250,6 @@ func (h *Host) Leader(id uint64) uint64 {
 
 // Archive runs f on the loop that writes backups.
 func (h *Host) Archive(f func()) { h.archive.Post(f) }
-
-// Resign has the node pass on the lead of all its groups, and take none again.
-func (h *Host) Resign() { h.resigned = true }
 
 // Status describes one replica.
 type Status struct {
@@ -315,7 +319,9 @@ func (h *Host) tick() {
 	for _, r := range h.replicas {
 		r.tick()
 		r.readiness.observe(h.Runtime.Now(), r.verified(), r.whyNotReady() == "")
-		r.comparer.tick()
+		if !isSealedForUpgrade(r.controlState) {
+			r.comparer.tick()
+		}
 	}
 	h.disk.recent.endTick()
 	h.limitSpareLog()

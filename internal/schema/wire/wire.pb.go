@@ -170,6 +170,7 @@ const (
 	Probe_RECOVER       Probe_Purpose = 1
 	Probe_REQUEST_FENCE Probe_Purpose = 2
 	Probe_RELEASE_FENCE Probe_Purpose = 3
+	Probe_OFFER_FENCE   Probe_Purpose = 4
 )
 
 // Enum value maps for Probe_Purpose.
@@ -179,12 +180,14 @@ var (
 		1: "RECOVER",
 		2: "REQUEST_FENCE",
 		3: "RELEASE_FENCE",
+		4: "OFFER_FENCE",
 	}
 	Probe_Purpose_value = map[string]int32{
 		"OBSERVE":       0,
 		"RECOVER":       1,
 		"REQUEST_FENCE": 2,
 		"RELEASE_FENCE": 3,
+		"OFFER_FENCE":   4,
 	}
 )
 
@@ -1576,10 +1579,12 @@ type Greeting struct {
 	Dialed string  `protobuf:"bytes,3,opt,name=dialed,proto3" json:"dialed,omitempty"`
 	Gossip *Gossip `protobuf:"bytes,4,opt,name=gossip,proto3" json:"gossip,omitempty"`
 	// The sender is to be in a new cluster only by an operator's order, and has been given such an order.
-	NeedsOrder    bool `protobuf:"varint,5,opt,name=needs_order,json=needsOrder,proto3" json:"needs_order,omitempty"`
-	HasOrder      bool `protobuf:"varint,6,opt,name=has_order,json=hasOrder,proto3" json:"has_order,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsOrder bool `protobuf:"varint,5,opt,name=needs_order,json=needsOrder,proto3" json:"needs_order,omitempty"`
+	HasOrder   bool `protobuf:"varint,6,opt,name=has_order,json=hasOrder,proto3" json:"has_order,omitempty"`
+	// The cluster version whose rules the sender follows. The first does not say.
+	ClusterVersion uint32 `protobuf:"varint,80,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
@@ -1652,6 +1657,13 @@ func (x *Greeting) GetHasOrder() bool {
 		return x.HasOrder
 	}
 	return false
+}
+
+func (x *Greeting) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // Demand spreads where idle workers are.
@@ -2035,7 +2047,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\bactivate\x18\x01 \x01(\v2\x19.millrace.v1.ActivateJobsR\bactivate\x12\x14\n" +
 	"\x05fetch\x18\x02 \x01(\x06R\x05fetch\x12\x1c\n" +
 	"\tabandoned\x18\x03 \x03(\x06R\tabandoned\x12\x16\n" +
-	"\x06wanted\x18\x04 \x03(\tR\x06wanted\"\xff\x05\n" +
+	"\x06wanted\x18\x04 \x03(\tR\x06wanted\"\x90\x06\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x16\n" +
@@ -2063,12 +2075,13 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06waives\x18\x12 \x01(\bR\x06waives\x12 \n" +
 	"\vincarnation\x18\x13 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10your_incarnation\x18\x14 \x01(\x04R\x0fyourIncarnation\x12+\n" +
-	"\x11third_incarnation\x18\x15 \x01(\x04R\x10thirdIncarnation\"I\n" +
+	"\x11third_incarnation\x18\x15 \x01(\x04R\x10thirdIncarnation\"Z\n" +
 	"\aPurpose\x12\v\n" +
 	"\aOBSERVE\x10\x00\x12\v\n" +
 	"\aRECOVER\x10\x01\x12\x11\n" +
 	"\rREQUEST_FENCE\x10\x02\x12\x11\n" +
-	"\rRELEASE_FENCE\x10\x03\"\xbb\x01\n" +
+	"\rRELEASE_FENCE\x10\x03\x12\x0f\n" +
+	"\vOFFER_FENCE\x10\x04\"\xbb\x01\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\x06R\btransfer\x12\x16\n" +
@@ -2133,7 +2146,7 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\funrecognized\x18_ \x01(\bR\funrecognized\x12\x1d\n" +
 	"\n" +
 	"lost_after\x18` \x01(\x04R\tlostAfter\x12(\n" +
-	"\x10saved_lost_after\x18a \x01(\x04R\x0esavedLostAfter\"\xa2\x02\n" +
+	"\x10saved_lost_after\x18a \x01(\x04R\x0esavedLostAfter\"\xcb\x02\n" +
 	"\bGreeting\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.millrace.wire.v1.Greeting.KindR\x04kind\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.millrace.record.v1.MemberR\x04from\x12\x16\n" +
@@ -2141,7 +2154,8 @@ const file_millrace_wire_v1_wire_proto_rawDesc = "" +
 	"\x06gossip\x18\x04 \x01(\v2\x18.millrace.wire.v1.GossipR\x06gossip\x12\x1f\n" +
 	"\vneeds_order\x18\x05 \x01(\bR\n" +
 	"needsOrder\x12\x1b\n" +
-	"\thas_order\x18\x06 \x01(\bR\bhasOrder\")\n" +
+	"\thas_order\x18\x06 \x01(\bR\bhasOrder\x12'\n" +
+	"\x0fcluster_version\x18P \x01(\rR\x0eclusterVersion\")\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05HELLO\x10\x00\x12\t\n" +
 	"\x05BLANK\x10\x01\x12\v\n" +
