@@ -49,9 +49,11 @@ func TestWhatALaggingLeaderHasResolvedDoesNotOutlastIt(t *testing.T) {
 	c := newDayLongCluster(t)
 	c.deploy("p", decides+"\nstart -> rule")
 	c.deployDecisions("fee: =1")
-	oldVersion, oldFile := c.deployments, c.definitions["fee"]
+	oldVersion := c.deployments
+	oldFile := c.definitions["fee"]
 	c.deployDecisions("fee: =2")
-	newVersion, newFile := c.deployments, c.definitions["fee"]
+	newVersion := c.deployments
+	newFile := c.definitions["fee"]
 	feeUnderLeader := func(id string, version, file uint64) string {
 		c.deployments = version
 		c.definitions["fee"] = file

@@ -244,7 +244,7 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 		s.after(0, func() {
 			receipt = s.measureClock(sent, receipt)
 			switch {
-			case receipt.GetAskAgain() && (cmd.ClockUnchecked || *cmd.ClockOffset != *dest.clock.outward()) && sent.at != 0:
+			case receipt.GetAskAgain() && sent.at != 0 && (cmd.ClockUnchecked || *cmd.ClockOffset != *dest.clock.outward()):
 				s.retryLater(sent, askAgainSoon)
 			case receipt.GetAskAgain():
 				s.retryLater(sent, askAgainAfter)

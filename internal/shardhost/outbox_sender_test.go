@@ -7,9 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/millrace-io/millrace/internal/flow"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
 	"github.com/millrace-io/millrace/internal/schema/api"
 	"github.com/millrace-io/millrace/internal/schema/record"
+	"github.com/millrace-io/millrace/internal/schema/wire"
 )
 
 // A receiver stands for the shard that calls go to. It counts the calls of each process.
@@ -35,7 +37,8 @@ func (r *rig) call(process string, count int) {
 		r.requests++
 		start := &api.Start{Variables: fmt.Appendf(nil, `{"child":%q}`, process)}
 		request := &api.Request{RequestId: fmt.Sprint(r.requests), Op: &api.Request_Start{Start: start}}
-		r.log(&record.Command{Request: request, Fingerprint: 1, Definitions: []uint64{2}})
+		command, _ := (&record.Command{Request: request, Fingerprint: 1, Definitions: []uint64{2}}).MarshalVT()
+		r.Propose(flow.Ticket{}, command, func(*wire.Reply) {}) // The reply is held for the call.
 	}
 	r.clock.Advance(roundTrip + time.Millisecond)
 }
