@@ -238,7 +238,8 @@ func (f *frontend) write(req *api.Request, fresh bool, deadline time.Duration, d
 	case *api.Request_Broadcast:
 		cmd.Slot = keys.SlotOf(m.Salt, op.Broadcast.Name)
 		// The shard decides what a signal starts. This node's cache of the catalog only decides how it is admitted.
-		if cmd.Definitions = m.StartedBySignal(op.Broadcast.Name); len(cmd.Definitions) > 0 {
+		cmd.Definitions = m.StartedBySignal(op.Broadcast.Name)
+		if len(cmd.Definitions) > 0 {
 			kind = wire.Call_START
 		}
 		f.calls.send(router.Slot(cmd.Slot), kind, marshal(cmd), deadline, done)

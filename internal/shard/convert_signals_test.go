@@ -43,7 +43,8 @@ func TestAFanOutThatWaitedAtABarrierEndsAfterTheConversion(t *testing.T) {
 	r := c.home(key)
 	r.reopenAsFormat2(func() {
 		r.putOldFanout(c.shards[1].outbox()[0].Signal, func(f *record.Fanout) {
-			f.Walked, f.Reached = true, 1
+			f.Walked = true
+			f.Reached = 1
 			r.rows.Put(rows.In(tableFanoutHold).Number(f.Serial).Key(key), rows.NumberValue(f.Serial))
 		})
 		r.rows.Put(rows.In(tablePastSignals).Text("s2").Number(1).Kind('l'), []byte{})
@@ -96,7 +97,8 @@ func TestASignalWhoseIDHadTwoContentsIsNeverAcknowledged(t *testing.T) {
 	r := c.owner(keys.Slot(signal))
 	r.reopenAsFormat2(func() {
 		b := r.directory.broadcastRow(signal)
-		b.Contested, b.Cause = true, nil
+		b.Contested = true
+		b.Cause = nil
 		r.rows.Put(rows.In(tableBroadcast).Key(signal), marshal(b))
 	})
 	require.Equal(t, api.Code_REQUEST_ID_REUSED, c.submit(c.command("g", "", broadcast("s2", nil))).Code)

@@ -121,8 +121,10 @@ func addReach(reaches []*record.Reach, r *record.Reach) []*record.Reach {
 		return append(reaches, r)
 	}
 	last := reaches[maxReaches-1]
-	last.FirstSlot, last.LastSlot = min(last.FirstSlot, r.FirstSlot), max(last.LastSlot, r.LastSlot)
-	last.Oldest, last.Newest = min(last.Oldest, r.Oldest), max(last.Newest, r.Newest)
+	last.FirstSlot = min(last.FirstSlot, r.FirstSlot)
+	last.LastSlot = max(last.LastSlot, r.LastSlot)
+	last.Oldest = min(last.Oldest, r.Oldest)
+	last.Newest = max(last.Newest, r.Newest)
 	return reaches
 }
 

@@ -39,7 +39,7 @@ func (sf *signalFanouts) catchUpUntil(i *instance, work int) bool {
 	}
 	sf.ungiven = sf.owedTo(i.Instance)
 	sf.catchingUp = i.Instance
-	defer func() { sf.catchingUp, sf.ungiven = nil, nil }()
+	defer func() { sf.catchingUp = nil }()
 	if i.HasPending() && !sf.openPendingWaits(i) {
 		return false
 	}
@@ -104,8 +104,10 @@ func (sf *signalFanouts) give(f *fanout, i *instance) {
 	}
 	sf.rows.Put(signalMarkKey(i.Key, f.Name), c.arrival.place())
 	block := keys.Block(i.Key)
-	f.Oldest, f.Newest = min(cmp.Or(f.Oldest, block), block), max(f.Newest, block)
-	sf.postponed, sf.workLeft = false, 0
+	f.Oldest = min(cmp.Or(f.Oldest, block), block)
+	f.Newest = max(f.Newest, block)
+	sf.postponed = false
+	sf.workLeft = 0
 	sf.causedBy(c, func() {
 		in := &record.Input{At: c.arrival.at, Signal: &record.SignalInput{Signal: f.Signal, Variables: f.Variables, At: c.arrival.at, Serial: f.Serial}}
 		_, isQueued := sf.families.submit(i, in)
@@ -130,7 +132,8 @@ func (sf *signalFanouts) give(f *fanout, i *instance) {
 func (sf *signalFanouts) onHoldEnded(serial, hold uint64) {
 	f := sf.open().bySerial[serial] // This may load the list, which must still count the hold.
 	sf.rows.Delete(fanoutHoldKey(serial, hold))
-	if f.holds--; f.holds == 0 && f.Walked {
+	f.holds--
+	if f.holds == 0 && f.Walked {
 		sf.end(f)
 	}
 }

@@ -43,7 +43,8 @@ func (sw *signalWaits) retain(in *record.SignalInput) {
 func (sw *signalWaits) retainSent(in *record.SignalInput) {
 	sw.retain(in)
 	if interest := sw.interest(in.Signal.Name); interest != nil && (interest.LastSignalAt < in.At || interest.FirstSignalAt == 0) {
-		interest.FirstSignalAt, interest.LastSignalAt = cmp.Or(interest.FirstSignalAt, in.At), in.At
+		interest.FirstSignalAt = cmp.Or(interest.FirstSignalAt, in.At)
+		interest.LastSignalAt = in.At
 		sw.saveInterest(in.Signal.Name, interest)
 	}
 }
@@ -65,7 +66,8 @@ func (sd *signalDirectory) listPast(m *record.Envelope) *record.Receipt {
 		in := rows.Parse[record.SignalInput](value)
 		in.At -= m.ClockOffset
 		page.Signals = append(page.Signals, in)
-		if size += len(key) + len(value); size >= pastPageBytes {
+		size += len(key) + len(value)
+		if size >= pastPageBytes {
 			page.ContinuesAfter = bytes.Clone(key)
 		}
 		return page.ContinuesAfter == nil
@@ -108,10 +110,10 @@ func (sw *signalWaits) collectMissed(inst *process.Instance, w *process.Wait) {
 		return
 	}
 	had := later(sw.signalMark(inst.Key, w.Name), moment{at: sw.meta.Now - retainFor})
-	unheldAfter, heldAfter := c.arrival, c.arrival
-	if c.from != c.arrival.at {
+	unheldAfter := later(c.arrival, moment{at: c.from})
+	heldAfter := unheldAfter
+	if c.from < c.arrival.at {
 		heldAfter = moment{c.from, math.MaxInt64}
-		unheldAfter = later(unheldAfter, heldAfter)
 	}
 	missed := &record.MissedSignals{HeldAfter: later(had, heldAfter).place(), UnheldAfter: later(had, unheldAfter).place(), Through: sw.moment().place()}
 	first := sw.retained.first(w.Name, missed)
@@ -132,8 +134,10 @@ func (sw *signalWaits) collectMissed(inst *process.Instance, w *process.Wait) {
 // collect adds the first of some missed signals to an instance's backlog.
 func (sw *signalWaits) collect(inst *process.Instance, first *record.SignalInput, missed *record.MissedSignals) {
 	at := moment{first.At, first.Serial}
-	missed.HeldAfter, missed.UnheldAfter = at.place(), later(momentAt(missed.UnheldAfter), at).place()
+	missed.HeldAfter = at.place()
+	missed.UnheldAfter = later(momentAt(missed.UnheldAfter), at).place()
 	first.Missed = missed
+	first.Serial = 0 // No fan-out is to count it.
 	c := cause{from: first.From, late: true, arrival: at, thrown: sw.cause.thrown}
 	sw.families.collect(inst, &record.Input{At: at.at, Serial: at.serial, Signal: first, Cause: c.record()})
 }
@@ -149,7 +153,8 @@ func (sf *signalFanouts) takeCollected(i *instance, in *record.SignalInput, reac
 		sf.signalWaits.collect(i.Instance, next, missed)
 	}
 	if reaches && !api.IsThrownSignalID(in.Signal.RequestId) {
-		slot, block := keys.Slot(i.Key), keys.Block(i.Key)
+		slot := keys.Slot(i.Key)
+		block := keys.Block(i.Key)
 		sf.outbox.send(&record.Envelope{Slot: keys.Slot(in.Signal.Key), FanoutResult: &record.FanoutResult{
 			Signal: in.Signal.Key, Collected: true, Reach: &record.Reach{FirstSlot: slot, LastSlot: slot, Oldest: block, Newest: block},
 		}})

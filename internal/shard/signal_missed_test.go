@@ -20,7 +20,8 @@ func (c *cluster) carryMeasured(doubt int64) {
 				c.now++
 				to := c.owner(m.Slot)
 				cmd := c.bound(m)
-				low, high := to.skew-from.skew-doubt, to.skew-from.skew+doubt
+				low := to.skew - from.skew - doubt
+				high := to.skew - from.skew + doubt
 				cmd.ClockOffset = &low
 				result := c.commit(to, cmd)[0]
 				if result.Receipt != nil {

@@ -70,7 +70,8 @@ func (rs *retainedSignals) add(kind byte, in *record.SignalInput) {
 	size := int64(2*len(key) + in.SizeVT())
 	rs.rows.Insert(key, rs.encode(in))
 	rs.rows.Insert(ageKey(rs.nextSerial()), append(rows.Key{}.Time(rs.meta.Now).Number(uint64(size)), key...))
-	if rs.meta.RetainedBytes += size; rs.meta.RetainedBytes > maxRetainedBytes {
+	rs.meta.RetainedBytes += size
+	if rs.meta.RetainedBytes > maxRetainedBytes {
 		// Some more room is made, so that not every signal has to search for the oldest.
 		rs.dropOldest(func(int64, int) bool { return rs.meta.RetainedBytes > maxRetainedBytes-maxRetainedBytes>>10 })
 	}
@@ -89,7 +90,8 @@ func (rs *retainedSignals) expire() int {
 func (rs *retainedSignals) dropOldest(while func(at int64, dropped int) bool) (dropped int, next int64) {
 	var gone [][]byte
 	rs.rows.Scan(ageKey(rs.meta.RetainedFrom), rows.In(tableRetained).Kind(retainedByAge).End(), func(key, value []byte) bool {
-		next, rs.meta.RetainedFrom = int64(rows.Number(value)), rows.Number(key[2:])
+		next = int64(rows.Number(value))
+		rs.meta.RetainedFrom = rows.Number(key[2:])
 		if !while(next, dropped) {
 			return false
 		}
