@@ -53,6 +53,15 @@ func unconfirmedKey(family uint64, path []byte, instance, wait uint64) rows.Key 
 // isOwed reports whether the mailbox has answered. u may be nil.
 func (u *unconfirmed) isOwed() bool { return u != nil && u.Owed != nil }
 
+// isOffered reports whether an offer is for this wait. u may be nil.
+func (u *unconfirmed) isOffered(offer *record.Input) bool {
+	if u == nil {
+		return false
+	}
+	instance, wait := instanceAndWait(u.key)
+	return instance == offer.Instance && wait == offer.Envelope.Offer.Subscription.Wait
+}
+
 // sparesOtherItems reports whether both the wait and an input that it blocks lie within an item.
 func (u *unconfirmed) sparesOtherItems(in *record.Input) bool {
 	return u.key[pathAt] == inItem && len(in.Path) > 0

@@ -43,6 +43,7 @@ func TestAMessagePassesToTheNextTakerIfAPausedInstanceIsLeavingItsScope(t *testi
 func (c *cluster) lapseInSuspension(instance, job uint64, timeToLive int64) {
 	c.must("suspend", "", suspension(instance, false))
 	c.must("done", "", complete(job, nil))
+	c.now++
 	c.must("m", "", publish("recall", "k2", timeToLive, nil))
 	c.settle()
 	c.must("resume", "", suspension(instance, true))
@@ -196,6 +197,7 @@ late -> missed
 	c.must("signal", "", broadcast("late", nil))
 	c.settle()
 	require.True(t, c.hasEvent(key, "INPUT_QUEUED"))
+	c.now++
 	return c, key
 }
 

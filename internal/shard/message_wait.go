@@ -177,10 +177,21 @@ func hasOtherMessageWait(inst *process.Instance, w *process.Wait) bool {
 	}
 	for other := range inst.Waits() {
 		if other.Kind == process.MessageWait {
-			return other.OpenedAt < w.OpenedAt // None is older than the first.
+			if other == w || isAheadOf(inst, other, w) {
+				return other != w
+			}
 		}
 	}
 	return false
+}
+
+// isAheadOf reports whether a wait, which may be nil, should reach its mailbox no later than w. Of those that open
+// together, the first is to take the next message. A wide instance could have too many for that.
+func isAheadOf(inst *process.Instance, other, w *process.Wait) bool {
+	if other == nil || other.ID >= w.ID {
+		return false
+	}
+	return other.OpenedAt < w.OpenedAt || other.Name == w.Name && other.CorrelationKey == w.CorrelationKey && inst.Breadth() <= wideBreadth
 }
 
 // earlierUpdates returns the unconfirmed openings and departures of an instance's earlier waits at the
@@ -198,7 +209,7 @@ func (mw *messageWaits) earlierUpdates(inst *process.Instance, m *record.Envelop
 		case w.LeftAt != 0:
 			w.Successor = nil // It may have closed too, and would be queued again whenever this is sent.
 			earlier = append(earlier, w)
-		case opens(w) && w.Subscription.OpenedAt < m.Wait.Subscription.OpenedAt && inst.Wait(w.Subscription.Wait) != nil:
+		case opens(w) && isAheadOf(inst, inst.Wait(w.Subscription.Wait), inst.Wait(m.Wait.Subscription.Wait)):
 			earlier = append(earlier, w)
 		}
 		visited++
