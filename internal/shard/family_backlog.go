@@ -140,7 +140,10 @@ func (ft *familyTable) suspend(i *instance) {
 		return
 	}
 	if f.Run != nil && i.Running() {
-		ft.keepRunTime(i.Key, causeOf(f.Run))
+		b := ft.backlog(i.Key)
+		b.Run = causeOf(f.Run).released().record()
+		b.Work = f.Work
+		ft.saveBacklog(i.Key, b)
 	}
 	f.Paused = slices.DeleteFunc(f.Paused, func(key uint64) bool { return key == i.Key })
 	ft.closeBacklog(f, i.Key)
@@ -154,12 +157,14 @@ func (ft *familyTable) resume(i *instance) {
 		c := causeOf(cmp.Or(b.Run, ft.unheld().record()))
 		c.holds = ft.cause.holds
 		ft.causedBy(c, func() { ft.beginRunOf(i) })
+		ft.change(i.Instance).Work += b.Work
 	}
 	if b.Bytes > 0 {
 		ft.openBacklog(i.Instance)
 	}
 	if b.Run != nil {
 		b.Run = nil
+		b.Work = 0
 		ft.saveBacklog(i.Key, b)
 	}
 }

@@ -227,9 +227,9 @@ func (mw *messageWaits) earlierUpdates(inst *process.Instance, m *record.Envelop
 	return earlier
 }
 
-// opens reports whether an update is that of a wait's opening.
+// opens reports whether an update queues its wait, because that has just opened or is no longer parked.
 func opens(update *record.SubscriptionUpdate) bool {
-	return update != nil && !update.Closed && update.Took == 0
+	return update != nil && !update.Closed && (update.Took == 0 || update.Subscription.Epoch > 0)
 }
 
 // close tells the mailbox of a wait that has just closed.
