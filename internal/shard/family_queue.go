@@ -144,10 +144,10 @@ func (ft *familyTable) serveQueue(f *family) bool {
 	}
 	offerIsNext := offer.Input != nil && (head.Input == nil || ft.offeredBefore(offer, head) || blocker.isOwed())
 	switch {
-	case offerIsNext && blocker.isOffered(offer.Input) && !ft.offeredBefore(offer, head):
-		// The earlier message that its wait was owed has gone elsewhere, so the offer must not pass.
-		o := offer.Envelope.Offer
-		ft.answer(f.key, offer.Path, offer.Instance, o.Subscription.Wait, &record.Receipt{Owed: owedBy(o), ClockOffset: o.StoredAt - offer.At})
+	case offerIsNext && ft.isOutdated(blocker, offer.Input) && !ft.offeredBefore(offer, head):
+		blocker.Owed = owedBy(offer.Envelope.Offer)
+		blocker.OwedAt, blocker.OwedFrom = offer.At, offer.At
+		ft.rows.Put(blocker.key, ft.encode(blocker))
 	case offerIsNext && ft.serveOffer(f, offer):
 	case head.Input == nil:
 		return false

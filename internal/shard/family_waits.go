@@ -53,13 +53,17 @@ func unconfirmedKey(family uint64, path []byte, instance, wait uint64) rows.Key 
 // isOwed reports whether the mailbox has answered. u may be nil.
 func (u *unconfirmed) isOwed() bool { return u != nil && u.Owed != nil }
 
-// isOffered reports whether an offer is for this wait. u may be nil.
-func (u *unconfirmed) isOffered(offer *record.Input) bool {
-	if u == nil {
+// isOutdated reports whether an offer shows that the earlier message which a wait was owed has gone elsewhere. u may be nil.
+func (ft *familyTable) isOutdated(u *unconfirmed, offer *record.Input) bool {
+	if !u.isOwed() {
 		return false
 	}
-	instance, wait := instanceAndWait(u.key)
-	return instance == offer.Instance && wait == offer.Envelope.Offer.Subscription.Wait
+	offered := offer.Envelope.Offer.Subscription.Wait
+	if instance, wait := instanceAndWait(u.key); instance == offer.Instance && wait == offered {
+		return true
+	}
+	taker := rows.Load[record.WaitRecord](ft.rows, waitKey(offer.Instance, offered))
+	return taker.GetTook() != 0 && taker.Took == u.Owed.Message
 }
 
 // sparesOtherItems reports whether both the wait and an input that it blocks lie within an item.
