@@ -16,6 +16,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [how-others-shard](how-others-shard.md) | How production engines shard their histories and timers |
 | [design-and-libraries](design-and-libraries.md) | Why we chose this design, these libraries, and event loops instead of goroutines |
 | [edges](2027-01-01-edges.md) | Which limits of the guarantees cost only time, which are unavoidable, and which are open |
+| [core in simulation](2027-01-08-core-in-simulation.md) | What whole clusters showed of the new core, how far clocks are trusted, and which tests changed |
 | [manual](2027-01-08-manual.md) | Turning the documents into a manual, and where the rest went |
 | [readable-code](2027-01-01-readable-code.md) | Making the code readable for a newcomer, counted before and after |
 
@@ -40,20 +41,27 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [queue-census](2027-01-01-queue-census.md) | Counting waiting jobs without a stored counter |
 | [shard-time](shard-time.md) | A shard's time, which one wrong clock cannot move |
 | [cycle-catch-up](2027-01-01-cycle-catch-up.md) | Firing every occurrence of a timer cycle after an outage |
+| [mappings-and-types](2027-01-08-mappings-and-types.md) | What a mapping's source sees, and how DMN's types are checked |
+| [compensation-snapshots](2027-01-08-compensation-snapshots.md) | Keeping a completed subprocess's variables for its handlers |
+| [element-keys](2027-01-08-element-keys.md) | Keys for elements that are computed, and not stored |
 
 ## Work that crosses shards
 
 | Entry | Subject |
 |---|---|
+| [families-and-holds](2027-01-08-families-and-holds.md) | One queue for each family, holds and effective time, which replace barriers and the horizon |
 | [mail](mail.md), [late-mail](late-mail.md) | Idempotent envelopes between shards, and what happens when they arrive late |
 | [message-deadlines](2027-01-01-message-deadlines.md) | When a published message may be acknowledged |
 | [message-lag](2027-01-01-message-lag.md) | Why dating message waits back by the lag between shards was removed, and four smaller fixes to deadlines and waits |
 | [acknowledgements](2027-01-02-acknowledgements.md) | One rule for when a request is acknowledged, which replaces the special cases of the entries around it |
 | [signal-detour](signal-detour.md) | The fallback broadcast, and the acknowledgement barrier |
+| [retained-signals](2027-01-08-retained-signals.md) | Signals as inputs, late waits that collect them, and the end of the fallback broadcast |
 | [two-commit-signals](2027-01-01-two-commit-signals.md) | Acknowledging a signal before its confirmations are logged |
 | [message-takers](2027-01-01-message-takers.md) | Messages for a child under a deadline, for a wait that is reopened, and for a loop that works between its waits |
 | [message-extensions](2027-01-01-message-extensions.md) | Keeping messages alive in line for an instance that comes back, indirect deadlines, and withdrawing a correlation |
 | [calls](calls.md) | Child instances and timer start events |
+| [calls-in-families](2027-01-08-calls-in-families.md) | Calls as tasks of a run, wide manifests, and keeping children with their parent |
+| [bindings](2027-01-08-bindings.md) | Finding a called process, a decision or a form without the catalog |
 | [runaway-calls](2027-01-01-runaway-calls.md) | Letting a cancellation overtake a tree of calls |
 | [start-events](2027-01-01-start-events.md) | Letting shards decide what a message or a signal starts |
 
@@ -79,6 +87,8 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [placement](placement.md) | Placing replicas in cells, on machines and in zones |
 | [splits](splits.md), [rebalancing](rebalancing.md) | Splitting and moving shards while they serve, and deciding which to move |
 | [join-beside-a-dead-node](2027-01-01-join-beside-a-dead-node.md) | Replacing a dead node quickly, and keeping readiness steady |
+| [evidence-outside-the-data-folder](2027-01-08-evidence-outside-the-data-folder.md) | Noticing a restored folder or machine by what was not restored with it |
+| [planned-stop](2027-01-08-planned-stop.md) | Replacing a node while another is dead |
 | [lone-founder](2027-01-01-lone-founder.md) | Detecting a founding node that has served from an older disk |
 | [work-per-node](2027-01-01-work-per-node.md) | Keeping deployments, surveys, pings and job hints from growing with the cluster |
 | [whole-machine](2027-01-01-whole-machine.md) | Sizing a node by its cores, shares for unequal machines, and the cost of Zeebe's calls |
@@ -121,6 +131,9 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | [security](security.md) | Secure defaults, and what TLS costs |
 | [metrics](metrics.md) | Keeping metrics and traces cheap |
 | [console](console.md) | A web console without a database |
+| [true-searches](2027-01-08-true-searches.md) | Finding children on any shard, and an audit of every field and filter |
+| [migration-proposals](2027-01-08-migration-proposals.md) | A node proposes a migration's mappings from the two models alone |
+| [typed-values](2027-01-08-typed-values.md) | What people type into forms and files is read strictly, and never guessed at |
 
 ## Testing
 

@@ -13,6 +13,8 @@ import (
 type origin struct {
 	*backup.Backup
 	catalog *catalog.Map
+	// refuse stops the node, because it cannot read the backup.
+	refuse func(error)
 }
 
 // openOrigin returns nil without Config.Restore.
@@ -21,30 +23,28 @@ func (e *Engine) openOrigin() (*origin, error) {
 		return nil, nil
 	}
 	b, err := backup.Open(e.Restore)
+	if err == nil {
+		err = readCatalog(b, e.Self.ClusterVersion)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("--restore: %w", err)
 	}
-	o := &origin{b, new(catalog.Map).With(b.Changes...)}
-	return o, e.checkClusterVersion("the backup", o.catalog)
+	return &origin{b, new(catalog.Map).With(b.Changes...), e.Fatal}, nil
 }
 
-// checkClusterVersion refuses a catalog that has switched to rules which this build does not know.
-func (e *Engine) checkClusterVersion(what string, m *catalog.Map) error {
-	if m.ClusterVersion > e.Self.ClusterVersion {
-		return fmt.Errorf("%s has switched to cluster version %d, and this node goes only as far as %d: run a newer build, without --max-cluster-version",
-			what, m.ClusterVersion, e.Self.ClusterVersion)
-	}
-	return nil
-}
-
-// foundCluster returns the first change of a new cluster's catalog.
-func (e *Engine) foundCluster(cluster uint64, founders []*record.Member) *record.Change {
+// foundCluster makes the first change of a new cluster's catalog.
+func (e *Engine) foundCluster(cluster uint64, founders []*record.Member, done func(*record.Change)) {
 	first := catalog.Found(cluster, founders)
-	if o := e.origin; o != nil {
-		catalog.Refound(first, o.Name, o.catalog, o.Parts)
-		first.ClusterVersion = max(first.ClusterVersion, o.catalog.ClusterVersion)
+	o := e.origin
+	if o == nil {
+		done(first)
+		return
 	}
-	return first
+	e.background.Post(func() {
+		catalog.Refound(first, o.Name, o.catalog, o.Parts, e.claimGeneration(cluster))
+		first.ClusterVersion = max(first.ClusterVersion, o.catalog.ClusterVersion)
+		e.loop.Post(func() { done(first) })
+	})
 }
 
 // checkCatalog returns an error if the node must not go on with its cluster. It also adds the backup's
@@ -58,14 +58,17 @@ func (e *Engine) checkCatalog(m *catalog.Map) error {
 			e.catalog.Add(1, o.catalog.ResourceChanges())
 		}
 	}
-	return e.checkClusterVersion("the cluster", m)
+	if m.ClusterVersion > e.Self.ClusterVersion {
+		return tooNew("the cluster", m.ClusterVersion, e.Self.ClusterVersion)
+	}
+	return nil
 }
 
 // describe says where the rows of a group that the cluster began with come from. o may be nil.
 func (o *origin) describe(m *catalog.Map, p *record.Placement) replica.Origin {
 	from := replica.Origin{Restored: m.Restored() != nil && !m.HoldsCatalog(p.Id)}
 	if from.Restored && o != nil {
-		from.OpenPart = func() (*backup.Reader, error) { return o.OpenPart(catalog.Slots(p)) }
+		from.OpenPart = func() (*backup.Reader, error) { return openCheckedPart(o.Backup, catalog.Slots(p), o.refuse) }
 	}
 	return from
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -48,7 +49,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("backup_timestamp_seconds", "When the latest whole backup began, or 0 if there is none.", float64(m.BackupTime(m.LastWholeBackup))/1000)
 	s.gauge("backup_interval_seconds", "This node's --backup-every, or 0 if it has no schedule.", c.backupEvery.Seconds())
 	s.gauge("log_bytes", "Size of the Raft log on disk.", float64(h.LogBytes))
-	s.counter("log_syncs_total", "Writes to the Raft log, each with its two fsyncs.", float64(h.Syncs))
+	s.counter("log_syncs_total", "Writes to the Raft log, each with its fsyncs.", float64(h.Syncs))
 	s.counter("log_sync_seconds_total", "Time spent writing and syncing the Raft log.", h.SyncTime.Seconds())
 	s.counter("scrubbed_bytes_total", "Bytes of stores and of the Raft log whose checksums were verified in the background.", float64(h.ScrubbedBytes))
 	s.counter("damaged_files_total", "Damaged files that were found, by a scrub, by a read or at start-up.", float64(h.DamagedFiles))
@@ -176,7 +177,8 @@ func (s scrape) queues(all []*api.JobQueue) {
 	s.gauge("jobs_unlisted_idle_seconds", "How long ago a worker fetched jobs of a type that this node had no room to remember.", unlistedIdle)
 
 	others := new(api.JobQueue)
-	for n, q := range listed {
+	onlyHeld := func(q *api.JobQueue) bool { return q.Waiting == 0 && len(q.Workers) == 0 }
+	for n, q := range slices.DeleteFunc(listed, onlyHeld) {
 		fitsLabel := utf8.ValidString(q.Type)
 		if fitsLabel && n < maxLabelledQueues {
 			s.with("job_type", q.Type).queue(q)
@@ -201,7 +203,7 @@ func (s scrape) queue(q *api.JobQueue) {
 }
 
 func (s scrape) idleTime(q *api.JobQueue) {
-	s.gauge("jobs_idle_seconds", "How long ago a worker last asked this node or its shards for these jobs, or else their leader was elected.", float64(q.Unasked)/1000)
+	s.gauge("jobs_idle_seconds", "How long ago a worker last asked this node or its shards for these jobs, or else for how long none is known to have.", float64(q.Unasked)/1000)
 }
 
 func (s scrape) tally(t shard.Tally) {

@@ -1,5 +1,10 @@
 package shardhost
 
+import "time"
+
+// clockCheckLasts is how long a receipt vouches for a clockOffset. Either clock may be set at any time.
+const clockCheckLasts = time.Second
+
 // A clockOffset bounds how far another shard's clock is ahead of this one's, in milliseconds.
 //
 // The problem: a mailbox compares a message's expiry with the time of a wait on another shard. If their clocks differ, a message
@@ -16,7 +21,8 @@ type clockOffset struct {
 // measure adds the bounds of one round trip. If they contradict those so far, a clock has drifted or jumped, and they replace them.
 func (c *clockOffset) measure(low, high int64) {
 	if c.known && low <= c.high && c.low <= high {
-		low, high = max(low, c.low), min(high, c.high)
+		low = max(low, c.low)
+		high = min(high, c.high)
 	}
 	*c = clockOffset{low, high, true}
 }

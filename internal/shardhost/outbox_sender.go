@@ -65,6 +65,8 @@ type outboxSender struct {
 type destination struct {
 	slots keys.Range
 	clock clockOffset
+	// clockCheckedUntil is on the runtime's clock.
+	clockCheckedUntil time.Duration
 	// load is the weight in flight, and waiting the part of it that maxWaiting bounds.
 	load, waiting int
 	// resting counts the envelopes that are kept back before they are sent again; see retryLater.
@@ -221,6 +223,7 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 		sent.at, _ = s.shardTime()
 		cmd.SentAt = sent.at
 		cmd.ClockOffset = dest.clock.outward()
+		cmd.ClockUnchecked = s.Runtime.Now() >= dest.clockCheckedUntil
 	}
 	if envelope.Settle != nil && dest.waiting+sent.weight > maxWaiting {
 		cmd.CannotWait = true
@@ -239,8 +242,9 @@ func (s *outboxSender) dispatch(dest *destination, envelope *record.Envelope) {
 	}
 	s.Node.Deliver(envelope.Slot, envelope.Binding, command, func(receipt *record.Receipt, outcome Outcome) {
 		s.after(0, func() {
-			switch receipt = s.measureClock(sent, receipt); {
-			case receipt.GetAskAgain() && (cmd.ClockOffset == nil || *cmd.ClockOffset != *dest.clock.outward()) && sent.at != 0:
+			receipt = s.measureClock(sent, receipt)
+			switch {
+			case receipt.GetAskAgain() && (cmd.ClockUnchecked || *cmd.ClockOffset != *dest.clock.outward()) && sent.at != 0:
 				s.retryLater(sent, askAgainSoon)
 			case receipt.GetAskAgain():
 				s.retryLater(sent, askAgainAfter)
@@ -277,7 +281,8 @@ func (s *outboxSender) postpone(sent inFlightEnvelope) {
 func (s *outboxSender) retryLater(sent inFlightEnvelope, pause time.Duration) {
 	sent.destination.addLoad(sent.topic, -sent.weight)
 	sent.destination.waiting -= sent.waiting
-	sent.weight, sent.waiting = 0, 0
+	sent.weight = 0
+	sent.waiting = 0
 	key := shard.OutboxKey(sent.envelope)
 	isSettle := sent.envelope.Settle != nil
 	sent.envelope = nil
@@ -290,7 +295,8 @@ func (s *outboxSender) retryLater(sent inFlightEnvelope, pause time.Duration) {
 		}
 	})
 	s.after(pause*time.Duration(1+sent.destination.resting/window), func() {
-		if retry(); sent.destination.resting == 0 {
+		retry()
+		if sent.destination.resting == 0 {
 			sent.destination.nextToWait = nil
 		}
 	})

@@ -33,7 +33,7 @@ func TestALookUpNeedsNoIndex(t *testing.T) {
 		{api.Search_INCIDENTS, []*api.Condition{is(api.FieldIncidentKey, incident.Key), is(api.FieldErrorMessage, "no box")}, []uint64{second}},
 		{api.Search_ELEMENTS, []*api.Condition{is(api.FieldElementInstanceKey, incident.ElementInstanceKey)}, []uint64{second}},
 	} {
-		req := &api.Search{Kind: c.kind, Conditions: c.conditions, Limit: 10}
+		req := &api.Search{Kind: c.kind, Conditions: c.conditions, Limit: 10, WithoutChildren: true}
 		require.False(t, f.Search(req).NeedsIndex())
 		require.Equal(t, c.want, instancesOf(f.page(req).Items), "%v", c.conditions)
 	}
@@ -152,4 +152,13 @@ func TestLargeVariablesAreCutOrEndThePage(t *testing.T) {
 	require.Len(t, found.Items, 4)
 	require.True(t, found.Items[0].Variable.Truncated)
 	require.Equal(t, `"`+strings.Repeat("€", (search.MaxShownValue-1)/3), string(found.Items[0].Variable.Value))
+}
+
+func TestATallyOfTooManyInstancesEndsAtOnceAndIsNotWhole(t *testing.T) {
+	f := newFixture(t)
+	f.startOrders(maxTallied + 1)
+	f.Follow()
+	s := f.Search(&api.Search{Conditions: []*api.Condition{is(api.FieldProcessID, "order")}, Limit: 10, Tally: true})
+	require.True(t, s.Step())
+	require.NotNil(t, s.Found().Next)
 }

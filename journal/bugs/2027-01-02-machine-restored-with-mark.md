@@ -8,11 +8,14 @@
 So a snapshot is exposed if the shard took writes between it and the last moment at which all three were in touch, as with last night's snapshot.
 And the name of a mark now includes the kernel's boot id. So a `--mark-dir` that lies on a disk and is restored with it proves nothing.
 
-**Still open.** The snapshot includes the memory, and is later than C's last news of B. Take one run in which B is paused at the moment of the snapshot, and another in which B goes on with A and is then set back to that moment.
+Where the hypervisor offers VMClock's generation counter, a node reads it before it sends each frame, and after a change starts again as if rebooted (`node/generation.go`).
+`TestANodeWhoseMachineIsRestoredAsksBothPeersAgain` shows that with a file in place of the device. No real hypervisor has been tried.
+
+**The limit.** The machine has no such counter. The snapshot includes the memory, and is later than C's last news of B. Take one run in which B is paused at the moment of the snapshot, and another in which B goes on with A and is then set back to that moment.
 A is dead in both. B's memory, B's disk and all that C has seen are the same, so whatever B and C do in the first run they do in the second. They can avoid the loss only by never forming a quorum without A,
 and then no shard outlives the failure of one node. The contract's faults leave this out: it lets a disk be older, but not the memory of a running machine. [Operations](../../docs/operations.md#installing) demands that `--mark-dir` is never restored.
 
-**Test.** `TestAMachineThatIsSetBackFurtherThanAPeerRemembersDoesNotVote` and `TestAMarkFromAnEarlierBootProvesNothing` in `internal/testing/sim/witness_test.go` fail without the fixes. `TestAMachineThatIsSetBackWithItsMarkLosesNothing` in `known_losses_test.go` is expected to fail.
+**Test.** `TestAMachineThatIsSetBackFurtherThanAPeerRemembersDoesNotVote` and `TestAMarkFromAnEarlierBootProvesNothing` in `internal/testing/sim/witness_test.go` fail without the fixes. `TestAMachineThatIsSetBackWithItsMarkGoesUnnoticed` in `known_losses_test.go` shows the limit.
 
 **Cost.** Each group's part of a batch of the log grows by 8 bytes, and each Raft message by one byte, or a heartbeat by a few. No fsync and no message is added. The log's format changes. A `--mark-dir` that outlives reboots gains two small files at each.
 

@@ -119,7 +119,7 @@ type View struct {
 	State              string `json:"state" doc:"ACTIVE, SUSPENDED, COMPLETED or TERMINATED."`
 	JournalVersion     uint64 `json:"journalVersion" doc:"The last event that this reply reflects."`
 	Definition
-	ProcessDefinitionName       string       `json:"processDefinitionName" doc:"The same as processDefinitionId."`
+	ProcessDefinitionName       string       `json:"processDefinitionName" doc:"The process's id, if it has no name."`
 	BusinessID                  NullableText `json:"businessId"`
 	StartDate                   Time         `json:"startDate"`
 	EndDate                     NullableTime `json:"endDate"`
@@ -127,8 +127,8 @@ type View struct {
 	ParentProcessInstanceKey    NullableKey  `json:"parentProcessInstanceKey" doc:"Of the instance that called this one."`
 	ParentElementInstanceKey    NullableKey  `json:"parentElementInstanceKey" doc:"Of its call activity."`
 	Tags                        []string     `json:"tags"`
-	RootProcessInstanceKey      Null         `json:"rootProcessInstanceKey"`
-	ProcessDefinitionVersionTag Null         `json:"processDefinitionVersionTag"`
+	RootProcessInstanceKey      Key          `json:"rootProcessInstanceKey" doc:"The instance at the top of the tree of calls, which may be this one."`
+	ProcessDefinitionVersionTag NullableText `json:"processDefinitionVersionTag"`
 	SuspendedDate               NullableTime `json:"suspendedDate"`
 }
 
@@ -137,7 +137,8 @@ func viewReply(resp *api.Response) View { return viewOf(resp.GetView()) }
 func viewOf(v *api.View) View {
 	return View{
 		ProcessInstanceKey: Key(v.GetInstanceKey()), State: v.GetState().String(), JournalVersion: v.GetJournalVersion(),
-		Definition: definitionOf(v.GetDefinition()), ProcessDefinitionName: v.GetDefinition().GetProcessId(),
+		Definition: definitionOf(v.GetDefinition()), ProcessDefinitionName: v.GetProcessName(),
+		ProcessDefinitionVersionTag: NullableText(v.GetVersionTag()), RootProcessInstanceKey: rootOf(v),
 		BusinessID: NullableText(v.GetBusinessId()), StartDate: timeOf(v.GetStartedAt()), EndDate: nullableTime(v.GetEndedAt()),
 		HasIncident: v.GetHasIncident(), SuspendedDate: nullableTime(v.GetSuspendedAt()), Tags: tagsOf(v.GetTags()),
 		ParentProcessInstanceKey: NullableKey(v.GetParentInstanceKey()), ParentElementInstanceKey: NullableKey(v.GetParentElementInstanceKey()),
@@ -164,6 +165,7 @@ type Wait struct {
 	Since              Time   `json:"since,omitempty"`
 	Worker             string `json:"worker,omitempty" doc:"The name that the holder of a job gave."`
 	LeasedUntil        Time   `json:"leasedUntil,omitempty" doc:"Set while a worker holds a job."`
+	ScopeKeys          []Key  `json:"scopeKeys,omitempty" doc:"For an incident: the keys of its element and of those around it, whose variables it sees."`
 	Subject
 }
 
@@ -182,6 +184,7 @@ func instanceOf(resp *api.Response) Instance {
 	return Instance{viewOf(i.GetSummary()), object(i.GetVariables()), list(i.GetWaits(), func(w *api.Wait) Wait {
 		return Wait{
 			w.Kind, w.ElementId, Key(w.ElementInstanceKey), optionalTime(w.Since), w.Worker, optionalTime(w.LeasedUntil),
+			list(w.ScopeKeys, func(key uint64) Key { return Key(key) }),
 			Subject{Key(w.Key), w.Name, w.CorrelationKey, optionalTime(w.DueAt), w.Retries, w.ErrorMessage},
 		}
 	}), list(i.GetElements(), elementCountOf)}
