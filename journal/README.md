@@ -50,6 +50,7 @@ To add a decision, write `YYYY-MM-DD-TOPIC.md` and give it one row in a table be
 | Entry | Subject |
 |---|---|
 | [families-and-holds](2027-01-08-families-and-holds.md) | One queue for each family, holds and effective time, which replace barriers and the horizon |
+| [one-input-at-a-time](2027-01-08-one-input-at-a-time.md) | An interpreter without a queue or predictions, and the tests that show that load changes no outcome |
 | [mail](mail.md), [late-mail](late-mail.md) | Idempotent envelopes between shards, and what happens when they arrive late |
 | [message-deadlines](2027-01-01-message-deadlines.md) | When a published message may be acknowledged |
 | [message-lag](2027-01-01-message-lag.md) | Why dating message waits back by the lag between shards was removed, and four smaller fixes to deadlines and waits |

@@ -146,7 +146,8 @@ func (ft *familyTable) serveQueue(f *family) bool {
 	switch {
 	case offerIsNext && ft.isOutdated(blocker, offer.Input) && !ft.offeredBefore(offer, head):
 		blocker.Owed = owedBy(offer.Envelope.Offer)
-		blocker.OwedAt, blocker.OwedFrom = offer.At, offer.At
+		blocker.OwedAt = offer.At
+		blocker.OwedFrom = offer.At
 		ft.rows.Put(blocker.key, ft.encode(blocker))
 	case offerIsNext && ft.serveOffer(f, offer):
 	case head.Input == nil:

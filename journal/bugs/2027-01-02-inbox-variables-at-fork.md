@@ -1,5 +1,7 @@
 # Messages from the inbox mixed their variables at a fork
 
+**Closed.** An instance now [takes one input at a time](../2027-01-08-one-input-at-a-time.md). The code and the tests that this entry names are gone, and their cases are in `internal/process/testdata/order`.
+
 **How it showed.** A suspended instance waited for the message c, after which it forked to waits for a and b. It was sent c, a and b, and was resumed. The path of a saw the variables of b, which it did not without the suspension.
 The same happened in an instance that a loop had paused. No fault was needed.
 

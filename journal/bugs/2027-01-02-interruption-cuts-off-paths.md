@@ -1,5 +1,7 @@
 # An interrupting event in a paused instance cut off the paths of earlier events
 
+**Closed.** An instance now [takes one input at a time](../2027-01-08-one-input-at-a-time.md). The code and the tests that this entry names are gone, and their cases are in `internal/process/testdata/order`.
+
 **How it showed.** A suspended instance got two signals inside a subprocess, and then one on the subprocess's boundary. Without the suspension the first two paths ran. With it they did not, although their variables were written. A message or a timer did the same to an instance that was paused for lack of budget.
 
 **Cause.** An interrupting event terminated its scope when it was recorded, so that nothing inside took a further message. The paths that waited for their turn ended with it.

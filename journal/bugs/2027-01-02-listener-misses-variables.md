@@ -1,5 +1,7 @@
 # In a pause, a task listener's expression missed the variables of earlier events
 
+**Closed.** An instance now [takes one input at a time](../2027-01-08-one-input-at-a-time.md). The code and the tests that this entry names are gone, and their cases are in `internal/process/testdata/order`.
+
 **How it showed.** Random models were compared with copies that were paused or suspended. A user task whose listener takes its job type from a variable had an incident or the wrong job in one of the two.
 Seed 9304957 of `FuzzAPauseChangesNoOutcomeOfARandomModel` is an example.
 

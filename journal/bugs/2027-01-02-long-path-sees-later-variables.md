@@ -1,5 +1,7 @@
 # A path with more than 32 decisions or steps ran with a later event's variables
 
+**Closed.** An instance now [takes one input at a time](../2027-01-08-one-input-at-a-time.md). The code and the tests that this entry names are gone, and their cases are in `internal/process/testdata/order`.
+
 **How it showed.** Three messages each led through a multi-instance of 40 decisions to a script, which logged the depots Hull, Kiel and Kiel instead of Leeds, Hull and Kiel.
 In a burst of 24 requests, half of the paths had a later request's variables from their very first element. No fault was needed.
 

@@ -1,5 +1,7 @@
 # In a paused instance, a later result could overtake a conditional event
 
+**Closed.** An instance now [takes one input at a time](../2027-01-08-one-input-at-a-time.md). The code and the tests that this entry names are gone, and their cases are in `internal/process/testdata/order`.
+
 **How it showed.** A suspended instance got a result that made the condition on another task's boundary true, and then that task's own result. The event never happened. Without the suspension it interrupts the task. The comparison of random instances with paused copies found this.
 
 **Cause.** A step in a suspended instance, or one without budget, left all checks of conditions to a later step. The task's result closed the condition's wait before that.
