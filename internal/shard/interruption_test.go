@@ -216,9 +216,9 @@ func TestAWaitThatAQueuedInputWillEndTakesNoPublishedOne(t *testing.T) {
 	c.mustLeaveNothing()
 }
 
-// The wait closes only at the resumption. That must not begin the time to live of a message which it has declined.
-func TestAWaitThatAQueuedInputWillEndRevivesNoExpiredOne(t *testing.T) {
-	for timeToLive, isTaken := range map[int64]bool{10 * second: false, 2 * hour: true} {
+// The wait closes only at the resumption. The time to live of a message that was queued for it begins again then.
+func TestAWaitThatAQueuedInputEndsExtendsItsMessagesOnce(t *testing.T) {
+	for timeToLive, isTaken := range map[int64]bool{10 * second: false, 2 * minute: true} {
 		c, key := keepingReply(t, "missed -> reply")
 		message := c.must("m", "", publish("b", "k2", timeToLive, nil))
 		c.settle()
@@ -226,6 +226,7 @@ func TestAWaitThatAQueuedInputWillEndRevivesNoExpiredOne(t *testing.T) {
 		c.now += hour
 		c.must("resume", "", suspension(key, true))
 		c.settle()
+		c.now += minute
 		c.must("done", "", complete(c.openJobs()["missed"], nil))
 		c.settle()
 		require.Equal(t, isTaken, slices.Contains(c.messagesTakenBy(key), message))
