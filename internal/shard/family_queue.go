@@ -152,6 +152,11 @@ func (ft *familyTable) serveQueue(f *family) bool {
 	}
 	offerIsNext := offer.Input != nil && (head.Input == nil || ft.offeredBefore(offer, head) || blocker.isOwed())
 	switch {
+	case offerIsNext && ft.isOutdated(blocker, offer.Input) && !ft.offeredBefore(offer, head):
+		blocker.Owed = owedBy(offer.Envelope.Offer)
+		blocker.OwedAt = offer.At
+		blocker.OwedFrom = offer.At
+		ft.rows.Put(blocker.key, ft.encode(blocker))
 	case offerIsNext && ft.serveOffer(f, offer):
 	case head.Input == nil:
 		return false
