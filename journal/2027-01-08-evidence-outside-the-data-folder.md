@@ -36,7 +36,16 @@ because preallocation keeps a file's size and each batch had to sync a new one. 
 | Two syncs | 0.52 (0.48 to 0.55) | 0.40 (0.35 to 0.44) |
 | Three syncs | 0.77 (0.63 to 0.79) | 0.60 (0.55 to 0.64) |
 
-A sync once a second would cost nothing, but would miss copies from the last second before a loss of power. Safety comes first, so it was not built.
+The main job pays too. These are alternating runs of `bench shipments --residents 5000 --duration 15s` on three nodes of one core, on a busy machine.
+`--trust-disks` turned the third sync off. The runs are short and noisy, but suggest 5 to 10% more CPU time.
+
+| Shipments a second | µs of CPU each, with two syncs | With three |
+|---|---|---|
+| 2,500 | 668, 707, 643 | 742, 769, 704 |
+| 8,000 | 336, 310, 313, 347, with no start refused | 369, 287, 360, 353; two runs refused 2% and 4% of the starts |
+
+Syncing the lasting receipts in place of the log's own would cost nothing, but a damaged end could then pass for a torn one once `--state-dir` is lost.
+A sync once a second would be free too, but would miss copies from the last second before a loss of power. Safety comes first, so it was not built.
 The real risk is a `--state-dir` on a slower disk than the data. The manual says so, `--trust-disks` skips the sync, and the Helm chart leaves its second volume off:
 small cloud volumes are slow, tools that restore a namespace restore both, and a StatefulSet that exists cannot gain one.
 
