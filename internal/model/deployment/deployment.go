@@ -61,6 +61,7 @@ func Warnings(resources []*api.Resource) (warnings []string) {
 	for _, r := range resources {
 		r = inUTF8(r)
 		warnings = append(warnings, bpmn.Warnings(r.Name, r.Content)...) // Each of these passes over other kinds of file.
+		warnings = append(warnings, dmn.Warnings(r.Name, r.Content)...)
 		warnings = append(warnings, formWarnings(r)...)
 	}
 	return warnings
@@ -125,6 +126,7 @@ func (p *parser) processes(r *api.Resource, source *record.Source) error {
 			MessageStarts: process.MessageStarts, SignalStarts: process.SignalStarts, HasTimerStarts: len(process.TimerStarts) > 0,
 			HasConditionalStarts: len(process.ConditionalStarts) > 0,
 			MessageCatches:       process.MessageCatches(),
+			ProcessName:          process.Name,
 			Excerpt:              process.Excerpt.Offsets,
 			ParseWork:            int64(process.Excerpt.Work),
 			IndexedVariables:     process.IndexedVariables,
