@@ -83,6 +83,8 @@ Two known issues end only by the contract's new wording, and behave as before: `
   before it fired, which it never does on a confirmed wait. It now counts from when it joined the queue.
 - Each timer waited a second of its own. A cycle of 0.2 s whose path waits on a dead shard then fell 14 s behind, on real
   processes. The second now includes the time spent behind other timers.
+- A result that a suspended instance had queued overwrote an operator's later write. The write cannot simply queue, since it
+  may be what mends the instance. So it is taken at once, and in its turn it sets again whatever has changed.
 - Every wait that closed unconfirmed counted as passed, even if the input had come before its message. The next wait then took an expired message.
 
 ## Tests that changed

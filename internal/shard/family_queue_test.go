@@ -67,3 +67,39 @@ func TestTimersThatEachOpenAnUnansweredWaitDoNotFallBehind(t *testing.T) {
 		require.InDelta(t, max(due-5, 1), c.countEvents(key, "TIMER_FIRED"), 1, "each waits a second")
 	}
 }
+
+func TestAnEarlierInputDoesNotOverwriteWhatWasSetInASuspension(t *testing.T) {
+	for name, earlier := range map[string]func(key, job uint64) *api.Request{
+		"a result":      func(_, job uint64) *api.Request { return complete(job, numbered(1)) },
+		"a message":     func(key, _ uint64) *api.Request { return send(key, "paid", numbered(1)) },
+		"a publication": func(_, _ uint64) *api.Request { return publish("paid", "k2", 0, numbered(1)) },
+	} {
+		c := newDayLongCluster(t)
+		c.deploy("p", "work: serviceTask; job work\ntake: receiveTask; message paid k2\nstart -> work\nstart -> take")
+		key := c.must("r", "k1", start("p", "", nil))
+		c.settle()
+		job := c.openJobs()["work"]
+		for n, req := range []*api.Request{suspension(key, false), earlier(key, job), set(key, numbered(2)), set(key, numbered(3))} {
+			c.now++
+			c.must(fmt.Sprint(n), "", req)
+			c.settle()
+		}
+		require.JSONEq(t, `{"n":3}`, string(c.describe(key).Variables), name)
+		c.must("resume", "", suspension(key, true))
+		c.settle()
+		require.Equal(t, 1, c.countEvents(key, "JOB_COMPLETED")+c.countEvents(key, "MESSAGE_RECEIVED"), name)
+		require.JSONEq(t, `{"n":3}`, string(c.describe(key).Variables), name)
+		require.Equal(t, 2, c.countEvents(key, "VARIABLES_UPDATED"), name)
+		c.mustLeaveNothing()
+	}
+}
+
+func TestAJobWithAQueuedResultTakesNoFailure(t *testing.T) {
+	c := newDayLongCluster(t)
+	c.deploy("p", "work: serviceTask; job work\nstart -> work")
+	key := c.must("r", "k1", start("p", "", nil))
+	job := c.openJobs()["work"]
+	c.must("suspend", "", suspension(key, false))
+	c.must("done", "", complete(job, nil))
+	require.Equal(t, api.Code_NOT_FOUND, c.submit(c.command("failed", "", failJob(job, 0, 0))).Code)
+}

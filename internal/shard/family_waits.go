@@ -184,7 +184,7 @@ func (ft *familyTable) blocks(key []byte, u *record.Unconfirmed, in *record.Inpu
 		return true
 	case o != nil:
 		return cmp.Or(cmp.Compare(u.Owed.StoredAt, o.StoredAt), cmp.Compare(keys.Age(u.Owed.Message), keys.Age(o.Message))) < 0
-	case in.Timer != 0 || in.Journalled:
+	case in.Timer != 0 || in.Journalled || in.Written != nil:
 		return ft.storedBefore(u.Owed, u.OwedAt, in)
 	default:
 		// The input is not acknowledged yet, so it does no harm if a later message goes first.

@@ -100,8 +100,12 @@ func (ir *instanceRequests) take(i *instance, cmd *record.Command) Result {
 	if i == nil {
 		return notFound(noun, target)
 	}
-	if _, exists := i.PathOfKey(target); exists && i.Suspended() && !isRepair(req) && ir.suspensions.hasWorkAhead(i) {
+	if _, exists := i.PathOfKey(target); exists && i.Suspended() && !isRepair(req) && (i.Running() || ir.suspensions.hasInputsAhead(i)) {
 		return refuse(api.Code_INVALID_STATE, "instance %d is suspended, and has earlier inputs to take first: resume it, and try again", i.Key)
+	}
+	isEarly := req.GetSetVariables() != nil && i.ShownState() == api.State_SUSPENDED && ir.suspensions.hasInputsAhead(i)
+	if isEarly && !ir.canPark(i, req.SizeVT()) {
+		return noRoomToPark(i)
 	}
 	step, refusal := ir.run(i.Instance, req, ir.causeOfStep(cmd))
 	if refusal != nil {
@@ -109,6 +113,9 @@ func (ir *instanceRequests) take(i *instance, cmd *record.Command) Result {
 	}
 	if req.GetSuspend() != nil {
 		ir.suspensions.apply(i)
+	}
+	if isEarly {
+		ir.families.collect(i.Instance, &record.Input{Written: req.GetSetVariables(), At: ir.meta.Now, Block: ir.meta.Block, Cause: ir.unheld().record()})
 	}
 	ir.instances.record(i, step)
 	return Result{}
@@ -157,13 +164,21 @@ func (ir *instanceRequests) refuseToPark(i *instance, in *record.Input) Result {
 	req := in.Request.Request
 	job, _ := req.Target()
 	switch {
-	case endsJob(req) && ir.jobs.hasOtherResult(i.Instance, job, req.RequestId):
+	case isJobResult(req) && ir.jobs.hasOtherResult(i.Instance, job, req.RequestId):
 		return refuse(api.Code_NOT_FOUND, "job %d has had a result already, which its instance will take when it is resumed", job)
-	case !endsJob(req) && int(ir.families.backlog(i.Key).Bytes)+in.SizeVT()+i.Weight() > api.MaxInstanceVariables:
-		return refuse(api.Code_TOO_LARGE, "instance %d is suspended, and has no room to queue this: resume it, and try again", i.Key)
+	case !endsJob(req) && !ir.canPark(i, in.SizeVT()+i.Weight()):
+		return noRoomToPark(i)
 	default:
 		return Result{}
 	}
+}
+
+func (ir *instanceRequests) canPark(i *instance, size int) bool {
+	return int(ir.families.backlog(i.Key).Bytes)+size <= api.MaxInstanceVariables
+}
+
+func noRoomToPark(i *instance) Result {
+	return refuse(api.Code_TOO_LARGE, "instance %d is suspended, and has no room to queue this: resume it, and try again", i.Key)
 }
 
 // run passes a request to the runner, and returns the step or the refusal.

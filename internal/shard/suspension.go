@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/millrace-io/millrace/internal/process"
+	"github.com/millrace-io/millrace/internal/schema/api"
 )
 
 // suspensions suspends and resumes instances; process/suspend.go says what that means for one.
@@ -59,9 +60,19 @@ func (su *suspensions) resume(i *instance) {
 	su.families.resume(i)
 }
 
-// hasWorkAhead reports whether a suspended instance has, or may be owed, anything that belongs before a new input.
-func (su *suspensions) hasWorkAhead(i *instance) bool {
-	if i.Running() || su.families.backlog(i.Key).Bytes > 0 {
+// restoreVariables gives its turn to a write that was taken ahead of it. i may be nil.
+func (su *suspensions) restoreVariables(i *instance, written *api.SetVariables) {
+	if i == nil {
+		return
+	}
+	if step := su.runner.RestoreVariables(i.Instance, process.Cause{Time: su.meta.Now}, written); step != nil {
+		su.families.instances.record(i, step)
+	}
+}
+
+// hasInputsAhead reports whether a suspended instance has queued an input, or may be owed one.
+func (su *suspensions) hasInputsAhead(i *instance) bool {
+	if su.families.backlog(i.Key).Bytes > 0 {
 		return true
 	}
 	if !i.Awaits(process.MessageWait) {
