@@ -41,6 +41,8 @@ Each follows from a change of the guarantees.
 | Before | Now |
 |---|---|
 | `status-is-final` held every `EXPIRED` to be final. | It holds `DELIVERED`, and any status that says `final`. A script checks that no status is final while a wait may yet take the message, and that it is then delivered. |
+| `wait-open-when-acknowledged` applied to any message that was sent after its wait could be read. A flood broke it once in 13,051 cases, though the instance took every input in order. | It applies if that wait must have had its answer. The rules about losses are unchanged, and still count the waits behind it as open. |
+| `expired-reaches-nobody` and `signal-spares-latecomers` went by a wait's own opening. | A wait that no reply was held for counts from its cause. For signals it gets the 100 ms that messages always had for the clocks. |
 | A message for a wait that a timer had opened was taken before it was acknowledged. | The whole chain behind that wait must complete once the partition has healed. |
 | A correlation was never refused beside such a wait. | It may be refused only while the wait is cut off, and must then leave nothing behind. The gateway tries for a second, where it tried for 275 ms. |
 | A node that had missed a deployment still asked every shard. | Deleted, since no node asks. Another test still checks that a deployment which the key's shard has missed loses no message. |

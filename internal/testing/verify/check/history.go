@@ -104,6 +104,7 @@ func newHistory(r *record.Record, tolerated []string) *history {
 		in.bound()
 		in.trackWaits()
 		in.findOpeners()
+		h.findCauses(in.waits)
 	}
 	return h
 }

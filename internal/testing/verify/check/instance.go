@@ -202,8 +202,14 @@ type wait struct {
 	triggers []*step
 	// runsOnFrom is set if a message wait opened as the one before it closed; see firstOfItsRun.
 	runsOnFrom *wait
-	// opener is the request whose acknowledgement says that the wait is open, if there is one.
+	// opener is the request from whose acknowledgement the wait counts as open, if there is one.
 	opener *request
+	// prompt is the input that led to it. If that is a published message or a signal, behind is the wait that took it.
+	prompt *step
+	behind *wait
+	// held says that the opener's reply waited for it. Otherwise it counts from its cause, which came no sooner than causedAfter.
+	held        bool
+	causedAfter record.Time
 }
 
 // triggerOf maps the event that opens a wait to the one that it waits for.

@@ -113,7 +113,7 @@ func expiredMessagesReachNoLaterWait(h *history, t *tally) {
 		for _, in := range slices.Concat(box.receivers...) {
 			for _, w := range in.waitsFor(box.messages[0].Name) {
 				for _, m := range box.messages {
-					if h.committed(w.firstOfItsRun().opened) > m.acked.Add(m.TTL+drift+h.slack) {
+					if h.claimedAfter(w) > m.acked.Add(m.TTL+drift+h.slack) {
 						t.expect(w.took() != m || h.mayHaveRenewedFor(m, w), m.acked, "%s had expired before %s and was not renewed, yet reached it", m, w.opened)
 					}
 				}

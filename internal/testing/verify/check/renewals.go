@@ -32,7 +32,7 @@ func appliedBy(c *record.Call) record.Time {
 // and the life that it began lasted until the wait opened.
 func (h *history) mayHaveRenewedFor(m *request, w *wait) bool {
 	return slices.ContainsFunc(h.possibleRenewals(m), func(c *record.Call) bool {
-		return c.Sent <= w.triggers[0].by && h.committed(w.firstOfItsRun().opened) <= appliedBy(c).Add(m.TTL+drift+h.slack)
+		return c.Sent <= w.triggers[0].by && h.claimedAfter(w) <= appliedBy(c).Add(m.TTL+drift+h.slack)
 	})
 }
 

@@ -40,6 +40,19 @@ func openChainUnacknowledged(s script) {
 	s.call("start670").Done = at(45_200)
 }
 
+func openChainAcknowledged(s script) {
+	openChainUnacknowledged(s)
+	s.call("start670").Done = at(45_030)
+}
+
+// delayChain has the instance take both messages a second after they were acknowledged.
+func delayChain(s script) {
+	s.read(46_000, 670, record.FromJournal, 4)
+	for version := 5; version <= 7; version++ {
+		s.event(670, version).Time = at(46_100)
+	}
+}
+
 // repairs restarts the wait of instance 680 and migrates it while a message is on its way.
 func (s script) repairs() {
 	s.start(46_000, 680, "ward", record.Request{Box: "ward"})
@@ -87,7 +100,11 @@ func TestTheEdgesOfChainsRepairsAndSlowLinks(t *testing.T) {
 		{"a second message expires", "taker-gets-message", breakChain, asItIs, false},
 		{"a second message expires, after a first that may have been buffered", "taker-gets-message", breakChain, func(s script) { s.readAt(45_050, 670).Done = at(45_105) }, true},
 		{"a second message expires, in a chain whose start had no answer yet", "taker-gets-message", breakChain, openChainUnacknowledged, false},
-		{"a first message is acknowledged before it is taken", "wait-open-when-acknowledged", func(s script) { s.read(45_115, 670, record.FromJournal, 4) }, asItIs, false},
+		{"a message is acknowledged before a wait that has had its answer takes it", "wait-open-when-acknowledged", delayChain, openChainAcknowledged, false},
+		{"a message is acknowledged before a wait that a timer has just opened takes it", "wait-open-when-acknowledged", delayChain, asItIs, true},
+		{"a wait behind one that has had its answer takes an expired message", "expired-reaches-nobody", delayChain, openChainAcknowledged, false},
+		{"a late wait takes a message that expired after its cause", "expired-reaches-nobody", delayChain, asItIs, true},
+		{"a late wait takes a message that expired before its cause", "expired-reaches-nobody", delayChain, func(s script) { s.call("sent").Exchange = exchange(44_000, 200) }, false},
 		{"a message expires for a wait that only its stamp shows in time", "taker-gets-message", func(s script) { s.truncate(670, 5) }, func(s script) {
 			s.readAt(45_050, 670).Version = 2
 			s.readAt(45_050, 670).Exchange = exchange(45_010, 200)

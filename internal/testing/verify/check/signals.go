@@ -62,7 +62,7 @@ func (w *wait) heldUntil() record.Time {
 
 func waitsOpenBeforeTheirAcknowledgement(h *history, t *tally) {
 	for _, w := range slices.Concat(h.waitsOpenedBy(record.SignalWaitOpened), h.waitsOpenedBy(record.MessageWaitOpened)) {
-		if r := w.opener; r != nil && r.ack != nil {
+		if r := w.opener; w.held && r.ack != nil {
 			t.expect(w.opened.after <= r.acked, r.acked, "%s was acknowledged before %s", r, w.opened)
 		}
 	}
@@ -91,7 +91,7 @@ func nothingOvertakesSignals(h *history, t *tally) {
 func signalsReachNoLaterWait(h *history, t *tally) {
 	h.audiences(func(a audience) {
 		for _, w := range a.waits {
-			if w.opened.after > a.signal.acked {
+			if w.opened.after > a.signal.acked && (w.held || w.causedAfter > a.signal.acked.Add(drift)) {
 				t.expect(!slices.Contains(w.triggers, a.received), a.signal.acked, "%s reached %s, which began to wait later", a.signal, w.opened)
 			}
 		}
