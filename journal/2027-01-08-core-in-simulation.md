@@ -5,8 +5,8 @@ This entry records what the simulation and `verify` added. The tests are in `int
 
 ## Races under faults
 
-The old seeded runs passed at once. That proved less than it seemed, since their clients hardly race a wait that is unconfirmed. So `races_test.go` adds four clients that act as soon as they read that a timer has opened a wait:
-a recall and then a job's result, messages to a wait that a reminder keeps closing, a chain of three messages and a signal, and inputs around a suspension. No message has a time to live, and none may be lost or out of order, with or without a timer's note.
+The old seeded runs passed at once. That proved less than it seemed, since their clients hardly race a wait that is unconfirmed. So `races_test.go` adds clients that act as soon as they read that a timer has opened a wait:
+a recall and then a job's result, messages to a wait that a reminder keeps closing, a chain of three messages and a signal, messages to children and then to their parent, and inputs around a suspension. No message has a time to live, and none may be lost or out of order, with or without a timer's note.
 
 About half of their first seeds ended with replicas that differed. A shard loads its list of fan-outs at the first use, and the end of a hold deleted its row just before that use.
 A replica that had restarted, or had taken a write set, counted the hold off twice, and its fan-out never ended.

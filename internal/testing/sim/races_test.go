@@ -30,6 +30,9 @@ type racer struct {
 
 const racesBegin = "nap: intermediateCatchEvent; duration =duration(nap)\nstart -> nap\n"
 
+// Only the clocks order a message whose wait has had no answer. Under faults they can be this uncertain.
+const clockDoubt = 2 * time.Second
+
 var races = []race{
 	{"recalled", `
 pack: serviceTask; job pack
@@ -62,6 +65,38 @@ shipped: receiveTask; message shipped =box+"-d"
 nap -> paid -> packed -> hear -> shipped`, func(r racer) []string {
 		return []string{r.publish("paid", r.box), r.publish("packed", r.box+"-b"), r.tell(broadcastOf(r.box+"-c", nil)), r.publish("shipped", r.box+"-d")}
 	}},
+	// The alarm never comes. Its wait only shows the client that the call has been made.
+	{"called", `
+alarm: boundaryEvent; on call; message alarm =box+"-c"
+call: callActivity; call payee
+packed: receiveTask; message packed =box+"-b"
+nap -> call -> packed
+alarm -> end`, func(r racer) []string {
+		r.publish("paid", r.box)
+		return []string{r.publish("packed", r.box+"-b")}
+	}},
+	{"called-off", `
+call: callActivity; call payee
+recall: boundaryEvent; on call; message recall =box+"-b"
+nap -> call -> end
+recall -> end`, func(r racer) []string {
+		recall := r.publish("recall", r.box+"-b")
+		r.sleep(clockDoubt)
+		r.publish("paid", r.box)
+		return []string{recall}
+	}},
+	// Its children spread over the shards.
+	{"gathered", `
+call: callActivity; call payee propagateAllChildVariables false; each box =[box+"-1", box+"-2", box+"-3"]
+alarm: boundaryEvent; on call; non-interrupting; message alarm =box
+packed: receiveTask; message packed =box
+nap -> call -> packed
+alarm -> end`, func(r racer) []string {
+		for _, item := range []string{"-2", "-3", "-1"} {
+			r.publish("paid", r.box+item)
+		}
+		return []string{r.publish("packed", r.box)}
+	}},
 	{"shelved", `
 paid: receiveTask; message paid =box
 packed: receiveTask; message packed =box+"-b"
@@ -72,7 +107,7 @@ nap -> pack`, func(r racer) []string {
 		sent := []string{r.publish("paid", r.box)}
 		r.tell(suspension(r.key, false))
 		sent = append(sent, r.publish("packed", r.box+"-b"))
-		r.sleep(2 * time.Second) // The clocks order a message whose wait has had no answer.
+		r.sleep(clockDoubt)
 		sent = append(sent, r.tell(completionOf(job)))
 		r.tell(suspension(r.key, true))
 		r.must(r.countEvents(record.Key(r.key), record.InstanceCompleted) == 1, "instance %d was resumed, and has not taken its inputs", r.key)
@@ -139,6 +174,7 @@ func runRaces(t *testing.T, draw func(seed uint64) plan, count uint64) {
 			t.Parallel()
 			w := simulate(t, draw(seed), logs(), func(w *world) {
 				w.open()
+				w.deploy(sketched("payee", "paid: receiveTask; message paid =box\nstart -> paid"))
 				for _, c := range races {
 					w.deploy(sketched(c.process, racesBegin+strings.TrimSpace(c.model)))
 				}
