@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -66,6 +68,9 @@ func (c *cluster) crashSome(random *rand.Rand) {
 	victims := random.Perm(len(c.Nodes))[:max(1, random.IntN(len(c.Nodes)+1))]
 	for _, i := range victims {
 		c.Nodes[i].Kill()
+		if random.IntN(3) == 0 {
+			require.NoError(c.t, os.RemoveAll(c.Nodes[i].MarkDir)) // Its machine has rebooted.
+		}
 	}
 	for _, i := range victims {
 		time.Sleep(time.Duration(random.IntN(1000/len(victims))) * time.Millisecond)
@@ -97,6 +102,35 @@ func (w offerWatch) Write(line []byte) (int, error) {
 	return w.Writer.Write(line)
 }
 
+// watchStalls reads from every shard through every node. The function that it returns ends that, and returns the longest
+// time for which a shard gave no answer through any.
+func (c *cluster) watchStalls() func() time.Duration {
+	ctx, stop := context.WithCancel(c.t.Context())
+	var readers sync.WaitGroup
+	var mu sync.Mutex
+	var longest time.Duration
+	for _, shard := range c.endpoint(0).cluster().Shards {
+		answeredAt := time.Now()
+		for node := range c.Nodes {
+			readers.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+					if c.endpoint(node).try(get("/api/v1/instances/%d", shard.LastKey)).final() {
+						mu.Lock()
+						longest = max(longest, time.Since(answeredAt))
+						answeredAt = time.Now()
+						mu.Unlock()
+					}
+				}
+			})
+		}
+	}
+	return func() time.Duration {
+		stop()
+		readers.Wait()
+		return longest.Round(time.Millisecond)
+	}
+}
+
 // upgradeUnderMainJob has the last release carry shipments, and calls upgrade meanwhile.
 func upgradeUnderMainJob(t *testing.T, upgrade func(*cluster)) {
 	c := launch(t, localcluster.Config{Nodes: 3, Binary: earlierBuilds(t), Flags: []string{"--cores", "1"}})
@@ -114,8 +148,10 @@ func upgradeUnderMainJob(t *testing.T, upgrade func(*cluster)) {
 		})
 	})
 	<-offering
+	longestStall := c.watchStalls()
 	upgrade(c)
 	running.Wait()
+	t.Log("the longest stall of a shard was", longestStall())
 	require.NoError(t, err)
 	require.Zero(t, report.Wrong, "%q", report.WrongExamples)
 	require.Zero(t, report.TimerEarlyCount)
@@ -129,5 +165,18 @@ func TestAnUpgradeWithKillsUnderTheMainJobLosesNothing(t *testing.T) {
 	t.Parallel()
 	forEachUpgradeSeed(t, func(t *testing.T, random *rand.Rand) {
 		upgradeUnderMainJob(t, func(c *cluster) { c.upgradeWithKills(random) })
+	})
+}
+
+func TestACleanUpgradeUnderTheMainJobLosesNothing(t *testing.T) {
+	if *upgradeRounds == 1 {
+		t.Skip("`make soak` runs this for the stall that it reports")
+	}
+	upgradeUnderMainJob(t, func(c *cluster) {
+		for _, n := range c.Nodes {
+			time.Sleep(10 * time.Second) // Rows gather in memory, which the hand-over has to write.
+			c.replace(n, binary, n.Flags...)
+		}
+		c.awaitVersion(record.ClusterVersion, c.Nodes...)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/millrace-io/millrace/internal/cluster/upgrade"
+	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/schema/record"
 	"github.com/millrace-io/millrace/internal/testing/localcluster"
 )
@@ -120,6 +121,34 @@ func TestAfterAnUpgradeNoReplicaRunsTheEarlierLog(t *testing.T) {
 	}
 	l.revive(damaged)
 	require.Contains(t, string(l.log(damaged)), fetchesInstead)
+	l.audit()
+}
+
+func TestAnUpgradeWaitsForMovesAndANodeThatWasGivenUpFollows(t *testing.T) {
+	t.Parallel()
+	c := launch(t, localcluster.Config{Nodes: 4, Spares: 2, Binary: earlierBuilds(t), Flags: []string{"--cores", "1", "--replace-after", "3s"}})
+	c.endpoint(0).must(deployment(orderModel))
+	l := c.load()
+	gone := c.Nodes[3]
+	gone.Kill()
+	await(t, "the node is given up", func() bool {
+		return slices.ContainsFunc(c.endpoint(0).cluster().Nodes, func(n rest.Node) bool { return n.Gone })
+	})
+	added, err := c.Grow(2)
+	require.NoError(t, err)
+	present := slices.Concat(c.Nodes[:3], added)
+	for _, n := range present {
+		c.replace(n, binary, n.Flags...)
+	}
+	c.awaitVersion(record.ClusterVersion, present...)
+	await(t, "the moves have ended", func() bool { return c.endpoint(0).cluster().Settled })
+
+	c.replace(gone, binary, gone.Flags...)
+	c.awaitVersion(record.ClusterVersion, gone)
+	await(t, "the node is back", func() bool {
+		picture := c.endpoint(0).cluster()
+		return picture.Settled && !slices.ContainsFunc(picture.Nodes, func(n rest.Node) bool { return n.Gone })
+	})
 	l.audit()
 }
 
