@@ -8,7 +8,6 @@ import (
 
 	"github.com/millrace-io/millrace/internal/gateway/rest"
 	"github.com/millrace-io/millrace/internal/model/bpmn/bpmntest"
-	"github.com/millrace-io/millrace/internal/testing/knownissue"
 )
 
 // startStuckTree starts an instance that calls four children, each of which calls one whose job then fails for good.
@@ -50,8 +49,6 @@ func TestTheIncidentsOfChildrenAreFoundAndResolvedThroughTheirCallers(t *testing
 	leaves := instances(object{"businessId": "P-1", "processDefinitionName": "Declare goods"})
 	require.Len(t, leaves, 4)
 
-	require.Contains(t, d.run("instances", "--process", "parcel", "--incident"), `such as "declare", have incidents`)
-
 	middle := rest.Key(leaves[0].ParentProcessInstanceKey)
 	require.Len(t, open(middle), 1)
 	require.Equal(t, open(middle), open(leaves[0].ProcessInstanceKey))
@@ -65,8 +62,16 @@ func TestTheIncidentsOfChildrenAreFoundAndResolvedThroughTheirCallers(t *testing
 
 func TestACallerIsMarkedWithTheIncidentsOfItsChildren(t *testing.T) {
 	t.Parallel()
-	d, _, _ := launchDev(t)
-	startStuckTree(d, "P-1")
-	marked := d.matching("process-instances", object{"processDefinitionId": "parcel", "hasIncident": true})
-	knownissue.Expect(t, "caller-not-marked-stuck", func(t testing.TB) { require.Len(t, marked, 1) })
+	d := found(t, 3).endpoint(0)
+	root := startStuckTree(d, "P-1")
+	marked := func() int { return len(d.matching("process-instances", object{"hasIncident": true})) }
+	await(t, "the whole tree is marked", func() bool { return marked() == 9 })
+	require.Contains(t, d.run("instances", "--process", "parcel", "--incident"), "ACTIVE (incident)")
+	require.True(t, read[rest.View](d, "/v2/process-instances/%d", root).HasIncident)
+	require.Empty(t, d.matching("process-instances", object{"hasIncident": false}))
+	preview := post(object{"batchOperationType": "RESOLVE_INCIDENT", "filter": object{"hasIncident": true}}, "/api/v1/batch-operations/preview")
+	require.EqualValues(t, 4, answer[rest.BatchPreview](d, preview).TotalItems, "only the leaves have incidents to resolve")
+
+	d.must(post(nil, "/v2/process-instances/%d/incident-resolution", root))
+	await(t, "no mark is left", func() bool { return marked() == 0 })
 }

@@ -9,7 +9,7 @@ We gave a child's index entry a term for its root and one for its business id. T
 The first version gathered the children for a look-up, and fell back to a full scan beyond 256 pages. Making the terms one more clause of the ordinary index search removed that bound and half of the code.
 The cost of the two terms for each child has not been measured.
 
-A child in the middle of a tree has no term, so its descendants are listed level by level, up to 900. `hasIncident` [is still the instance's own](bugs/2027-01-08-caller-not-marked-stuck.md).
+A child in the middle of a tree has no term, so its descendants are listed level by level, up to 900. `hasIncident` [is reported upwards](bugs/2027-01-08-caller-not-marked-stuck.md).
 
 ## The audit (false-empty-searches)
 

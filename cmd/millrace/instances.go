@@ -31,9 +31,6 @@ func instancesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if members["hasIncident"] == true && filter.process != "" {
-			r.warnOfStuckChildren(ctx, cmd.ErrOrStderr(), filter.process)
-		}
 		q := query{collection: "process-instances", filter: members, limit: *limit}
 		if !*oldestFirst {
 			q.sort = append(q.sort, sortBy("startDate", "DESC"))
@@ -43,18 +40,6 @@ func instancesCommand() *cobra.Command {
 		})
 	})
 	return cmd
-}
-
-// warnOfStuckChildren keeps a process from looking healthy while it may be waiting for a child that has an incident.
-func (r *remote) warnOfStuckChildren(ctx context.Context, w io.Writer, process string) {
-	filter := map[string]any{
-		"hasIncident": true, "parentProcessInstanceKey": map[string]any{"$exists": true}, "processDefinitionId": map[string]any{"$neq": process},
-	}
-	// If this fails, so does the search that follows.
-	if stuck, err := searchAll[rest.View](ctx, r, query{collection: "process-instances", filter: filter, limit: 1}); err == nil && len(stuck.Items) > 0 {
-		fmt.Fprintf(w, "Called instances of other processes, such as %q, have incidents. Their callers are not listed here: see `millrace incidents`.\n",
-			stuck.Items[0].ProcessDefinitionID)
-	}
 }
 
 func describeState(v rest.View) string {

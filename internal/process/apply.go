@@ -72,7 +72,7 @@ func (inst *Instance) apply(e *event, now int64) bool {
 		return inst.applyTrigger(e, nil)
 	case conditionFailed, conditionDeferred, conditionResumed:
 		return applyToCondition(inst.Wait(e.subject), e)
-	case signalWaitConfirmed, timerFiredWithoutPath, waitClosed, childStarted, throwReturned:
+	case signalWaitConfirmed, timerFiredWithoutPath, waitClosed, childStarted, childIncidentRaised, childIncidentCleared, throwReturned:
 		return inst.applyToWait(inst.Wait(e.subject), e)
 	case messageMayHaveBeenMissed:
 		return e.subject < inst.Version
@@ -94,8 +94,11 @@ func (inst *Instance) applyToWait(w *Wait, e *event) bool {
 	switch {
 	case w == nil:
 		return false
-	case e.kind == childStarted:
+	case e.kind == childStarted, e.kind == childIncidentRaised, e.kind == childIncidentCleared:
 		w.Child = e.key
+		inst.stuckCalls -= bit(w.ChildHasIncident)
+		w.ChildHasIncident = e.kind == childIncidentRaised
+		inst.stuckCalls += bit(w.ChildHasIncident)
 	case e.kind != signalWaitConfirmed:
 		inst.closeWait(w)
 	case w.Pending:

@@ -109,7 +109,7 @@ func (inst *Instance) Summary() Summary {
 		Version: inst.Version, DefinitionKey: inst.DefinitionKey, State: inst.ShownState(), BusinessID: inst.BusinessID,
 		StartedAt: inst.StartedAt, EndedAt: inst.EndedAt, Root: inst.RootKey(),
 		ProcessName: inst.Model.Name, VersionTag: inst.Model.VersionTag, MayHaveChildren: inst.Model.HasCalls || inst.WasMigrated(),
-		HasIncident: inst.incidents > 0, Parent: inst.Caller.Instance, ParentElement: inst.Caller.Element, options: inst.options,
+		HasIncident: inst.HasIncident(), Parent: inst.Caller.Instance, ParentElement: inst.Caller.Element, options: inst.options,
 	}
 	if summary.State == api.State_SUSPENDED {
 		summary.SuspendedAt = inst.suspendedAt

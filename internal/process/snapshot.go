@@ -46,6 +46,9 @@ func (inst *Instance) appendState(b []byte, tokens []*token, waits []*Wait, page
 	if inst.leaving != 0 {
 		b = appendNumbers(b, leavingMark, inst.leaving)
 	}
+	if inst.stuckCalls != 0 {
+		b = appendNumbers(b, stuckCallsMark, inst.stuckCalls)
+	}
 	if inst.notes != 0 {
 		b = appendNumbers(b, notesMark, inst.notes)
 	}
@@ -77,7 +80,7 @@ func appendTokensAndWaits(b []byte, tokens []*token, waits []*Wait, pages *pageW
 			b = appendNumbers(b, bit(w.deferred), 0)
 		}
 		if w.Kind == ChildWait {
-			b = appendNumbers(b, w.Child, callHasDeadline*bit(w.CallHasDeadline)|callInFamily*bit(w.InFamily))
+			b = appendNumbers(b, w.Child, callHasDeadline*bit(w.CallHasDeadline)|callInFamily*bit(w.InFamily)|callIsStuck*bit(w.ChildHasIncident))
 		}
 	}
 	return b
@@ -93,6 +96,7 @@ const (
 	resumingMark
 	familyMark
 	leavingMark
+	stuckCallsMark
 )
 
 // appendRest appends the rarely used parts of a token's state, or nothing if it has none.
@@ -215,6 +219,8 @@ func (r *restorer) rests() {
 			r.skip(1)
 		case leavingMark:
 			r.inst.leaving = r.uint()
+		case stuckCallsMark:
+			r.inst.stuckCalls = r.uint()
 		case notesMark:
 			r.inst.notes = r.uint()
 		case resumingMark:

@@ -7,9 +7,10 @@ import (
 	"github.com/millrace-io/millrace/internal/shard/rows"
 )
 
-// convertCalls brings what format 2 has left of calls, decisions and catchers to this one. Its calls need nothing:
-// they all go on as spread calls.
+// convertCalls brings what format 2 has left of calls, decisions and catchers to this one. Its calls all go on
+// as spread calls, and a sweep marks the callers of those that have incidents.
 func convertCalls(s *Shard) {
+	s.sweeps.soon(sweepOldIncidents, rows.In(tableCall))
 	var obsolete []rows.Key
 	var deciding []uint64
 	s.rows.Scan(rows.In(tableOutbox), rows.In(tableOutbox).End(), func(key, value []byte) bool {

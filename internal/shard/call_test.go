@@ -37,9 +37,8 @@ func TestEndlessRecursionEndsInAnIncident(t *testing.T) {
 	for _, r := range c.shards {
 		for _, key := range r.listAll() {
 			instances++
-			if c.describe(key).Summary.HasIncident {
-				incidents++
-			}
+			incidents += len(c.incidentsOfType(key, "CALLED_ELEMENT_ERROR"))
+			require.True(t, c.isMarked(key))
 		}
 	}
 	require.Equal(t, []int{1001, 1}, []int{instances, incidents})

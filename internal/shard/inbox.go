@@ -72,6 +72,8 @@ func (ib *inbox) passOn(m *record.Envelope, cmd *record.Command) (result Result)
 		ib.directory.onFanoutResult(m.FanoutResult)
 	case m.Call != nil:
 		result = ib.calls.onCall(m, cmd.GetDefinitions())
+	case m.Child.GetReport() != 0:
+		ib.calls.onIncidentReport(m.Child)
 	case m.Child != nil:
 		result = ib.calls.onChildUpdate(m)
 	case m.Throw != nil:

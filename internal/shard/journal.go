@@ -87,6 +87,7 @@ const (
 	annexJobResult    = 'j' // job → the request id of its queued result
 	annexThrow        = 'e' // thrower, wait → ThrowReceipt
 	annexChild        = 'k' // child; see eraser.noteChild
+	annexReport       = 'i' // call → the serial of its child's latest report; see call_incidents.go
 	annexParentGone   = 'n' // → a mark on an active child whose parent has been erased
 	annexParked       = 'r' // the outbox key of an envelope from another family, its loss → a mark that the journal shows it as queued
 	annexOrphan       = 'o' // → the loss after which its parent had no call for it, while it runs
@@ -113,6 +114,8 @@ type instance struct {
 	coreBytes int
 	// reportedVersion is the last version that the change log has for it.
 	reportedVersion uint64
+	// reportedIncident is its HasIncident before the present step.
+	reportedIncident bool
 	// weight is what the cache has counted for it.
 	weight int
 }
@@ -190,6 +193,7 @@ func (it *instanceTable) load(key uint64) *instance {
 		panic(fmt.Sprintf("shard: instance %d is at version %d, with chunks up to %d and a snapshot at %d", key, i.Version, i.head.chunked, i.head.snapshot))
 	}
 	i.reportedVersion = i.Version
+	i.reportedIncident = i.HasIncident()
 	it.cache.add(i)
 	return i
 }
@@ -270,6 +274,9 @@ func (it *instanceTable) record(i *instance, step []byte) {
 		it.rows.Put(rows.In(tableInstance).Key(i.Key), row)
 	}
 	it.changes.addStep(i)
+	if i.Caller.Instance != 0 && i.HasIncident() != i.reportedIncident {
+		it.calls.reportIncidents(i)
+	}
 
 	if i.State != api.State_ACTIVE {
 		it.sweeps.at(it.meta.Now+it.meta.Settings.Retention, sweepJournal, rows.NumberValue(i.Key))

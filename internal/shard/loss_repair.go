@@ -180,6 +180,7 @@ func (lr *lossRepair) announceWaits(key, after uint64) (stoppedAt uint64) {
 	i := lr.instances.get(key)
 	if after == 0 && i != nil && isRunningChild(i.Instance) {
 		lr.calls.askAboutCall(i)
+		lr.calls.reportIncidents(i)
 	}
 	if i == nil || !i.Awaits(process.MessageWait) && !i.Awaits(process.ChildWait) && !i.Awaits(process.ParentWait) {
 		return 0

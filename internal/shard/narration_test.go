@@ -164,6 +164,8 @@ func (s *script) gist(m *record.Envelope) string {
 		return s.names[m.Call.Caller.Instance] + " calls off its child"
 	case m.Call != nil:
 		return s.names[m.Call.Caller.Instance] + " calls " + m.Binding.Id
+	case m.Child.GetReport() != 0:
+		return fmt.Sprint("child has an incident: ", m.Child.HasIncident)
 	case m.Child != nil && m.Child.Failure != "":
 		return "no result for " + s.names[m.Child.Caller.Instance] + ": " + m.Child.Failure
 	case m.Child != nil:

@@ -91,6 +91,8 @@ func outboxKey(key rows.Key, m *record.Envelope) rows.Key {
 		return key.Kind('m').Number(m.MessageStart.Key).Number(m.MessageStart.Definition)
 	case m.Call != nil:
 		return key.Kind('c').Number(m.Call.Caller.Instance).Number(m.Call.Caller.Wait)
+	case m.Child.GetReport() != 0:
+		return key.Kind('H').Number(m.Child.Child)
 	case m.Child != nil:
 		return key.Kind('h').Number(m.Child.Caller.Instance).Number(m.Child.Caller.Wait)
 	case m.Throw.GetAboutCall(): // The answer to a late question must not replace that to a question after a later loss.

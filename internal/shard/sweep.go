@@ -48,6 +48,7 @@ const (
 	sweepSignalStarts  = 'B' // signal
 	sweepCancelledTree = 'T' // its row; only format 2 made these
 
+	sweepOldIncidents   = 'I' // the row of the next call
 	sweepMissingBinding = 'D' // its row
 
 	sweepConditionalStarts = 'E' // the row of their evaluation

@@ -20,6 +20,9 @@ const (
 	// broader instance's entry is computed once for each batch.
 	maxEagerBreadth = 32
 
+	// onlyBelow is the value of the term HasIncident for a caller that has no incident of its own.
+	onlyBelow = 1
+
 	hour = int64(time.Hour / time.Millisecond)
 )
 
@@ -93,8 +96,10 @@ func (b *batch) appendEntry(inst *process.Instance, settings *record.ProcessSett
 		b.terms = append(b.terms, index.NewTerm(kind, inst.DefinitionKey, uint64(value)))
 	}
 	add(index.State, int(inst.ShownState()))
-	if inst.Summary().HasIncident {
+	if inst.HasOwnIncident() {
 		add(index.HasIncident, 0)
+	} else if inst.HasIncident() {
+		add(index.HasIncident, onlyBelow)
 	}
 	if inst.IsIrregular() {
 		add(index.Irregular, 0)

@@ -138,6 +138,10 @@ func (v *View) ofTerm(kind api.Search_Kind, term index.Term) search.Facts {
 			return c.Presence(term.Has(index.Child))
 		case c.Field == api.FieldHasIncident && (of == index.HasIncident || of == index.Incident):
 			return c.Truth(true)
+		case api.FiltersIncidents(c.Field) && of == index.HasIncident && term.Value() == onlyBelow:
+			return search.Fails
+		case c.Field == api.FieldIncidentElementID && of == index.HasIncident:
+			return c.Presence(true)
 		case c.Field == api.FieldDefinitionName || c.Field == api.FieldDefinitionTag:
 			process := v.processOf(term)
 			return search.OfModel(process.processName, process.versionTag)(c)

@@ -4,7 +4,14 @@
 
 **Cause.** `hasIncident` is folded from the instance's own journal, and a child tells its parent only that it has started, thrown or ended.
 
-**Still open.** Asking the children's shards at each read would make the read of one instance depend on other shards, and a batch operation could not do the same.
-The child should tell its parent when its first incident is raised and its last is resolved. Until then, `millrace instances --process P --incident` says so when called instances have incidents.
+**Fix.** A child reports each change of its `hasIncident` to its parent, which journals a note and so may report in turn (`internal/shard/call_incidents.go`).
+An instance without incidents pays one comparison a step, and a child with a thousand incidents sends one report. No reply waits for a report, so a job's failure needs no other shard.
+Reports can overtake each other, and the outbox replaces an unsent one. So "cleared" can arrive before a "raised" that it has replaced, and the parent keeps the latest serial in a row even when it journals nothing.
+Incidents from before the upgrade are reported by a background walk over the rows of the calls, and after an accepted loss every running child reports again.
 
-**Test.** `TestACallerIsMarkedWithTheIncidentsOfItsChildren` in `e2e/call_trees_test.go` is expected to fail.
+**Options that lost.** Asking the children's shards at each read would make the read of one instance depend on other shards, and the index could not do the same.
+A mark outside the journal would change a view without changing its version.
+
+**A trap.** A batch that resolves incidents selected by `hasIncident`, and would have counted each marked caller as resolved. It now asks for an incident of the instance's own, and the index keeps the two apart.
+
+**Tests.** `internal/shard/call_incidents_test.go`, and `TestACallerIsMarkedWithTheIncidentsOfItsChildren` in `e2e/call_trees_test.go`.

@@ -14,7 +14,7 @@ type Kind uint8
 // The kinds, and what the value of a term is for each.
 const (
 	State       Kind = iota // an api.State
-	HasIncident             // none: the instance has an incident
+	HasIncident             // 0 if the instance has an incident, or else 1 if one below it has
 	Element                 // an active element's index
 	Incident                // the index of an element with an incident
 	Task                    // the index of an element with an open user task
