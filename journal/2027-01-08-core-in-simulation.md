@@ -5,8 +5,8 @@ This entry records what the simulation and `verify` added. The tests are in `int
 
 ## Races under faults
 
-The old seeded runs passed at once. That proved less than it seemed, since their clients hardly race a wait that is unconfirmed. So `races_test.go` adds four clients that act as soon as they read that a timer has opened a wait:
-a recall and then a job's result, messages to a wait that a reminder keeps closing, a chain of three messages and a signal, and inputs around a suspension. No message has a time to live, and none may be lost or out of order, with or without a timer's note.
+The old seeded runs passed at once. That proved less than it seemed, since their clients hardly race a wait that is unconfirmed. So `races_test.go` adds clients that act as soon as they read that a timer has opened a wait:
+a recall and then a job's result, messages to a wait that a reminder keeps closing, a chain of three messages and a signal, messages to children and then to their parent, and inputs around a suspension. No message has a time to live, and none may be lost or out of order, with or without a timer's note.
 
 About half of their first seeds ended with replicas that differed. A shard loads its list of fan-outs at the first use, and the end of a hold deleted its row just before that use.
 A replica that had restarted, or had taken a write set, counted the hold off twice, and its fan-out never ended.
@@ -41,6 +41,8 @@ Each follows from a change of the guarantees.
 | Before | Now |
 |---|---|
 | `status-is-final` held every `EXPIRED` to be final. | It holds `DELIVERED`, and any status that says `final`. A script checks that no status is final while a wait may yet take the message, and that it is then delivered. |
+| `wait-open-when-acknowledged` applied to any message that was sent after its wait could be read. A flood broke it once in 13,051 cases, though the instance took every input in order. | It applies if that wait must have had its answer. The rules about losses are unchanged, and still count the waits behind it as open. |
+| `expired-reaches-nobody` and `signal-spares-latecomers` went by a wait's own opening. | A wait that no reply was held for counts from its cause. For signals it gets the 100 ms that messages always had for the clocks. |
 | A message for a wait that a timer had opened was taken before it was acknowledged. | The whole chain behind that wait must complete once the partition has healed. |
 | A correlation was never refused beside such a wait. | It may be refused only while the wait is cut off, and must then leave nothing behind. The gateway tries for a second, where it tried for 275 ms. |
 | A node that had missed a deployment still asked every shard. | Deleted, since no node asks. Another test still checks that a deployment which the key's shard has missed loses no message. |
